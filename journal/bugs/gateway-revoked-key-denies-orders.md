@@ -4,6 +4,8 @@ Found by a model-run test of the gateway. With an empty cache, lists were empty,
 
 **Cause.** The venue answers an unauthorized key as it answers for an unregistered account.
 
-**Fix.** A shard counts as unused only if the key can read the [home shard](k1-id-executes-in-two-shards.md), and no claim there names it. An account that is registered nowhere now gets 403 for reads and `unknown` for orders. A shard that the account has used only without a gateway still looks unregistered to a key that may not read it; the venue has no query for that.
+**Fix.** The new read `registrations` tells the two apart. Anyone can now learn whether an account number is registered in a shard, and a key that is
+limited to some of the account's shards gets 403 for reads that cover the others. A first attempt inferred registrations from claims and from a suffix of tags. A
+model-run test broke it with a shard that had neither.
 
 **Test.** `refusals.test.js`.

@@ -4,6 +4,6 @@ Found by a model-run test of the upgrade procedure. The gateway logged that it h
 
 **Cause.** A feed that the key may not read has index 0, so the IDs seemed never to have executed.
 
-**Fix.** The import records the shards that the old store had followed. Publication waits until each of them is readable.
+**Fix.** Publication waits until every shard that has [registered](gateway-revoked-key-denies-orders.md) the account is readable.
 
 **Test.** `upgrade.test.js`.

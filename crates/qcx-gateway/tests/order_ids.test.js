@@ -117,3 +117,35 @@ test("a standby gateway reads the feeds before its first request", async (contex
     () => fs.readSync(journal, bytes, { position: 0 }) && bytes.includes("cached-id"),
   );
 });
+
+test("a key that is limited to one shard does not change the home shard", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  await placeAsk(venue, "used", 0);
+  const gateways = [];
+  for (const shard of [0, 1]) {
+    const { public_key } = venue.runCommand(`keygen qcx-local/gateway/${shard}.key`);
+    venue.runCommand(`api-key add ${public_key} --scopes read,trade --shard ${shard} -a ${SELLER}`);
+    const editConfig = (config) => config.replace(/key_file.*/, `key_file = "${shard}.key"`);
+    gateways.push(await venue.addGateway(context, editConfig));
+  }
+  assertIncludes(await placeAsk(gateways[0], "new", 0), { httpStatus: 200 });
+  for (const shard of [0, 1]) {
+    assertIncludes(await placeAsk(gateways[1], "used", shard), { httpStatus: 504 });
+  }
+  assertIncludes(await gateways[1].sendRequest(SELLER, "GET", "orders/client:used"), {
+    httpStatus: 403,
+  });
+});
+
+test(
+  "known issue: a stalled home shard delays no order of another shard",
+  { todo: true },
+  async (context) => {
+    const venue = await startVenue(context);
+    await placeAsk(venue, "first", 0);
+    await stallShard(venue, 1, async () =>
+      assertIncludes(await placeAsk(venue, "second", 0), { httpStatus: 200 }),
+    );
+  },
+);

@@ -2,7 +2,7 @@
 
 use super::command::*;
 use super::keys::Key;
-use super::label::{CARRIER_ACTION, CLAIMED_SUFFIX, HOME_SHARD_SUFFIX, Label};
+use super::label::{CARRIER_ACTION, HOME_SHARD_SUFFIX, Label};
 use super::queue::Call;
 use super::report::{Completion, iter_event_reports, summarize_reports};
 use super::state::*;
@@ -105,15 +105,10 @@ impl State {
         action: Action,
     ) -> Result<Action, StoreError> {
         let known_tag_count = self.store.get(Key::TagCount(self.account, shard))?.unwrap_or(0);
-        let suffix = if self.home.is_some_and(|home| home.shard == shard && home.has_all_ids) {
-            Some(HOME_SHARD_SUFFIX)
-        } else {
-            let is_claimed =
-                label.import.is_none() && self.needs_claim(shard, &label.client_order_id);
-            is_claimed.then_some(CLAIMED_SUFFIX)
-        };
         let mut tag = label.into_tag();
-        tag.metadata.extend(suffix);
+        if self.home.is_some_and(|home| home.shard == shard && home.has_all_ids) {
+            tag.metadata.push(HOME_SHARD_SUFFIX);
+        }
         Ok(Action::Tagged(Box::new(TaggedAction { tag, known_tag_count, action })))
     }
 

@@ -42,7 +42,7 @@ impl State {
         self.store.get(Key::Claim(self.account, id))
     }
 
-    pub fn needs_claim(&self, shard: ShardId, id: &str) -> bool {
+    fn needs_claim(&self, shard: ShardId, id: &str) -> bool {
         self.home.is_some_and(|home| home.shard != shard) && !is_part_id(id)
     }
 }

@@ -20,7 +20,13 @@ use tokio::sync::{mpsc, oneshot};
 const MAX_BATCH_SIZE: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-pub type IndexRequest = (FeedReader, oneshot::Sender<u64>);
+pub struct FeedStatus {
+    /// 0 if the account is not registered or its key may not read it.
+    index: u64,
+    pub is_registered: bool,
+}
+
+pub type IndexRequest = (FeedReader, oneshot::Sender<FeedStatus>);
 
 /// Answers each request from a read that starts after it. It retries while a caller waits.
 pub async fn serve_index_requests(
@@ -31,10 +37,15 @@ pub async fn serve_index_requests(
     let mut batch = Vec::new();
     while !batch.is_empty() || requests.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
         let readers: Vec<_> = batch.iter().map(|(reader, _)| *reader).collect();
-        match sdk.get_feed_indexes(shard, &readers).await {
-            // A caller may have timed out.
-            Ok(indexes) => {
-                batch.drain(..).zip(indexes).for_each(|((_, reply), index)| _ = reply.send(index))
+        let accounts: Vec<_> = readers.iter().map(|reader| reader.account).collect();
+        let indexes = sdk.get_feed_indexes(shard, &readers);
+        match tokio::try_join!(indexes, sdk.get_registrations(shard, &accounts)) {
+            Ok((indexes, flags)) => {
+                for (((_, reply), index), is_registered) in batch.drain(..).zip(indexes).zip(flags)
+                {
+                    // A caller may have timed out.
+                    let _ = reply.send(FeedStatus { index, is_registered });
+                }
             }
             Err(error) => {
                 tracing::warn!(%shard, %error, "cannot read the accounts' feed indexes");
@@ -48,12 +59,12 @@ pub async fn serve_index_requests(
 }
 
 impl OrderEntry {
-    /// Returns 0 if the account is not registered or its key may not read it. It has no timeout.
-    pub(super) async fn read_feed_index(
+    /// It has no timeout.
+    pub(super) async fn read_feed_status(
         &self,
         account: AccountId,
         shard: ShardId,
-    ) -> ApiResult<u64> {
+    ) -> ApiResult<FeedStatus> {
         let (key, (reply, index)) =
             (self.accounts[&account].key.borrow().public_key(), oneshot::channel());
         // A failure drops `reply`.
@@ -82,14 +93,15 @@ impl OrderEntry {
         loop {
             // A read in progress may precede the announced update, so its shard stays due.
             for shard in due_shards.extract_if(.., |&shard| reading_shards.insert(shard)) {
-                reads.push(self.read_feed_index(account, shard).map(move |index| (shard, index)));
+                reads
+                    .push(self.read_feed_status(account, shard).map(move |status| (shard, status)));
             }
             tokio::select! {
                 announcement = announcements.next() => match announcement {
                     Some(shard) => _ = due_shards.insert(shard),
                     None => return,
                 },
-                Some((shard, Ok(index))) = reads.next() => {
+                Some((shard, Ok(FeedStatus { index, .. }))) = reads.next() => {
                     reading_shards.remove(&shard);
                     self.get_feed(account, shard).set_start_index(index);
                     self.dispatch_calls(account, |_| ());

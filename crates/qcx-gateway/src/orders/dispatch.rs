@@ -86,8 +86,7 @@ impl Dispatcher<'_> {
     fn poll_shard(&mut self, call: &Call) -> Poll<ApiResult<ShardId>> {
         let (sdk, command) = (&self.entry.sdk, &call.request.command);
         if call.request.client_order_id.is_some() {
-            let home_shard = ready!(self.poll_home_shard(call))
-                .map_err(|error| describe_unknown_outcome(error.message))?;
+            let home_shard = ready!(self.poll_home_shard(call))?;
             // The parts of a mass cancel are sent only if its own ID is unused.
             if let Command::MassCancelPart { parent_id, .. } = command
                 && (!self.entry.get_feed(self.state.account, home_shard).has_caught_up()

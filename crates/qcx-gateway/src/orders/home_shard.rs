@@ -3,7 +3,7 @@
 
 use super::entry::OrderEntry;
 use super::keys::Key;
-use super::state::State;
+use super::state::{State, describe_unknown_outcome};
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::{ReceiptId, iter_shards};
 use futures_util::future::try_join_all;
@@ -36,8 +36,26 @@ impl OrderEntry {
         if self.lock_state(account).home.is_some() {
             return Ok(());
         }
-        let shards = self.read_all_feeds(account).await?;
-        let has_feed = !shards.is_empty();
+        match self.compare_registrations(account).await {
+            _ if self.lock_state(account).home.is_some() => Ok(()),
+            Ok(()) => Err(ErrorCode::Forbidden
+                .with_message(format!("account {account} is not registered in any shard"))),
+            Err(error) if error.code == ErrorCode::Forbidden => {
+                Err(describe_unknown_outcome(format_args!(
+                    "to find the home shard of account {account}, its key needs the read scope in \
+                     every shard in which it is registered"
+                )))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Sets the home shard, unless the account is not registered.
+    async fn compare_registrations(&self, account: AccountId) -> ApiResult<()> {
+        let (shards, _) = self.read_permitted_feeds(account).await?;
+        if shards.is_empty() {
+            return Ok(());
+        }
         if let Some(&shard) = shards.first().filter(|&&shard| shard != ShardId(0)) {
             // A lower shard can still register the account within the window.
             let end_time = self.read_registration_time(account, shard).await? + REGISTRATION_WINDOW;
@@ -47,25 +65,13 @@ impl OrderEntry {
                 tokio::time::sleep(end_time - time).await;
             }
         }
-        let has_claims = self.read_record::<()>(account, Key::HasClaimedId(account))?.is_some();
-        // These reads follow all updates of the first ones, so they miss no earlier update.
-        let shards = self.read_all_feeds(account).await?;
-        let mut home_shard = None;
-        for &shard in &shards {
-            let key = Key::KnownShard(account, shard);
-            home_shard =
-                home_shard.or(self.read_record::<Option<ShardId>>(account, key)?.flatten());
-        }
-        if home_shard.is_none() && has_feed && !has_claims {
-            home_shard = self.find_first_registration(account, &shards).await?;
-        }
-        let shard = home_shard.ok_or_else(|| {
-            ErrorCode::Forbidden.with_message(format!(
-                "account {account} is not registered, or its key may not read its home shard"
-            ))
-        })?;
+        // These reads follow all updates of the first ones, so they miss no earlier registration.
+        let (shards, is_complete) = self.read_permitted_feeds(account).await?;
+        let Some(shard) = self.find_first_registration(account, &shards).await? else {
+            return Ok(());
+        };
         let has_imports = !self.list_unpublished_labels(account)?.is_empty();
-        let (mut state, mut has_all_ids) = (self.lock_state(account), true);
+        let (mut state, mut has_all_ids) = (self.lock_state(account), is_complete);
         for other in shards.into_iter().filter(|&other| other != shard) {
             let tag_count = state.store.get::<u64>(Key::TagCount(account, other))?;
             has_all_ids &= !has_imports && tag_count.is_none();
@@ -76,13 +82,22 @@ impl OrderEntry {
         Ok(())
     }
 
-    /// Returns the shards in which the account has a feed.
-    pub(super) async fn read_all_feeds(&self, account: AccountId) -> ApiResult<Vec<ShardId>> {
+    pub(super) async fn read_all_feeds(&self, account: AccountId) -> ApiResult<()> {
+        let reads = iter_shards(&self.sdk).map(|shard| self.synchronize_shard(account, shard));
+        try_join_all(reads).await.map(drop)
+    }
+
+    /// Returns the shards in which the account is registered, and whether its key may read all.
+    async fn read_permitted_feeds(&self, account: AccountId) -> ApiResult<(Vec<ShardId>, bool)> {
         let read_feed = |shard| async move {
-            ApiResult::Ok(self.synchronize_feed(account, shard).await?.map(|_| shard))
+            match self.synchronize_shard(account, shard).await {
+                Err(error) if error.code == ErrorCode::Forbidden => Ok(Some((shard, false))),
+                result => result.map(|summary| summary.map(|_| (shard, true))),
+            }
         };
-        let shards = try_join_all(iter_shards(&self.sdk).map(read_feed)).await?;
-        Ok(shards.into_iter().flatten().collect())
+        let feeds = try_join_all(iter_shards(&self.sdk).map(read_feed)).await?;
+        let (shards, permissions): (_, Vec<_>) = feeds.into_iter().flatten().unzip();
+        Ok((shards, !permissions.contains(&false)))
     }
 
     async fn find_first_registration(
@@ -111,8 +126,8 @@ impl OrderEntry {
         let id = ReceiptId { shard, feed_index: 1 };
         let update = self.lock_state(account).load_update(id);
         Ok(match update {
-            Err(StoreError::Pruned(_)) => {
-                self.receipts.fetch_receipt(self, account, id).await?.certificate.header.time
+            Err(StoreError::Pruned(_) | StoreError::MissingRecord) => {
+                self.get_receipt(account, id).await?.certificate.header.time
             }
             update => update?.time.0,
         })

@@ -6,8 +6,6 @@ use qcx_protocol::{AccountId, OrderNumber, ShardId, Timestamp};
 /// A flush or compaction briefly blocks the reads of its keyspace. The keyspaces that requests
 /// read are therefore kept apart from the larger history.
 pub const KEYSPACE_NAMES: [&str; 3] = ["requests", "orders", "history"];
-pub const KNOWN_SHARD_TAG: u8 = 0x04;
-pub const FEED_INDEX_TAG: u8 = 0x16;
 pub const OPEN_ORDER_TAG: u8 = 0x10;
 pub const UNPUBLISHED_ID_TAG: u8 = 0x13;
 
@@ -41,11 +39,6 @@ pub enum Key<'a> {
     Claim(AccountId, &'a str),
     /// `HomeShard`.
     HomeShard(AccountId),
-    /// Exists if a claim or an imported store shows that the account is registered in the shard.
-    /// The value is the `Option<ShardId>` of the claim's own shard.
-    KnownShard(AccountId, ShardId),
-    /// `()`. Exists if a claimed ID has executed.
-    HasClaimedId(AccountId),
     /// The same ID.
     OpenOrder(AccountId, OrderId),
     /// The format version and the cluster ID.
@@ -109,8 +102,6 @@ impl<'a> Key<'a> {
             Self::Request(account, id) => (0x00, account, no_shard, 0, id),
             Self::Claim(account, id) => (0x02, account, no_shard, 0, id),
             Self::HomeShard(account) => (0x03, account, no_shard, 0, ""),
-            Self::KnownShard(account, shard) => (KNOWN_SHARD_TAG, account, shard, 0, ""),
-            Self::HasClaimedId(account) => (0x05, account, no_shard, 0, ""),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),
@@ -118,7 +109,7 @@ impl<'a> Key<'a> {
             Self::UnpublishedId(account, id) => (UNPUBLISHED_ID_TAG, account, no_shard, 0, id),
             Self::EventLabel(account, id) => (0x14, account, id.shard, id.number.0, ""),
             Self::Order(account, id) => (0x15, account, id.shard, id.number.0, ""),
-            Self::FeedIndex(account, shard) => (FEED_INDEX_TAG, account, shard, 0, ""),
+            Self::FeedIndex(account, shard) => (0x16, account, shard, 0, ""),
             Self::PrunedFeedIndex(account, shard) => (0x17, account, shard, 0, ""),
             Self::FixFeedIndex(account, client, shard) => (0x18, account, shard, 0, client),
             Self::FixSession(account, client) => (0x19, account, no_shard, 0, client),

@@ -20,8 +20,6 @@ const PART_ID_DOMAIN: HashDomain = HashDomain::new("qcx/1/gateway-part-id");
 /// Ends the metadata of a tag in a home shard that has all IDs. Release 0.2.0 ignores whitespace
 /// after the JSON value, but would not decode another element.
 pub const HOME_SHARD_SUFFIX: char = ' ';
-/// Ends the metadata of a tag whose ID was claimed in another shard.
-pub const CLAIMED_SUFFIX: char = '\t';
 
 /// Returns an action of `authorizer` that is always rejected.
 pub fn create_carrier(authorizer: Authorizer) -> Action {

@@ -3,7 +3,7 @@
 
 use super::command::{Command, Source};
 use super::database::{Database, split_value};
-use super::keys::{FEED_INDEX_TAG, KNOWN_SHARD_TAG, Key, get_marker_tag};
+use super::keys::{Key, get_marker_tag};
 use super::label::Label;
 use super::state::{Binding, EventLabel};
 use super::store::Store;
@@ -126,10 +126,6 @@ fn import_store(
 fn import_entry(store: &mut Store, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
     match Key::decode_prunable(key) {
         _ if FIX_KEY_TAGS.contains(&key[0]) => store.insert_encoded(key, value),
-        _ if key[0] == FEED_INDEX_TAG => {
-            let key = [&[KNOWN_SHARD_TAG], &key[1..]].concat();
-            store.insert_encoded(&key, &codec::encode(&None::<ShardId>));
-        }
         Some((account, key @ Key::Request(_, id))) => {
             let label = match codec::decode(value)? {
                 BindingV1::Active { command, source, shard, event, .. } => {

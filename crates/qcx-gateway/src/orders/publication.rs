@@ -4,7 +4,7 @@ use super::entry::OrderEntry;
 use super::keys::{Key, UNPUBLISHED_ID_TAG, encode_account_prefix};
 use super::label::{CARRIER_ACTION, ImportedEvent, Label};
 use super::state::Binding;
-use crate::error::{ApiResult, StoreError};
+use crate::error::StoreError;
 use futures_util::future::join_all;
 use qcx_protocol::AccountId;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ impl OrderEntry {
         }
         // That release's events have no tags, so no shard would recognize their repetitions.
         tokio::time::sleep(IMPORTED_REQUEST_LIFETIME).await;
-        while let Err(error) = self.read_imported_outcomes(account).await {
+        while let Err(error) = self.read_all_feeds(account).await {
             tracing::warn!(%account, error.message, "cannot read the outcomes of imported requests");
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
@@ -55,11 +55,6 @@ impl OrderEntry {
         }
         tracing::info!(%account, "published all imported client order IDs");
         Ok(())
-    }
-
-    async fn read_imported_outcomes(&self, account: AccountId) -> ApiResult<()> {
-        self.determine_home_shard(account).await?;
-        self.read_all_feeds(account).await.map(drop)
     }
 
     /// Returns the venue's refusal, if there is one. A request that never executed is dropped.

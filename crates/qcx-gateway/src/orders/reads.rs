@@ -5,7 +5,7 @@ use super::entry::OrderEntry;
 use super::keys::Key;
 use super::report::OrderState;
 use super::state::{Binding, describe_unknown_order, describe_unknown_outcome};
-use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
+use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::{OrderId, iter_shards};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -28,51 +28,13 @@ impl OrderEntry {
             return Err(ClientError::Input(InputError::UnknownShard(shard)).into());
         }
         let synchronize = async {
-            let summary = self.synchronize_feed(account, shard).await?;
-            // The venue gives an unauthorized key the same answer as for an unregistered account.
-            // The feed of the home shard tells which shards the account has used.
-            if summary.is_none() {
-                self.determine_home_shard(account).await?;
-                let home = self.lock_state(account).home.expect("the home shard is determined");
-                let feed = self.get_feed(account, home.shard);
-                feed.wait_until(|_| feed.has_caught_up()).await;
-                if self.is_known_shard(account, shard)? {
-                    return self.synchronize_feed(account, shard).await;
-                }
-            }
-            Ok(summary)
-        };
-        self.limit_read_time(shard, synchronize).await
-    }
-
-    /// Like `synchronize_shard`, but it also returns `None` if the key has never read the shard.
-    pub(super) async fn synchronize_feed(
-        &self,
-        account: AccountId,
-        shard: ShardId,
-    ) -> ApiResult<Option<AccountSummary>> {
-        let synchronize = async {
             let Some(summary) = self.read_summary(account, shard).await? else { return Ok(None) };
             let feed = self.get_feed(account, shard);
             self.activate_feed(account, shard);
             feed.wait_until(|index| index >= summary.feed_index).await;
             Ok(Some(summary))
         };
-        self.limit_read_time(shard, synchronize).await
-    }
-
-    fn is_known_shard(&self, account: AccountId, shard: ShardId) -> Result<bool, StoreError> {
-        let key = Key::KnownShard(account, shard);
-        Ok(self.is_registered(account, shard)
-            || self.read_record::<Option<ShardId>>(account, key)?.is_some())
-    }
-
-    async fn limit_read_time<T>(
-        &self,
-        shard: ShardId,
-        read: impl Future<Output = ApiResult<T>>,
-    ) -> ApiResult<T> {
-        tokio::time::timeout(self.timeout, read).await.unwrap_or_else(|_| {
+        tokio::time::timeout(self.timeout, synchronize).await.unwrap_or_else(|_| {
             let message = format!("the account feed of shard {shard} could not be read in time");
             Err(ErrorCode::Unavailable.with_message(message))
         })
@@ -83,7 +45,8 @@ impl OrderEntry {
         account: AccountId,
         shard: ShardId,
     ) -> ApiResult<Option<AccountSummary>> {
-        if !self.is_known_shard(account, shard)? && self.read_feed_index(account, shard).await? == 0
+        if !self.is_registered(account, shard)
+            && !self.read_feed_status(account, shard).await?.is_registered
         {
             return Ok(None);
         }

@@ -24,7 +24,7 @@ impl Receipts {
         Self { sdk_config, timeout, lookup_permits }
     }
 
-    pub(super) async fn fetch_receipt(
+    async fn fetch_receipt(
         &self,
         orders: &OrderEntry,
         account: AccountId,

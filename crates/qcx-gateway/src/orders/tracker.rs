@@ -4,9 +4,7 @@
 
 use super::home_shard::HomeShard;
 use super::keys::Key;
-use super::label::{
-    CARRIER_ACTION, CLAIMED_SUFFIX, HOME_SHARD_SUFFIX, ImportedEvent, Label, is_part_id,
-};
+use super::label::{CARRIER_ACTION, HOME_SHARD_SUFFIX, ImportedEvent, Label, is_part_id};
 use super::queue::Reply;
 use super::report::*;
 use super::state::{Binding, EventLabel, State, StoredRequest, find_event_order, find_terms};
@@ -152,8 +150,6 @@ impl<'a> Tracker<'a> {
         if metadata.ends_with(HOME_SHARD_SUFFIX) {
             let shard = self.update.receipt_id.shard;
             self.state.set_home_shard(HomeShard { shard, has_all_ids: true });
-        } else if metadata.ends_with(CLAIMED_SUFFIX) && self.state.home.is_none() {
-            self.state.store.insert(Key::HasClaimedId(self.state.account), &());
         }
     }
 
@@ -212,10 +208,6 @@ impl<'a> Tracker<'a> {
     fn import_label(&mut self, label: Label) -> Result<(), StoreError> {
         let Some(ImportedEvent { number, order, feed_index }) = label.import else { return Ok(()) };
         let account = self.state.account;
-        if let Some(shard) = label.get_claimed_shard() {
-            let home_shard = Some(self.update.receipt_id.shard);
-            self.state.store.insert(Key::KnownShard(account, shard), &home_shard);
-        }
         if self.state.is_bound(&label.client_order_id)? {
             return Ok(());
         }
