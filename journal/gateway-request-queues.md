@@ -22,7 +22,7 @@ event of the same batch may target a provisional number. A repetition is a call 
 deadline; the shard's tag check replaces the gateway's merging of calls, so a conflict always names an executed request.
 
 The first version also kept REST requests in one queue, and sent one batch of claims at a time. Under a mixed load, answers then took
-about four times as long as the SDK's. REST requests have no order, so they now use several queues, and claims are pipelined.
+about four times as long as the SDK's, although [a slow feed](bugs/gateway-rebuild-stalls-orders.md) contributed. REST requests have no order, so they now use several queues, and claims are pipelined.
 
 ## Refusals
 

@@ -125,6 +125,7 @@ test("two gateways that receive the same requests at once execute each once", as
   const pairs = ["BTC-USD", "SOL-USD"];
   const placeOrder = (target, pair) => target.placeOrder("reused", "buy", "1", "1", { pair });
   const answers = await Promise.all(pairs.map((pair, index) => placeOrder(venues[index], pair)));
+  assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
   for (const target of venues) {
     await listDollars(target);
     for (const [index, { httpStatus, receipt_id }] of answers.entries()) {

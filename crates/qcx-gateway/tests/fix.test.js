@@ -75,6 +75,11 @@ test("a fill that races with a replace cannot exceed OrderQty", async (context) 
 
   await sendConcurrently(`35=G|11=c|41=a|${ASK}|44=101|38=9`, `35=G|11=d|41=c|${ASK}|44=102|38=8`);
   await seller.assertExchange(null, "150=5|11=c|38=9|14=4|151=5", "150=5|11=d|38=8|14=4|151=4");
+
+  // A replace in a later batch than its order accounts for the fill.
+  await venue.placeOrder("second-bid", "buy", "100", "4");
+  await sendConcurrently(`35=D|11=e|${ASK}|44=100|38=10`, `35=G|11=f|41=e|${ASK}|44=101|38=10`);
+  await seller.assertExchange(null, "150=0", "150=F|14=4", "150=5|11=f|38=10|14=4|151=6");
 });
 
 test("fills that the client or the gateway missed are resent", async (context) => {

@@ -194,3 +194,56 @@ test("a mass cancel that is resent ignores the shards without the account", asyn
   for (const state of ["closed", "open"]) venue.proxy.setState(state);
   await client.assertAnswers("35=r|531=7|533=1");
 });
+
+test("a mass cancel that reaches a replaced listing is rejected", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  const client = new FixClient(lagging);
+  await client.assertLogon("141=Y", "35=A");
+  await lagging.placeOrder("first", "sell", "100", "1");
+  lagging.proxy.setState("stalled");
+  client.sendMessage("q", "11=all|530=7");
+  await client.assertExchange("1", "112=queued", "35=0");
+  venue.runCommand("admin set-tick-size BTC-USD 1");
+  venue.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
+  lagging.proxy.setState("open");
+  await client.assertAnswers("35=j|380=4");
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=0");
+  await client.assertExchange("q", "11=new|530=7", "35=r|531=7|533=1");
+});
+
+test("a repetition may state or omit the default time in force", async (context) => {
+  const venue = await Venue.start(context);
+  const placeAsk = (id, time_in_force) =>
+    venue.placeOrder(id, "sell", "100", "1", { time_in_force });
+  for (const [first, second] of [
+    ["gtc", undefined],
+    [undefined, "gtc"],
+  ]) {
+    await placeAsk(`${first}`, first);
+    assertIncludes(await placeAsk(`${first}`, second), { duplicate: true });
+    assertIncludes(await placeAsk(`${first}`, "ioc"), { httpStatus: 409 });
+  }
+});
+
+test(
+  "known issue: unknown_order covers another gateway's attempt",
+  { todo: true },
+  async (context) => {
+    const venue = await Venue.start(context);
+    const lagging = await addProxiedGateway(context, venue);
+    const [stream, params] = [await lagging.openStream(SELLER), { client_order_id: "cancel" }];
+    lagging.proxy.setState("stalled");
+    stream.sendCall("place_order", createOrder("ask", "sell", "100", "1"));
+    const id = stream.sendCall("cancel_order", params, "client:ask");
+    await waitUntilQueued(stream);
+    const { error } = await venue.sendRequest(
+      SELLER,
+      "DELETE",
+      "orders/client:ask?client_order_id=cancel",
+    );
+    lagging.proxy.setState("open");
+    const [{ result }] = await waitForAnswers(stream, [id]);
+    assert(!(error?.code === "unknown_order" && result));
+  },
+);

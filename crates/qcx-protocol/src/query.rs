@@ -62,6 +62,14 @@ pub enum Query {
 }
 
 impl Query {
+    /// The number of accounts that the query names, by which a node meters it.
+    pub fn count_accounts(&self) -> usize {
+        match self {
+            Self::OwnerKeys { accounts, .. } | Self::Registrations(accounts) => accounts.len(),
+            _ => self.iter_keys().count(),
+        }
+    }
+
     /// The keys that must be logged in.
     pub fn iter_keys(&self) -> impl Iterator<Item = &PublicKey> {
         let (key, readers) = match self {

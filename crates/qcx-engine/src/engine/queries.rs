@@ -71,7 +71,8 @@ impl ShardEngine {
                 Ok(QueryResult::FeedIndexes(readers.iter().map(get_index).collect()))
             }
             Query::Registrations(ref accounts) => {
-                let flags = accounts.iter().map(|&account| self.find_account(account).is_some());
+                let has_owner = |index| self.accounts[index].owner_key.is_some();
+                let flags = accounts.iter().map(|&id| self.find_account(id).is_some_and(has_owner));
                 Ok(QueryResult::Registrations(flags.collect()))
             }
             Query::OwnerKeys { ref key, ref accounts } => {

@@ -46,7 +46,7 @@ impl State {
         };
         let fingerprint = command.compute_fingerprint();
         let stored = match binding {
-            Binding::Active(stored) if stored.fingerprint == fingerprint => Some(stored),
+            Binding::Active(stored) if command.has_fingerprint(stored.fingerprint) => Some(stored),
             Binding::Expired { receipt_id, .. } => {
                 return Err(describe_expired_request(id, receipt_id));
             }

@@ -101,6 +101,19 @@ impl Command {
         u64::from_le_bytes(FINGERPRINT_DOMAIN.hash_value(canonical).0.as_chunks().0[0])
     }
 
+    /// Whether `fingerprint` is this command's, with its default time in force stated or omitted.
+    pub fn has_fingerprint(&self, fingerprint: u64) -> bool {
+        let mut equivalent = self.clone();
+        if let Self::Place(terms) | Self::Amend { terms, .. } = &mut equivalent {
+            let default = terms.order_type.get_default_time_in_force();
+            terms.time_in_force = match terms.time_in_force {
+                None => Some(default),
+                stated => stated.filter(|&value| value != default),
+            };
+        }
+        [self, &equivalent].iter().any(|command| command.compute_fingerprint() == fingerprint)
+    }
+
     /// Whether the command only lowers exposure.
     pub fn is_cancellation(&self) -> bool {
         use Command::*;
@@ -209,6 +222,15 @@ pub struct Source {
     pub protocol: Protocol,
 }
 
+impl OrderType {
+    fn get_default_time_in_force(self) -> TimeInForce {
+        match self {
+            Self::Limit => TimeInForce::Gtc,
+            Self::Market => TimeInForce::Ioc,
+        }
+    }
+}
+
 impl OrderTerms {
     /// Returns the order that is sized by `amount` instead of `quantity`, if the terms permit that.
     pub fn into_quote_buy(self, amount: Amount) -> Option<Command> {
@@ -234,9 +256,10 @@ impl OrderTerms {
 
     pub fn to_order(&self, pair: &Pair) -> ApiResult<Order> {
         let fail = |message| Err(ErrorCode::InvalidRequest.with_message(message));
-        let (price, default) = match (self.order_type, self.price) {
-            (OrderType::Limit, Some(price)) => (Some(count_ticks(pair, price)?), TimeInForce::Gtc),
-            (OrderType::Market, None) => (None, TimeInForce::Ioc),
+        let default = self.order_type.get_default_time_in_force();
+        let price = match (self.order_type, self.price) {
+            (OrderType::Limit, Some(price)) => Some(count_ticks(pair, price)?),
+            (OrderType::Market, None) => None,
             (OrderType::Limit, None) => return fail("a limit order requires a price"),
             (OrderType::Market, Some(_)) => return fail("a market order must not have a price"),
         };

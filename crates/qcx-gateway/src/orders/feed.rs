@@ -2,6 +2,7 @@
 
 use super::entry::OrderEntry;
 use super::keys::Key;
+use super::label::CARRIER_ACTION;
 use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
 use super::state::find_terms;
 use super::tracker::Tracker;
@@ -26,6 +27,8 @@ fn needs_listings(record: &Record, shard: ShardId, directory: &MarketDirectory) 
     let pair = match record {
         Record::Executed { outcome: Outcome::Rejected(RejectReason::PairDelisted), .. }
         | Record::OrderRemoved { cause: RemovalCause::PairDelisted, .. } => return true,
+        // Its pair is listed in at most one shard.
+        Record::Executed { event, .. } if event.action == CARRIER_ACTION => None,
         Record::Executed { event, .. } => match event.action {
             Action::Reduce { pair, .. } | Action::CancelAll { pair } => Some(pair),
             Action::Deposit { asset, .. }
@@ -243,5 +246,28 @@ impl ReportStream {
             }
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::event::Event;
+    use qcx_protocol::{OrderNumber, PairId};
+
+    #[test]
+    fn carrier_needs_no_listing() {
+        let vectors = include_str!("../../../qcx-protocol/tests/vectors/protocol.json");
+        let vectors: serde_json::Value = serde_json::from_str(vectors).unwrap();
+        let genesis = vectors.pointer("/genesis").unwrap().to_string();
+        let directory = MarketDirectory::from_genesis(&serde_json::from_str(&genesis).unwrap());
+        for (action, expected) in
+            [(CARRIER_ACTION, false), (Action::CancelAll { pair: PairId(0) }, true)]
+        {
+            let event = Event { number: OrderNumber(1), action };
+            let outcome = Outcome::Rejected(RejectReason::UnknownPair);
+            let record = Record::Executed { sequence: 1, event, outcome };
+            assert_eq!(needs_listings(&record, ShardId(9), &directory), expected);
+        }
     }
 }

@@ -86,6 +86,7 @@ impl OrderEntry {
         let pairs = results.iter().map(|(pair, _)| (pair.shard, pair.pair)).collect();
         let (mut cancelled_count, mut has_executed) = (0, false);
         let (mut rejection, mut refusal, mut missing_registration) = (None, None, None);
+        let mut delisted_names = BTreeSet::new();
         for (pair, result) in results {
             let add_pair = |error: ApiError| ApiError {
                 message: format!("{}: {}", pair.name, error.message),
@@ -94,7 +95,9 @@ impl OrderEntry {
             match result.map_err(add_pair) {
                 Ok(completion) => cancelled_count += completion.cancelled_count.unwrap_or(0),
                 // Delisting has removed the pair's orders.
-                Err(ApiError { reason: Some(RejectReason::PairDelisted), .. }) => {}
+                Err(ApiError { reason: Some(RejectReason::PairDelisted), .. }) => {
+                    delisted_names.insert(pair.name.clone());
+                }
                 Err(error) if error.code == ErrorCode::Rejected => rejection = Some(error),
                 Err(error) if error.code == ErrorCode::Unknown => return Err(error),
                 Err(error) => {
@@ -130,6 +133,12 @@ impl OrderEntry {
         let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
         let end = self.execute_request(principal, protocol, request, options);
         end.await.map_err(describe_incomplete)?;
+        // A pair's part executes once, so it never reaches the listing after a tick change.
+        let is_relisted = |order: &OrderState| delisted_names.contains(&*order.pair);
+        if let Some(order) = self.list_open_orders(principal.account, None, 1, is_relisted).pop() {
+            let message = format!("{}: the pair has a new listing; send a new request", order.pair);
+            return Err(ErrorCode::Rejected.with_message(message));
+        }
         rejection.map_or(Ok(cancelled_count), Err)
     }
 

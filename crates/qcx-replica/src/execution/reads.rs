@@ -73,7 +73,7 @@ fn estimate_cost(query: &Query) -> VirtualTime {
 }
 
 fn compute_weight(read: &Read) -> usize {
-    1 + read.query.iter_keys().count() / KEYS_PER_WAITING_READ
+    1 + read.query.count_accounts() / KEYS_PER_WAITING_READ
 }
 
 #[derive(Default)]

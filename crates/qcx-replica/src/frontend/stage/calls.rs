@@ -52,7 +52,7 @@ impl Frontend {
         now: Timestamp,
     ) -> Result<GroupId, RefusalCause> {
         let group = self.route_call(connection, read.shard, read.query.iter_keys(), now)?;
-        self.charge_calls(connection, read.query.iter_keys().count() / READ_KEYS_PER_CALL, now);
+        self.charge_calls(connection, read.query.count_accounts() / READ_KEYS_PER_CALL, now);
         self.admission.check_upper_time_bound(group, read.min_time, now)?;
         Ok(group)
     }
