@@ -1,6 +1,6 @@
 //! The table `balances`: the state that one header certifies.
 
-use crate::output::{RowBuffer, TableWriter};
+use crate::output::{Encoding, RowBuffer, TableWriter};
 use crate::row::{Position, define_row};
 use crate::{ExportError, ExportRequest, Table, replay_history};
 use qcx_client::MarketDirectory;
@@ -36,6 +36,7 @@ pub fn write_balances(
     audit: &Audit,
     request: &ExportRequest,
     markets: &MarketDirectory,
+    encoding: &Encoding,
     writer: &mut TableWriter,
 ) -> Result<BalanceCoverage, ExportError> {
     let (state, group_id, mut coverage) =
@@ -59,7 +60,7 @@ pub fn write_balances(
         let snapshot = engine.create_snapshot();
         let mut balances = Vec::from_iter(snapshot.iter_balances());
         balances.sort_unstable_by_key(|(account, balance)| (*account, balance.asset));
-        let mut rows = RowBuffer::new(Table::Balances, request.format);
+        let mut rows = RowBuffer::new(Table::Balances, encoding);
         for (account, Balance { asset, available, reserved }) in balances {
             let (asset, total) =
                 (markets.format_asset(shard, asset), Amount(available.0 + reserved.0));

@@ -15,7 +15,7 @@ pub use output::{Format, TableFile};
 pub use row::{format_time, get_variant_name};
 
 use batch::DecodedBatch;
-use output::{RowBuffer, TableWriter};
+use output::{Encoding, RowBuffer, TableWriter};
 use qcx_client::MarketDirectory;
 use qcx_protocol::query::{Query, QueryResult};
 use qcx_protocol::{Amount, Height, PairId, ShardId, Timestamp};
@@ -32,7 +32,7 @@ pub enum ExportError {
     Decode(#[from] qcx_protocol::codec::DecodeError),
     #[error("a certified fill in pair #{pair} of shard {shard} lacks its taker or its listing")]
     IncompleteTrade { shard: ShardId, pair: PairId },
-    #[error("{column} {value} exceeds Parquet's DECIMAL(38,18); export this table as CSV")]
+    #[error("{column} {value} exceeds Parquet's DECIMAL(38,18)")]
     DecimalOverflow { column: &'static str, value: Amount },
     #[error(transparent)]
     Parquet(#[from] parquet::errors::ParquetError),
@@ -88,8 +88,23 @@ pub fn export_group(
     request: &ExportRequest,
     mut report_progress: impl FnMut(Height),
 ) -> Result<GroupExport, ExportError> {
-    let create_writer =
-        |table| TableWriter::create(request.output_directory, table, request.format);
+    let mut encoding = Encoding { format: request.format, text_columns: Vec::new() };
+    loop {
+        // A Parquet file has one schema, so a change of a column's type restarts the export.
+        match write_tables(history, request, &encoding, &mut report_progress) {
+            Err(ExportError::DecimalOverflow { column, .. }) => encoding.text_columns.push(column),
+            result => return result,
+        }
+    }
+}
+
+fn write_tables(
+    history: &mut CertifiedHistory,
+    request: &ExportRequest,
+    encoding: &Encoding,
+    mut report_progress: impl FnMut(Height),
+) -> Result<GroupExport, ExportError> {
+    let create_writer = |table| TableWriter::create(request.output_directory, table, encoding);
     let latest = replay_history(history, history.last_height(), |_| {})?;
     let markets = collect_markets(history, &latest);
     let (mut files, mut coverage) = (Vec::new(), None);
@@ -99,7 +114,14 @@ pub fn export_group(
         let audit =
             audit.map_or_else(|| replay_history(history, end_height, &mut report_progress), Ok)?;
         let mut writer = create_writer(Table::Balances)?;
-        coverage = Some(balances::write_balances(history, &audit, request, &markets, &mut writer)?);
+        coverage = Some(balances::write_balances(
+            history,
+            &audit,
+            request,
+            &markets,
+            encoding,
+            &mut writer,
+        )?);
         files.push(writer.finish_file()?);
     }
     let tables =
@@ -107,7 +129,7 @@ pub fn export_group(
     let mut writers = tables.iter().copied().map(create_writer).collect::<Result<Vec<_>, _>>()?;
     let convert_batch = |batch| {
         let batch = DecodedBatch::decode(batch, &markets)?;
-        let buffers = tables.iter().map(|&table| encode_events(&batch, table, request.format));
+        let buffers = tables.iter().map(|&table| encode_events(&batch, table, encoding));
         Ok::<_, ExportError>((batch.header.height, buffers.collect::<Result<Vec<_>, _>>()?))
     };
     if !tables.is_empty() {
@@ -125,9 +147,9 @@ pub fn export_group(
 fn encode_events(
     batch: &DecodedBatch,
     table: Table,
-    format: Format,
+    encoding: &Encoding,
 ) -> Result<RowBuffer, ExportError> {
-    let mut rows = RowBuffer::new(table, format);
+    let mut rows = RowBuffer::new(table, encoding);
     match table {
         Table::Trades => trades::append_rows(batch, &mut rows)?,
         Table::Orders => orders::append_rows(batch, &mut rows)?,

@@ -2,7 +2,7 @@
 
 use crate::csv_format::CsvRows;
 use crate::parquet_format::{ParquetRows, ParquetWriter};
-use crate::row::{Column, Position, Row, Value};
+use crate::row::{Column, ColumnType, Position, Row, Value};
 use crate::{ExportError, Table};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -24,8 +24,18 @@ impl Format {
     }
 }
 
-fn iter_columns(table: Table) -> impl Iterator<Item = Column> + Clone {
-    Position::COLUMNS.iter().chain(table.columns()).copied()
+pub struct Encoding {
+    pub format: Format,
+    /// The columns of amounts that are written as text.
+    pub text_columns: Vec<&'static str>,
+}
+
+impl Encoding {
+    fn iter_columns(&self, table: Table) -> impl Iterator<Item = Column> + Clone {
+        Position::COLUMNS.iter().chain(table.columns()).map(|&(name, column_type)| {
+            (name, if self.text_columns.contains(&name) { ColumnType::Text } else { column_type })
+        })
+    }
 }
 
 enum EncodedRows {
@@ -40,10 +50,10 @@ pub struct RowBuffer {
 }
 
 impl RowBuffer {
-    pub fn new(table: Table, format: Format) -> Self {
-        let rows = match format {
+    pub fn new(table: Table, encoding: &Encoding) -> Self {
+        let rows = match encoding.format {
             Format::Csv => EncodedRows::Csv(Box::default()),
-            Format::Parquet => EncodedRows::Parquet(ParquetRows::new(iter_columns(table))),
+            Format::Parquet => EncodedRows::Parquet(ParquetRows::new(encoding.iter_columns(table))),
         };
         Self { rows, row_count: 0 }
     }
@@ -83,18 +93,23 @@ impl TableFile {
 }
 
 impl TableWriter {
-    pub fn create(directory: &Path, table: Table, format: Format) -> Result<Self, ExportError> {
+    pub fn create(
+        directory: &Path,
+        table: Table,
+        encoding: &Encoding,
+    ) -> Result<Self, ExportError> {
         let (mut file, path) = tempfile::NamedTempFile::new_in(directory)?.into_parts();
-        let writer = match format {
+        let writer = match encoding.format {
             Format::Csv => {
                 let mut header = CsvRows::default();
-                header.push_row(iter_columns(table).map(|(name, _)| Value::Text(name)))?;
+                header.push_row(encoding.iter_columns(table).map(|(name, _)| Value::Text(name)))?;
                 file.write_all(&header.into_bytes()?)?;
                 FileWriter::Csv(BufWriter::new(file))
             }
-            Format::Parquet => {
-                FileWriter::Parquet(Box::new(ParquetWriter::new(file, iter_columns(table))?))
-            }
+            Format::Parquet => FileWriter::Parquet(Box::new(ParquetWriter::new(
+                file,
+                encoding.iter_columns(table),
+            )?)),
         };
         Ok(Self { writer, file: TableFile { table, row_count: 0, path } })
     }

@@ -19,7 +19,7 @@ const ROWS_PER_WRITE: usize = 4096;
 
 /// The values of one column.
 struct ColumnBuffer {
-    name: &'static str,
+    column: Column,
     /// For each row: 0 for null, and 1 for a value.
     definition_levels: Vec<i16>,
     /// For each value: the integer, or its length in `bytes`.
@@ -28,8 +28,8 @@ struct ColumnBuffer {
 }
 
 impl ColumnBuffer {
-    fn new(name: &'static str) -> Self {
-        Self { name, definition_levels: Vec::new(), integers: Vec::new(), bytes: Vec::new() }
+    fn new(column: Column) -> Self {
+        Self { column, definition_levels: Vec::new(), integers: Vec::new(), bytes: Vec::new() }
     }
 
     fn push_bytes(&mut self, bytes: &[u8]) {
@@ -43,8 +43,11 @@ impl ColumnBuffer {
             Value::Null => {}
             Value::Integer(integer) => self.integers.push(integer.cast_signed()),
             Value::Time(time) => self.integers.push((time.0 / 1000).cast_signed()),
+            Value::Decimal(amount) if matches!(self.column.1, ColumnType::Text) => {
+                self.push_bytes(amount.to_string().as_bytes())
+            }
             Value::Decimal(value) if value >= DECIMAL_LIMIT => {
-                return Err(ExportError::DecimalOverflow { column: self.name, value });
+                return Err(ExportError::DecimalOverflow { column: self.column.0, value });
             }
             Value::Decimal(amount) => self.push_bytes(&amount.0.to_be_bytes()),
             Value::Text(text) => self.push_bytes(text.as_bytes()),
@@ -60,7 +63,7 @@ impl ColumnBuffer {
         properties: WriterPropertiesPtr,
     ) -> Result<(Bytes, ColumnCloseResult)> {
         let Self { definition_levels, integers, bytes, .. } =
-            std::mem::replace(self, Self::new(self.name));
+            std::mem::replace(self, Self::new(self.column));
         let (mut integers, mut bytes) = (&integers[..], Bytes::from(bytes));
         let mut pages = TrackedWrite::new(Vec::new());
         let mut writer =
@@ -94,7 +97,7 @@ pub struct ParquetRows(Vec<ColumnBuffer>);
 
 impl ParquetRows {
     pub fn new(columns: impl Iterator<Item = Column>) -> Self {
-        Self(columns.map(|(name, _)| ColumnBuffer::new(name)).collect())
+        Self(columns.map(ColumnBuffer::new).collect())
     }
 
     pub fn push_row<'a>(

@@ -3,11 +3,14 @@
 mod chain;
 
 use chain::{CONTEXTS, Chain, DEPOSIT, GROUP, create_order};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::Field;
 use qcx_export::{ExportError, ExportRequest, Format, Table, export_group};
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::tag::{Tag, TaggedAction};
 use qcx_protocol::{Amount, AssetId, Height, OrderNumber, PairId, Timestamp};
 use qcx_replica::audit::{AuditError, CertifiedHistory};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 fn export_table(
@@ -99,9 +102,9 @@ fn a_client_order_id_stays_text_in_a_spreadsheet() {
 }
 
 #[test]
-fn a_balance_of_39_digits_is_exact_in_csv_and_refused_in_parquet() {
+fn a_balance_of_39_digits_is_exact_in_csv_and_parquet() {
     let mut chain = Chain::new(1);
-    let total = Amount(10u128.pow(38) + 1);
+    let total = Amount(2 * 10u128.pow(38) + 1);
     append_action(
         &mut chain,
         1,
@@ -109,8 +112,18 @@ fn a_balance_of_39_digits_is_exact_in_csv_and_refused_in_parquet() {
     );
     assert_eq!(
         export_column(&chain, Table::Balances, 1..=2, "total")[0],
-        "100000000000000000000.000000000000000001"
+        "200000000000000000000.000000000000000001"
     );
-    let result = export_table(&chain, Table::Balances, Format::Parquet, 1..=2);
-    assert!(matches!(result, Err(ExportError::DecimalOverflow { value, .. }) if value == total));
+    for (table, name, expected, decimal_name) in [
+        (Table::Balances, "total", total, "reserved"),
+        (Table::Operations, "credit", Amount(total.0 - DEPOSIT.0), "debit"),
+    ] {
+        let bytes = export_table(&chain, table, Format::Parquet, 2..=2).unwrap();
+        let reader = SerializedFileReader::new(bytes::Bytes::from(bytes)).unwrap();
+        let row = BTreeMap::from_iter(
+            reader.get_row_iter(None).unwrap().next().unwrap().unwrap().into_columns(),
+        );
+        assert_eq!(row[name], Field::Str(expected.to_string()));
+        assert!(!matches!(row[decimal_name], Field::Str(_)));
+    }
 }
