@@ -36,17 +36,15 @@ pub fn read_table<const N: usize>(
     mut parse_row: impl FnMut([Field<'_>; N]) -> Result<(), String>,
 ) -> Result<(), WorkloadError> {
     let to_io_error = |cause| WorkloadError::Io { path: path.to_owned(), cause };
-    let mut input = encoding_rs_io::DecodeReaderBytes::new(File::open(path).map_err(to_io_error)?);
+    let text = encoding_rs_io::DecodeReaderBytes::new(File::open(path).map_err(to_io_error)?);
+    let mut input = LineFeedReader { text, previous_byte: 0 };
     let mut prefix = Vec::new();
     input.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix).map_err(to_io_error)?;
     let header = Header::find(&prefix, &columns, required_count)
         .map_err(|cause| WorkloadError::InvalidHeader { path: path.to_owned(), cause })?;
     let field_indices = columns.map(|column| header.names.iter().position(|name| name == column));
 
-    // The parser counts LF bytes. It consumes a record's LF, but stops between CR and LF.
-    let line_offset = u64::from(!prefix.contains(&b'\r'));
-    let line_end = &b"\r\n"[line_offset as usize..];
-    let mut reader = create_reader(prefix.chain(input).chain(line_end), header.separator);
+    let mut reader = create_reader(prefix.chain(input).chain(&b"\n"[..]), header.separator);
     let mut record = ByteRecord::new();
     let decimal_mark = Cell::new(None);
     while reader.read_byte_record(&mut record).map_err(|error| to_io_error(error.into()))? {
@@ -74,11 +72,40 @@ pub fn read_table<const N: usize>(
             }))
         });
         if let Err(cause) = result {
-            let line = (position.line() - line_offset).max(position.record());
+            let line = get_last_line(&reader);
             return Err(WorkloadError::InvalidRow { path: path.to_owned(), line, cause });
         }
     }
     Ok(())
+}
+
+/// Converts CR and CRLF to LF, the only line ending that the CSV parser counts.
+struct LineFeedReader<R> {
+    text: R,
+    previous_byte: u8,
+}
+
+impl<R: Read> Read for LineFeedReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let (read_count, mut kept_count) = (self.text.read(buffer)?, 0);
+            for index in 0..read_count {
+                let byte = buffer[index];
+                if [std::mem::replace(&mut self.previous_byte, byte), byte] != *b"\r\n" {
+                    buffer[kept_count] = if byte == b'\r' { b'\n' } else { byte };
+                    kept_count += 1;
+                }
+            }
+            if kept_count > 0 || read_count == 0 {
+                return Ok(kept_count);
+            }
+        }
+    }
+}
+
+/// Returns the line whose LF ended the latest record.
+fn get_last_line<R: Read>(reader: &csv::Reader<R>) -> u64 {
+    reader.position().line() - 1
 }
 
 fn create_reader<R: Read>(input: R, separator: u8) -> csv::Reader<R> {
@@ -93,7 +120,7 @@ fn is_blank(bytes: &[u8]) -> bool {
 
 fn check_record(record: &ByteRecord, header: &Header, required_count: usize) -> Result<(), String> {
     // An unclosed quote in an ignored column hides the rows up to the next quote or the file's end.
-    for field in record.iter().filter(|field| field.contains(&b'\n') || field.contains(&b'\r')) {
+    for field in record.iter().filter(|field| field.contains(&b'\n')) {
         let value_count = field.split(|&byte| byte == header.separator).count();
         if value_count >= required_count || field.ends_with(b"\n") {
             let start = String::from_utf8_lossy(&field[..field.len().min(MAX_VALUE_BYTES)]);
@@ -121,15 +148,17 @@ fn may_be_grouped(left: &[u8], right: &[u8]) -> bool {
 
 /// Fails if a row of `title`, the text above the header, has enough values to be a data row.
 fn check_title(title: &[u8], required_count: usize) -> Result<(), String> {
-    let records = SEPARATORS.map(|separator| create_reader(title, separator).into_byte_records());
-    for record in records.into_iter().flatten().flatten() {
-        let value_count = record.iter().filter(|field| !is_blank(field)).count();
-        if value_count >= required_count {
-            let line = record.position().map_or(1, csv::Position::line);
-            return Err(format!(
-                "line {line} has {value_count} values but is above the header; remove it, or move \
-                 it below the header"
-            ));
+    let mut record = ByteRecord::new();
+    for mut reader in SEPARATORS.map(|separator| create_reader(title, separator)) {
+        while let Ok(true) = reader.read_byte_record(&mut record) {
+            let value_count = record.iter().filter(|field| !is_blank(field)).count();
+            if value_count >= required_count {
+                let line = get_last_line(&reader);
+                return Err(format!(
+                    "line {line} has {value_count} values but is above the header; remove it, or \
+                     move it below the header"
+                ));
+            }
         }
     }
     Ok(())

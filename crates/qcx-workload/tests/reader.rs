@@ -2,6 +2,7 @@
 
 use qcx_protocol::event::{Action, Order, Side, TimeInForce};
 use qcx_protocol::*;
+use qcx_workload::driver::{LoadOptions, LoadTarget, run_load};
 use qcx_workload::{Workload, WorkloadError};
 
 const MARKETS: &str = "pair,base,quote,tick_size,lot_size,shard\nBTC-USD,BTC,USD,0.01,0.0001,1\n";
@@ -136,7 +137,7 @@ fn errors_name_the_file_line_value_and_cause() {
         ),
     ];
     for (original, replacement, location, cause) in cases {
-        for line_ending in ["\n", "\r\n"] {
+        for line_ending in ["\n", "\r\n", "\r"] {
             let modify =
                 |text: &str| text.replace(original, replacement).replace('\n', line_ending);
             let message = read_modified(modify).unwrap_err().to_string();
@@ -157,4 +158,26 @@ fn maps_pairs_and_assets_to_a_genesis_by_name() {
     let workload = workload.map_to_genesis(&genesis).unwrap();
     assert!(workload.rows.iter().all(|row| row.pair == PairId(1)));
     assert_eq!([0, 1].map(|index| workload.deposits[index].asset), [AssetId(0), AssetId(2)]);
+}
+
+#[test]
+fn load_clients_verify_the_committee_changes_of_their_target() {
+    let genesis = testing::create_test_genesis(2, 1);
+    let nodes = OperatorId::ALL.map(|operator| topology::NodeAddress {
+        operator,
+        groups: vec![GroupId(0)],
+        client_address: String::new(),
+        peer_address: String::new(),
+    });
+    let (seat, operator) = (OperatorId::ALL[0], genesis.operators[0].clone());
+    let change = committee::CommitteeChange { epoch: 1, seat, operator };
+    let target = LoadTarget {
+        genesis: &genesis,
+        topology: &topology::Topology { nodes: nodes.into() },
+        committee_changes: &[committee::CertifiedCommitteeChange { change, signatures: vec![] }],
+        custodian_keys: &[0, 1].map(|index| testing::derive_test_key("custodian", index)),
+    };
+    let workload = read_modified(str::to_owned).unwrap();
+    let error = run_load(&workload, &target, &LoadOptions::default(), |_| {}).err().unwrap();
+    assert!(error.to_string().contains("committee_changes must verify"), "{error}");
 }

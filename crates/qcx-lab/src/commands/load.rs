@@ -80,8 +80,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let start_at = Timestamp::ZERO + Duration::from_secs(arguments.start_at);
     let share = Some(LoadShare { index: share_index, count: share_count, start_at });
     let options = LoadOptions { share, ..arguments.driver.to_load_options(&source) };
-    let target =
-        LoadTarget { genesis: &genesis, topology: &topology, custodian_keys: &custodian_keys };
+    let target = LoadTarget {
+        genesis: &genesis,
+        topology: &topology,
+        committee_changes: &[],
+        custodian_keys: &custodian_keys,
+    };
     let result = run_load(&workload, &target, &options, print_finished_phase)?;
     let (rate, latency) = (result.compute_events_per_second(), result.summarize_latency());
     println!("share {share_index}, unchecked: {rate:.0} events/s, {latency}");

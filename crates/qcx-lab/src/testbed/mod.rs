@@ -173,7 +173,7 @@ impl Testbed {
         self.cluster.start()?;
         let (genesis, topology) = (&self.cluster.genesis.clone(), &self.client_topology.clone());
         let custodian_keys = &self.cluster.load_authority_keys(AuthorityRole::Custodian)?;
-        let target = LoadTarget { genesis, topology, custodian_keys };
+        let target = LoadTarget { genesis, topology, committee_changes: &[], custodian_keys };
         let mut callback_result = Ok(());
         // Otherwise the nodes' threads would always preempt the load threads.
         qcx_node::Priority::CommitPath.apply_to_current_thread()?;

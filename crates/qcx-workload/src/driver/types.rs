@@ -2,6 +2,7 @@
 
 use super::LatencySummary;
 use qcx_client::{ClientConfig, InputError};
+use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::request::MAX_EVENTS_PER_REQUEST;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
@@ -19,6 +20,8 @@ use std::time::Duration;
 pub struct LoadTarget<'a> {
     pub genesis: &'a Genesis,
     pub topology: &'a Topology,
+    /// See `ClientConfig::committee_changes`.
+    pub committee_changes: &'a [CertifiedCommitteeChange],
     /// A threshold of the custodians. They approve the registrations and deposits.
     pub custodian_keys: &'a [SecretKey],
 }

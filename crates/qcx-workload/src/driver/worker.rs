@@ -116,6 +116,7 @@ impl<'a> Worker<'a> {
                 max_events_per_request: options.max_events_per_request,
                 max_requests_in_flight: options.max_requests_in_flight,
                 connects_on_demand: true,
+                committee_changes: target.committee_changes.to_vec(),
                 seed: self.get_client_id(client).into(),
                 ..ClientConfig::default()
             };

@@ -62,9 +62,11 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         thread_count,
         ..LoadOptions::default()
     };
+    let committees = context.load_committees(session.genesis())?;
     let target = LoadTarget {
         genesis: session.genesis(),
         topology: &context.load_topology()?,
+        committee_changes: committees.changes(),
         custodian_keys: &custodian_keys,
     };
     // The bar is drawn only if standard error is a terminal.
