@@ -11,8 +11,7 @@ trade-only key signed the event or the leaf was full; the SDK then fetches it. T
 between the two. Python also expected a bot on actions that cannot have one. Both gave a bot conflicts with its own events,
 which a model-run check of clients' records found. `test_calls_of_a_bot_do_not_conflict_with_themselves` covers them.
 
-**Cost.** A repeat can need a second lookup. Two trade-only keys that have the same number and content in flight together
-still both succeed, because neither receives the bot.
+**Cost.** A repeat can need a second lookup. Events that are in flight together have [their own entry](clients-concurrent-bots-both-succeed.md).
 
 **Test.** `qcx/tests/sdk/repeats.rs`, `concurrent_event_of_another_bot_is_flagged` in
 `qcx-client/tests/scripted/submissions.rs`, and `test_number_of_another_bot_is_a_conflict` in Python.

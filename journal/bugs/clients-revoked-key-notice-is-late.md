@@ -11,3 +11,4 @@ each read makes an idle group commit a block.
 grows, by 2 s for each 256.
 
 **Test.** `revocation_ends_a_feed_within_ten_seconds_among_many_others` in `qcx-client/tests/scripted/feeds.rs`.
+`known_issue_revocation_notice_is_late_beyond_the_polled_feeds` shows the rest. Without a limit on polls, a large gateway would flood the nodes; a notice from the node needs a message that released clients cannot decode.

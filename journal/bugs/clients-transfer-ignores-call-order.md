@@ -8,6 +8,6 @@
 timeout removes it.
 
 **Cost.** While a destination is stalled, the same client's later withdrawals and key changes for that account and source wait
-until the transfer times out. In Python, the first transfer to an unknown pair still takes its position after the search for that name.
+for [half of their timeout](clients-stalled-destination-blocks-withdrawal.md). In Python, the first transfer to an unknown pair still takes its position after the search for that name.
 
 **Test.** `test_transfer_keeps_its_position_among_withdrawals` in `clients/python/tests/test_funds.py`.

@@ -12,3 +12,4 @@ margin covers clock skew. A number that is known to be new is never flagged that
 lack the flag: the executed record does not name its request.
 
 **Test.** `resubmission_is_flagged_after_a_retry_and_with_two_signatures` in `qcx-client/tests/scripted/submissions.rs`.
+`known_issue_repeat_in_flight_with_its_original_is_not_flagged` shows the rest.

@@ -8,4 +8,6 @@
 
 **Still open.** The time grows with the history, so the client needs a timeout that is long enough. Merging the largest files would bound it, at the cost of rewriting archived data; that was not built.
 
-**Test.** `search_for_an_outcome_times_out_only_without_progress`.
+It would also break the rule that a node deletes nothing in the archive. A filter for each file would only lower the slope.
+
+**Tests.** `search_for_an_outcome_times_out_only_without_progress` and `known_issue_index_file_count_grows_with_the_history`.

@@ -7,6 +7,6 @@ statement later, and nothing in the verifier's input says when. Key-evolving sig
 `qcx verify` reports retired signers once it knows a later committee, and a custodian's `--key` confirms a withdrawal in the venue's history.
 
 **Revocation.** An approval covers one event number, and a number executes once, so the approvers revoke it by using that number for an event that is rejected. A new action would do no more.
-The procedure is now in the manual. It has no command for a `collect-fees`, whose number belongs to the receiving account.
+The procedure is now in the manual. The number of a `collect-fees` belongs to the receiving account, so its revocation needs one edit of the unsigned file (`fee_collection_is_revoked_in_its_receiving_account`).
 
-**Test.** `using_the_id_of_a_proposal_revokes_its_approvals`.
+**Tests.** `using_the_id_of_a_proposal_revokes_its_approvals` and `known_issue_retired_keys_forge_a_receipt_for_an_offline_verifier`.

@@ -8,4 +8,5 @@ feeds have no gaps. It could raise `protocol_version`, which gives a clear error
 **What this release does about it.** Its new wrappers are not recorded, so feeds keep their former records. A deposit for another owner key first got its own reason for the rejection. That would have
 stalled the feed of an uninvolved owner on 0.2.0, so it now uses `already_registered`. Only an account whose transfer is refunded gets records that 0.2.0 cannot decode.
 
-There is no test, because the suites do not build released clients.
+**Test.** The suites do not build released clients. The current one decodes every record that exists, but would treat one of a later release in the same way, which
+`known_issue_feed_stalls_at_a_record_of_a_later_release` shows.

@@ -17,3 +17,6 @@ after its successors. Dropping only unsent events leaves the same loop among the
 
 **Tests.** `busy_account_resumes_after_an_outage_longer_than_its_timeout` and `event_with_a_shared_deadline_fails_no_earlier_than_its_own`
 in `qcx-client/tests/scripted/recovery.rs`.
+
+**Still open.** `known_issue_short_timeout_keeps_a_busy_account_failing_after_an_outage` shows the loop with a timeout of twice the latency. Longer intervals would only move the
+limit, and would take that time from the retries of every event.

@@ -4,7 +4,7 @@
 
 **Cause.** A registration did not count as a change of the owner key.
 
-**Fix.** It does now. The command line signs a registration with its time of proposal, in an `Action::Conditional`. Under rules version 3, one without that time counts from its execution.
+**Fix.** It does now. The command line signs a registration with its time of proposal, in an `Action::Conditional`. One without that time first counted from its execution, which was [a new bug](venue-earlier-registration-supersedes-key-replacement.md).
 Using the execution time for all was the first idea, but then a pending registration of a stolen key could be sent just before the key's replacement, and supersede it.
 
 With only that change, the old file still registered its key in the shards that lacked the customer. `qcx submit` now sends a replacement to such shards last, and only if no shard reports it

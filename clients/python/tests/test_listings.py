@@ -95,3 +95,15 @@ async def test_subscriptions_do_not_stay_on_a_replaced_listing(cluster, client, 
         while prices[-1] == 100:
             prices.append((await anext(feed)).changes[0].price)
         assert prices == [100, 100, Decimal("100.5")]
+
+
+async def test_listing_read_and_opening_of_a_feed_share_one_timeout(cluster, client, maker):
+    await client.get_market(PAIR)
+    client._session.start_timeout = lambda: lambda: 0  # The listing read has used the timeout.
+    cluster.signal_nodes(SIGSTOP, 0, 1, 2, 3)
+    try:
+        with pytest.raises(qcx.UnavailableError):
+            async with asyncio.timeout(30), maker.open_feed(PAIR):
+                pass
+    finally:
+        cluster.signal_nodes(SIGCONT, 0, 1, 2, 3)

@@ -126,6 +126,7 @@ impl Client {
     ) -> PyResult<Self> {
         let config = ClientConfig {
             committee_changes: decode_argument(committee_changes)?,
+            chains_across_authorizers: true,
             connects_on_demand: true,
             // A Python call ends at its timeout.
             expiry_check_timeout: Duration::ZERO,

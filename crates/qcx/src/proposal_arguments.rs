@@ -16,6 +16,7 @@ use qcx_cluster::{AuthorityRole, list_authority_key_paths};
 use qcx_config::KeyFile;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::genesis::Authority;
+use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::*;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,19 +29,29 @@ pub fn get_current_time() -> Timestamp {
     Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
+/// Returns the `proposed_at` for an `action` that may be proposed while no shard answers.
+fn choose_offline_time(
+    action: &Action,
+    local_time: Timestamp,
+    expires_at: Timestamp,
+) -> Option<Timestamp> {
+    match action.get_untagged() {
+        // With `expires_at`, these would win over a later key replacement or a later full halt.
+        Action::Register { .. }
+        | Action::SetVenueStatus { status: MarketStatus::CancelOnly, .. } => Some(local_time),
+        // The shard limits it to the time of execution.
+        _ => is_restriction(action).then_some(expires_at),
+    }
+}
+
 /// `time` is consensus time. A wrong local clock would reorder the venue's decisions.
 fn set_proposal_time(
     mut action: Action,
     time: Option<Timestamp>,
+    local_time: Timestamp,
     expires_at: Timestamp,
 ) -> Result<Action> {
-    // Offline, a registration, a halt and a freeze count as proposed when they execute.
-    if time.is_none()
-        && let registration @ Action::Register { .. } = action.get_untagged()
-    {
-        return Ok(registration.clone());
-    }
-    let time = time.or(is_restriction(&action).then_some(expires_at));
+    let time = time.or_else(|| choose_offline_time(&action, local_time, expires_at));
     if let Some(proposed_at) = get_proposal_time_mut(&mut action) {
         *proposed_at = time.ok_or_else(|| {
             Failure::new(
@@ -143,11 +154,12 @@ impl ProposalArguments {
     fn create_file(&self, session: &Session, actions: Vec<ProposedAction>) -> Result<ProposalFile> {
         let (authority, time) = self.fetch_venue_state(session, &actions)?;
         let first_id = self.event.id.unwrap_or_else(|| session.client.allocate_number());
-        let expires_at = get_current_time() + self.lifetime;
+        let local_time = get_current_time();
+        let expires_at = local_time + self.lifetime;
         let genesis_directory = MarketDirectory::from_genesis(session.genesis());
         let (directory, mut unused_ids) = (session.client.get_directory(), BTreeMap::new());
         let proposals = actions.into_iter().map(|(shard, account, action)| {
-            let action = set_proposal_time(action, time, expires_at)?;
+            let action = set_proposal_time(action, time, local_time, expires_at)?;
             let ids = unused_ids.entry((shard, account)).or_insert(first_id.0..=u64::MAX);
             let number = OrderNumber(ids.next().context("--id is too high for consecutive IDs")?);
             Ok(Proposal {

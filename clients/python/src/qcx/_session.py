@@ -64,10 +64,11 @@ class Session:
         return lambda: max(0, deadline - time.monotonic())
 
     @asynccontextmanager
-    async def limit_reads(self, pair: str) -> AsyncIterator[None]:
+    async def limit_reads(self, pair: str, timeout: float | None = None) -> AsyncIterator[None]:
         """Makes the reads of one call share the timeout. They must have no effect."""
+        timeout = self._timeout if timeout is None else timeout
         try:
-            async with asyncio.timeout(self._timeout + _TIMEOUT_MARGIN_SECONDS):
+            async with asyncio.timeout(timeout + _TIMEOUT_MARGIN_SECONDS):
                 yield
         except TimeoutError:
             error = _native.NativeError("unavailable", "no answer arrived within the timeout")

@@ -301,13 +301,13 @@ class Account:
         self, pair: str, *, first_index: int | None = None
     ) -> AsyncIterator[AccountFeed]:
         """Follows the account in the shard of `pair` from `first_index`, by default from now."""
-        shard = await self._session.find_shard(pair)
+        get_timeout, shard = self._session.start_timeout(), await self._session.find_shard(pair)
         check_first_index(first_index)
         token = self._session.bridge.client.start_account_feed(
             self._account_index, shard, first_index
         )
         with closing(AccountFeed(self._session, token, self._describe_shard(shard))) as feed:
-            await feed.wait_until_open()
+            await feed.wait_until_open(pair, get_timeout())
             yield feed
 
     async def _start_in_order(
@@ -351,7 +351,8 @@ class Account:
         )
         execution = await session.convert_execution(location)
         if not is_conflict and execution.action != action:
-            await session.catalog.load_shard(market.shard)
+            async with session.limit_reads(pair, get_timeout()):
+                await session.catalog.load_shard(market.shard)
             is_conflict = execution.action not in self._list_variants(market, build_action)
         if is_conflict:
             raise NumberConflictError(execution)

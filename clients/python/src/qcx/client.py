@@ -91,6 +91,7 @@ class Client:
     ) -> AsyncIterator[MarketFeed]:
         """Follows the trades and book changes of `pair` from `first_index`, by default from now."""
         check_first_index(first_index)
+        get_timeout = self._session.start_timeout()
         async with self._session.limit_reads(pair):
             market = await self._session.run_with_market(pair, lambda market: market)
             latest_index = (await self._read_depth(market, 0)).feed_index
@@ -98,16 +99,17 @@ class Client:
             market.shard, market.pair_id, first_index or latest_index + 1
         )
         with closing(MarketFeed(self._session, token, market)) as feed:
-            await feed.wait_until_open()
+            await feed.wait_until_open(pair, get_timeout())
             yield feed
 
     @asynccontextmanager
     async def open_book(self, pair: str) -> AsyncIterator[BookFeed]:
         """Reads all resting orders of `pair`. Iterating over the result keeps them current."""
+        get_timeout = self._session.start_timeout()
         market = await self.get_market(pair)
         token = self._session.bridge.client.start_book_feed(market.shard, market.pair_id)
         with closing(BookFeed(self._session, token, market)) as book:
-            await book.wait_until_open()
+            await book.wait_until_open(pair, get_timeout())
             yield book
 
     async def _read_depth(self, market: Market, max_levels: int) -> wire.Depth:

@@ -56,8 +56,9 @@ class Feed(Generic[_Update]):
     def __aiter__(self) -> Self:
         return self
 
-    async def wait_until_open(self) -> None:
-        next_index = await self._receive_output()
+    async def wait_until_open(self, pair: str, timeout: float) -> None:
+        async with self._session.limit_reads(pair, timeout):
+            next_index = await self._receive_output()
         if not isinstance(next_index, int):
             raise QcxError("the client was closed")
         self._next_index = next_index

@@ -32,6 +32,9 @@ pub struct ClientConfig {
     pub max_polled_feeds: usize,
     /// Connects to a shard's nodes at the first call that names the shard, not at start.
     pub connects_on_demand: bool,
+    /// Keeps call order between an account's trading events and its withdrawals, transfers and key
+    /// changes in one shard. Each change between the two kinds then waits for the earlier results.
+    pub chains_across_authorizers: bool,
     /// Seeds the backoff jitter and the choice of replicas. Give each client its own.
     pub seed: u64,
     /// Changes that the client knows from the start, so that it never connects to a retired key.
@@ -54,6 +57,7 @@ impl Default for ClientConfig {
             subscription_queue_capacity: 8192,
             max_polled_feeds: 256,
             connects_on_demand: false,
+            chains_across_authorizers: false,
             seed: 0,
             committee_changes: Vec::new(),
         }

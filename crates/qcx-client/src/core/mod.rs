@@ -103,6 +103,7 @@ impl ClientCore {
             InputError::InvalidConfig("committee_changes must verify from the genesis")
         })?;
         let cluster_id = verifier.committees.latest().cluster_id;
+        let submissions = Submissions::new(config.chains_across_authorizers);
         let context = Context {
             config,
             now: Timestamp::ZERO,
@@ -118,7 +119,7 @@ impl ClientCore {
             topology: topology.clone(),
             assembler: Assembler::new(topology.nodes.len()),
             delivery_modes: DeliveryModes::default(),
-            submissions: Submissions::default(),
+            submissions,
             detached: BTreeMap::new(),
             reads: Reads::default(),
             lookups: Lookups::default(),
@@ -266,6 +267,7 @@ impl ClientCore {
             options,
             send_deadline,
             is_held: false,
+            hold_deadline: Timestamp::MAX,
             was_expired_early: false,
             approved,
         };

@@ -8,6 +8,7 @@ use super::shrink_table;
 use super::signing::{Draft, DraftClass, count_joinable_drafts, send_request};
 use super::types::*;
 use foldhash::HashMap;
+use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
 use smallvec::SmallVec;
@@ -40,9 +41,40 @@ pub(super) struct Submissions {
     retry_budgets: BTreeMap<GroupId, RetryBudget>,
     refusing_until: Timestamp,
     retransmission_times: BTreeMap<NodeIndex, Timestamp>,
+    chains_across_authorizers: bool,
 }
 
 impl Submissions {
+    pub fn new(chains_across_authorizers: bool) -> Self {
+        Self { chains_across_authorizers, ..Self::default() }
+    }
+
+    /// Returns the other space whose events share one call order with those of `space`. A request's
+    /// `after` cannot name its numbers, so the events wait in the client.
+    fn get_linked_space(&self, space: NumberSpace) -> Option<NumberSpace> {
+        let authorizer = match space.authorizer {
+            Authorizer::Account => Authorizer::AccountManagement,
+            Authorizer::AccountManagement => Authorizer::Account,
+            _ => return None,
+        };
+        self.chains_across_authorizers.then_some(NumberSpace { authorizer, ..space })
+    }
+
+    fn get_linked_pipeline(&self, space: NumberSpace) -> Option<&Pipeline> {
+        self.pipelines.get(&self.get_linked_space(space)?).map(Box::as_ref)
+    }
+
+    /// Cancels the held events of `space` that a later event has waited for until its limit.
+    fn cancel_overdue_holds(&mut self, now: Timestamp, space: NumberSpace) {
+        if let Some(pipeline) = self.pipelines.get(&space).filter(|pipeline| pipeline.is_held())
+            && let linked = self.get_linked_pipeline(space)
+            && let linked_id = linked.and_then(|linked| linked.find_last_delayed_id(now))
+            && let Some(end_id) = pipeline.find_last_delayed_id(now).max(linked_id)
+        {
+            self.update_pipeline(space, |pipeline, _| pipeline.cancel_holds_before(now, end_id));
+        }
+    }
+
     pub fn can_send(&self) -> bool {
         !self.flush_queue.is_empty()
     }
@@ -63,7 +95,7 @@ impl Submissions {
             pipeline
         });
         pipeline.push(now, submission);
-        if !std::mem::replace(&mut pipeline.is_flush_scheduled, true) {
+        if pipeline.schedule_flush() {
             self.flush_queue.push(space);
         }
     }
@@ -109,15 +141,18 @@ impl Submissions {
     fn draft_requests(&mut self, context: &mut Context) -> Vec<Draft> {
         let is_refusing = context.now < self.refusing_until;
         let mut drafts = Vec::with_capacity(self.flush_queue.len());
-        drafts.extend(self.flush_queue.drain(..).filter_map(|space| {
+        let mut flush_queue = std::mem::take(&mut self.flush_queue);
+        drafts.extend(flush_queue.drain(..).filter_map(|space| {
+            let end_id = self.get_linked_pipeline(space).and_then(Pipeline::find_first_ordered_id);
             let pipeline = self.pipelines.get_mut(&space)?;
             pipeline.is_flush_scheduled = false;
-            let (request, submissions) = pipeline.draft_request(context, space)?;
+            let (request, submissions) = pipeline.draft_request(context, space, end_id)?;
             let has_priority = (is_refusing || !submissions[0].options.is_chained)
                 && request.events.iter().all(|event| event.action.is_cancellation());
             let class = DraftClass { group: context.sessions.get_group(space.shard), has_priority };
             Some(Draft { class, space, request, submissions })
         }));
+        self.flush_queue = flush_queue;
         let mut account_ranks = HashMap::default();
         drafts.sort_by_cached_key(|&Draft { class, space, .. }| {
             let next_rank = account_ranks.len();
@@ -140,10 +175,13 @@ impl Submissions {
             if self.spare_pipelines.len() < MAX_SPARE_PIPELINES {
                 self.spare_pipelines.push(pipeline);
             }
-        } else if pipeline.has_queued_events()
-            && !std::mem::replace(&mut pipeline.is_flush_scheduled, true)
-        {
+        } else if pipeline.schedule_flush() {
             self.flush_queue.push(space);
+        }
+        if let Some(linked_space) = self.get_linked_space(space)
+            && self.pipelines.get_mut(&linked_space).is_some_and(|linked| linked.schedule_flush())
+        {
+            self.flush_queue.push(linked_space);
         }
         Some(result)
     }
@@ -293,6 +331,7 @@ impl Submissions {
         }
         let mut overdue = OverdueSubmissions::default();
         for space in self.list_spaces(|pipeline| pipeline.is_scan_due(context.now)) {
+            self.cancel_overdue_holds(context.now, space);
             let needs_budget = self.update_pipeline(space, |pipeline, digests| {
                 let (unsent, sent) = pipeline.take_overdue(context.now, digests);
                 overdue.unsent.extend(unsent.into_iter().map(|unsent| (space, unsent)));

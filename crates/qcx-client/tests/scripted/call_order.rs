@@ -38,3 +38,36 @@ fn unchained_resubmission_of_an_expired_event_does_not_release_its_former_succes
     venue.run_milliseconds(5000);
     assert!(venue.get_execution(lost).sequence() < venue.get_execution(successor).sequence());
 }
+
+#[test]
+fn chain_across_authorizers_keeps_call_order_after_a_lost_request() {
+    for timeout_ms in [100, 10_000] {
+        let config = ClientConfig { chains_across_authorizers: true, ..Default::default() };
+        let mut venue = Venue::with_config(config);
+        venue.update_replicas(|replica| replica.is_censoring = true);
+        let lost = venue.submit_with_timeout(create_buy(1), timeout_ms);
+        venue.flush_client();
+        venue.update_replicas(|replica| replica.is_censoring = false);
+        let action = Action::RevokeKey { key: derive_test_key("api", 0).public_key() };
+        let key_change = venue.submit_event(Event { number: OrderNumber(2), action });
+        let successor = venue.submit_event(create_buy(3));
+        venue.run_milliseconds(4000);
+        let ids = [lost, key_change, successor].into_iter().skip(usize::from(timeout_ms == 100));
+        assert!(ids.map(|id| venue.get_execution(id).sequence()).is_sorted());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the successor executed first")]
+fn known_issue_number_that_another_client_uses_releases_its_successor() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let [lost, _] = [1, 2].map(|number| venue.submit_event(create_buy(number)));
+    venue.flush_client();
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    venue.inject_event(TRADER, create_buy(2));
+    let successor = venue.submit_event(create_buy(3));
+    venue.run_milliseconds(4000);
+    let sequences = [lost, successor].map(|id| venue.get_execution(id).sequence());
+    assert!(sequences.is_sorted(), "the successor executed first");
+}

@@ -170,8 +170,18 @@ fn repeated_lookup_fetches_no_update_that_has_arrived_live() {
 
 #[test]
 fn revocation_ends_a_feed_within_ten_seconds_among_many_others() {
+    assert_revocation_ends_feed(100);
+}
+
+#[test]
+#[should_panic(expected = "FeedUnauthorized")]
+fn known_issue_revocation_notice_is_late_beyond_the_polled_feeds() {
+    assert_revocation_ends_feed(2500);
+}
+
+fn assert_revocation_ends_feed(other_feed_count: u64) {
     let mut venue = Venue::new();
-    for account in (100..200).map(AccountId) {
+    for account in (100..100 + other_feed_count).map(AccountId) {
         venue
             .core
             .subscribe_account(Origin { account, ..venue.origin }, FeedStart::Upcoming(1))
@@ -191,4 +201,27 @@ fn revocation_ends_a_feed_within_ten_seconds_among_many_others() {
         venue.events.last(),
         Some(ClientEvent::FeedUnauthorized(FeedId::Account(_, TRADER)))
     ));
+}
+
+/// A client of 0.1.0 or 0.2.0 meets the same case in the records that later releases added.
+#[test]
+#[should_panic(expected = "the feed is silent")]
+fn known_issue_feed_stalls_at_a_record_of_a_later_release() {
+    let mut venue = Venue::new();
+    venue.inject_event(TRADER, create_buy(1));
+    venue.run_milliseconds(20);
+    let mut history = std::mem::take(&mut venue.history);
+    for (_, ProvenLeaves { header, leaves }) in &mut history {
+        let bytes = [&leaves[0].bytes[..], &[u8::MAX]].concat();
+        let tree = MerkleTree::new([hash_leaf(&bytes)]);
+        leaves[0] = ProvenLeaf { bytes: bytes.into(), proof: tree.prove_leaf(0) };
+        header.header.outcomes_root = tree.root();
+        header.signatures =
+            Vec::from_iter((0..3).map(|node| venue.sign_as_operator(node, &header.header)));
+    }
+    (venue.history, venue.events) = (history, Vec::new());
+    venue.core.subscribe_account(venue.origin, FeedStart::Resume(1)).unwrap();
+    venue.run_milliseconds(15_000);
+    let mut events = venue.events.iter();
+    assert!(events.any(|event| !matches!(event, ClientEvent::NodeFault(..))), "the feed is silent");
 }

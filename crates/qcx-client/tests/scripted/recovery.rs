@@ -285,3 +285,19 @@ fn step_back_of_shard_time_does_not_lengthen_the_expiry_check() {
     venue.run_milliseconds(4050);
     assert_eq!(venue.get_failure(id), SubmissionFailure::Unknown { last_refusal: None });
 }
+
+#[test]
+#[should_panic(expected = "orders still time out")]
+fn known_issue_short_timeout_keeps_a_busy_account_failing_after_an_outage() {
+    let mut venue = Venue::new();
+    venue.request_latency = Duration::from_millis(100);
+    let ids = Vec::from_iter((1..=2000).map(|number| {
+        venue.update_replicas(|replica| replica.is_unreachable = (200..400).contains(&number));
+        venue.run_milliseconds(5);
+        venue.submit_with_timeout(create_buy(number), 200)
+    }));
+    venue.run_milliseconds(1000);
+    let has_executed = |&id: &SubmissionId| matches!(venue.find_result(id), Some(Ok(_)));
+    assert!(ids[..100].iter().all(has_executed));
+    assert!(ids[1800..1900].iter().all(has_executed), "orders still time out");
+}

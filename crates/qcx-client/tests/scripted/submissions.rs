@@ -481,3 +481,51 @@ fn concurrent_event_of_another_bot_is_flagged() {
     venue.run_milliseconds(20);
     assert!(venue.get_execution(id).is_resubmission);
 }
+
+#[test]
+#[should_panic(expected = "is_resubmission is false")]
+fn known_issue_repeat_in_flight_with_its_original_is_not_flagged() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let id = venue.resubmit_event(create_buy(1));
+    venue.flush_client();
+    venue.inject_event(TRADER, create_buy(1));
+    venue.run_milliseconds(20);
+    assert!(venue.get_execution(id).is_resubmission, "is_resubmission is false");
+}
+
+/// Bot 2 and `other_bot` send one event at the same time, the latter with a trade-only key. Returns
+/// `is_resubmission` for bot 2, whose request executes second.
+fn race_bots_with_api_keys(other_bot: Option<u8>) -> bool {
+    let mut venue = Venue::new();
+    let [key, other_key] = [1, 2].map(|index| {
+        let key = derive_test_key("api", index);
+        let scopes = Scopes { trade: true, read: index == 1, ..Scopes::default() };
+        let action = Action::SetKey(ApiKey { key: key.public_key(), scopes });
+        venue.inject_event(TRADER, Event { number: OrderNumber(index), action });
+        key
+    });
+    venue.run_milliseconds(5);
+    venue.origin.key = venue.core.add_key(key);
+    let [event, other_event] = [Some(2), other_bot].map(|bot| {
+        let action = Action::SetDeadManSwitch { timeout_ms: Some(5000) };
+        let action = bot.map_or(action.clone(), |bot| Action::Bot { bot, action: action.into() });
+        Event { number: OrderNumber(7), action }
+    });
+    let id = venue.submit_event(event);
+    venue.flush_client();
+    venue.inject_request(TRADER, &other_key, Vec::new(), vec![other_event]);
+    venue.run_milliseconds(20);
+    venue.get_execution(id).is_resubmission
+}
+
+#[test]
+fn concurrent_event_of_another_bot_with_a_trade_only_key_is_flagged() {
+    assert!(race_bots_with_api_keys(Some(1)));
+}
+
+#[test]
+#[should_panic(expected = "is_resubmission is false")]
+fn known_issue_concurrent_event_without_a_bot_confirms_that_of_a_bot() {
+    assert!(race_bots_with_api_keys(None), "is_resubmission is false");
+}

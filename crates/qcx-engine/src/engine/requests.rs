@@ -287,9 +287,29 @@ impl ShardEngine {
         index
     }
 
+    fn get_outcome_routing(
+        &self,
+        request: &Request,
+        account: AccountIndex,
+        event: &Event,
+    ) -> Routing {
+        Routing {
+            account,
+            signer: (!self.accounts[account].is_owner(&request.key)).then_some(request.key),
+            // Custodians can read these leaves, so they hold none of the account's trades.
+            is_standalone: event.action.authorizer() == Authorizer::AccountManagement,
+        }
+    }
+
     fn execute_event(&mut self, request: &Request, account: AccountIndex, bot: u8, event: &Event) {
         if let Event { number, action: Action::Bot { bot, ref action } } = *event {
-            self.output.push_record(Routing::to_readers(account), &Record::Bot { number, bot });
+            // In the outcome's leaf, the record tells another bot that the event is not its own.
+            let routing = if self.rules_version() >= RulesVersion::V3 {
+                self.get_outcome_routing(request, account, event)
+            } else {
+                Routing::to_readers(account)
+            };
+            self.output.push_record(routing, &Record::Bot { number, bot });
             let event = Event { number, action: Action::clone(action) };
             return self.execute_event(request, account, bot, &event);
         }
@@ -298,12 +318,7 @@ impl ShardEngine {
         let start_total = self.meter.total();
         let outcome = self.apply_action(account, bot, event).unwrap_or_else(Outcome::Rejected);
         self.meter.attribute_work(request.account, self.meter.total() - start_total);
-        let routing = Routing {
-            account,
-            signer: (!self.accounts[account].is_owner(&request.key)).then_some(request.key),
-            // Custodians can read these leaves, so they hold none of the account's trades.
-            is_standalone: event.action.authorizer() == Authorizer::AccountManagement,
-        };
+        let routing = self.get_outcome_routing(request, account, event);
         let recorded_action = match &event.action {
             Action::Conditional { action, .. } => Some(Action::clone(action)),
             Action::ReturnTransfer(proof) => Some(proof.to_transfer_back()),
@@ -383,10 +398,7 @@ impl ShardEngine {
             Action::Conditional { ref condition, ref action } => {
                 self.apply_conditional_action(account, **condition, action)
             }
-            Action::Register { owner_key } => {
-                let proposed_at = (self.rules_version() >= RulesVersion::V3).then_some(self.time);
-                self.register_account(account, owner_key, proposed_at)
-            }
+            Action::Register { owner_key } => self.register_account(account, owner_key, None),
             Action::SetKey(api_key) => self.set_key(account, api_key),
             Action::RevokeKey { key } => self.revoke_key(account, key),
             Action::Deposit { asset, amount } => self.deposit_escrow(account, asset, amount),

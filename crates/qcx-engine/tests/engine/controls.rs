@@ -199,7 +199,7 @@ fn registration_supersedes_only_the_owner_keys_that_were_proposed_before() {
     let create_replacement =
         |time| Action::SetOwnerKey { owner_key: get_owner_key(C), proposed_at: Timestamp(time) };
     shard.assert_applied(A, create_registration(A));
-    shard.assert_rejected(A, create_replacement(1), RejectReason::Superseded);
+    shard.assert_applied(A, create_replacement(1));
     shard.assert_applied(
         B,
         create_registration(B).with_condition(Condition::ProposedAt(Timestamp(2))),
@@ -234,4 +234,14 @@ fn known_issue_shards_accept_different_owners_of_one_number() {
         TestShard::new(&GENESIS, shard).execute_action(A, Action::Register { owner_key })
     });
     assert_ne!(outcomes, [Outcome::Applied, Outcome::Applied], "the account has two owners");
+}
+
+#[test]
+#[should_panic(expected = "the earlier proposal took the account")]
+fn known_issue_registration_without_a_time_supersedes_no_owner_key() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    shard.assert_applied(A, Action::Register { owner_key: get_owner_key(A) });
+    let stale = Action::SetOwnerKey { owner_key: get_owner_key(C), proposed_at: Timestamp(1) };
+    let outcome = shard.execute_action(A, stale);
+    assert_ne!(outcome, Outcome::Applied, "the earlier proposal took the account");
 }

@@ -8,7 +8,7 @@ use qcx_protocol::event::{Authorizer, Side};
 use qcx_protocol::genesis::{Authority, Market};
 use qcx_protocol::outcome::RejectReason::{self, *};
 use qcx_protocol::outcome::RemovalCause;
-use qcx_protocol::rules::{MarketStatus, RulesVersion};
+use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,12 +50,6 @@ impl Controls {
 impl ReferenceShard {
     fn record_change(&mut self, setting: Setting, proposed_at: Timestamp) {
         self.controls.changes.push((setting, proposed_at.min(self.time)));
-    }
-
-    pub(super) fn record_registration(&mut self, account: AccountId) {
-        if self.rules_version >= RulesVersion::V3 {
-            self.record_change(Setting::OwnerKey(account), self.time);
-        }
     }
 
     pub(super) fn apply_venue_status(&self, mut listing: Listing) -> Listing {

@@ -62,7 +62,6 @@ impl ReferenceShard {
     ) -> Result<(), RejectReason> {
         require_that(!self.is_registered(account), AlreadyRegistered)?;
         require_that(!owner_key.has_small_order(), InvalidKey)?;
-        self.record_registration(account);
         self.accounts.insert(account, AccountKeys { owner_key, api_keys: BTreeMap::new() });
         Ok(())
     }

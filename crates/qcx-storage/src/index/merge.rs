@@ -102,3 +102,18 @@ impl Merge {
         self.output
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A search for an old or unused ID reads every run.
+    #[test]
+    #[should_panic(expected = "no runs are merged")]
+    fn known_issue_index_file_count_grows_with_the_history() {
+        let create_run =
+            |height| Run { heights: height..height + 1, page_count: FINAL_RUN_PAGE_COUNT };
+        let runs = Vec::from_iter((1..10_000).map(create_run));
+        assert!(select_inputs(&runs).is_some(), "no runs are merged");
+    }
+}

@@ -169,3 +169,50 @@ fn using_the_id_of_a_proposal_revokes_its_approvals() {
         workspace.run_expecting(&submission, 7);
     }
 }
+
+fn approve_offline_proposal(workspace: &mut Workspace, command: &str, keys: &[&str]) -> String {
+    workspace.cluster.as_mut().unwrap().stop().unwrap();
+    let command = format!("{command} --timeout 100ms");
+    let submission = approve_proposal(workspace, &command, "offline.json", keys);
+    workspace.cluster.as_mut().unwrap().start().unwrap();
+    submission
+}
+
+#[test]
+fn offline_registration_does_not_supersede_a_later_owner_key() {
+    let mut workspace = Workspace::start_cluster();
+    let [old_key, new_key] = ["old.key", "new.key"].map(|name| workspace.generate_key(name));
+    workspace.run_command(&format!("register {old_key} -a 7 --shard 0"));
+    let command = format!("register {old_key} -a 7 --shard 1");
+    let registration = approve_offline_proposal(&mut workspace, &command, &CUSTODIANS);
+    let command = format!("account set-owner-key {new_key} -a 7");
+    let replacement = approve_proposal(&workspace, &command, "owner.json", &CUSTODIANS);
+    workspace.run_command(&registration);
+    workspace.assert_result(&replacement, json!({"applied_count": 2}));
+}
+
+#[test]
+fn offline_cancel_only_halt_does_not_weaken_a_later_halt() {
+    let mut workspace = Workspace::start_cluster();
+    let command = "admin halt --cancel-only";
+    let submission = approve_offline_proposal(&mut workspace, command, &ADMINISTRATORS);
+    workspace.run_command("admin halt --shard 0");
+    assert_includes(
+        &workspace.run_expecting(&submission, 3),
+        json!({"results": [{"reason": "superseded"}, {"status": "applied"}]}),
+    );
+}
+
+#[test]
+fn fee_collection_is_revoked_in_its_receiving_account() {
+    let workspace = Workspace::start_funded_cluster();
+    let command = "admin collect-fees BTC -a 1 --id 9";
+    let submission = approve_proposal(&workspace, command, "fees.json", &ADMINISTRATORS);
+    workspace.run_command("admin activate-rules --shard 0 --id 9 --propose revoke.json");
+    edit_proposal(&workspace, "revoke.json", |proposal| proposal["account"] = json!(1));
+    for key in ADMINISTRATORS {
+        workspace.run_command(&format!("approve revoke.json --yes --key {key}"));
+    }
+    workspace.run_expecting(&submission.replace("fees.json", "revoke.json"), 3);
+    workspace.run_expecting(&submission, 7);
+}

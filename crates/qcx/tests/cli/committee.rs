@@ -242,3 +242,16 @@ fn custodian_accepts_no_debit_that_retired_keys_forged() {
     workspace.write_file("fork.json", serde_json::to_string(&fork).unwrap());
     workspace.assert_error("verify fork.json", 5, "different change for epoch 1");
 }
+
+#[test]
+#[should_panic(expected = "the forged receipt verifies")]
+fn known_issue_retired_keys_forge_a_receipt_for_an_offline_verifier() {
+    let mut workspace = Workspace::start_funded_cluster();
+    workspace.run_command("withdraw 0.5 BTC --to bc1q -a 1 --receipt withdrawal.json");
+    rotate_keys(&mut workspace, "first", 0);
+    forge_receipt(&workspace, "withdrawal.json");
+    std::fs::create_dir(workspace.get_path("offline")).unwrap();
+    workspace.write_file("offline/genesis.toml", workspace.read_file("qcx-local/genesis.toml"));
+    let output = workspace.create_command("verify forged.json -C offline").output().unwrap();
+    assert!(!output.status.success(), "the forged receipt verifies");
+}

@@ -3,5 +3,6 @@
 mod fixture;
 mod listings;
 mod repeats;
+mod stalled_transfer;
 mod trading;
 mod venue;

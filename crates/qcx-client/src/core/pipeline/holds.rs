@@ -1,6 +1,10 @@
 //! Keeps the position of a queued event until its caller decides whether to send it.
 
 use super::*;
+use qcx_protocol::event::Authorizer;
+
+/// Leaves an order that has waited for a held event the time to commit within 2 s.
+const MAX_TRADING_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum HoldState {
@@ -11,7 +15,31 @@ pub(crate) enum HoldState {
     Cancelled,
 }
 
+/// Returns the `hold_deadline` of a new submission, which keeps half of its time for sending.
+pub(super) fn compute_hold_deadline(now: Timestamp, submission: &Submission) -> Timestamp {
+    let delay = (submission.send_deadline - now) / 2;
+    let is_trading = submission.event.action.authorizer() == Authorizer::Account;
+    now + if is_trading { delay.min(MAX_TRADING_DELAY) } else { delay }
+}
+
 impl Pipeline {
+    pub fn is_held(&self) -> bool {
+        self.chained_queue.iter().next().is_some_and(|submission| submission.is_held)
+    }
+
+    /// Returns the last queued event that could be sent and whose `hold_deadline` has passed.
+    pub fn find_last_delayed_id(&self, now: Timestamp) -> Option<SubmissionId> {
+        let queued = self.chained_queue.iter();
+        queued.filter(|item| !item.is_held && item.hold_deadline <= now).map(|item| item.id).max()
+    }
+
+    pub fn cancel_holds_before(&mut self, now: Timestamp, end_id: SubmissionId) {
+        let held = self.chained_queue.iter().filter(|item| item.is_held && item.id < end_id);
+        for id in Vec::from_iter(held.map(|item| item.id)) {
+            self.set_hold_state(now, id, HoldState::Cancelled);
+        }
+    }
+
     /// Has no effect unless `id` is in the chained queue.
     pub fn set_hold_state(&mut self, now: Timestamp, id: SubmissionId, state: HoldState) {
         let Some(submission) = self.chained_queue.find_submission(id) else { return };

@@ -42,6 +42,8 @@ pub(super) struct Submission {
     /// When its retries stop and its requests expire. No later than `options.deadline`.
     pub send_deadline: Timestamp,
     pub is_held: bool,
+    /// When the held events that still precede it are cancelled.
+    pub hold_deadline: Timestamp,
     /// Set by `expire_submissions`. Its request can then outlive its deadline.
     pub was_expired_early: bool,
     pub approved: Option<Arc<ApprovedEvents>>,
@@ -216,6 +218,11 @@ impl Pipeline {
         !self.chained_queue.is_empty() || !self.unchained_queue.is_empty()
     }
 
+    /// Returns whether the caller must add this pipeline to the flush queue.
+    pub fn schedule_flush(&mut self) -> bool {
+        self.has_queued_events() && !std::mem::replace(&mut self.is_flush_scheduled, true)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty() && !self.has_queued_events()
     }
@@ -240,6 +247,7 @@ impl Pipeline {
         if submission.options.is_chained {
             self.has_deadline_inversion |= submission.get_deadline() < self.max_chained_deadline;
             self.max_chained_deadline = self.max_chained_deadline.max(submission.get_deadline());
+            submission.hold_deadline = holds::compute_hold_deadline(now, &submission);
             self.chained_queue.push(submission);
         } else {
             self.unchained_queue.push(submission);
@@ -265,18 +273,27 @@ impl Pipeline {
         }
     }
 
+    /// Returns the first uncompleted submission that later chained ones must follow.
+    pub fn find_first_ordered_id(&self) -> Option<SubmissionId> {
+        let sent = self.requests.range(..).map(|(_, request)| &request.submissions[0]);
+        let first = sent.chain(self.chained_queue.iter()).find(|item| item.options.is_chained);
+        first.map(|item| item.id).into_iter().chain(self.overtaking.get_first_pending_id()).min()
+    }
+
     /// Drafts the next request. The caller signs it and passes it to `add_sent_request`.
+    /// Chained submissions from `end_id` on stay queued.
     pub fn draft_request(
         &mut self,
         context: &mut Context,
         space: NumberSpace,
+        end_id: Option<SubmissionId>,
     ) -> Option<(Request, VecDeque<Submission>)> {
         let Some(time) = context.sessions.estimate_signing_time(context.now, space.shard) else {
             // The scan of the next tick schedules the pipeline again.
             self.next_scan_at = context.now;
             return None;
         };
-        let submissions = self.take_next_batch(context)?;
+        let submissions = self.take_next_batch(context, end_id)?;
         let after = self.find_predecessor(&submissions[0], RequestSerial::MAX);
         Some((create_request(context, space, time, &submissions, after), submissions))
     }
@@ -298,7 +315,11 @@ impl Pipeline {
         self.requests.get_first_blocking()
     }
 
-    fn take_next_batch(&mut self, context: &Context) -> Option<VecDeque<Submission>> {
+    fn take_next_batch(
+        &mut self,
+        context: &Context,
+        end_id: Option<SubmissionId>,
+    ) -> Option<VecDeque<Submission>> {
         let (limit, max_event_count) =
             (context.config.max_requests_in_flight, context.config.max_events_per_request);
         // Until a retry succeeds, further chained requests would only add to the overload.
@@ -306,7 +327,7 @@ impl Pipeline {
             && self.requests.len() < self.window.get_size(limit)
             && self.find_blocking_request().is_none()
             && !self.may_end_with_used_number();
-        let end_id = self.overtaking.get_first_pending_id();
+        let end_id = end_id.into_iter().chain(self.overtaking.get_first_pending_id()).min();
         let batch = can_extend_chain
             .then(|| self.chained_queue.take_batch(max_event_count, end_id))
             .flatten();

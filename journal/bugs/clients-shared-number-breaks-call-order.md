@@ -1,0 +1,9 @@
+# Another client's use of a number releases its successors
+
+**Found** by reading the SDK, and reproduced against scripted replicas. A request with the numbers 1 and 2 is lost, another client uses 2, and the request that waits for 2 executes before 1.
+An unchained repeat of an event in flight does the same.
+
+**Not fixed.** `after` names a number, and a shard remembers only that the number is used, not by which request. The client avoids the case for numbers that a program chooses, by keeping one
+request in flight. Doing so for automatic numbers too would limit every account to 256 events per round trip, for a collision that needs two processes to pick the same microsecond.
+
+**Test.** `known_issue_number_that_another_client_uses_releases_its_successor`.
