@@ -15,3 +15,6 @@ number meanwhile. A new meaning of `after` in the engine would not help venues o
 event can wait one more commit. Rust programs avoid that with `with_new_numbers`.
 
 **Test.** `qcx-client/tests/scripted/call_order.rs`.
+
+The scripted tests run twice, with new numbers and with the default options. Ten that depend on several requests in flight always use new numbers. In one of them, a backlog of
+10 s at 800 orders/s with 100 ms of latency does not drain within 2 s under the default options.

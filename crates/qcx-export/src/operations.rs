@@ -8,6 +8,7 @@ use crate::row::{define_row, get_variant_name};
 use qcx_client::MarketDirectory;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{Outcome, Record};
+use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
 use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId};
 
 define_row! {
@@ -83,7 +84,10 @@ fn describe_operation<'a>(
             OperationRow { asset: format_asset(asset), debit: amount, transfer_id, ..row }
         }
         (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof), _) => {
-            let transfer_id = format_transfer_id(proof.source, source.shard, proof.transfer_index);
+            let transfer_id = match proof.transfer_index.checked_sub(REFUND_INDEX_OFFSET) {
+                Some(debit_sequence) => Some(format!("R{}-{debit_sequence}", source.shard)),
+                None => format_transfer_id(proof.source, source.shard, proof.transfer_index),
+            };
             OperationRow {
                 asset: Some(proof.asset_name.clone()),
                 credit: proof.amount,

@@ -337,13 +337,18 @@ pub fn submit_to_shards(
     shards: &[ShardId],
     submit: impl Fn(ShardId) -> Result<Option<Report>> + Sync,
 ) -> Result<Vec<Report>> {
-    let results: Vec<_> = std::thread::scope(|scope| {
+    let mut results: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> = shards.iter().map(|shard| scope.spawn(|| submit(*shard))).collect();
         threads.into_iter().map(|thread| thread.join().expect("`submit` panicked")).collect()
     });
     let is_completed = |(_, result): &(_, &Result<_>)| matches!(result, Ok(Some(_)));
     let completed_shards =
         join_values(shards.iter().zip(&results).filter(is_completed).map(|(shard, _)| shard));
+    // The first error is returned, and must not deny an event that may have executed elsewhere.
+    results.sort_by_key(|result| {
+        let failure = result.as_ref().err().and_then(|error| error.downcast_ref::<Failure>());
+        failure.is_none_or(|failure| failure.kind != FailureKind::UnknownOutcome)
+    });
     match results.into_iter().filter_map(Result::transpose).collect::<Result<_>>() {
         Err(mut error) if !completed_shards.is_empty() => {
             if let Some(failure @ Failure { kind: FailureKind::Unavailable, .. }) =
@@ -354,5 +359,21 @@ pub fn submit_to_shards(
             Err(error.context(format!("completed only in shards {completed_shards}")))
         }
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unknown_outcome_in_any_shard_decides_the_exit_code() {
+        for first_kind in [FailureKind::Unavailable, FailureKind::Error] {
+            let kinds = [first_kind, FailureKind::UnknownOutcome];
+            let result = submit_to_shards(&[ShardId(0), ShardId(1)], |shard| {
+                Err(Failure::new(kinds[usize::from(shard.0)], "").into())
+            });
+            assert_eq!(result.err().unwrap().downcast::<Failure>().unwrap().kind, kinds[1]);
+        }
     }
 }

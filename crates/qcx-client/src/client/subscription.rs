@@ -224,6 +224,20 @@ impl Client {
         Ok(BookFeed { book, feed, is_replaced: false })
     }
 
+    /// Like `subscribe_book`, for the listing that has the name of `pair` now, which it also returns.
+    pub async fn subscribe_current_book(
+        &self,
+        pair: &Pair,
+    ) -> Result<(Pair, BookFeed), ClientError> {
+        let mut pair = pair.clone();
+        loop {
+            match self.subscribe_book(&pair).await {
+                Err(ClientError::PairReplaced(name)) => pair = self.find_pair(&name).await?,
+                result => return Ok((pair, result?)),
+            }
+        }
+    }
+
     async fn read_book_pages(
         &self,
         pair: &Pair,

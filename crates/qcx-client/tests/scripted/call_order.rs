@@ -24,6 +24,7 @@ fn resubmission_does_not_release_its_successor_before_a_lost_request() {
 #[test]
 fn unchained_resubmission_of_an_expired_event_does_not_release_its_former_successor() {
     let mut venue = Venue::new();
+    venue.is_number_new = true;
     venue.update_replicas(|replica| replica.is_censoring = true);
     let lost = venue.submit_event(create_buy(1));
     venue.flush_client();
@@ -61,6 +62,7 @@ fn chain_across_authorizers_keeps_call_order_after_a_lost_request() {
 #[should_panic(expected = "the successor executed first")]
 fn known_issue_number_that_another_client_uses_releases_its_successor() {
     let mut venue = Venue::new();
+    venue.is_number_new = true;
     venue.update_replicas(|replica| replica.is_censoring = true);
     let [lost, _] = [1, 2].map(|number| venue.submit_event(create_buy(number)));
     venue.flush_client();

@@ -1,5 +1,7 @@
 //! Tests `ClientCore` against scripted replicas, honest and Byzantine, in simulated time.
 
+const IS_NUMBER_NEW: bool = true;
+
 mod byzantine;
 mod call_order;
 mod connections;

@@ -112,6 +112,7 @@ fn retry_keeps_the_first_send_time() {
 #[test]
 fn retry_of_an_unchained_event_does_not_hold_back_the_chain() {
     let mut venue = Venue::new();
+    venue.is_number_new = true;
     venue.is_stalled = true;
     let options = SubmitOptions { is_chained: false, ..Default::default() };
     venue.core.submit_event(venue.origin, create_buy(1), options).unwrap();
@@ -164,6 +165,7 @@ fn queue_behind_refusal(venue: &mut Venue, last_number: u64) {
 fn successful_retry_sends_the_queue_gradually_and_cancellations_pass_it() {
     let mut venue =
         Venue::with_config(ClientConfig { max_events_per_request: 1, ..Default::default() });
+    venue.is_number_new = true;
     queue_behind_refusal(&mut venue, 1000);
     venue.run_milliseconds(15);
     let request_count = venue.core.statistics().signed_request_count;

@@ -12,6 +12,7 @@ struct Trader {
     core: ClientCore,
     key: KeyId,
     now: Timestamp,
+    is_number_new: bool,
 }
 
 impl Trader {
@@ -30,7 +31,7 @@ impl Trader {
             };
             core.on_frame(now, node, &codec::encode(&welcome)).unwrap();
         }
-        Self { core, key, now }
+        Self { core, key, now, is_number_new: crate::IS_NUMBER_NEW }
     }
 
     fn submit_event(&mut self, shard: u16, event: Event) -> SubmissionId {
@@ -39,7 +40,7 @@ impl Trader {
             .submit_event(
                 origin,
                 event,
-                SubmitOptions { is_number_new: true, ..Default::default() },
+                SubmitOptions { is_number_new: self.is_number_new, ..Default::default() },
             )
             .unwrap()
     }
@@ -73,6 +74,7 @@ fn create_cancel(number: u64) -> Event {
 #[test]
 fn one_request_covers_the_shards_of_a_group_and_each_part_has_its_own_predecessor() {
     let mut trader = Trader::connect();
+    trader.is_number_new = true;
     for shard in [4, 1, 0, 3] {
         trader.submit_event(shard, create_buy(10 + u64::from(shard)));
     }

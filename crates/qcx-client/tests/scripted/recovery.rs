@@ -153,6 +153,7 @@ fn request_is_retransmitted_if_only_two_sessions_reopen() {
 #[test]
 fn retry_does_not_overtake_a_waiting_event_with_an_earlier_deadline() {
     let mut venue = Venue::new();
+    venue.is_number_new = true;
     for node in 0..OPERATOR_COUNT {
         restart_with_clock(&mut venue, node, |time| time + Duration::from_secs(1));
     }
@@ -225,6 +226,7 @@ fn busy_account_resumes_after_an_outage_longer_than_its_timeout() {
     for (outage_index, set_outage) in outages.into_iter().enumerate() {
         for (timeout_ms, outage_ms, orders_per_step) in cases {
             let (mut venue, mut numbers) = (Venue::new(), 1..);
+            venue.is_number_new = true;
             venue.request_latency = Duration::from_millis(100);
             let mut send_orders = |venue: &mut Venue, duration_ms: u64| {
                 let mut ids = Vec::new();
@@ -290,6 +292,7 @@ fn step_back_of_shard_time_does_not_lengthen_the_expiry_check() {
 #[should_panic(expected = "orders still time out")]
 fn known_issue_short_timeout_keeps_a_busy_account_failing_after_an_outage() {
     let mut venue = Venue::new();
+    venue.is_number_new = true;
     venue.request_latency = Duration::from_millis(100);
     let ids = Vec::from_iter((1..=2000).map(|number| {
         venue.update_replicas(|replica| replica.is_unreachable = (200..400).contains(&number));

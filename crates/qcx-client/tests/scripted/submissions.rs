@@ -3,6 +3,7 @@ use crate::venue::*;
 #[test]
 fn queued_events_share_signatures_and_execute_in_order() {
     let mut venue = Venue::new();
+    venue.is_number_new = true;
     let ids: Vec<_> = (1..=600).map(|number| venue.submit_event(create_buy(number))).collect();
     venue.run_milliseconds(5);
     let requests = venue.replicas[3].received_requests.iter();
@@ -17,6 +18,7 @@ fn queued_events_share_signatures_and_execute_in_order() {
 #[test]
 fn large_events_are_split_at_the_request_size_limit() {
     let mut venue = Venue::new();
+    venue.is_number_new = true;
     let create_withdrawal = |number, size| Event {
         number: OrderNumber(number),
         action: Action::Withdraw {

@@ -94,6 +94,8 @@ impl Replica {
 pub struct Venue {
     pub core: ClientCore,
     pub origin: Origin,
+    /// A test of several chained requests in flight sets it.
+    pub is_number_new: bool,
     pub events: Vec<ClientEvent>,
     pub replicas: [Replica; OPERATOR_COUNT],
     pub committee: Committee,
@@ -128,6 +130,7 @@ impl Venue {
         let mut venue = Self {
             core,
             origin,
+            is_number_new: crate::IS_NUMBER_NEW,
             events: Vec::new(),
             replicas: Default::default(),
             committee: Committee::from_genesis(&genesis),
@@ -210,7 +213,7 @@ impl Venue {
             .submit_event(
                 self.origin,
                 event,
-                SubmitOptions { is_number_new: true, ..Default::default() },
+                SubmitOptions { is_number_new: self.is_number_new, ..Default::default() },
             )
             .unwrap()
     }
@@ -226,7 +229,7 @@ impl Venue {
             .submit_event(
                 self.origin,
                 event,
-                SubmitOptions { deadline, is_number_new: true, ..Default::default() },
+                SubmitOptions { deadline, is_number_new: self.is_number_new, ..Default::default() },
             )
             .unwrap()
     }

@@ -6,7 +6,7 @@ use crate::report::Report;
 use crate::report::print_notice;
 use crate::session::Session;
 use anyhow::{Context as _, Result};
-use qcx_client::{BookFeed, MarketDirectory, Pair, Wait};
+use qcx_client::{MarketDirectory, Pair, Wait};
 use qcx_protocol::ShardId;
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::trade::TradeId;
@@ -177,11 +177,12 @@ fn watch_market(
 
 fn watch_book(session: &Session, arguments: book::Arguments) -> Result<UpdateSource> {
     let subscribe_book = |session: &Session, market: &Pair| {
-        let feed = session.read_shard(market.shard, || session.client.subscribe_book(market));
-        feed.map(BookFeed::into_parts)
+        let feed =
+            session.read_shard(market.shard, || session.client.subscribe_current_book(market));
+        feed.map(|(market, feed)| (market, feed.into_parts()))
     };
-    let mut market = session.resolve_market(&arguments.pair)?;
-    let (mut book, mut feed) = subscribe_book(session, &market)?;
+    let market = session.resolve_market(&arguments.pair)?;
+    let (mut market, (mut book, mut feed)) = subscribe_book(session, &market)?;
     spawn_connection_monitor(session, market.shard);
     let mut printed_levels = None;
     Ok(Box::new(move |session| {
@@ -197,8 +198,7 @@ fn watch_book(session: &Session, arguments: book::Arguments) -> Result<UpdateSou
             let directory = resolve_listings(session, &update)?;
             let current = directory.find_pair(&market.name)?;
             if current.pair != market.pair {
-                market = current.clone();
-                (book, feed) = subscribe_book(session, &market)?;
+                (market, (book, feed)) = subscribe_book(session, current)?;
             }
         }
     }))

@@ -69,6 +69,14 @@ fn a_transfer_to_a_shard_without_the_account_is_refunded_exactly_once() {
     let mut cluster = workspace.cluster.take().unwrap();
     cluster.stop().unwrap();
     crate::disaster_recovery::run_on_nodes(&workspace, &cluster.nodes, "audit");
+    let rows = Vec::from_iter(
+        cluster.nodes[..2]
+            .iter()
+            .flat_map(|node| crate::reports::export_rows(&workspace, node, "operations")),
+    );
+    let [debit, refund] =
+        ["debit", "credit"].map(|column| rows.iter().find(|row| row[column] == "900").unwrap());
+    assert_eq!(refund["transfer_id"], format!("R0-{}", debit["sequence"].as_str().unwrap()));
 }
 
 #[test]

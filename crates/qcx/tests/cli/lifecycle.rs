@@ -116,3 +116,38 @@ fn an_order_in_a_partition_has_an_unknown_outcome_and_executes_once_when_repeate
     workspace.run_command(&format!("{withdrawal} --id {withdrawal_id}"));
     workspace.assert_result("balance -a 1", json!({"balances": [{"available": "0.75"}]}));
 }
+
+#[test]
+fn order_that_was_sent_before_an_outage_has_an_unknown_outcome() {
+    use std::io::{BufRead, BufReader};
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    let restart_cluster = |cluster: &mut qcx_cluster::Cluster, min_free_bytes: i64| {
+        let setting = format!("replica.history.min_free_bytes = {min_free_bytes}").parse().unwrap();
+        cluster.stop().unwrap();
+        cluster.nodes.iter().try_for_each(|node| node.override_config(&setting)).unwrap();
+        cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
+    };
+    // Nodes with a full disk answer the read of the listing, and refuse the order.
+    restart_cluster(&mut cluster, i64::MAX);
+    workspace.run_command("markets");
+    let order = "order sell 1 BTC-USD -p 100 -a 1";
+    let mut command = workspace.create_command(&format!("{order} --timeout 15s"));
+    let mut process = ChildGuard(command.stderr(std::process::Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(process.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let notice = lines.next().unwrap();
+    let id = notice.strip_prefix("Waiting for the receipt of ID ").expect(&notice);
+    cluster.nodes.iter_mut().try_for_each(Node::kill).unwrap();
+    let error = String::from_iter(lines);
+    assert!(
+        error.contains("no receipt arrived") && error.contains(&format!("--id {id}")),
+        "{error}"
+    );
+    assert_eq!(process.0.wait().unwrap().code(), Some(4));
+
+    restart_cluster(&mut cluster, 0);
+    for _ in 0..2 {
+        workspace.assert_result(&format!("{order} --id {id}"), json!({"status": "open"}));
+    }
+    workspace.assert_result("balance -a 1", json!({"balances": [{"available": "1"}]}));
+}

@@ -24,6 +24,7 @@ fn names_and_feeds_follow_a_new_tick_size() {
         .unwrap();
     assert!(matches!(book.next_update().wait(), Err(ClientError::PairReplaced(_))));
     assert!(matches!(client.subscribe_book(old_pair).wait(), Err(ClientError::PairReplaced(_))));
+    assert_eq!(client.subscribe_current_book(old_pair).wait().unwrap().0.pair, successor);
     let changes = client.subscribe_pair(old_pair, 1).next_update().wait().unwrap();
     assert_eq!((changes[0].0.pair, changes[0].0.price), (successor, Price(5)));
 }
