@@ -10,3 +10,6 @@ We rejected a group that stays idle until the move: a replica with a new disk ne
 **Cost.** Those blocks are written twice.
 
 **Test.** `dedicated_group_survives_new_disks_and_a_restart_before_the_move`.
+
+The fix exposed an older mistake, in one of 10,000 simulated moves (seed 92007049, `SentBeforeDurable`). A rejoining replica's record has no voting state, but counted as a reservation of
+proposal views, so the replica could propose before its new state was synced. Such a record now reserves nothing: `record_of_a_rejoining_replica_reserves_no_proposal_view`.

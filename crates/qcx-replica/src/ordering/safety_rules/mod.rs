@@ -154,8 +154,10 @@ impl SafetyRules {
         statement: Option<UnsignedStatement>,
     ) -> RecordHeader {
         assert!(statement.is_none() || self.is_voting(), "a statement requires Phase::Voting");
-        let (sequence, max_proposal_view) =
-            (self.next_sequence, current_view + RESERVED_VIEW_COUNT);
+        let sequence = self.next_sequence;
+        // The record of a rejoining replica has no voting state, so it reserves no view.
+        let max_proposal_view =
+            if self.is_rejoining() { 0 } else { current_view + RESERVED_VIEW_COUNT };
         self.next_sequence += 1;
         self.unsynced_records.push_back(UnsyncedRecord { sequence, max_proposal_view, statement });
         let voting = VotingState {

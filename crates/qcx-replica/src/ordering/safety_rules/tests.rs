@@ -109,3 +109,14 @@ fn empty_disk_does_not_repeat_an_optimistic_proposal_after_the_skipped_views() {
     let rules = start_rules(None, &PEERS[..2], Some(PEERS[2]));
     assert_eq!([3, 4].map(|view| rules.may_have_proposed(view)), [true, false]);
 }
+
+#[test]
+fn record_of_a_rejoining_replica_reserves_no_proposal_view() {
+    let mut rules = SafetyRules::new(create_context(OperatorId::ALL[0]), 0, None);
+    rules.restore_state(0, None);
+    let synced =
+        TestWal::new().sync_record(rules.begin_record(4).into_input(create_first_record()));
+    assert!(rules.sign_durable_statement(synced).is_none());
+    rules.phase = Phase::Voting;
+    assert!(rules.acquire_proposal_permit(4).is_none());
+}
