@@ -262,7 +262,8 @@ async fn read_fix_answers(mut reader: BufReader<OwnedReadHalf>, answers: &Answer
         let [message_type, exec_type, id, transact_time] = ["35=", "150=", "11=", "60="]
             .map(|prefix| message.split('\x01').find_map(|field| field.strip_prefix(prefix)));
         match (message_type, exec_type, id, transact_time) {
-            (Some("A"), ..) | (_, Some("F"), ..) => {}
+            // A TestRequest only asks to confirm reports.
+            (Some("A" | "1"), ..) | (_, Some("F"), ..) => {}
             // Self-trade prevention removed a resting order.
             (_, Some("4"), ..) if !message.contains("\x0141=") => {}
             // Only a certified outcome has a TransactTime.
