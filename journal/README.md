@@ -5,6 +5,14 @@ of its time and keeps [the names of its time](names-and-types.md). [The manual](
 
 A superseded entry says in its first line what replaced it.
 
+## Bugs
+
+[`bugs/`](bugs) has one file for each bug that was found or fixed for 0.3.0. A name starts with the bug's area or number.
+
+- [Verified backups](verified-backups.md)
+- [The gateway's request queues](gateway-request-queues.md)
+- [The changes that CI refused](refused-changes.md), with [their open failures](open-liveness-failures.md) and [first refund design](transfer-refunds.md)
+
 ## Ordering and consensus
 
 - [What a vote vouches for, and what the sequencer remembers](arrival-logs.md)

@@ -1,10 +1,10 @@
 # Flow control for replies, and shares by address
 
-Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+This entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
 
 ## Problem
 
-`lookups` at scale 10 [missed its target](page-faults.md#a-regression). A node answered every lookup of a client that read nothing, until its
+`lookups` at scale 10 [missed its target](page-faults.md). A node answered every lookup of a client that read nothing, until its
 1 GiB of unsent output was full. The frontend copied each reply of 1 MiB into new pages before it read its sockets again.
 Faster lookups made that worse, because nothing tied the producer's speed to the consumer's.
 

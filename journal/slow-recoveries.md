@@ -1,6 +1,6 @@
 # Slow recoveries, a deadlock and three checks
 
-Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+This entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
 
 Each run of 100,000 fresh seeds had found another rare failure. So we traced not only [the failing seeds](simulator-findings.md#two-open-seeds),
 but also those whose liveness check took over 1 s. Recovery times are simulated.
