@@ -2,7 +2,7 @@
 //!
 //! Each peer is charged the time that its responses take, and a whole timeout for a useless one.
 //! The next request goes to the peer with the lowest charge, so a Byzantine or stalling peer gets at
-//! most a third of the time.
+//! most a third of the time, or half of it while another one is suspended after two timeouts.
 
 use super::HistoryMessage;
 use super::header_chain::HeaderChain;
@@ -19,7 +19,8 @@ use std::time::Duration;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OVERDUE_REQUEST_COUNT: usize = 64;
-/// A peer also sends an empty response while it fetches the batch from its archive.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
+/// A peer also sends an empty response if a read from its archive fails.
 const MAX_EMPTY_RESPONSE_COUNT: usize = 20;
 /// Bounds the signature verification that one response causes.
 const MAX_BATCHES_PER_REQUEST: u64 = 128;
@@ -41,6 +42,10 @@ pub struct Backfill {
     pub header_chain: HeaderChain,
     peers: [OperatorId; OPERATOR_COUNT - 1],
     charges: [Duration; OPERATOR_COUNT],
+    /// By peer: whether its latest request has timed out.
+    has_timed_out: [bool; OPERATOR_COUNT],
+    /// The latest peer with two consecutive timeouts, and the end of its suspension.
+    suspension: Option<(OperatorId, Timestamp)>,
     /// The height and decompressed size of the latest large batch of each peer.
     declared_sizes: [(Height, usize); OPERATOR_COUNT],
     pending: Option<PendingRequest>,
@@ -61,6 +66,8 @@ impl Backfill {
             header_chain: HeaderChain::default(),
             peers: operator.peers(),
             charges: Default::default(),
+            has_timed_out: Default::default(),
+            suspension: None,
             declared_sizes: Default::default(),
             pending: None,
             overdue: Default::default(),
@@ -91,11 +98,14 @@ impl Backfill {
         }
         if let Some(expired) = self.pending.take() {
             self.record_failure(expired.peer, now);
+            if std::mem::replace(&mut self.has_timed_out[expired.peer.index()], true) {
+                self.suspension = Some((expired.peer, now + SUSPENSION_DURATION));
+            }
             self.overdue.truncate(MAX_OVERDUE_REQUEST_COUNT - 1);
             self.overdue.push_front(expired);
         }
         self.overdue.retain(|request| gaps.iter().any(|gap| gap.contains(&request.heights.start)));
-        let peer = self.peers.into_iter().min_by_key(|peer| self.charges[peer.index()])?;
+        let peer = self.select_peer(now)?;
         // A gap that no peer can fill must not block the other gaps.
         let gap = &gaps[self.consecutive_failure_count / self.peers.len() % gaps.len()];
         let target_height = self.header_chain.target_height;
@@ -115,6 +125,20 @@ impl Backfill {
         Some((peer, HistoryMessage::BatchRequest { first_height, end_height }))
     }
 
+    /// Skips the suspended peer, unless the requests to the other peers fail too.
+    fn select_peer(&mut self, now: Timestamp) -> Option<OperatorId> {
+        let is_failing = self.consecutive_failure_count >= self.peers.len();
+        let skipped_peer =
+            self.suspension.filter(|&(_, end)| now < end && !is_failing).map(|(peer, _)| peer);
+        let candidates = self.peers.into_iter().filter(|&peer| Some(peer) != skipped_peer);
+        let peer = candidates.min_by_key(|peer| self.charges[peer.index()])?;
+        // With a much lower charge, it would receive every request after its suspension.
+        if let Some(index) = skipped_peer.map(OperatorId::index) {
+            self.charges[index] = self.charges[index].max(self.charges[peer.index()]);
+        }
+        Some(peer)
+    }
+
     /// Returns the requested heights if the response answers the pending or an overdue request.
     pub fn accept_response(
         &mut self,
@@ -130,6 +154,7 @@ impl Backfill {
             return self.overdue.remove(index).map(|request| request.heights);
         };
         self.charges[peer.index()] += (now - request.sent_at).min(RESPONSE_TIMEOUT);
+        self.has_timed_out[peer.index()] = false;
         Some(request.heights)
     }
 
@@ -197,6 +222,29 @@ impl Backfill {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stopped_peer_is_skipped_until_the_other_peers_fail() {
+        let [operator, stopped_peer, ..] = OperatorId::ALL;
+        let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
+        let mut now = Timestamp::ZERO;
+        let mut send_request = |is_response_empty| {
+            now = now.max(backfill.get_deadline());
+            let (peer, _) = backfill.create_request(std::slice::from_ref(&(1..2)), now).unwrap();
+            if peer != stopped_peer {
+                now = now + Duration::from_millis(50);
+                backfill.accept_response(peer, 1, now).unwrap();
+                if is_response_empty {
+                    backfill.record_empty_response(peer, now);
+                } else {
+                    backfill.record_success(0, now);
+                }
+            }
+            peer
+        };
+        assert_eq!((0..1000).filter(|_| send_request(false) == stopped_peer).count(), 2);
+        assert!((0..4).any(|_| send_request(true) == stopped_peer));
+    }
 
     #[test]
     fn a_large_batch_needs_two_peers() {

@@ -9,15 +9,72 @@ use crate::transfer::RequestQueues;
 use crate::{Effect, Outbox, PeerMessage};
 use bytes::Bytes;
 use qcx_protocol::{GroupId, Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
+use std::time::Duration;
+
+const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_millis(4);
+/// A request that has waited this long for the archive is dropped.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Requests that wait for archive fetches, because an empty response means that a batch is absent.
+pub struct BackfillQueues {
+    queues: RequestQueues<Range<Height>>,
+    /// By peer: the request whose read would have blocked, and when to repeat the read.
+    retries: [Option<(Range<Height>, Timestamp)>; OPERATOR_COUNT],
+    /// By peer: when its latest request first blocked.
+    blocked_since: [Option<Timestamp>; OPERATOR_COUNT],
+}
+
+impl BackfillQueues {
+    fn new(bytes_per_second: NonZeroU64) -> Self {
+        let (retries, blocked_since) = Default::default();
+        Self { queues: RequestQueues::new(bytes_per_second), retries, blocked_since }
+    }
+
+    /// Replaces the blocked request of `peer`, if any.
+    pub fn push_request(&mut self, peer: OperatorId, heights: Range<Height>) {
+        (self.retries[peer.index()], self.blocked_since[peer.index()]) = (None, None);
+        self.queues.push_request(peer, heights);
+    }
+
+    /// `send_response` receives the first requested height, and returns the bytes that were read.
+    fn serve_requests<T: Default>(
+        &mut self,
+        now: Timestamp,
+        read_range: impl Fn(Range<Height>) -> io::Result<T>,
+        mut send_response: impl FnMut(OperatorId, Height, T) -> usize,
+    ) {
+        for (peer, retry) in OperatorId::ALL.into_iter().zip(&mut self.retries) {
+            if let Some((heights, _)) = retry.take_if(|(_, retry_at)| *retry_at <= now) {
+                self.queues.push_request(peer, heights);
+            }
+        }
+        self.queues.serve_requests(now, |peer, heights| match read_range(heights.clone()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                if now < *self.blocked_since[peer.index()].get_or_insert(now) + ARCHIVE_TIMEOUT {
+                    self.retries[peer.index()] = Some((heights, now + ARCHIVE_RETRY_INTERVAL));
+                }
+                0
+            }
+            result => send_response(peer, heights.start, ignore_read_error(result)),
+        });
+    }
+
+    fn get_deadline(&self) -> Option<Timestamp> {
+        let retry_times = self.retries.iter().flatten().map(|&(_, retry_at)| retry_at);
+        retry_times.chain(self.queues.get_deadline()).min()
+    }
+}
 
 pub struct PeerServer {
     group: GroupId,
     chain_requests: RequestQueues<()>,
     read_aheads: [ReadAhead; OPERATOR_COUNT],
     omits_requests: [bool; OPERATOR_COUNT],
-    pub batch_requests: RequestQueues<Range<Height>>,
-    pub header_requests: RequestQueues<Range<Height>>,
+    pub batch_requests: BackfillQueues,
+    pub header_requests: BackfillQueues,
     pub certificate_requests: RequestQueues<Range<Height>>,
 }
 
@@ -28,8 +85,8 @@ impl PeerServer {
             chain_requests: RequestQueues::new(config.chain_bytes_per_second),
             read_aheads: Default::default(),
             omits_requests: Default::default(),
-            batch_requests: RequestQueues::new(config.backfill_bytes_per_second),
-            header_requests: RequestQueues::new(config.backfill_bytes_per_second),
+            batch_requests: BackfillQueues::new(config.backfill_bytes_per_second),
+            header_requests: BackfillQueues::new(config.backfill_bytes_per_second),
             certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
         }
     }
@@ -54,9 +111,13 @@ impl PeerServer {
     ) -> Option<Timestamp> {
         self.serve_chains(store, now, outbox);
         self.serve_ranges(store, now, outbox);
-        let queues = [&self.batch_requests, &self.header_requests, &self.certificate_requests];
-        let deadlines = queues.into_iter().filter_map(RequestQueues::get_deadline);
-        deadlines.chain(self.chain_requests.get_deadline()).min()
+        let deadlines = [
+            self.batch_requests.get_deadline(),
+            self.header_requests.get_deadline(),
+            self.certificate_requests.get_deadline(),
+            self.chain_requests.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     fn serve_chains(&mut self, store: &mut BatchStore, now: Timestamp, outbox: &mut Outbox) {
@@ -95,18 +156,16 @@ impl PeerServer {
             }
             byte_count
         });
-        self.header_requests.serve_requests(now, |peer, heights| {
-            let first_height = heights.start;
-            let (certificates, byte_count) =
-                ignore_read_error(store.read_certificates(heights.rev()));
+        let read_headers = |heights: Range<Height>| store.read_certificates(heights.rev());
+        self.header_requests.serve_requests(now, read_headers, |peer, first_height, result| {
+            let (certificates, byte_count) = result;
             let headers = certificates.iter().map(|signed| signed.header).collect();
             let message = HistoryMessage::Headers { first_height, headers };
             outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
             byte_count
         });
-        self.batch_requests.serve_requests(now, |peer, heights| {
-            let first_height = heights.start;
-            let records = ignore_read_error(store.read_records(heights));
+        let read_records = |heights| store.read_records(heights);
+        self.batch_requests.serve_requests(now, read_records, |peer, first_height, records| {
             let byte_count = records.iter().map(Bytes::len).sum();
             let message = HistoryMessage::Batches { first_height, records };
             outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));

@@ -10,7 +10,7 @@ use super::safety_rules::Resumption;
 use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
 use qcx_consensus::View;
-use qcx_protocol::Timestamp;
+use qcx_protocol::{Timestamp, WEAK_QUORUM};
 use std::time::Duration;
 
 /// Under load the commits never stand still, so this lag counts as caught up.
@@ -19,6 +19,8 @@ const CAUGHT_UP_EVENT_LAG: u64 = 20_000;
 /// A rejoined replica lacks the requests in flight, and its execution backlog takes its CPU time.
 /// It would be a slow leader until its execution has kept up for this long.
 const LEADERSHIP_DELAY: Duration = Duration::from_millis(500);
+/// It exceeds the usual restart of a peer, after which the three peers form a quorum again.
+const PEER_QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -26,11 +28,31 @@ pub(super) struct Recovery {
     ready_view: Option<View>,
     /// Set while a rejoined replica votes but asks not to lead.
     leads_at: Option<Timestamp>,
+    /// The view that the peers cannot finish by themselves, and since when.
+    stalled_view: Option<(View, Timestamp)>,
 }
 
 impl Recovery {
     pub fn is_leadership_delayed(&self) -> bool {
         self.leads_at.is_some()
+    }
+
+    /// Returns whether the peers have no quorum without this replica. It must then vote before the
+    /// end of its backfill, whose duration grows with the group's history.
+    pub fn poll_quorum_loss(
+        &mut self,
+        env: &mut Environment,
+        health: &PeerHealth,
+        consensus: &Consensus,
+    ) -> bool {
+        let view = consensus.pacemaker().view();
+        let is_stalled = consensus.pacemaker().list_timed_out().count() >= WEAK_QUORUM
+            || env.operator.peers().into_iter().any(|peer| !health[peer].is_responsive(env.now));
+        let previous = self.stalled_view.filter(|&(stalled_view, _)| stalled_view == view);
+        self.stalled_view = is_stalled.then_some(previous.unwrap_or((view, env.now)));
+        self.stalled_view.is_some_and(|(_, start_time)| {
+            env.config.lost_peer.is_some() || env.poll_deadline(start_time + PEER_QUORUM_TIMEOUT)
+        })
     }
 
     /// Returns whether the replica has begun to vote.

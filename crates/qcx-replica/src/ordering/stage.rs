@@ -39,7 +39,7 @@ pub struct Ordering {
     sync: ChainSync,
     recovery: Recovery,
     /// Of the initial or the last installed checkpoint, while history may lack batches below it.
-    /// A replica that has lost its disk counts as recovered only once it has them again.
+    /// A replica that has lost its disk votes only once it has them again, or a quorum needs it.
     awaited_backfill_height: Option<Height>,
     heartbeats: Heartbeats,
     reporter: Reporter,
@@ -442,8 +442,9 @@ impl Ordering {
 
     fn poll_recovery(&mut self) {
         let Self { consensus, sync, recovery, .. } = self;
-        let awaits_backfill =
-            consensus.safety().is_rejoining() && self.awaited_backfill_height.is_some();
+        let awaits_backfill = consensus.safety().is_rejoining()
+            && self.awaited_backfill_height.is_some()
+            && !recovery.poll_quorum_loss(&mut self.env, &self.health, consensus);
         if consensus.is_voting() {
             if recovery.poll_leadership_delay(&mut self.env, &self.health, &self.chain) {
                 self.heartbeats.schedule_round(self.env.now);

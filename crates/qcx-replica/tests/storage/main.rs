@@ -1,5 +1,6 @@
 //! Tests of the history and checkpoint stages and of the audit, on chains that real engines execute.
 
+mod archived_backfill;
 mod audit;
 mod chain;
 mod checkpoints;

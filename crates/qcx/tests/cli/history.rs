@@ -36,8 +36,14 @@ fn node_is_ready_only_with_the_batches_that_its_archive_has_lost() {
     assert_ne!(status["history"]["backfilled_batch_count"], 0);
 }
 
-#[test]
-fn replaced_disk_votes_only_after_its_backfill() {
+fn restart_node(node: &mut qcx_cluster::Node, min_free_bytes: i64) {
+    let setting = format!("replica.history.min_free_bytes = {min_free_bytes}");
+    node.override_config(&setting.parse().unwrap()).unwrap();
+    node.restart().unwrap();
+}
+
+/// Node 0 is stopped, and has only its checkpoints.
+fn start_cluster_with_replaced_disk() -> (Workspace, qcx_cluster::Cluster) {
     let (workspace, mut cluster) = start_cluster();
     place_orders(&workspace, 1..20, false);
     let node = &mut cluster.nodes[0];
@@ -50,13 +56,53 @@ fn replaced_disk_votes_only_after_its_backfill() {
             std::fs::remove_file(path).unwrap();
         }
     }
-    // A full disk suspends the backfill.
-    let restart_node = |node: &mut qcx_cluster::Node, min_free_bytes: i64| {
-        let setting = format!("replica.history.min_free_bytes = {min_free_bytes}");
-        node.override_config(&setting.parse().unwrap()).unwrap();
-        node.restart().unwrap();
-    };
+    (workspace, cluster)
+}
+
+/// Returns the status of node 0 once it serves after `qcx recover`, with its backfill suspended.
+fn recover_without_backfill() -> Value {
+    let (workspace, mut cluster) = start_cluster_with_replaced_disk();
+    cluster.nodes[3].stop().unwrap();
+    let node = &mut cluster.nodes[0];
+    let config_path = node.config_path();
+    workspace.run_command(&format!(
+        "recover --group 0 --lost-operator 3 --config {}",
+        config_path.display()
+    ));
     restart_node(node, i64::MAX);
+    wait_for_status(node, |status| status["ordering"]["is_voting"] == true);
+    workspace.run_command("deposit 1 BTC -a 1");
+    wait_for_status(node, |status| status["is_serving"] == true)
+}
+
+#[test]
+fn recovered_group_trades_before_the_backfill() {
+    assert_eq!(recover_without_backfill()["is_ready"], false);
+}
+
+/// An operator who waits only for `is_serving` between replacements can delete the last copy.
+#[test]
+#[should_panic(expected = "a replaced disk serves without its history")]
+fn known_issue_replaced_disk_serves_without_history_if_a_quorum_needs_it() {
+    let missing_count = &recover_without_backfill()["history"]["missing_batch_count"];
+    assert_eq!(missing_count, 0, "a replaced disk serves without its history");
+}
+
+#[test]
+fn group_trades_if_a_peer_stops_during_a_backfill() {
+    let (workspace, mut cluster) = start_cluster_with_replaced_disk();
+    start_suspended_backfill(&workspace, &mut cluster.nodes[0]);
+    cluster.nodes[3].stop().unwrap();
+    let status =
+        wait_for_status(&cluster.nodes[0], |status| status["ordering"]["is_voting"] == true);
+    assert_eq!(status["is_ready"], false);
+    workspace.run_command("deposit 1 BTC -a 1");
+}
+
+fn start_suspended_backfill(workspace: &Workspace, node: &mut qcx_cluster::Node) {
+    // A full disk suspends the backfill.
+    restart_node(node, i64::MAX);
+    wait_for_status(node, |status| status["connected_peers"].as_array().map(Vec::len) == Some(3));
     for _ in 0..10 {
         let height = workspace.run_command("deposit 1 BTC -a 1")["height"].as_u64().unwrap();
         let status = wait_for_status(node, |status| {
@@ -64,6 +110,13 @@ fn replaced_disk_votes_only_after_its_backfill() {
         });
         assert_eq!(status["ordering"]["is_voting"], false);
     }
+}
+
+#[test]
+fn replaced_disk_votes_only_after_its_backfill() {
+    let (workspace, mut cluster) = start_cluster_with_replaced_disk();
+    let node = &mut cluster.nodes[0];
+    start_suspended_backfill(&workspace, node);
     restart_node(node, 0);
     node.wait_until_ready(TIMEOUT).unwrap();
 }

@@ -1,0 +1,88 @@
+//! A replica serves a backfill from files whose reads would block, like those of an archive.
+
+use crate::chain::{CONTEXTS, Chain};
+use crate::driver::{Driver, TICK};
+use qcx_protocol::OperatorId;
+use qcx_replica::history::*;
+use qcx_replica::{Effect, PeerMessage};
+use qcx_storage::disk::{FileReader, FileWriter};
+use qcx_storage::{Disk, MemoryDisk};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+#[derive(Debug)]
+struct BlockingDisk {
+    inner: MemoryDisk,
+    is_blocked: AtomicBool,
+}
+
+impl Disk for BlockingDisk {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files()
+    }
+
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn FileReader>> {
+        if name.ends_with(".history") && self.is_blocked.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.inner.open_reader(name)
+    }
+
+    fn open_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
+        self.inner.open_writer(name)
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.inner.rename_file(old_name, new_name)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_file(name)
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.inner.get_available_bytes()
+    }
+}
+
+fn list_response_sizes(effects: Vec<Effect>) -> Vec<usize> {
+    Vec::from_iter(effects.into_iter().filter_map(|effect| match effect {
+        Effect::SendToPeer(_, _, PeerMessage::History(response)) => match response {
+            HistoryMessage::Batches { records, .. } => Some(records.len()),
+            HistoryMessage::Headers { headers, .. } => Some(headers.len()),
+            _ => None,
+        },
+        _ => None,
+    }))
+}
+
+#[test]
+fn backfill_response_waits_for_the_archive_until_a_timeout() {
+    let disk = Arc::new(BlockingDisk { inner: MemoryDisk::new(), is_blocked: false.into() });
+    let config = HistoryConfig { segment_bytes: 1, min_free_bytes: 0, ..HistoryConfig::default() };
+    let mut history =
+        Driver::new(HistoryStage::open(CONTEXTS[0].clone(), config, disk.clone()).unwrap());
+    for batch in Chain::new(5).batches {
+        history.send_input(HistoryInput::Append(Box::new(batch)));
+        history.advance_time(1000 * TICK);
+    }
+    for (blocked_tick_count, expected_sizes) in [(1000, &[2][..]), (11_000, &[])] {
+        for request in [
+            HistoryMessage::BatchRequest { first_height: 1, end_height: 3 },
+            HistoryMessage::HeaderRequest { first_height: 1, last_height: 2 },
+        ] {
+            // The poll after this input closes the open files.
+            history.advance_time(1000 * TICK);
+            history.send_input(HistoryInput::LookupCounts { received_count: 0, queued_count: 0 });
+            history.advance_time(TICK);
+            disk.is_blocked.store(true, Ordering::Relaxed);
+            history.send_input(HistoryInput::Peer(OperatorId::ALL[1], request));
+            assert!(
+                list_response_sizes(history.advance_time(blocked_tick_count * TICK)).is_empty()
+            );
+            disk.is_blocked.store(false, Ordering::Relaxed);
+            assert_eq!(list_response_sizes(history.advance_time(10 * TICK)), expected_sizes);
+        }
+    }
+}

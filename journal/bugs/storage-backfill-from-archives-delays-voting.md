@@ -1,0 +1,44 @@
+# A slow backfill kept a recovered group halted
+
+Found by a model-run test of the storage fixes; a regression of the [fix for K13](storage-four-disk-replacements-lose-outcomes.md).
+After two lost machines and `qcx recover`, a group with 60 MB of archived history stayed halted for 77 s and more.
+
+**Causes.** The replica voted only after its whole backfill, although no quorum existed without it. The backfill ran at 0.7 MB/s:
+
+- A peer answered a miss of its archive cache with an empty response, which the requester charged like a timeout.
+- The stopped peer therefore looked no worse than the others, and was asked again and again, for 2 s each.
+- The cache fetched 256 KiB per round trip, and fetched again for a record that spanned two cached ranges.
+
+**Fix of the rate.** A peer holds a request until its fetch ends, for up to 10 s. The cache reads up to 8 MiB ahead of consecutive
+reads, and joins cached ranges. A peer with two consecutive timeouts is skipped for 60 s, unless the others fail too. Only one
+peer is skipped at a time, so a Byzantine one gets at most half of the time.
+
+Seconds from the start of one replaced disk to its vote, with about 30 MB of history in 16 MiB segments. These are single runs of test
+builds at a load average of 167 on 32 cores, so they show only that an archive now costs little more than local history.
+
+| peers' history | before | after |
+| --- | --- | --- |
+| local | not measured | 3.7 |
+| directory archive | 4.2 | 4.3 |
+| S3 mock with 30 ms latency | 11.8 | 5.5 |
+
+**Fix of the halt.** No rate suffices: a terabyte takes 5.5 hours at the default limit. So the replica waits for its backfill only
+while its three peers can trade without it. It stops waiting when one view has lasted 10 s with a peer that is unresponsive or with two
+that have timed out, and after `qcx recover` without that delay. The safety rules of a rejoin are unchanged.
+
+**What reopens.** K13 stays fixed while the three other replicas work: a replaced disk that serves is a full copy. If a second
+replica fails, the group must either halt for a time that grows with its history, or use a replica without history. A stopped peer
+does not say whether it has crashed or is about to lose its disk, so no rule can separate the two. Trading wins: a halt follows from any
+second fault, whereas a loss needs four deletions in turn, although `/ready` fails and `qcx cluster status` reports the backfill.
+
+**Rejected.** Exempting only `qcx recover` leaves the halt when a machine fails during another one's backfill. Voting without answering
+clients leaves two nodes to serve them, and does not stop an operator from deleting a disk. **Failed attempt.** Skipping a peer after one
+timeout excluded it for a single lost message, which `retired_keys_cannot_forge_a_backfilled_batch` showed.
+
+**Cost.** Each of the three peers reads ahead, so together they read up to three times the backfill from their archives. Headers of retired
+committees are read in descending order, without read-ahead.
+
+**Test.** `qcx`, `cli`: `recovered_group_trades_before_the_backfill`, `group_trades_if_a_peer_stops_during_a_backfill`,
+`known_issue_replaced_disk_serves_without_history_if_a_quorum_needs_it`. `qcx-replica`:
+`backfill_response_waits_for_the_archive_until_a_timeout`, `a_stopped_peer_is_skipped_until_the_other_peers_fail`. `qcx-archive`:
+`only_consecutive_reads_are_fetched_ahead`. The case of two timeouts with three responsive peers has no test.
