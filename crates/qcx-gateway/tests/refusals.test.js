@@ -247,3 +247,21 @@ test(
     assert(!(error?.code === "unknown_order" && result));
   },
 );
+
+test("a timed-out change of a filled order is reported as pending", async (context) => {
+  const direct = await Venue.start(context);
+  await direct.placeOrder("ask", "sell", "100", "1");
+  await direct.placeOrder("bid", "buy", "100", "1");
+  const venue = await addProxiedGateway(
+    context,
+    direct,
+    applySettings({ request_timeout_ms: 1000 }),
+  );
+  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders")).orders);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  venue.proxy.setState("closed");
+  const target = "41=ask|55=BTC-USD|54=2";
+  await client.assertExchange("F", `11=cancel|${target}`, "150=6|39=2");
+  await client.assertExchange("G", `11=replace|${target}|40=2|44=101|38=5`, "150=E|39=2");
+});

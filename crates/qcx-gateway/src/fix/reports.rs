@@ -218,7 +218,9 @@ pub fn create_reply(
             .add_optional(ORD_STATUS_REQ_ID, echo.status_request_id.as_ref())
     };
     let describe_pending = |status| match order {
-        Some(order) if status == PENDING_NEW || !order.is_open() => describe(ORDER_STATUS, status),
+        Some(_) if status == PENDING_NEW => describe(ORDER_STATUS, status),
+        // A closed order keeps its OrdStatus. ExecType I would say that the request has executed.
+        Some(order) if !order.is_open() => describe(status, status),
         _ => describe(status, status).add_field(ORD_STATUS, status),
     };
     let builder = match (echo.request_type, result.as_ref().map_err(|error| (error.code, error))) {
