@@ -38,9 +38,10 @@ pub struct Ordering {
     fetcher: RequestFetcher,
     sync: ChainSync,
     recovery: Recovery,
-    /// Of the initial or the last installed checkpoint, while history may lack batches below it.
-    /// A replica that has lost its disk votes only once it has them again, or a quorum needs it.
-    awaited_backfill_height: Option<Height>,
+    /// Of the initial or the highest downloaded checkpoint.
+    checkpoint_height: Height,
+    /// Of the latest `OrderingInput::Backfilled`, which can precede its `OrderingInput::Install`.
+    backfilled_height: Height,
     heartbeats: Heartbeats,
     reporter: Reporter,
 }
@@ -68,7 +69,7 @@ impl Ordering {
         seed: [u8; 32],
     ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let awaited_backfill_height = (snapshot.height > 0).then_some(snapshot.height);
+        let checkpoint_height = snapshot.height;
         let (incarnation, nonce) = (rng.next_u64(), rng.next_u64());
         let env = Environment::new(&context, config);
         let safety = SafetyRules::new(context, nonce, env.config.lost_peer);
@@ -94,7 +95,8 @@ impl Ordering {
             fetcher,
             sync,
             recovery,
-            awaited_backfill_height,
+            checkpoint_height,
+            backfilled_height: 0,
             heartbeats,
             reporter,
         }
@@ -401,8 +403,9 @@ impl Ordering {
     }
 
     fn install_snapshot(&mut self, snapshot: OrderingSnapshot) {
+        // Execution may have skipped to the checkpoint even if this stage has passed it.
+        self.checkpoint_height = self.checkpoint_height.max(snapshot.height);
         if snapshot.height > self.chain.height() {
-            self.awaited_backfill_height = Some(snapshot.height);
             self.consensus.install_root(snapshot.block, snapshot.cut);
             self.chain.install_snapshot(snapshot);
             self.sync.record_checkpoint_installation(self.consensus.get_view_lag(), self.env.now);
@@ -440,10 +443,16 @@ impl Ordering {
         }
     }
 
+    /// A replica that has lost its disk votes only once this is false, or a quorum needs it.
+    fn is_backfill_pending(&self) -> bool {
+        self.backfilled_height < self.checkpoint_height || self.sync.is_downloading_checkpoint()
+    }
+
     fn poll_recovery(&mut self) {
+        let is_backfill_pending = self.is_backfill_pending();
         let Self { consensus, sync, recovery, .. } = self;
         let awaits_backfill = consensus.safety().is_rejoining()
-            && self.awaited_backfill_height.is_some()
+            && is_backfill_pending
             && !recovery.poll_quorum_loss(&mut self.env, &self.health, consensus);
         if consensus.is_voting() {
             if recovery.poll_leadership_delay(&mut self.env, &self.health, &self.chain) {
@@ -547,9 +556,7 @@ impl Stage for Ordering {
                 chain.record_storage(env, height);
                 self.discard_wal_records();
             }
-            OrderingInput::Backfilled { height } => {
-                self.awaited_backfill_height.take_if(|awaited| *awaited <= height);
-            }
+            OrderingInput::Backfilled { height } => self.backfilled_height = height,
             OrderingInput::LocalChain(blocks) => {
                 if let Some(range) = sync.handle_local_chain(env, health, chain, consensus, &blocks)
                 {
@@ -599,5 +606,33 @@ impl Stage for Ordering {
         reporter.poll_status(env, health, chain, store, consensus, fetcher);
         env.flush_effects(outbox);
         Some(env.next_poll_at())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ordering::fixture::{START_TIME, create_context};
+
+    #[test]
+    fn backfill_is_awaited_in_any_order_of_blocks_checkpoint_and_report() {
+        let create_snapshot = |height| OrderingSnapshot { height, ..Default::default() };
+        let create_install = |height| OrderingInput::Install(Box::new(create_snapshot(height)));
+        let context = create_context(OperatorId::ALL[0]);
+        let mut ordering =
+            Ordering::new(context, Default::default(), create_snapshot(0), Vec::new(), [0; 32]);
+        // This is the chain's height after ten fetched blocks.
+        ordering.chain.install_snapshot(create_snapshot(10));
+        for (input, expected) in [
+            (OrderingInput::SetDownloading(true), true),
+            (create_install(5), true),
+            (OrderingInput::SetDownloading(false), true),
+            (OrderingInput::Backfilled { height: 5 }, false),
+            (OrderingInput::Backfilled { height: 8 }, false),
+            (create_install(8), false),
+        ] {
+            ordering.handle(input, START_TIME, &mut Vec::new());
+            assert_eq!(ordering.is_backfill_pending(), expected);
+        }
     }
 }

@@ -120,6 +120,10 @@ impl ChainSync {
         self.commit_target
     }
 
+    pub fn is_downloading_checkpoint(&self) -> bool {
+        self.is_downloading_checkpoint
+    }
+
     pub fn set_downloading_checkpoint(&mut self, is_downloading: bool) {
         self.is_downloading_checkpoint = is_downloading;
     }
