@@ -15,4 +15,4 @@ It mixed bug fixes with speed work. Its single commits did not survive, so `6298
 | [Reply flow control](reply-flow-control.md) and the cancellation credit | Yes | They [bound a node's memory](bugs/k19-unread-replies.md). Shares by address were not kept. |
 | [Conformance checks of reports](go-live-conformance.md) | No | They fix no bug. [Other gaps](bugs/t3-conformance-gaps.md) of that suite were closed. |
 | [Checkpoints](checkpoint-latency.md), [wake-ups](ordering-wake-ups.md), [resubmissions](resubmissions.md) | No | Speed work. |
-| Parallel CI | No | It adds load to tests with timeouts. |
+| Parallel CI | Rewritten | The new tests lengthened the run, so the checks after the Rust tests run in two sequences. |

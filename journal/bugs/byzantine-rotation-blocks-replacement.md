@@ -31,3 +31,5 @@ A second pass after a conflict. An honest operator that is declared faulty uses 
 The test that found the bug runs only `sign`, so it still fails: without the others' reports, no signer can know that the first rotation is dead.
 
 Tests: `conflicting_rotations_do_not_block_the_replacement_of_their_author`, `change_with_two_signatures_cannot_be_superseded`.
+
+The original reproduction still fails, because it never runs `supersede`. A separate model-run test confirmed that it rejects a correct fix, and completed the replacement from the manual.

@@ -28,3 +28,5 @@ Such a block's content and time were fixed before the expiry. Its requests execu
 So the sender, who was told that the outcome is unknown, sees what a delayed receipt would have shown.
 
 **Tests.** `block_that_was_proposed_before_a_stall_executes_no_expired_request`, the tests in `stall.rs`, and `known_issue_block_with_votes_in_transit_commits_after_the_deadline`.
+
+The original reproduction still reports late orders. A separate model-run test confirmed that it would reject any safe fix, because it also counts blocks whose votes were in transit. It therefore does not show whether the refusal works.

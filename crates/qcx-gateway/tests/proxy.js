@@ -6,6 +6,8 @@ import net from "node:net";
 import { waitUntil } from "./harness.js";
 
 class NodeProxy {
+  /** The number of bytes that the nodes have sent. */
+  replyByteCount = 0;
   #state = "open";
   /** Whether each socket leads to a node. */
   #sockets = new Map();
@@ -26,6 +28,7 @@ class NodeProxy {
   #copyBytes(source, destination, isFromNode) {
     this.#sockets.set(source, isFromNode);
     source.on("data", (data) => destination.write(data));
+    if (isFromNode) source.on("data", (data) => (this.replyByteCount += data.length));
     source.on("error", () => source.destroy());
     source.on("close", () => {
       this.#sockets.delete(source);

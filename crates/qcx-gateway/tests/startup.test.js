@@ -1,0 +1,31 @@
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { test } from "node:test";
+import { SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
+import { addProxiedGateway, waitForAnswers } from "./proxy.js";
+
+const ORDER_COUNT = 5000;
+/** Less than the size of one order in a feed. */
+const MAX_BYTES_PER_ORDER = 30;
+
+test(
+  "known issue: a new gateway's first order does not wait for the history",
+  { todo: true },
+  async (context) => {
+    const venue = await addProxiedGateway(context, await Venue.start(context));
+    const stream = await venue.openStream(SELLER);
+    const placeAsk = (_, index) =>
+      stream.sendCall(
+        "place_order",
+        createOrder(`${index}`, "sell", "100", "1", { time_in_force: "ioc" }),
+      );
+    await waitForAnswers(stream, Array.from({ length: ORDER_COUNT }, placeAsk));
+    await venue.gateway.sendSignal("SIGKILL");
+    fs.rmSync(venue.getPath("gateway/data"), { recursive: true });
+    venue.proxy.replyByteCount = 0;
+    await venue.startGateway();
+    assertIncludes(await venue.placeOrder("new", "sell", "100", "1"), { httpStatus: 200 });
+    const { replyByteCount } = venue.proxy;
+    assert(replyByteCount < ORDER_COUNT * MAX_BYTES_PER_ORDER, `read ${replyByteCount} bytes`);
+  },
+);
