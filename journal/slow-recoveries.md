@@ -27,7 +27,7 @@ One of the earlier seeds was slow because of the SDK's backoff after `DiskFull`,
 Without any rule for outages, the first view after each outage had the longest timeout. Beside an operator that withholds its votes,
 the slowest of 24 scripted recoveries then rose from 660 to 801 ms, so the rule stayed. A limit of 400 ms was not tried,
 because a view takes about 450 ms at a round trip of 300 ms. The lower limit has a cost: a group whose proposals always need over 500 ms
-to reach a vote cannot commit, where 700 ms used to be enough.
+to reach a vote cannot commit, where 700 ms used to be enough. [A later fix](bugs/ordering-view-timeout-cap-halts-slow-network.md) removed that cost.
 
 ## Three logs with different gaps
 

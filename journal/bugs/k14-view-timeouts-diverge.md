@@ -7,7 +7,7 @@ A view ends once its QC cannot form. One limit of 500 ms replaces those of 400 a
 
 **Safety.** They change only when a replica publishes a true watermark or times out, and both are allowed at any time.
 
-**Cost.** A group whose proposals always need over 500 ms to reach a vote cannot commit. The limit was 700 ms.
+**Cost.** A group whose proposals always need over 500 ms to reach a vote could not commit, where the limit had been 700 ms. That regression [is fixed](ordering-view-timeout-cap-halts-slow-network.md).
 
 **Tests.** `view_ends_at_once_if_one_peer_has_timed_out_and_another_is_down`, `replica_that_timed_out_long_before_its_peers_adopts_the_longest_timeout`,
 `replica_without_requests_raises_its_watermark_after_a_failed_view` and `recovery_beside_a_silent_voter_leaves_a_quarter_of_the_liveness_limit`.

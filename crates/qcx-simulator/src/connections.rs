@@ -142,6 +142,11 @@ impl Simulation {
         self.clients[client].delays = delays;
     }
 
+    /// Adds a one-way `delay` between the nodes until `heal_faults`. Clients are not affected.
+    pub fn set_extra_peer_delay(&mut self, delay: Duration) {
+        self.network.extra_peer_delay = delay;
+    }
+
     fn draw_frame_arrival(&mut self, id: ConnectionId) -> Duration {
         let arrival = self.network.draw_arrival(self.now(), &mut self.rng);
         let delay = self.connections.get(&id).and_then(|connection| {

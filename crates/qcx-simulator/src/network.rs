@@ -98,6 +98,7 @@ pub(crate) struct Network {
     degraded_until: Duration,
     links: [[Link; MAX_NODE_COUNT]; MAX_NODE_COUNT],
     kind_filter: KindFilter,
+    pub extra_peer_delay: Duration,
 }
 
 impl Network {
@@ -126,6 +127,7 @@ impl Network {
     pub fn clear_faults(&mut self) {
         self.kind_filter = KindFilter::default();
         self.degraded_until = Duration::ZERO;
+        self.extra_peer_delay = Duration::ZERO;
         for link in self.links.as_flattened_mut() {
             link.blocked_until = Duration::ZERO;
         }
@@ -171,7 +173,7 @@ impl Network {
         let stream = &mut self.links[sender][recipient].streams[lane_index];
         let sent_at = stream.queue_frame(frame, now.max(link.blocked_until), conditions);
         let draw_copy = |_| {
-            let arrival = self.draw_arrival(sent_at, rng);
+            let arrival = self.draw_arrival(sent_at, rng) + self.extra_peer_delay;
             let ordered = self.links[sender][recipient].streams[lane_index].order_arrival(arrival);
             if conditions.is_reordering { arrival } else { ordered }
         };

@@ -594,7 +594,7 @@ impl Stage for Ordering {
             self.send_heartbeats(&self.env.operator.peers());
             self.logs.fetch_watermarks(&mut self.env, &self.chain);
             self.sweep_requests();
-            if self.store.request_count() > 0 {
+            if self.store.request_count() > 0 || self.consensus.has_rotation_failed() {
                 self.health.sample_round_trips(&self.env);
             }
             self.env.halt_if_retired();

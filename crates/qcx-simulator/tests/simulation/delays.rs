@@ -38,6 +38,34 @@ fn view_timeout_follows_a_step_of_the_round_trip_in_both_directions() -> TestRes
     Ok(())
 }
 
+#[test]
+fn group_commits_at_a_stable_one_way_delay_above_500_ms() -> TestResult {
+    for delay in [550, 750, 1000].map(Duration::from_millis) {
+        for seed in 0..4 {
+            let mut simulation = start_simulation(seed)?;
+            commit_orders(&mut simulation, 10 + seed as usize)?;
+            if seed % 2 == 1 {
+                simulation.inject_fault(Fault::Kill(3), 1000 * SECOND);
+            }
+            simulation.set_extra_peer_delay(delay);
+            for _ in 0..4 {
+                let submission = simulation.submit_order(0, OperatorSet::ALL);
+                simulation.wait_for_receipt(submission, 30 * delay)?;
+            }
+            // The longer timeout must end with the delay, or a silent leader would use all of it.
+            simulation.heal_faults();
+            simulation.run_for(2 * delay)?;
+            commit_orders(&mut simulation, 1)?;
+            simulation
+                .set_message_filter(|sender, _, message| sender != 0 || !is_statement(message));
+            commit_orders(&mut simulation, 4)?;
+            simulation.heal_faults();
+            simulation.finish()?;
+        }
+    }
+    Ok(())
+}
+
 /// After `drop_duration` without consensus messages, one operator withholds its statements but not its
 /// heartbeats, and `restarted_node` has forgotten its view timeout.
 fn measure_recovery(

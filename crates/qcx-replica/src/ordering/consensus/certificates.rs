@@ -97,7 +97,7 @@ impl Consensus {
         self.view_state.has_leader_failed =
             has_failed && finished.view + 1 == view && finished.leader == leader;
         self.view_timeout_count += u64::from(has_failed);
-        self.update_network_delay(&finished, env.now);
+        self.update_network_delay(health, &finished, env.now);
         if let (Some(leader), Some(started_at)) = (finished.leader, finished.timer_started_at)
             && finished.view + 1 == view
             && !(has_failed && finished.is_failure_charged)

@@ -163,6 +163,33 @@ fn replica_that_timed_out_long_before_its_peers_adopts_the_longest_timeout() {
 }
 
 #[test]
+fn view_timeout_exceeds_500_ms_only_while_two_peers_are_persistently_slow() {
+    // Each probe's send time and round trip, in milliseconds.
+    let slow_probes = [(0, 1100), (2100, 1100)];
+    let outage_probes = [(0, 9000), (3000, 6000), (6000, 3000)];
+    let recovered_probes = [(0, 1100), (2100, 1100), (3200, 1)];
+    for (peer_count, probes, expected_ms) in [
+        (2, &slow_probes[..], 1650),
+        (1, &slow_probes, 500),
+        (3, &outage_probes, 500),
+        (3, &recovered_probes, 500),
+    ] {
+        let (mut components, mut consensus) = Components::start();
+        consensus.network_delay = SECOND;
+        for &peer in &PEERS[..peer_count] {
+            for &(sent_at_ms, round_trip_ms) in probes {
+                let sent_at = START_TIME + Duration::from_millis(sent_at_ms);
+                let now = sent_at + Duration::from_millis(round_trip_ms);
+                let lane = crate::stage::Lane::Consensus;
+                components.health[peer].probes.record_reply(lane, sent_at, now);
+            }
+        }
+        let timeout = consensus.get_view_timeout(&components.env, &components.health);
+        assert_eq!(timeout.as_millis(), expected_ms, "{peer_count} peers, {probes:?}");
+    }
+}
+
+#[test]
 fn replica_without_requests_raises_its_watermark_after_a_failed_view() {
     let (mut components, mut consensus) = Components::start();
     components.set_time(START_TIME + SECOND);

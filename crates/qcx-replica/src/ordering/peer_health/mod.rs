@@ -11,7 +11,7 @@ use super::message::PeerError;
 use crate::stage::Lane;
 use peer::Peer;
 use qcx_consensus::{Conflict, Evidence, EvidenceError, Reputation, View};
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -147,6 +147,14 @@ impl PeerHealth {
         let mut round_trips = env.operator.peers().map(|peer| self[peer].probes.round_trip());
         round_trips.sort_unstable();
         round_trips[1].unwrap_or_default()
+    }
+
+    /// The round trip that every recent probe to two peers has needed, one of which is honest.
+    pub fn get_sustained_round_trip(&self) -> Duration {
+        let mut round_trips =
+            self.peers.each_ref().map(|peer| peer.probes.get_sustained_round_trip());
+        round_trips.sort_unstable();
+        round_trips[OPERATOR_COUNT - WEAK_QUORUM]
     }
 
     pub fn sample_round_trips(&mut self, env: &Environment) {

@@ -15,6 +15,10 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// The estimate of the round trip grows by at most 1 ms in each second, so that queues hardly raise it.
 const ROUND_TRIP_GROWTH_DIVISOR: u32 = 1000;
 
+/// A sampling window ends with the reply to a probe that was sent this long after it began. So the
+/// replies that one outage has delayed never fill a window.
+const WINDOW_DURATION: Duration = Duration::from_secs(1);
+
 /// The state of one peer, indexed by `Lane`.
 #[derive(Default)]
 pub struct Probes {
@@ -23,6 +27,9 @@ pub struct Probes {
     next_probe_at: Timestamp,
     round_trip: Option<Duration>,
     sampled_at: Timestamp,
+    /// The shortest round trips in the previous and the current sampling window.
+    window_minimums: [Duration; 2],
+    window_started_at: Timestamp,
 }
 
 impl Probes {
@@ -45,6 +52,11 @@ impl Probes {
         self.round_trip
     }
 
+    /// Follows a slower network within seconds, unlike `round_trip`. One faster reply lowers it.
+    pub(super) fn get_sustained_round_trip(&self) -> Duration {
+        self.window_minimums[0].min(self.window_minimums[1])
+    }
+
     pub fn record_reply(&mut self, lane: Lane, sent_at: Timestamp, now: Timestamp) {
         let sent_at = sent_at.min(now);
         if lane == Lane::Consensus {
@@ -52,6 +64,11 @@ impl Probes {
                 (now - std::mem::replace(&mut self.sampled_at, now)) / ROUND_TRIP_GROWTH_DIVISOR;
             let limit = self.round_trip.map_or(Duration::MAX, |round_trip| round_trip + growth);
             self.round_trip = Some(limit.min(now - sent_at));
+            if sent_at >= self.window_started_at + WINDOW_DURATION {
+                self.window_minimums = [self.window_minimums[1], Duration::MAX];
+                self.window_started_at = now;
+            }
+            self.window_minimums[1] = self.window_minimums[1].min(now - sent_at);
         }
         self.answered_until[lane as usize] = sent_at.max(self.answered_until[lane as usize]);
     }
