@@ -30,6 +30,18 @@ pub fn fetch_endpoint(address: SocketAddr, path: &str) -> std::io::Result<String
     qcx_cluster::fetch_endpoint(&address.to_string(), path)
 }
 
+/// A report lists the threads of all concurrent tests, which can take longer than one request's timeout.
+pub fn fetch_report(address: SocketAddr, path: &str) -> String {
+    let started_at = Instant::now();
+    loop {
+        match fetch_endpoint(address, path) {
+            Err(error)
+                if error.to_string().contains("timeout") && started_at.elapsed() < TIMEOUT => {}
+            result => return result.unwrap(),
+        }
+    }
+}
+
 pub struct TestCluster {
     pub nodes: [Option<Node>; OPERATOR_COUNT],
     pub configs: [NodeConfig; OPERATOR_COUNT],
@@ -116,7 +128,7 @@ impl TestCluster {
 
     /// Sums the node's series that start with `prefix`.
     pub fn sum_metric(&self, index: usize, prefix: &str) -> f64 {
-        let text = fetch_endpoint(self.configs[index].status_listen_address, "/metrics").unwrap();
+        let text = fetch_report(self.configs[index].status_listen_address, "/metrics");
         let lines = text.lines().filter(|line| line.starts_with(prefix));
         let values = lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap());
         values.reduce(|sum, value| sum + value).expect("the metric exists")

@@ -1,6 +1,6 @@
 //! The HTTP endpoints, and the alert rules against a real Prometheus.
 
-use crate::fixture::{TIMEOUT, TestCluster, Trader, fetch_endpoint, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, Trader, fetch_endpoint, fetch_report, wait_until};
 use qcx_cluster::reserve_ports;
 use qcx_node::NodeStatus;
 use std::fs;
@@ -16,8 +16,7 @@ fn endpoints_follow_trading_and_the_loss_of_quorum() {
     let address = cluster.configs[1].status_listen_address;
     Trader::register(&cluster, "A0-USD").execute_trade();
     wait_until("six events are counted", || cluster.sum_metric(1, "qcx_executed_events") == 6.0);
-    let status: NodeStatus =
-        serde_json::from_str(&fetch_endpoint(address, "/status").unwrap()).unwrap();
+    let status: NodeStatus = serde_json::from_str(&fetch_report(address, "/status")).unwrap();
     assert_eq!((status.operator_name.as_str(), status.groups.len()), ("operator-1", 2));
     assert!(
         status.memory_bytes > 0 && status.threads.iter().any(|thread| thread.name == "ordering-1")
@@ -46,7 +45,7 @@ impl Drop for KillOnDrop {
 fn prometheus_accepts_the_metrics_and_raises_alerts() {
     let mut cluster = TestCluster::start(|_| {});
     let directory = cluster.directory.path().to_owned();
-    let metrics = fetch_endpoint(cluster.configs[0].status_listen_address, "/metrics").unwrap();
+    let metrics = fetch_report(cluster.configs[0].status_listen_address, "/metrics");
     let rules = fs::read_to_string(RULES_PATH).unwrap();
     let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("qcx_")) {

@@ -17,6 +17,7 @@ use super::safety_rules::SafetyRules;
 use super::{
     AdmittedRequest, Heartbeat, OrderingConfig, OrderingInput, OrderingMessage, OrderingSnapshot,
 };
+use crate::checkpoints::CheckpointInput;
 use crate::frontend::FrontendNotice;
 use crate::verification::RelayedRequest;
 use crate::wal_writer::{WalInput, WalRecord};
@@ -464,6 +465,7 @@ impl Ordering {
             sync.has_replayed_history() && !awaits_backfill,
         ) {
             tracing::info!(group = %self.env.group, height = self.chain.height(), "voting");
+            self.env.deliver_input(ReplicaInput::Checkpoint(CheckpointInput::RevokeSurvivorTrust));
             self.reporter.record_voting_start(self.chain.height());
             self.store.quarantine_restored_requests(&self.env, self.chain.sequencer());
             self.reopen_arrival_log();
@@ -613,6 +615,45 @@ impl Stage for Ordering {
 mod tests {
     use super::*;
     use crate::ordering::fixture::{START_TIME, create_context};
+
+    #[test]
+    fn recovered_replica_stops_trusting_one_survivor_once_it_votes() {
+        let [own, first, second, lost_peer] = OperatorId::ALL;
+        let config = OrderingConfig { lost_peer: Some(lost_peer), ..Default::default() };
+        let mut ordering =
+            Ordering::new(create_context(own), config, Default::default(), Vec::new(), [0; 32]);
+        let mut outbox = Vec::new();
+        ordering.poll(START_TIME, &mut outbox);
+        ordering.handle(OrderingInput::LocalChain(Vec::new()), START_TIME, &mut outbox);
+        for (survivor, expected) in [(first, false), (second, true)] {
+            let heartbeat = Heartbeat {
+                certificates: ordering.consensus.pacemaker().certificates().clone(),
+                epoch: 0,
+                committee_changes: Vec::new(),
+                can_lead: true,
+                height: 0,
+                log_clock: START_TIME,
+                log_tip: ordering.logs.own_log().tip(),
+                nonce: 1,
+                recipient_nonce: Some(ordering.consensus.safety().nonce()),
+                recipient_statements: ordering.consensus.get_latest_statements(survivor),
+                rejoin_view: None,
+            };
+            let message = OrderingMessage::Heartbeat(Box::new(heartbeat));
+            ordering.handle(OrderingInput::Peer(survivor, message), START_TIME, &mut outbox);
+            ordering.poll(START_TIME, &mut outbox);
+            let is_revoked = outbox.iter().any(|effect| {
+                matches!(
+                    effect,
+                    Effect::Deliver(
+                        _,
+                        ReplicaInput::Checkpoint(CheckpointInput::RevokeSurvivorTrust)
+                    )
+                )
+            });
+            assert_eq!((ordering.consensus.is_voting(), is_revoked), (expected, expected));
+        }
+    }
 
     #[test]
     fn backfill_is_awaited_in_any_order_of_blocks_checkpoint_and_report() {

@@ -243,7 +243,8 @@ impl Scenario {
 
     fn apply_remedy(&mut self, message: &str) {
         println!("{message}");
-        if let Some(height) = find_number(message, "--below-height ") {
+        let height = find_number(message, "--below-height ");
+        if let Some(height) = height.filter(|_| message.contains("or restore group ")) {
             let group = find_number(message, "or restore group ").unwrap();
             for index in self.list_hosts(group) {
                 self.wipe_group(index, group);
@@ -254,6 +255,7 @@ impl Scenario {
         } else {
             let holder = find_number(message, "a backup of operator ").expect(message) as usize;
             let group = find_number(message, "restore group ").unwrap();
+            let limit = height.map(|height| format!("--below-height {height}")).unwrap_or_default();
             let (hosts, location) =
                 (self.list_hosts(group), format!("copy-{}", self.allocate_id()));
             self.try_node_command(hosts[holder], &format!("backup {location}")).unwrap();
@@ -266,8 +268,11 @@ impl Scenario {
                 fs::rename(std::mem::replace(&mut previous_path, path.clone()), path).unwrap();
                 self.wipe_group(hosts[seat], group);
                 self.copy_archive(holder, seat, group);
-                self.try_node_command(hosts[seat], &format!("restore {location} --group {group}"))
-                    .unwrap();
+                self.try_node_command(
+                    hosts[seat],
+                    &format!("restore {location} --group {group} {limit}"),
+                )
+                .unwrap();
             }
         }
     }

@@ -247,7 +247,11 @@ impl Plan {
 
     pub fn describe_copy_procedure(&self, group: GroupId, tip: &ChainTip) -> String {
         let holders = self.describe_holders(group, tip);
-        format!("restore group {group} from a backup of {holders}, and join again")
+        // Without a limit, the restore would add the archived batches above the tip.
+        let limit =
+            tip.log_blocks.is_empty().then(|| format!(" with --below-height {}", tip.height + 1));
+        let limit = limit.unwrap_or_default();
+        format!("restore group {group} from a backup of {holders}{limit}, and join again")
     }
 
     /// Whether a disk of the dedicated `group` holds its shard.
