@@ -8,5 +8,5 @@ Found by a model-run test of storage and archives. It uploaded the backup's dama
 
 **Test.** `qcx-archive`: `damaged_segment_does_not_replace_the_archived_one`.
 
-The tester's script rejects this fix, because it looks for the backup's object under a name without the hash. A second tester
+The original reproduction rejects this fix, because it looks for the backup's object under a name without the hash. A second tester
 confirmed that. The script passes with the new name.
