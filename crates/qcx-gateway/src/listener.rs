@@ -25,6 +25,9 @@ const LISTEN_BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that reads nothing for this long is disconnected.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Without this limit, a write waits until the client has read a third of a send buffer of several
+/// megabytes, which takes a slow reader longer than `WRITE_TIMEOUT`.
+const MAX_UNSENT_BYTES: u32 = 64 * 1024;
 const MAX_CONNECTION_COUNT: u64 = 65_536;
 
 trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -140,8 +143,9 @@ impl Listener {
         let listen = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
-            // Accepted sockets inherit this option.
+            // Accepted sockets inherit these options.
             socket.set_nodelay(true)?;
+            socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
             socket.bind(address)?;
             socket.listen(LISTEN_BACKLOG)
         };
@@ -198,7 +202,24 @@ async fn complete_handshake(
 mod tests {
     use super::*;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::time::{Instant, sleep};
+    use tokio::time::{Instant, sleep, timeout};
+
+    #[tokio::test]
+    async fn write_progresses_after_the_client_reads_a_part_of_the_backlog() {
+        let listener = Listener::bind("test", ([127, 0, 0, 1], 0).into(), None, 1).unwrap();
+        let client = TcpSocket::new_v4().unwrap();
+        client.set_recv_buffer_size(MAX_UNSENT_BYTES).unwrap();
+        let mut client = client.connect(listener.address).await.unwrap();
+        let (mut socket, _) = listener.listener.accept().await.unwrap();
+        let (mut buffer, mut byte_count) = (vec![0; 4 * MAX_UNSENT_BYTES as usize], 0);
+        socket.writable().await.unwrap();
+        while let Ok(result) = timeout(Duration::from_millis(300), socket.write(&buffer)).await {
+            byte_count += result.unwrap();
+        }
+        buffer.truncate(byte_count);
+        client.read_exact(&mut buffer).await.unwrap();
+        timeout(WRITE_TIMEOUT, socket.write_all(&[0])).await.unwrap().unwrap();
+    }
 
     #[tokio::test(start_paused = true)]
     async fn write_times_out_only_without_progress() {
