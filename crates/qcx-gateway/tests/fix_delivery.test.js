@@ -25,6 +25,15 @@ async function createUnreadFill(context) {
   return { venue, seller };
 }
 
+/** Causes a fill, and closes the connection once it has arrived, without accepting it. */
+async function discardFill(venue, client) {
+  let received = "";
+  client.socket.removeAllListeners("data").on("data", (data) => (received += data));
+  await venue.placeOrder("bid", "buy", "100", "1");
+  await waitUntil(() => received.includes("\x01150=F\x01"));
+  client.socket.destroy();
+}
+
 function readNextOutbound(venue) {
   const path = `${venue.directory}/initiator/FIX.4.4-account-${SELLER}-QCX.seqnums`;
   return parseInt(fs.readFileSync(path, "utf8"));
@@ -221,4 +230,88 @@ test("a repetition that may have crossed an Expired report does not execute", as
   venue.proxy.setState("open");
   await client.assertAnswers("150=C");
   await client.assertExchange("D", ASK, "150=C");
+});
+
+test("a client's Logout above its own gap hides no fill", async (context) => {
+  const venue = await Venue.start(context);
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  await first.assertExchange("D", ASK, "150=0");
+  await discardFill(venue, first);
+  // An engine counts this Logout in place of the fill, and never requests that number.
+  const second = new FixClient(venue);
+  second.socket.removeAllListeners("data").cork();
+  second.sendMessage("A", `34=3|98=0|108=30|554=${second.token}`);
+  second.sendMessage("5", "58=done");
+  second.socket.uncork();
+  await second.waitUntilClosed();
+  const third = new FixClient(venue);
+  third.sendMessage("A", `34=5|98=0|108=30|554=${third.token}`);
+  await third.assertExchange("H", `11=a|${TARGET}`, "35=A", "150=F|97=Y", "150=I");
+});
+
+test("a return to an earlier gateway without a reset loses no fill", async (context) => {
+  const venue = await Venue.start(context);
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  await first.assertExchange("1", "112=first", "35=0");
+  first.socket.destroy();
+  const second = new FixClient(await venue.addGateway(context));
+  await second.assertLogon("141=Y", "35=A");
+  await second.assertExchange("D", ASK, "150=0");
+  await venue.placeOrder("earlier", "buy", "100", "1");
+  await second.assertAnswers("150=F");
+  second.socket.destroy();
+  // The client expects at least number 4, so it drops the connection whose Logon has number 3.
+  const dropped = new FixClient(venue);
+  await dropped.assertLogon("34=3", "35=A|34=3");
+  await discardFill(venue, dropped);
+  const last = new FixClient(venue);
+  last.sendMessage("A", `34=4|98=0|108=30|554=${last.token}`);
+  await last.assertExchange("H", `11=a|${TARGET}`, "35=A", "150=F|14=2", "150=I");
+});
+
+test("a gateway that stops directly after a reset loses no fill", async (context) => {
+  const venue = await Venue.start(context);
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  await first.assertExchange("D", ASK, "150=0");
+  await discardFill(venue, first);
+  await waitUntil(() =>
+    fs.readFileSync(venue.getPath("gateway/data/cache/0.jnl")).includes("150=F"),
+  );
+  const second = new FixClient(venue);
+  second.socket.removeAllListeners("data").on("data", () => venue.gateway.sendSignal("SIGKILL"));
+  second.sendMessage("A", `141=Y|98=0|108=30|554=${second.token}`);
+  await venue.gateway.exit;
+  await venue.startGateway();
+  const third = new FixClient(venue);
+  third.sendMessage("A", `34=2|98=0|108=30|554=${third.token}`);
+  await third.assertExchange("H", `11=a|${TARGET}`, "35=A", "150=F|97=Y", "150=I");
+});
+
+test("a reply that waited for a Logon has the order's current state", async (context) => {
+  const REQUEST_TIMEOUT_MS = 8000;
+  const direct = await Venue.start(context);
+  const venue = await addProxiedGateway(context, direct, (config) =>
+    config.replace(`${TIMEOUT_MS}`, `${REQUEST_TIMEOUT_MS}`),
+  );
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  venue.proxy.setState("closed");
+  first.sendMessage("D", ASK);
+  await first.assertExchange("5", "58=done", "35=5");
+  const second = new FixClient(direct);
+  await second.assertLogon("141=Y", "35=A");
+  await second.assertExchange("D", ASK, "150=0");
+  await sleep(REQUEST_TIMEOUT_MS + 5000);
+  venue.proxy.setState("open");
+  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:a")).status);
+  const third = new FixClient(venue);
+  let received = "";
+  third.socket.on("data", (data) => (received += data));
+  third.sendMessage("A", `141=Y|98=0|108=300|554=${third.token}`);
+  third.sendMessage("H", `11=a|790=last|${TARGET}`);
+  await waitUntil(() => received.includes("790=last"));
+  assert.doesNotMatch(received, /\b39=A/);
 });

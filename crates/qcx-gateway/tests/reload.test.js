@@ -44,7 +44,12 @@ test("clients are added, changed and removed without a restart", async (context)
   assertIncludes(await stream.callMethod("place_order", createOrder("bid", "buy", "100", "1")), {
     result: { order: { status: "filled" } },
   });
-  await new FixClient(venue).assertLogon(`34=${session.nextSequence}`, "35=A", "150=F|11=ask");
+  await new FixClient(venue).assertLogon(
+    `34=${session.nextSequence}`,
+    "35=A",
+    "150=0|97=Y",
+    "150=F|11=ask",
+  );
 
   const isClosed = once(stream.socket, "close");
   const sections = config.split(/(?=\[\[clients)/);

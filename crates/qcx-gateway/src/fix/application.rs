@@ -38,8 +38,8 @@ pub struct Application {
     /// Each unanswered request holds a clone.
     reply_sender: mpsc::UnboundedSender<Reply>,
     replies: mpsc::UnboundedReceiver<Reply>,
-    /// The next reply, and by shard the index of the last update that must precede it.
-    next_reply: Option<(Builder, Vec<u64>)>,
+    /// The next reply, its message, and by shard the index of the last update that must precede it.
+    next_reply: Option<(Reply, Builder, Vec<u64>)>,
     untranslated_update: Option<Arc<FeedUpdate>>,
     /// The next update that has messages for this client.
     next_reports: Option<(ReceiptId, Vec<Builder>)>,
@@ -83,6 +83,10 @@ impl Application {
     }
 
     pub fn start_connection(&mut self) {
+        // Another gateway may have reported a later state of the order since the message was built.
+        if let Some((reply, ..)) = self.next_reply.take() {
+            self.prepare_reply(reply);
+        }
         let account = self.principal.account;
         (self.logon_indexes, self.logon_index_reads) = Default::default();
         for shard in iter_shards(&self.sdk) {
@@ -215,7 +219,7 @@ impl Application {
             self.orders.save_fix_position(&self.principal, id);
         }
         if self.is_reply_due()
-            && let Some((message, _)) = self.next_reply.take()
+            && let Some((_, message, _)) = self.next_reply.take()
         {
             send(message, Origin::Reply);
         }
@@ -223,7 +227,7 @@ impl Application {
 
     fn is_reply_due(&self) -> bool {
         self.untranslated_update.is_none()
-            && self.next_reply.as_ref().is_some_and(|(_, indexes)| {
+            && self.next_reply.as_ref().is_some_and(|(_, _, indexes)| {
                 self.stream
                     .last_indexes
                     .iter()
@@ -242,7 +246,8 @@ impl Application {
         }
     }
 
-    fn prepare_reply(&mut self, (echo, result): Reply) {
+    fn prepare_reply(&mut self, reply: Reply) {
+        let (echo, result) = (&reply.0, reply.1.clone());
         let mut indexes = self.stream.list_latest_indexes();
         let get_order = |reference| self.orders.get_known_order(self.principal.account, &reference);
         let get_own_order =
@@ -258,7 +263,7 @@ impl Application {
             }
             // The order may have been unknown when the request arrived.
             (RequestType::Status, Ok(_)) => {
-                (get_order(echo.to_reference()), self.check_target(&echo).and(result))
+                (get_order(echo.to_reference()), self.check_target(echo).and(result))
             }
             _ => (get_order(echo.to_reference()), result),
         };
@@ -273,7 +278,7 @@ impl Application {
             Err(error) if error.code == ErrorCode::Expired => result.and(Err(error.clone())),
             _ => result,
         };
-        let message = reports::create_reply(&echo, &result, &order);
-        self.next_reply = Some((message, indexes));
+        let message = reports::create_reply(echo, &result, &order);
+        self.next_reply = Some((reply, message, indexes));
     }
 }

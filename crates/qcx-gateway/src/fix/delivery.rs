@@ -1,47 +1,51 @@
-//! Sends application messages again when their sequence numbers may no longer deliver them.
+//! After each Logon, sends copies of the application messages that the client has not confirmed, with
+//! new numbers and PossResend(97)=Y.
 //!
-//! A reset discards the numbers, and engines count a Logout as the next expected message whatever
-//! its MsgSeqNum. After either, the messages that the client has not confirmed get new numbers and
-//! PossResend(97)=Y. A client confirms messages by answering a later TestRequest.
+//! Sequence numbers do not prove delivery: a reset discards them, engines count a Logout or a message
+//! that they reject, and a client may continue the numbers of another gateway. A client confirms a
+//! message only by answering a TestRequest that followed it on the same connection.
 
 use super::message::Message;
-use super::reports::ORDER_STATUS;
+use super::reports::{ORDER_STATUS, PENDING_CANCEL, PENDING_NEW, PENDING_REPLACE};
 use super::resend::MAX_LOOKUPS_PER_STEP;
-use super::session_store::{Delivery, SessionStore, StoredMessage};
+use super::session_store::{SessionStore, StoredMessage};
 use super::tags::*;
 use crate::error::StoreError;
 use std::ops::Range;
 
-/// Makes the next accepted Logon repeat the unconfirmed messages.
-pub fn schedule_repetition(store: &mut impl SessionStore) {
-    let mut delivery = store.get_delivery();
-    // The messages after a scheduled end are copies from an interrupted repetition.
-    delivery.repetition_end.get_or_insert(store.get_next_index());
-    store.set_delivery(delivery);
-}
-
-pub fn confirm_messages(store: &mut impl SessionStore, end: u64) {
-    if let Delivery { first_unconfirmed, repetition_end: None } = store.get_delivery()
-        && (first_unconfirmed..store.get_next_index()).contains(&end)
+/// `id` is a TestReqID: the TestRequest's own index, and after a period the end of the messages
+/// that it confirms, if that is lower. An index below `min_index` confirms nothing.
+pub fn confirm_messages(store: &mut impl SessionStore, id: &str, min_index: u64) {
+    let (index, end) = id.split_once('.').unwrap_or((id, id));
+    if let (Ok(index), Ok(end)) = (index.parse(), end.parse())
+        && (min_index..store.get_next_index()).contains(&index)
+        && (store.get_first_unconfirmed()..=index).contains(&end)
     {
-        store.set_delivery(Delivery { first_unconfirmed: end, repetition_end: None });
+        store.set_first_unconfirmed(end);
     }
 }
 
-/// One connection's pass over the messages to repeat. An interrupted pass starts again.
+/// One connection's pass over the messages to repeat. Copies are not stored, so that reconnections
+/// do not add to a slow client's backlog.
+#[derive(Default)]
 pub struct Repetition {
     remaining: Range<u64>,
-    first_copy: u64,
+    /// Includes the indexes of all copies.
+    copies: Range<u64>,
 }
 
 impl Repetition {
-    /// Returns `None` if none is scheduled.
-    pub fn start(store: &impl SessionStore) -> Option<Self> {
-        let Delivery { first_unconfirmed, repetition_end } = store.get_delivery();
-        let remaining = first_unconfirmed..repetition_end?;
-        Some(Self { remaining, first_copy: store.get_next_index() })
+    pub fn start(store: &impl SessionStore) -> Self {
+        let (first, end) = (store.get_first_unconfirmed(), store.get_next_index());
+        Self { remaining: first..end, copies: end..end }
     }
 
+    /// Returns the index of the next message to repeat, or `None` at the end.
+    pub fn get_next_index(&self) -> Option<u64> {
+        self.remaining.clone().next()
+    }
+
+    /// The caller sends the copies at once.
     pub fn load_step(
         &mut self,
         store: &impl SessionStore,
@@ -51,25 +55,28 @@ impl Repetition {
         for index in self.remaining.by_ref().take(MAX_LOOKUPS_PER_STEP as usize) {
             messages.extend(store.load_message(index)?.filter(is_repeatable));
         }
+        if !messages.is_empty() {
+            self.copies.end = store.get_next_index() + messages.len() as u64;
+        }
         Ok(messages)
     }
 
-    /// Call this after sending a step's copies. Returns whether it was the last step.
-    pub fn finish_step(&self, store: &mut impl SessionStore) -> bool {
-        if self.remaining.is_empty() {
-            store.set_delivery(Delivery {
-                first_unconfirmed: self.first_copy,
-                repetition_end: None,
-            });
+    /// A resend of `indexes` delivers the originals among them, and replaces the copies with a gap fill.
+    pub fn apply_resend(&mut self, store: &impl SessionStore, indexes: Range<u64>) {
+        if indexes.end >= self.remaining.end {
+            self.remaining.end = self.remaining.end.min(indexes.start);
         }
-        self.remaining.is_empty()
+        if indexes.start.max(self.copies.start) < indexes.end.min(self.copies.end) {
+            self.remaining.start = store.get_first_unconfirmed();
+        }
     }
 }
 
-/// A status has no ExecID by which a client could tell that it is old, and a RefSeqNum would name
-/// another message after a reset.
+/// A client cannot tell that a status or a Pending report is older than another gateway's reports,
+/// and a RefSeqNum would name another message after a reset.
 fn is_repeatable(message: &StoredMessage) -> bool {
     let body = Message::parse(&message.body);
-    body.find_bytes(EXEC_TYPE) != Some(&[ORDER_STATUS as u8])
+    let exec_type = body.find_text(EXEC_TYPE).unwrap_or_default();
+    !exec_type.starts_with([ORDER_STATUS, PENDING_NEW, PENDING_CANCEL, PENDING_REPLACE])
         && body.find_bytes(REF_SEQ_NUM).is_none()
 }

@@ -5,7 +5,7 @@
 //! the report is derived again. Every other message waits for a group commit that includes the
 //! inbound number. Otherwise a rejected order could be resent after a crash, and then execute.
 
-use super::session_store::{Delivery, Origin, SessionStore, StoredMessage};
+use super::session_store::{Origin, SessionStore, StoredMessage};
 use crate::clients::Principal;
 use crate::error::StoreError;
 use crate::orders::{Key, OrderEntry};
@@ -24,11 +24,15 @@ struct StoredNumbers {
     index_offset: u64,
 }
 
+/// The index of the first unconfirmed message. The second member is unused.
+type StoredDelivery = (u64, Option<u64>);
+
 pub struct MessageStore {
     orders: Arc<OrderEntry>,
     principal: Arc<Principal>,
     numbers: StoredNumbers,
-    delivery: Delivery,
+    first_unconfirmed: u64,
+    has_delivery_record: bool,
     has_unlogged_numbers: bool,
     next_outbound: u64,
     /// The log record that must be durable before the messages numbered so far are sent.
@@ -43,10 +47,11 @@ impl MessageStore {
         let key = Key::FixSession(principal.account, &principal.name);
         let numbers = orders.read_record(principal.account, key)?.unwrap_or(initial);
         let key = Key::FixDelivery(principal.account, &principal.name);
-        let (first_unconfirmed, repetition_end) = (orders.read_record(principal.account, key)?)
-            .unwrap_or((numbers.index_offset + 1, None));
+        let delivery: Option<StoredDelivery> = orders.read_record(principal.account, key)?;
+        let first_unconfirmed = delivery.map_or(numbers.index_offset + 1, |record| record.0);
         Ok(Self {
-            delivery: Delivery { first_unconfirmed, repetition_end },
+            first_unconfirmed,
+            has_delivery_record: delivery.is_some(),
             next_outbound: numbers.outbound_limit,
             orders,
             principal,
@@ -94,15 +99,26 @@ impl SessionStore for MessageStore {
         self.numbers.index_offset
     }
 
-    fn get_delivery(&self) -> Delivery {
-        self.delivery
+    fn get_first_unconfirmed(&self) -> u64 {
+        self.first_unconfirmed
     }
 
-    fn set_delivery(&mut self, delivery: Delivery) {
+    fn set_first_unconfirmed(&mut self, index: u64) {
         let Principal { account, name, .. } = &*self.principal;
-        let record = (delivery.first_unconfirmed, delivery.repetition_end);
+        let record: StoredDelivery = (index, None);
         self.orders.write_record(*account, Key::FixDelivery(*account, name), &record);
-        self.delivery = delivery;
+        self.first_unconfirmed = index;
+    }
+
+    fn start_confirmations(&mut self) -> bool {
+        let is_first_call = !std::mem::replace(&mut self.has_delivery_record, true);
+        if is_first_call {
+            let Principal { account, name, .. } = &*self.principal;
+            let record: StoredDelivery = (self.first_unconfirmed, None);
+            // This must be durable before a reset is, because its default depends on `index_offset`.
+            self.orders.log_record(*account, Key::FixDelivery(*account, name), &record);
+        }
+        is_first_call
     }
 
     fn reset_numbers(&mut self) {
@@ -117,7 +133,9 @@ impl SessionStore for MessageStore {
         if let Some((_, record)) = self.next_reservation.take_if(|(first, _)| sequence >= *first) {
             self.required_wal_sequence = self.required_wal_sequence.max(record);
         }
-        if !matches!(origin, Origin::Feed { .. }) || sequence >= self.numbers.outbound_limit {
+        if matches!(origin, Origin::Session | Origin::Reply)
+            || sequence >= self.numbers.outbound_limit
+        {
             self.numbers.outbound_limit = sequence + RESERVED_COUNT;
             self.required_wal_sequence = self.log_numbers();
         } else if sequence + RESERVED_COUNT / 2 >= self.numbers.outbound_limit {
@@ -128,7 +146,7 @@ impl SessionStore for MessageStore {
         }
         let key = self.to_message_key(self.numbers.index_offset + sequence);
         match origin {
-            Origin::Session => {}
+            Origin::Session | Origin::Repetition => {}
             Origin::Reply => {
                 self.required_wal_sequence = self.orders.log_record(account, key, message);
             }

@@ -13,10 +13,10 @@ use qcx_protocol::outcome::RejectReason;
 // Values of ExecType. Those up to `EXPIRED` are also values of OrdStatus.
 const NEW: char = '0';
 const CANCELED: char = '4';
-const PENDING_CANCEL: char = '6';
+pub const PENDING_CANCEL: char = '6';
 const REJECTED: char = '8';
-const PENDING_NEW: char = 'A';
-const PENDING_REPLACE: char = 'E';
+pub const PENDING_NEW: char = 'A';
+pub const PENDING_REPLACE: char = 'E';
 const EXPIRED: char = 'C';
 const REPLACED: char = '5';
 const RESTATED: char = 'D';

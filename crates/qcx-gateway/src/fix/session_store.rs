@@ -21,14 +21,8 @@ pub enum Origin {
     Reply,
     /// A report that can be derived again from the account's feed.
     Feed { is_possible_resend: bool },
-}
-
-/// Both members are message indexes.
-#[derive(Clone, Copy)]
-pub struct Delivery {
-    pub first_unconfirmed: u64,
-    /// Set while the messages from `first_unconfirmed` up to it must be sent with new numbers.
-    pub repetition_end: Option<u64>,
+    /// A copy of an unconfirmed message, which a resend also replaces with a gap fill.
+    Repetition,
 }
 
 /// A message's index is its sequence number plus an offset, which a reset raises.
@@ -45,9 +39,14 @@ pub trait SessionStore {
         self.get_index_offset() + self.get_next_outbound()
     }
 
-    fn get_delivery(&self) -> Delivery;
+    /// Returns the index of the first message that the client has not confirmed.
+    fn get_first_unconfirmed(&self) -> u64;
 
-    fn set_delivery(&mut self, delivery: Delivery);
+    fn set_first_unconfirmed(&mut self, index: u64);
+
+    /// From now on, pruning keeps the unconfirmed messages. Returns true only the first time, when
+    /// any stored messages are from release 0.2.0 or earlier, which recorded no confirmations.
+    fn start_confirmations(&mut self) -> bool;
 
     /// Restarts both directions at 1.
     fn reset_numbers(&mut self);

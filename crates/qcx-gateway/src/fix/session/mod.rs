@@ -5,7 +5,7 @@
 //! or if the client skipped it with a SequenceReset. A message above a gap waits in a queue.
 
 use super::builder::{Builder, Header, SessionId, format_time};
-use super::delivery::{Repetition, confirm_messages, schedule_repetition};
+use super::delivery::{Repetition, confirm_messages};
 use super::dictionary::{ROUTING_TAGS, find_body_fields};
 use super::framing::FIX_VERSION;
 use super::message::Message;
@@ -17,6 +17,7 @@ use super::validation::validate_message;
 use crate::error::StoreError;
 use bytes::Bytes;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// Further messages above a gap are dropped. The ResendRequest has no upper end, so it covers them.
@@ -62,7 +63,7 @@ pub struct Session<'a, S> {
     resend: Resend,
     /// The client's Logout is answered when `resend` ends.
     has_received_logout: bool,
-    repetition: Option<Repetition>,
+    repetition: Repetition,
     confirmation_deadline: Option<Instant>,
     /// The answer to a TestRequest below this index confirms nothing, because the client had a gap.
     first_confirming_index: u64,
@@ -85,7 +86,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
             requested_gap: None,
             resend: Resend::default(),
             has_received_logout: false,
-            repetition: None,
+            repetition: Repetition::default(),
             confirmation_deadline: None,
             first_confirming_index: 0,
             heartbeat_interval: Duration::ZERO,
@@ -244,14 +245,15 @@ impl<'a, S: SessionStore> Session<'a, S> {
             let cause = format!("is not from 1 to {next_outbound}");
             return Err(Reason::IncorrectValue.with_tag(NEXT_EXPECTED_MSG_SEQ_NUM, cause));
         }
+        // The first Logon after an upgrade would otherwise repeat all retained messages.
+        let is_upgraded = self.store.start_confirmations() && !is_reset;
         if is_reset {
-            schedule_repetition(self.store);
             self.store.reset_numbers();
             (self.inbound_queue, self.requested_gap, self.resend) = Default::default();
         }
-        // From now on, pruning keeps the unconfirmed messages.
-        self.store.set_delivery(self.store.get_delivery());
-        self.repetition = Repetition::start(self.store);
+        if !is_upgraded {
+            self.repetition = Repetition::start(self.store);
+        }
         self.first_confirming_index = self.store.get_next_index();
         self.confirmation_deadline =
             (next_outbound > 1).then(|| self.now.monotonic + Duration::from_secs(interval_s));
@@ -264,7 +266,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
             .add_optional(RESET_SEQ_NUM_FLAG, is_reset.then_some('Y'));
         self.send_message(answer, Origin::Session);
         if first_missing < next_outbound {
-            self.resend.add_range(first_missing..next_outbound + 1);
+            self.add_resend_range(first_missing..next_outbound + 1);
         }
         Ok(())
     }
@@ -314,10 +316,8 @@ impl<'a, S: SessionStore> Session<'a, S> {
         check_duplicate(message)?;
         match message_type {
             HEARTBEAT => {
-                let index = message.find_number(TEST_REQ_ID);
-                if let Some(index) = index.filter(|&index| index >= self.first_confirming_index) {
-                    confirm_messages(self.store, index);
-                }
+                let id = message.find_text(TEST_REQ_ID).unwrap_or_default();
+                confirm_messages(self.store, id, self.first_confirming_index);
             }
             TEST_REQUEST => {
                 let id = require_value(TEST_REQ_ID, message.find_text(TEST_REQ_ID))?;
@@ -375,15 +375,24 @@ impl<'a, S: SessionStore> Session<'a, S> {
             last if last >= first => last + 1,
             _ => return Err(Reason::IncorrectValue.with_tag(END_SEQ_NO, "is below BeginSeqNo(7)")),
         };
-        self.resend.add_range(first.max(1)..end.min(self.store.get_next_outbound()));
+        self.add_resend_range(first.max(1)..end.min(self.store.get_next_outbound()));
+        Ok(())
+    }
+
+    fn add_resend_range(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            let offset = self.store.get_index_offset();
+            self.repetition.apply_resend(self.store, offset + range.start..offset + range.end);
+        }
+        self.resend.add_range(range);
         self.first_confirming_index = self.store.get_next_index();
         self.confirmation_deadline.get_or_insert(self.now.monotonic + self.heartbeat_interval);
-        Ok(())
     }
 
     /// Whether `continue_resend` has work to do. New reports must wait until it has none.
     pub fn is_resending(&self) -> bool {
-        self.phase == Phase::LoggedOn && (self.resend.is_active() || self.repetition.is_some())
+        self.phase == Phase::LoggedOn
+            && (self.resend.is_active() || self.repetition.get_next_index().is_some())
     }
 
     pub fn continue_resend(&mut self) -> Result<(), StoreError> {
@@ -404,11 +413,22 @@ impl<'a, S: SessionStore> Session<'a, S> {
     }
 
     fn continue_repetition(&mut self) -> Result<(), StoreError> {
-        let Some(mut repetition) = self.repetition.take() else { return Ok(()) };
-        for StoredMessage { message_type, body, .. } in repetition.load_step(self.store)? {
-            self.send_body(message_type, body, Origin::Feed { is_possible_resend: true });
+        let messages = self.repetition.load_step(self.store)?;
+        if messages.is_empty() {
+            return Ok(());
         }
-        self.repetition = (!repetition.finish_step(self.store)).then_some(repetition);
+        for StoredMessage { message_type, body, .. } in messages {
+            self.send_body(message_type, body, Origin::Repetition);
+        }
+        // Otherwise a client with short connections would get the same copies after every Logon.
+        self.confirmation_deadline = Some(self.now.monotonic);
+        if let Some(end) = self.repetition.get_next_index() {
+            let id = format!("{}.{end}", self.store.get_next_index());
+            self.send_message(
+                Builder::new(TEST_REQUEST).add_field(TEST_REQ_ID, id),
+                Origin::Session,
+            );
+        }
         Ok(())
     }
 
@@ -461,7 +481,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
     }
 
     fn send_logout(&mut self, cause: String) {
-        schedule_repetition(self.store);
+        self.store.start_confirmations();
         self.send_message(Builder::new(LOGOUT).add_field(TEXT, &cause), Origin::Session);
         self.phase = Phase::Closed { cause };
     }
@@ -479,7 +499,10 @@ impl<'a, S: SessionStore> Session<'a, S> {
         let message = StoredMessage {
             message_type,
             sending_time: format_time(self.now.utc),
-            is_possible_resend: origin == Origin::Feed { is_possible_resend: true },
+            is_possible_resend: matches!(
+                origin,
+                Origin::Feed { is_possible_resend: true } | Origin::Repetition
+            ),
             body,
         };
         let header = Header {

@@ -4,7 +4,6 @@ use super::*;
 use crate::fix::framing::{Decoder, MAX_BODY_LENGTH, compute_checksum};
 use crate::fix::message::{DATA_FIELDS, parse_time};
 use crate::fix::resend::MAX_LOOKUPS_PER_STEP;
-use crate::fix::session_store::Delivery;
 use std::cell::Cell;
 
 const NOW: &str = "20270101-12:00:00";
@@ -15,7 +14,7 @@ struct MemoryStore {
     last_inbound: u64,
     messages: Vec<Option<StoredMessage>>,
     index_offset: u64,
-    delivery: Option<Delivery>,
+    confirmed_count: u64,
     pruned_sequence: u64,
     lookup_count: Cell<u64>,
 }
@@ -37,12 +36,16 @@ impl SessionStore for MemoryStore {
         self.index_offset
     }
 
-    fn get_delivery(&self) -> Delivery {
-        self.delivery.unwrap_or(Delivery { first_unconfirmed: 1, repetition_end: None })
+    fn get_first_unconfirmed(&self) -> u64 {
+        self.confirmed_count + 1
     }
 
-    fn set_delivery(&mut self, delivery: Delivery) {
-        self.delivery = Some(delivery);
+    fn set_first_unconfirmed(&mut self, index: u64) {
+        self.confirmed_count = index - 1;
+    }
+
+    fn start_confirmations(&mut self) -> bool {
+        false
     }
 
     fn reset_numbers(&mut self) {
@@ -50,7 +53,8 @@ impl SessionStore for MemoryStore {
     }
 
     fn append_message(&mut self, message: &StoredMessage, origin: Origin) -> u64 {
-        self.messages.push((origin != Origin::Session).then(|| message.clone()));
+        self.messages
+            .push(matches!(origin, Origin::Reply | Origin::Feed { .. }).then(|| message.clone()));
         self.get_next_outbound() - 1
     }
 
@@ -452,4 +456,64 @@ fn unknown_session_cannot_be_resumed() {
         fixture.reconnect_client();
     }
     fixture.assert_exchange(RESET, &["35=A|34=1"]);
+}
+
+#[test]
+fn every_logon_repeats_the_unconfirmed_messages() {
+    for last_message in ["35=5|34=3", "35=5|34=9", "35=0|34=3"] {
+        let mut fixture = Fixture::log_on();
+        fixture.assert_exchange("35=D|34=2|11=a", &["34=2|11=a"]);
+        fixture.receive_bytes(&encode_message(last_message));
+        let sequence = fixture.session.store.get_next_inbound();
+        fixture = Fixture::connect(std::mem::take(fixture.session.store));
+        fixture.assert_exchange(&format!("35=A|34={sequence}|108=10"), &["35=A", "97=Y|11=a"]);
+        let index = fixture.session.store.get_next_index();
+        fixture.assert_after_delay(0, &[&format!("35=1|112={index}")]);
+        fixture.assert_exchange(&format!("35=0|34={}|112={index}", sequence + 1), &[]);
+        fixture = Fixture::connect(std::mem::take(fixture.session.store));
+        fixture.assert_exchange(&format!("35=A|34={}|108=10", sequence + 2), &["35=A"]);
+    }
+}
+
+#[test]
+fn copy_that_a_gap_fill_replaces_is_sent_again() {
+    let mut fixture = Fixture::log_on();
+    fixture.assert_exchange("35=D|34=2|11=a", &["34=2|11=a"]);
+    fixture.assert_exchange("35=D|34=3|11=b", &["34=3|11=b"]);
+    fixture = Fixture::connect(std::mem::take(fixture.session.store));
+    fixture.assert_exchange("35=A|34=4|108=10", &["35=A", "97=Y|11=a", "97=Y|11=b"]);
+    let expected = ["34=3|43=Y|11=b", "35=4|34=4|36=7"];
+    fixture.assert_exchange("35=2|34=5|7=3|16=0", &expected);
+    fixture.assert_exchange("35=0|34=6", &["34=7|97=Y|11=a"]);
+}
+
+#[test]
+fn short_connections_complete_a_long_repetition() {
+    let (mut fixture, end) = (Fixture::log_on(), 3 * MAX_LOOKUPS_PER_STEP);
+    for sequence in 2..end {
+        fixture.receive_bytes(&encode_message(&format!("35=D|34={sequence}|11={sequence}")));
+    }
+    let mut answers = Vec::new();
+    for _ in 0..3 {
+        fixture = Fixture::connect(std::mem::take(fixture.session.store));
+        fixture.receive_bytes(&encode_message(RESET));
+        answers.extend(fixture.take_answers());
+        let id = answers.last().unwrap().find_text(TEST_REQ_ID).unwrap();
+        fixture.receive_bytes(&encode_message(&format!("35=0|34=2|112={id}")));
+    }
+    assert!(answers.iter().filter_map(|answer| answer.find_number(CL_ORD_ID)).eq(2..end));
+}
+
+/// The client reset its numbers on another gateway, and gave number 2 to an order that it could not send.
+#[test]
+#[should_panic(expected = "the order is never requested")]
+fn known_issue_numbers_of_another_gateway_continue_an_old_session() {
+    let mut fixture = Fixture::log_on();
+    fixture.assert_exchange("35=4|34=2|36=5", &[]);
+    for sequence in 3..=5 {
+        fixture = Fixture::connect(std::mem::take(fixture.session.store));
+        fixture.receive_bytes(&encode_message(&format!("35=A|34={sequence}|108=10")));
+    }
+    let answers = fixture.take_answers();
+    assert_ne!(answers.last().unwrap().get_type(), LOGON, "the order is never requested");
 }
