@@ -34,11 +34,15 @@ function simulateFills({ side, quantity, price }, levels, ownLevels, lotSize) {
  * Returns the estimate's text, and the reasons for which the order needs a confirmation.
  * @param {OrderTerms} order
  * @param {Market} market
- * @param {Level[]} levels The opposite side of the book, best first.
+ * @param {Level[] | undefined} levels The opposite side of the book, best first, if it is current.
  * @param {Map<string, number>} ownLevels The account's quantity by price, which it cannot trade with.
  * @param {Map<string, string> | undefined} balances The available amounts by asset, if loaded.
  */
 export function estimateOrder(order, market, levels, ownLevels, balances) {
+  if (!levels || !balances) {
+    const summary = `No estimate: the ${levels ? "available balance" : "book"} is not loaded.`;
+    return { summary, warnings: ["The order's size and price have not been checked."] };
+  }
   const { side, quantity, price } = order;
   const [isBuy, isMarket] = [side === "buy", price === undefined];
   const { remainder, value, slippagePercent } = simulateFills(
@@ -53,12 +57,10 @@ export function estimateOrder(order, market, levels, ownLevels, balances) {
 
   const warnings = [];
   const [asset, debit] = isBuy ? [market.quote, total] : [market.base, quantity];
-  const available = balances?.get(asset) ?? "0";
+  const available = balances.get(asset) ?? "0";
   const balance = `your available ${formatDecimal(available)} ${asset}`;
   const balancePercent = (100 * debit) / Number(available);
-  if (!balances) {
-    if (isMarket) warnings.push("The available balance is not loaded.");
-  } else if (balancePercent > 100 && isMarket) {
+  if (balancePercent > 100 && isMarket) {
     warnings.push(`The order exceeds ${balance}${isBuy ? " and can spend all of it" : ""}.`);
   } else if (balancePercent >= LARGE_ORDER_PERCENT && Math.round(balancePercent) <= 100) {
     // The venue rejects a limit order above the balance, so it needs no confirmation.

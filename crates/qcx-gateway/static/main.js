@@ -119,7 +119,10 @@ function startTrading() {
       accountView.invalidateData();
       activityView.subscribeFeed();
     },
-    onClose: () => updateConnection({ isConnected: false, unavailableShards: [] }),
+    onClose() {
+      marketView.hasCurrentBook = false;
+      updateConnection({ isConnected: false, unavailableShards: [] });
+    },
     onMessage(message) {
       if (message.channel === "account") {
         activityView.applyUpdate(message);

@@ -7,6 +7,8 @@ const ROW_HEIGHT_PX = 20;
 const MAX_TRADE_COUNT = 50;
 
 export class MarketView {
+  /** True from a snapshot until its connection closes. */
+  hasCurrentBook = false;
   /** @type {Record<"bids" | "asks", Map<string, string>>} Quantities by price. */
   #levels = { bids: new Map(), asks: new Map() };
   /** @type {Trade[]} Newest first. */
@@ -50,6 +52,7 @@ export class MarketView {
         else this.#levels[side].set(price, quantity);
       }
     }
+    this.hasCurrentBook ||= isSnapshot;
     setContent("book-sequence", `#${message.sequence}`);
   }
 

@@ -64,7 +64,8 @@ function estimateTicket(marketView, { availableBalances, ownLevels }) {
     quantity: Number(quantity.value),
     price: price.disabled ? undefined : Number(price.value),
   };
-  const levels = marketView.listLevels(order.side === "buy" ? "asks" : "bids");
+  const bookSide = order.side === "buy" ? "asks" : "bids";
+  const levels = marketView.hasCurrentBook ? marketView.listLevels(bookSide) : undefined;
   return estimateOrder(order, marketView.market, levels, ownLevels, availableBalances);
 }
 

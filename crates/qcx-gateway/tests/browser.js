@@ -20,14 +20,20 @@ export async function openPage(context, options = { viewport: { width: 1500, hei
   page.setDefaultTimeout(TIMEOUT_MS);
   const errors = [];
   page.on("pageerror", (error) => errors.push(error));
+  const waitForPairData = async () => {
+    await page.waitForSelector("#book-sequence:not(:empty)", { state: "attached" });
+    await page.waitForSelector("#open-orders[data-empty^='No open']", { state: "attached" });
+  };
   return {
     page,
+    waitForPairData,
     errors,
     waitForText: (selector, hasText) => page.locator(selector, { hasText }).first().waitFor(),
     saveScreenshot: (name) =>
       screenshotDirectory &&
       page.screenshot({ path: path.join(screenshotDirectory, name), fullPage: true }),
     async placeOrder(side, price, quantity) {
+      await waitForPairData();
       await page.getByLabel(side, { exact: true }).check();
       await page.selectOption("#order-type", price ? "gtc" : "market");
       if (price) await page.fill("#price", price);
@@ -45,6 +51,7 @@ export async function openConsole(context, venue, options, account = SELLER) {
   context.after(() => assert.deepEqual(view.errors, []));
   await view.page.goto(`http://${venue.addresses.http_address}/#token=${venue.getToken(account)}`);
   await view.waitForText("#connection", "Connected");
+  await view.waitForPairData();
   return { ...view, requests };
 }
 

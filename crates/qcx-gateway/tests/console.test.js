@@ -101,7 +101,12 @@ test("the console requires a token, keeps text as text, and retries safely", asy
   assert.equal(await page.locator("#injected").count(), 0);
 
   // The account feed and reads of the order would resolve it before the retry.
-  await page.routeWebSocket("**/v1/ws", () => {});
+  await page.routeWebSocket("**/v1/ws", (socket) => {
+    const server = socket.connectToServer();
+    server.onMessage(
+      (message) => JSON.parse(message).channel === "account" || socket.send(message),
+    );
+  });
   await page.route("**/v1/orders/client:*", (route) => route.abort());
   await page.reload();
   await waitForText("#market-rules", "fee");

@@ -68,6 +68,8 @@ test("the console's orders and activity", async (context) => {
   });
 
   await context.test("updates without an order hide no fill", async (context) => {
+    await venue.placeOrder("earlier", "sell", "102", "1");
+    await venue.placeOrder("earlier", "buy", "102", "1");
     const stream = await venue.openStream(SELLER);
     for (let count = 0; count < 450; count++)
       await stream.callMethod("set_dead_man_switch", { shard: 0, timeout_ms: 3_000_000 });
@@ -78,7 +80,7 @@ test("the console's orders and activity", async (context) => {
     await venue.placeOrder("second", "sell", "101", "1");
     await venue.placeOrder("second", "buy", "101", "1");
     const { waitForText } = await openConsole(context, venue);
-    await waitForText("#activity", /FillSell 1 BTC-USDat 101.*CancelledSell 7 /);
+    await waitForText("#activity", /FillSell 1 BTC-USDat 101.*FillSell 1 BTC-USDat 102/);
   });
 
   await context.test(
@@ -116,6 +118,28 @@ test("the console during faults", async (context) => {
     await venue.placeOrder("bid", "buy", "500", "1");
     await waitForText(".notice", "Filled");
   });
+
+  await context.test(
+    "an order without a book or a balance needs a confirmation",
+    async (context) => {
+      const { page, waitForText } = await openConsole(context, venue);
+      const assertConfirmation = async (missingData) => {
+        await page.fill("#price", "10");
+        await page.fill("#quantity", "1");
+        await page.click("#submit-order");
+        await waitForText("#confirmation", `the ${missingData} is not loaded`);
+      };
+      await page.route("**/v1/balances?*", (route) => route.abort());
+      await page.reload();
+      await waitForText("#book-sequence", "#");
+      await assertConfirmation("available balance");
+      await page.unrouteAll();
+      await page.routeWebSocket("**/v1/ws", () => {});
+      await page.reload();
+      await waitForText("#balances", "BTC");
+      await assertConfirmation("book");
+    },
+  );
 
   await context.test("a WebSocket that drops its packets is replaced", async (context) => {
     const { page, waitForText } = await openConsole(context, venue);
