@@ -4,6 +4,7 @@ use crate::config::{ClientSection, read_token_file};
 use crate::error::{ApiResult, ErrorCode};
 use crate::quota::Quota;
 use crate::rate_limiter::RateLimiter;
+use crate::switch_renewals::SwitchRenewals;
 use qcx_config::{ConfigError, KeyFile};
 use qcx_protocol::{AccountId, SecretKey};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ pub struct Principal {
     pub is_read_only: bool,
     pub bot: Option<NonZeroU8>,
     pub quota: Arc<Quota>,
+    pub switch_renewals: SwitchRenewals,
     section: ClientSection,
     is_revoked: watch::Sender<bool>,
     cancellation_limiter: RateLimiter,
@@ -34,6 +36,7 @@ impl Principal {
             is_read_only: section.read_only,
             bot: section.bot,
             quota: Arc::new(Quota::new(listener_capacity, section.max_requests_per_second)),
+            switch_renewals: Default::default(),
             section: section.clone(),
             is_revoked: Default::default(),
             cancellation_limiter: RateLimiter::new(section.max_requests_per_second),

@@ -4,11 +4,12 @@ use super::bodies::*;
 use super::extractors::*;
 use super::responder::{Responder, ResponseQueue};
 use super::streams::{Channel, Subscriber, stream_outages};
-use crate::clients::{Principal, Protocol, Reader};
+use crate::clients::{Principal, Reader};
 use crate::error::{ApiResult, ErrorCode};
 use crate::orders::{OrderReference, Request};
 use crate::quota::Output;
 use crate::services::Services;
+use crate::switch_renewals::submit_websocket_request;
 use axum::body::{Body, Bytes};
 use axum::extract::{self, Extension};
 use axum::http::{HeaderMap, header};
@@ -265,7 +266,7 @@ impl Connection {
             Ok(Step::Submit(principal, request)) => {
                 let (orders, reply) =
                     (&self.services.orders, |result| responder.send_result(result));
-                orders.submit_request(&principal, Protocol::WebSocket, *request, reply);
+                submit_websocket_request(orders, principal, *request, reply);
             }
             Ok(Step::SubscribeStatus(subscriber, account)) => {
                 responder.send_result(Ok(()));

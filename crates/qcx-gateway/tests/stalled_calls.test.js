@@ -1,0 +1,32 @@
+/** Calls that lower a client's risk, behind throttled orders and during a stall. */
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { test } from "node:test";
+import { SELLER, Venue, createOrder, waitUntil } from "./harness.js";
+import { waitForAnswers } from "./proxy.js";
+
+test("a dead-man renewal takes effect before the throttled orders end", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand("cluster down");
+  for (const node of fs.readdirSync(venue.getPath("nodes"))) {
+    const limit = "\n[frontend]\naccount_limit = { per_second = 100, burst = 400 }\n";
+    fs.appendFileSync(venue.getPath(`nodes/${node}/node.toml`), limit);
+  }
+  venue.runCommand("cluster up");
+  const stream = await venue.openStream(SELLER);
+  const placeAsk = (id) => stream.sendCall("place_order", createOrder(id, "sell", "100", "0.01"));
+  const setSwitch = (timeout_ms) =>
+    stream.sendCall("set_dead_man_switch", { shard: 0, timeout_ms });
+  const readDeadline = async () =>
+    (await venue.sendRequest(SELLER, "GET", "account")).shards[0].dead_man_deadline;
+  const orderIds = Array.from({ length: 2000 }, (_, index) => placeAsk(`${index}`));
+  const renewalId = setSwitch(8000);
+  const armedAt = Date.parse(await waitUntil(readDeadline)) - 8000;
+  // Both calls also keep their position, so the orders cannot outlast the switch.
+  const answers = await waitForAnswers(stream, [...orderIds, renewalId, setSwitch(null)]);
+  assert(armedAt < Date.parse(answers[orderIds.length - 1].result.order.created_at));
+  const indexes = answers.map(({ result }) => Number(result.receipt_id.split("-")[1]));
+  assert(indexes.every((index, position) => index >= (indexes[position - 1] ?? 0)));
+  assert(!(await readDeadline()));
+});
