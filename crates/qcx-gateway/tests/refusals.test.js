@@ -226,27 +226,78 @@ test("a repetition may state or omit the default time in force", async (context)
   }
 });
 
-test(
-  "known issue: unknown_order covers another gateway's attempt",
-  { todo: true },
-  async (context) => {
-    const venue = await Venue.start(context);
-    const lagging = await addProxiedGateway(context, venue);
-    const [stream, params] = [await lagging.openStream(SELLER), { client_order_id: "cancel" }];
-    lagging.proxy.setState("stalled");
-    stream.sendCall("place_order", createOrder("ask", "sell", "100", "1"));
-    const id = stream.sendCall("cancel_order", params, "client:ask");
-    await waitUntilQueued(stream);
-    const { error } = await venue.sendRequest(
-      SELLER,
-      "DELETE",
-      "orders/client:ask?client_order_id=cancel",
-    );
-    lagging.proxy.setState("open");
-    const [{ result }] = await waitForAnswers(stream, [id]);
-    assert(!(error?.code === "unknown_order" && result));
-  },
-);
+test("unknown_order covers another gateway's attempt", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  const [stream, params] = [await lagging.openStream(SELLER), { client_order_id: "cancel" }];
+  await lagging.placeOrder("first", "sell", "100", "1");
+  lagging.proxy.setState("stalled");
+  stream.sendCall("place_order", createOrder("ask", "sell", "100", "1"));
+  const id = stream.sendCall("cancel_order", params, "client:ask");
+  await waitUntilQueued(stream);
+  const cancelOrder = () =>
+    venue.sendRequest(SELLER, "DELETE", "orders/client:ask?client_order_id=cancel");
+  assertIncludes(await cancelOrder(), { error: { code: "unknown_order" } });
+  lagging.proxy.setState("open");
+  assertIncludes(await waitForAnswers(stream, [id]), [{ error: { code: "not_executed" } }]);
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
+  assertIncludes(await cancelOrder(), { order: { status: "cancelled" } });
+});
+
+test("a refusal covers an attempt that reached another gateway later", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  const settings = applySettings({ max_requests_per_second: 1, request_timeout_ms: 8000 });
+  const limited = await venue.addGateway(context, settings);
+  const [first, second] = [await limited.openStream(SELLER), await lagging.openStream(SELLER)];
+  await lagging.placeOrder("first", "sell", "100", "1");
+  lagging.proxy.setState("stalled");
+  const sendAsk = (stream, id) =>
+    stream.sendCall("place_order", createOrder(id, "sell", "100", "1"));
+  const firstId = ["a", "b", "ask"].map((id) => sendAsk(first, id)).at(-1);
+  const secondId = sendAsk(second, "ask");
+  await waitUntilQueued(second);
+  assertIncludes(await waitForAnswers(first, [firstId]), [{ error: { code: "overloaded" } }]);
+  lagging.proxy.setState("open");
+  assertIncludes(await waitForAnswers(second, [secondId]), [{ error: { code: "not_executed" } }]);
+  assertIncludes(await lagging.placeOrder("ask", "sell", "100", "1"), { duplicate: false });
+});
+
+test("an order that FIX reports as Expired executes on no gateway", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  const settings = applySettings({ request_timeout_ms: 4000 });
+  const proxied = await addProxiedGateway(context, venue, settings);
+  await waitUntil(async () => (await proxied.sendRequest(SELLER, "GET", "orders")).orders);
+  const client = new FixClient(proxied);
+  await client.assertLogon("141=Y", "35=A");
+  let received = "";
+  client.socket.on("data", (data) => (received += `${data}`.replaceAll("\x01", "|")));
+  const assertExpiredCount = async (count) => {
+    const listStatuses = () =>
+      [...received.matchAll(/\|150=([^A])\|.*?\b39=(\w)/g)].map((match) => match[1] + match[2]);
+    await waitUntil(() => listStatuses().length >= count);
+    assert.deepEqual(listStatuses(), Array(count).fill("CC"));
+  };
+  // The second pair is outside the home shard.
+  const pairs = ["BTC-USD", "SOL-USD"];
+  const sendOrders = () =>
+    pairs.forEach((pair) => client.sendMessage("D", `11=${pair}|55=${pair}|54=2|40=2|44=100|38=1`));
+  proxied.proxy.setState("closed");
+  sendOrders();
+  await sleep(4500);
+  proxied.proxy.setState("open");
+  await assertExpiredCount(2);
+  sendOrders();
+  await assertExpiredCount(4);
+  for (const other of [venue, await venue.addGateway(context)]) {
+    for (const pair of pairs) {
+      const answer = await other.placeOrder(pair, "sell", "100", "1", { pair });
+      assertIncludes(answer, { error: { code: "not_executed" } });
+    }
+  }
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
+});
 
 test("a timed-out change of a filled order is reported as pending", async (context) => {
   const direct = await Venue.start(context);

@@ -136,6 +136,7 @@ impl Dispatcher<'_> {
             return Poll::Ready(Err(describe_timeout()));
         }
         call.principal.check_not_revoked()?;
+        self.state.check_not_refused(call)?;
         if feed.get_index() == 0 {
             ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
             return Poll::Ready(Err(describe_unauthorized_key(account, shard)));

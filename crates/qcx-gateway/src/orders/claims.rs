@@ -1,12 +1,13 @@
 //! Makes a client order ID unique across shards. A request outside the account's home shard is
 //! sent only once the home shard has recorded a claim: a tag with the same ID that names the shard.
+//! The records of `refusals` are sent in the same way.
 
 use super::batches::{collect_feed_indexes, describe_denial};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::keys::Key;
 use super::label::{Label, create_carrier, is_part_id};
-use super::queue::Call;
+use super::queue::{Call, PendingRecord};
 use super::state::{State, describe_conflict, describe_unknown_outcome};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use qcx_client::PendingEvent;
@@ -20,14 +21,21 @@ use std::time::Instant;
 const MAX_CLAIMS_IN_FLIGHT: usize = 1024;
 
 struct Claim {
-    id: Arc<str>,
-    shard: ShardId,
+    label: Label,
     authorizer: Authorizer,
     /// That of the request, for a key without the `trade` scope.
     fallback_authorizer: Authorizer,
     deadline: Instant,
     /// Shared with the call.
     failure: Arc<OnceLock<ApiError>>,
+}
+
+impl Claim {
+    /// Returns whether this is the record of a refusal, whose call decides on another attempt.
+    fn end_record_attempt(&self) -> bool {
+        let create_error = || ErrorCode::Unavailable.with_message("the attempt has ended");
+        self.label.get_refused_request().map(|_| self.failure.get_or_init(create_error)).is_some()
+    }
 }
 
 #[derive(Default)]
@@ -42,8 +50,9 @@ impl State {
         self.store.get(Key::Claim(self.account, id))
     }
 
-    fn needs_claim(&self, shard: ShardId, id: &str) -> bool {
-        self.home.is_some_and(|home| home.shard != shard) && !is_part_id(id)
+    /// Returns the home shard if a request with `id` in `shard` needs a claim there.
+    fn find_claim_destination(&self, shard: ShardId, id: &str) -> Option<ShardId> {
+        self.home.map(|home| home.shard).filter(|&home| home != shard && !is_part_id(id))
     }
 }
 
@@ -51,21 +60,21 @@ impl Dispatcher<'_> {
     /// Is ready once the call's ID, which is not bound, may execute in `shard` and in no other.
     pub fn poll_claim(&mut self, shard: ShardId, call: &mut Call) -> Poll<ApiResult<()>> {
         let Some(id) = &call.request.client_order_id else { return Poll::Ready(Ok(())) };
-        match self.state.find_claim(id)? {
+        let home_shard = match self.state.find_claim(id)? {
             Some(other) if other != shard => return Poll::Ready(Err(describe_conflict(id))),
-            None if self.state.needs_claim(shard, id) => {}
+            None if let Some(home) = self.state.find_claim_destination(shard, id) => home,
             _ => return Poll::Ready(Ok(())),
-        }
+        };
         let failure = call.claim_failure.get_or_insert_with(|| {
             let claim = Claim {
-                id: id.clone(),
-                shard,
+                label: Label::new_claim(id.clone(), shard),
                 authorizer: Authorizer::Account,
                 fallback_authorizer: call.request.command.get_authorizer(),
                 deadline: call.deadline,
                 failure: Arc::default(),
             };
-            self.state.claims.waiting.push_back_mut(claim).failure.clone()
+            let queue = self.state.claims.entry(home_shard).or_default();
+            queue.waiting.push_back_mut(claim).failure.clone()
         });
         failure.get().map_or(Poll::Pending, |error| Poll::Ready(Err(error.clone())))
     }
@@ -74,7 +83,7 @@ impl Dispatcher<'_> {
     pub fn prefetch_claim(&mut self, shard: ShardId, call: &mut Call) {
         let (id, command) = (call.request.client_order_id.as_ref(), &call.request.command);
         if id.is_some_and(|id| {
-            self.state.needs_claim(shard, id)
+            self.state.find_claim_destination(shard, id).is_some()
                 && matches!(self.state.is_import_pending(id), Ok(false))
         }) && self.entry.is_registered(self.state.account, shard)
             && (command.get_target_client_order_id().is_some()
@@ -85,44 +94,67 @@ impl Dispatcher<'_> {
         }
     }
 
+    pub fn queue_refusal_record(
+        &mut self,
+        shard: ShardId,
+        label: Label,
+        authorizer: Authorizer,
+    ) -> PendingRecord {
+        let record = PendingRecord { shard, requested_at: Instant::now(), failure: Arc::default() };
+        self.state.claims.entry(shard).or_default().waiting.push_back(Claim {
+            label,
+            authorizer: Authorizer::Account,
+            fallback_authorizer: authorizer,
+            deadline: record.requested_at + self.entry.timeout,
+            failure: record.failure.clone(),
+        });
+        record
+    }
+
     pub fn send_claims(&mut self) {
-        let Some(home) = self.state.home else { return };
+        let mut queues = std::mem::take(&mut self.state.claims);
+        queues.iter_mut().for_each(|(&shard, queue)| self.send_shard_claims(shard, queue));
+        self.state.claims = queues;
+    }
+
+    fn send_shard_claims(&mut self, shard: ShardId, queue: &mut ClaimQueue) {
         let (account, mut claims, mut events) = (self.state.account, Vec::new(), Vec::new());
-        while self.state.claims.in_flight_count + claims.len() < MAX_CLAIMS_IN_FLIGHT
-            && let Some(claim) = self.state.claims.waiting.pop_front()
+        while queue.in_flight_count + claims.len() < MAX_CLAIMS_IN_FLIGHT
+            && let Some(claim) = queue.waiting.pop_front()
         {
-            match self.create_claim_event(home.shard, &claim) {
+            match self.create_claim_event(shard, &claim) {
                 Ok(Some(event)) => {
                     events.push(event);
                     claims.push(claim);
                 }
-                Ok(None) => {}
+                Ok(None) => _ = claim.end_record_attempt(),
                 Err(error) => _ = claim.failure.set(error.into()),
             }
         }
         // A late claim executes nothing, so the claims need not expire with their oldest call.
         let Some(deadline) = claims.iter().map(|claim| claim.deadline).max() else { return };
         let sender = self.entry.create_sender(account, deadline);
-        let events = events.into_iter().map(|event| sender.submit_event(home.shard, event));
-        self.state.claims.in_flight_count += claims.len();
+        let events = events.into_iter().map(|event| sender.submit_event(shard, event));
+        queue.in_flight_count += claims.len();
         let entry = self.entry.clone();
-        tokio::spawn(entry.settle_claims(account, home.shard, claims, events.collect()));
+        tokio::spawn(entry.settle_claims(account, shard, claims, events.collect()));
     }
 
     /// Returns `None` if the claim is no longer needed.
     fn create_claim_event(
         &mut self,
-        home_shard: ShardId,
+        shard: ShardId,
         claim: &Claim,
     ) -> Result<Option<Event>, StoreError> {
+        let id = &claim.label.client_order_id;
         if claim.deadline <= Instant::now()
-            || self.state.find_claim(&claim.id)?.is_some()
-            || self.state.is_bound(&claim.id)?
+            || (claim.label.get_claimed_shard().is_some() && self.state.find_claim(id)?.is_some())
+            || self.state.is_bound(id)?
         {
             return Ok(None);
         }
-        let label = Label::new_claim(claim.id.clone(), claim.shard);
-        let action = self.state.add_tag(home_shard, label, create_carrier(claim.authorizer))?;
+        let carrier = create_carrier(claim.authorizer);
+        let action = self.state.add_tag(shard, claim.label.clone(), carrier)?;
         Ok(Some(Event { number: self.entry.sdk.allocate_number(), action }))
     }
 }
@@ -147,8 +179,10 @@ impl OrderEntry {
         } else {
             read = self.synchronize_shard(account, shard).await.map(drop);
         }
+        let has_refusals = claims.iter().any(|claim| claim.label.get_refused_request().is_some());
         self.dispatch_calls(account, |dispatcher| {
-            dispatcher.state.claims.in_flight_count -= claims.len();
+            let queue = dispatcher.state.claims.entry(shard).or_default();
+            queue.in_flight_count -= claims.len();
             for (mut claim, result) in claims.into_iter().zip(results).rev() {
                 let failure = result.err().and_then(|error| match &read {
                     Ok(()) => describe_denial(account, shard, &error),
@@ -161,8 +195,13 @@ impl OrderEntry {
                         continue;
                     }
                     claim.authorizer = claim.fallback_authorizer;
+                } else if claim.end_record_attempt() {
+                    continue;
                 }
-                dispatcher.state.claims.waiting.push_front(claim);
+                queue.waiting.push_front(claim);
+            }
+            if has_refusals {
+                dispatcher.confirm_refusals();
             }
         });
     }

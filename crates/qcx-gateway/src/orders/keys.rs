@@ -37,6 +37,8 @@ pub enum Key<'a> {
     ConflictingRequest(AccountId, &'a str, u64),
     /// The `ShardId` for which a client order ID is claimed, until the ID is bound.
     Claim(AccountId, &'a str),
+    /// `Vec<RefusalRecord>`, by client order ID: the requests that never execute.
+    FinalRefusals(AccountId, &'a str),
     /// `HomeShard`.
     HomeShard(AccountId),
     /// The same ID.
@@ -102,6 +104,7 @@ impl<'a> Key<'a> {
             Self::Request(account, id) => (0x00, account, no_shard, 0, id),
             Self::Claim(account, id) => (0x02, account, no_shard, 0, id),
             Self::HomeShard(account) => (0x03, account, no_shard, 0, ""),
+            Self::FinalRefusals(account, id) => (0x04, account, no_shard, 0, id),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),

@@ -86,8 +86,19 @@ impl Label {
         }
     }
 
-    pub fn get_claimed_shard(&self) -> Option<ShardId> {
+    /// The record of a refusal is a claim with the source and the fingerprint of its request.
+    pub fn new_refusal(client_order_id: Arc<str>, source: Source, command: &Command) -> Self {
+        let (source, fingerprint) = (Some(source), Some(command.compute_fingerprint()));
+        Self { source, fingerprint, ..Self::new_claim(client_order_id, ShardId::default()) }
+    }
+
+    pub fn get_refused_request(&self) -> Option<(&Source, u64)> {
         self.import.filter(|import| import.feed_index == 0)?;
+        self.source.as_ref().zip(self.fingerprint)
+    }
+
+    pub fn get_claimed_shard(&self) -> Option<ShardId> {
+        self.import.filter(|import| import.feed_index == 0 && self.source.is_none())?;
         self.fingerprint?.try_into().ok().map(ShardId)
     }
 

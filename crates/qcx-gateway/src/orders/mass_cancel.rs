@@ -8,6 +8,7 @@ use super::command::{Command, Request, check_client_order_id};
 use super::entry::OrderEntry;
 use super::home_shard::HomeShard;
 use super::label::derive_part_id;
+use super::refusals::is_transient_refusal;
 use super::report::{Completion, OrderState};
 use super::state::describe_unknown_outcome;
 use super::submission::RequestOptions;
@@ -110,10 +111,12 @@ impl OrderEntry {
             }
             has_executed = true;
         }
-        if !has_executed && let Some(refusal) = refusal {
+        if !has_executed
+            && let Some(refusal) = refusal.take_if(|error| !is_transient_refusal(error.code))
+        {
             return Err(refusal);
         }
-        // A refusal would deny the parts that have executed.
+        // A refusal would deny the parts that have executed, or that a repetition executes.
         let describe_incomplete = |error: ApiError| match error.code {
             ErrorCode::Expired => error,
             _ => describe_unknown_outcome(error.message),

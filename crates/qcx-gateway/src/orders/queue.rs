@@ -1,6 +1,7 @@
 //! The requests of an account that have no final answer, in the order in which they arrived.
 
 use super::command::{Request, Source};
+use super::refusals::RefusalRecord;
 use super::report::Completion;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult};
@@ -10,11 +11,7 @@ use qcx_protocol::ShardId;
 use qcx_protocol::event::{Authorizer, Event};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
-
-/// A repetition that arrives this soon after a late refusal is refused too. The two may have crossed
-/// on the network, and the client then takes the refusal for the repetition's answer.
-pub const LATE_DENIAL_PERIOD: Duration = Duration::from_secs(2);
+use std::time::Instant;
 
 const REST_ORDER_QUEUE_COUNT: u64 = 4;
 
@@ -69,6 +66,15 @@ impl Call {
 pub struct RefusedCall {
     pub call: Call,
     pub error: ApiError,
+    pub record: Option<PendingRecord>,
+}
+
+/// One attempt to record a refusal.
+pub struct PendingRecord {
+    pub shard: ShardId,
+    pub requested_at: Instant,
+    /// Set once the attempt has ended. `Unavailable` means that another attempt can succeed.
+    pub failure: Arc<OnceLock<ApiError>>,
 }
 
 pub struct SentCall {
@@ -111,8 +117,8 @@ pub struct Queues {
     /// The serial and `late_reply` of each call that has timed out. A repetition removes the entry,
     /// because the client would take that call's result for the repetition's.
     pub late_replies: foldhash::HashMap<RequestKey, (u64, Reply)>,
-    /// When each `late_reply` of the last `LATE_DENIAL_PERIOD` received a refusal.
-    pub late_denial_times: foldhash::HashMap<RequestKey, Instant>,
+    /// The records that are not final, by client order ID, and when this gateway applied them.
+    pub recent_refusals: foldhash::HashMap<Arc<str>, Vec<(Instant, RefusalRecord)>>,
     /// The shard of each call in `clients`, by client order ID and serial.
     active_ids: BTreeMap<(Arc<str>, u64), Option<ShardId>>,
     active_count: usize,

@@ -1,18 +1,96 @@
 //! Confirms refusals. Another gateway may execute a request that this one cannot or did not
 //! execute, so a request with a client order ID is refused only if the current feed lacks it.
+//!
+//! If the cause need not apply to another attempt, the refusal is first recorded in the request's
+//! shard, as a tag with the same ID. The shard then skips the events that were built without that
+//! record, and a gateway that has read it sends none for the attempts that it covers.
 
+use super::command::{Command, Source};
 use super::dispatch::Dispatcher;
+use super::keys::Key;
+use super::label::Label;
 use super::queue::{Call, RefusedCall};
 use super::report::Completion;
-use super::state::describe_unknown_outcome;
+use super::state::{State, describe_unknown_outcome};
 use super::submission::MAX_PENDING_COUNT;
 use super::synchronization::ReadTarget;
-use crate::error::{ApiError, ApiResult, ErrorCode};
+use crate::clients::Protocol;
+use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
+use qcx_protocol::ShardId;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Instant;
 
 /// Far below a connection's limit on unanswered calls, so that its cancellations are still read.
 const MAX_OVERLOADED_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RefusalRecord {
+    pub shard: ShardId,
+    pub fingerprint: u64,
+}
+
+/// A FIX report names a request and not an attempt, so its refusal also covers all later attempts.
+fn has_final_refusals(source: &Source) -> bool {
+    source.protocol == Protocol::Fix
+}
+
+/// Whether another attempt of the same request can execute although this one is refused.
+pub fn is_transient_refusal(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Overloaded | ErrorCode::NotExecuted | ErrorCode::UnknownOrder)
+}
+
+impl State {
+    pub fn apply_refusal(
+        &mut self,
+        id: &Arc<str>,
+        source: &Source,
+        record: RefusalRecord,
+    ) -> Result<(), StoreError> {
+        if has_final_refusals(source) {
+            let mut records = self.list_final_refusals(id)?;
+            records.push(record);
+            self.store.insert(Key::FinalRefusals(self.account, id), &records);
+        } else {
+            let records = self.queues.recent_refusals.entry(id.clone()).or_default();
+            records.push((Instant::now(), record));
+        }
+        Ok(())
+    }
+
+    fn list_final_refusals(&mut self, id: &str) -> Result<Vec<RefusalRecord>, StoreError> {
+        Ok(self.store.get(Key::FinalRefusals(self.account, id))?.unwrap_or_default())
+    }
+
+    /// Returns the shards of the request's final records, and of those applied since `min_time`.
+    fn list_refusal_shards(
+        &mut self,
+        call: &Call,
+        min_time: Option<Instant>,
+    ) -> Result<Vec<ShardId>, StoreError> {
+        let Some(id) = &call.request.client_order_id else { return Ok(Vec::new()) };
+        let mut records = self.list_final_refusals(id)?;
+        let recent = self.queues.recent_refusals.get(id).into_iter().flatten();
+        let recent = recent.filter(|(time, _)| min_time.is_some_and(|min_time| *time >= min_time));
+        records.extend(recent.map(|(_, record)| record));
+        records.retain(|record| call.request.command.has_fingerprint(record.fingerprint));
+        Ok(records.iter().map(|record| record.shard).collect())
+    }
+
+    /// Fails if a recorded refusal covers `call`. Hold the account's lock until its event is built.
+    pub fn check_not_refused(&mut self, call: &Call) -> ApiResult<()> {
+        if self.list_refusal_shards(call, Some(call.received_at))?.is_empty() {
+            return Ok(());
+        }
+        let message = if self.list_refusal_shards(call, None)?.is_empty() {
+            "a concurrent attempt of the request was refused; a repetition tries again"
+        } else {
+            "the request was refused over FIX and will never execute; use a new client order ID"
+        };
+        Err(ErrorCode::NotExecuted.with_message(message))
+    }
+}
 
 impl Dispatcher<'_> {
     pub fn refuse_call(&mut self, call: Call, error: ApiError) {
@@ -25,7 +103,7 @@ impl Dispatcher<'_> {
             return self.finish_call(call, Err(describe_unknown_outcome(error.message)));
         }
         self.state.queues.unregister_call(&call);
-        self.confirm_refusal(RefusedCall { call, error });
+        self.confirm_refusal(RefusedCall { call, error, record: None });
     }
 
     pub fn confirm_refusals(&mut self) {
@@ -34,23 +112,18 @@ impl Dispatcher<'_> {
         }
     }
 
-    fn confirm_refusal(&mut self, refused: RefusedCall) {
-        match self.poll_refusal(&refused) {
-            Poll::Ready(result) => {
-                let (call, queues) = (refused.call, &mut self.state.queues);
-                if call.reply.is_none() && queues.has_late_reply(&call) {
-                    queues.late_denial_times.insert(call.compute_key(), Instant::now());
-                }
-                self.answer_call(call, result);
-            }
+    fn confirm_refusal(&mut self, mut refused: RefusedCall) {
+        if refused.call.reply.is_none() && !self.state.queues.has_late_reply(&refused.call) {
+            return;
+        }
+        match self.poll_refusal(&mut refused) {
+            Poll::Ready(result) => self.answer_call(refused.call, result),
             Poll::Pending => self.state.queues.refused.push(refused),
         }
     }
 
-    fn poll_refusal(
-        &mut self,
-        RefusedCall { call, error }: &RefusedCall,
-    ) -> Poll<ApiResult<Completion>> {
+    fn poll_refusal(&mut self, refused: &mut RefusedCall) -> Poll<ApiResult<Completion>> {
+        let RefusedCall { call, error, .. } = &*refused;
         if let Some(result) = self.state.find_original_result(&call.request) {
             return Poll::Ready(result);
         }
@@ -58,9 +131,9 @@ impl Dispatcher<'_> {
         if id.is_some_and(|id| self.state.queues.find_active_id(id, u64::MAX).is_some()) {
             return Poll::Pending;
         }
-        // These causes do not apply to another gateway, whose earlier attempt has an earlier deadline.
-        let is_local = matches!(error.code, ErrorCode::Overloaded | ErrorCode::NotExecuted);
-        let min_time = if is_local { call.deadline } else { call.received_at };
+        // The wait limits the records that a client above its rate limit causes.
+        let is_overloaded = error.code == ErrorCode::Overloaded;
+        let min_time = if is_overloaded { call.deadline } else { call.received_at };
         let to_unknown = |error: ApiError| describe_unknown_outcome(error.message);
         let shard = match self.state.find_command_shard(&self.entry.sdk, &call.request.command) {
             Some(shard) => shard,
@@ -69,9 +142,51 @@ impl Dispatcher<'_> {
                 id.map(|id| self.state.find_claim(id)).transpose()?.flatten().unwrap_or(home_shard)
             }
         };
+        // A mass cancel reports such a refusal as unknown, because a repetition completes it.
+        let needs_record = is_transient_refusal(error.code)
+            && !matches!(
+                call.request.command,
+                Command::MassCancelPart { .. } | Command::MassCancelEnd { .. }
+            );
         if self.entry.sdk.genesis().get_group(shard).is_some() {
             ready!(self.poll_read(ReadTarget::Feed(shard), min_time)).map_err(to_unknown)?;
+            if needs_record && self.entry.is_registered(self.state.account, shard) {
+                ready!(self.poll_record(shard, refused)).map_err(to_unknown)?;
+            }
         }
-        Poll::Ready(Err(error.clone()))
+        Poll::Ready(Err(refused.error.clone()))
+    }
+
+    /// Is ready once `shard` has a record that covers the other attempts. The caller has read the
+    /// feed since the call arrived, so a record that is applied from now on follows that arrival.
+    fn poll_record(&mut self, shard: ShardId, refused: &mut RefusedCall) -> Poll<ApiResult<()>> {
+        let RefusedCall { call, record, .. } = refused;
+        let Some(id) = &call.request.client_order_id else { return Poll::Ready(Ok(())) };
+        record.take_if(|record| record.shard != shard);
+        let is_final = has_final_refusals(&call.source);
+        let min_time = record.as_ref().filter(|_| !is_final).map(|record| record.requested_at);
+        if self.state.list_refusal_shards(call, min_time)?.contains(&shard) {
+            return Poll::Ready(Ok(()));
+        }
+        // No tag makes the shard skip an event of release 0.1.0.
+        if self.state.is_import_pending(id)? {
+            return Poll::Pending;
+        }
+        match record.as_ref().map(|record| record.failure.get()) {
+            Some(None) => Poll::Pending,
+            Some(Some(error)) if error.code != ErrorCode::Unavailable => {
+                if is_final {
+                    return Poll::Ready(Err(error.clone()));
+                }
+                // The shard accepts no record. The earlier attempts have expired by the deadline.
+                self.poll_read(ReadTarget::Feed(shard), call.deadline)
+            }
+            _ => {
+                let command = &call.request.command;
+                let label = Label::new_refusal(id.clone(), call.source.clone(), command);
+                *record = Some(self.queue_refusal_record(shard, label, command.get_authorizer()));
+                Poll::Pending
+            }
+        }
     }
 }

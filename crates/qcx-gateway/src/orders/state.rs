@@ -96,7 +96,8 @@ pub struct State {
     pub open_orders: BTreeMap<OrderId, Box<OrderState>>,
     pub home: Option<HomeShard>,
     pub queues: Queues,
-    pub claims: ClaimQueue,
+    /// By the shard that records them.
+    pub claims: BTreeMap<ShardId, ClaimQueue>,
     pub shared_reads: foldhash::HashMap<ReadTarget, SharedRead>,
     pub drafts: foldhash::HashMap<OrderId, Draft>,
     /// The keys of `drafts`, by client order ID.

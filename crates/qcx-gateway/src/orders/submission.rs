@@ -3,7 +3,7 @@
 use super::command::{Command, Request, Source, check_client_order_id};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
-use super::queue::{Call, LATE_DENIAL_PERIOD, RefusedCall, Reply};
+use super::queue::{Call, Reply};
 use super::report::Completion;
 use super::state::{describe_conflict, describe_timeout, describe_unknown_outcome};
 use crate::clients::{Principal, Protocol};
@@ -129,7 +129,8 @@ impl Dispatcher<'_> {
         if let Some(result) = self.state.find_original_result(&call.request) {
             return self.finish_call(call, result);
         }
-        match self.check_admission(&call, admission) {
+        let result = self.state.check_not_refused(&call);
+        match result.and_then(|()| self.check_admission(&call, admission)) {
             Ok(()) => {
                 let queue = self.state.queues.clients.entry(call.get_queue_key()).or_default();
                 queue.unrouted.push_back(call);
@@ -146,10 +147,6 @@ impl Dispatcher<'_> {
             let message =
                 "too many requests are waiting for the venue or the disk; nothing was sent";
             return Err(ErrorCode::Overloaded.with_message(message));
-        }
-        let denials = &state.queues.late_denial_times;
-        if !denials.is_empty() && denials.contains_key(&call.compute_key()) {
-            return Err(describe_timeout());
         }
         if let Some(id) = client_order_id {
             if admission.is_none() && state.queues.find_active_id(id, call.serial).is_some() {
@@ -192,10 +189,11 @@ impl Dispatcher<'_> {
                 }
             }
         }
-        let mut refused = std::mem::take(&mut queues.refused);
-        refused
-            .retain(|RefusedCall { call, .. }| call.reply.is_some() || queues.has_late_reply(call));
-        queues.refused = refused;
-        queues.late_denial_times.retain(|_, time| now < *time + LATE_DENIAL_PERIOD);
+        // Every call that an older record covers has been answered.
+        let retention = self.entry.timeout + TIMEOUT_MARGIN;
+        queues.recent_refusals.retain(|_, records| {
+            records.retain(|(time, _)| now < *time + retention);
+            !records.is_empty()
+        });
     }
 }

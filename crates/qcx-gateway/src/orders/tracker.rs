@@ -6,6 +6,7 @@ use super::home_shard::HomeShard;
 use super::keys::Key;
 use super::label::{CARRIER_ACTION, HOME_SHARD_SUFFIX, ImportedEvent, Label, is_part_id};
 use super::queue::Reply;
+use super::refusals::RefusalRecord;
 use super::report::*;
 use super::state::{Binding, EventLabel, State, StoredRequest, find_event_order, find_terms};
 use crate::error::StoreError;
@@ -210,6 +211,10 @@ impl<'a> Tracker<'a> {
         let account = self.state.account;
         if self.state.is_bound(&label.client_order_id)? {
             return Ok(());
+        }
+        if let Some((source, fingerprint)) = label.get_refused_request() {
+            let record = RefusalRecord { shard: self.update.receipt_id.shard, fingerprint };
+            return self.state.apply_refusal(&label.client_order_id, source, record);
         }
         if let Some(shard) = label.get_claimed_shard() {
             self.state.store.insert(Key::Claim(account, &label.client_order_id), &shard);
