@@ -1,10 +1,12 @@
 /** A client order ID executes once across shards. */
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { FREE_PORTS, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { createClockWrapper } from "./clock.js";
+import { EXECUTABLE, FREE_PORTS, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 
 /** By shard. */
 const PAIRS = ["BTC-USD", "SOL-USD"];
@@ -13,8 +15,8 @@ function placeAsk(venue, id, shard) {
   return venue.placeOrder(id, "sell", "100", "1", { pair: PAIRS[shard] });
 }
 
-/** Nodes 0 to 3 run shard 0, and nodes 4 to 7 run shard 1, which is the home shard of `SELLER`. */
-async function startVenue(context) {
+/** Nodes 0 to 3 run shard 0, and nodes 4 to 7 run shard 1. */
+function startCluster(context) {
   const venue = new Venue();
   context.after(async () => {
     await venue.gateway?.sendSignal("SIGKILL");
@@ -22,6 +24,12 @@ async function startVenue(context) {
     fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
   });
   venue.runCommand("cluster up --cells 2");
+  return venue;
+}
+
+/** Shard 1 is the home shard of `SELLER`. */
+async function startVenue(context) {
+  const venue = startCluster(context);
   venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
   await sleep(1500);
   venue.runCommand(`deposit 1000 BTC -a ${SELLER}`);
@@ -136,6 +144,47 @@ test("a key that is limited to one shard does not change the home shard", async 
   assertIncludes(await gateways[1].sendRequest(SELLER, "GET", "orders/client:used"), {
     httpStatus: 403,
   });
+});
+
+test("gateways agree on the home shard if a shard's clock lags", async (context) => {
+  const venue = startCluster(context);
+  await venue.killNodes(0, 1, 2, 3);
+  const [executable, ...args] = [...createClockWrapper("-6"), EXECUTABLE, "cluster", "up"];
+  execFileSync(executable, args, { cwd: venue.directory });
+  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+  venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
+  await venue.startGateway();
+  await sleep(2500);
+  // This registration is the later one, but has the earlier time.
+  venue.runCommand(`deposit 1000 BTC -a ${SELLER}`);
+  const venues = [await venue.addGateway(context), venue];
+  // This needs the home shard, and writes no tag that would name it.
+  for (const target of venues) await target.sendRequest(SELLER, "DELETE", "orders/client:absent");
+  const answers = await Promise.all(venues.map((target, shard) => placeAsk(target, "ask", shard)));
+  assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
+});
+
+test("a revoked shard may have IDs without claims, unless a tag rules that out", async (context) => {
+  const venue = startCluster(context);
+  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+  await sleep(1500);
+  venue.runCommand(`deposit 1000 BTC -a ${SELLER}`);
+  const { public_key } = venue.runCommand("keygen api.key");
+  const addKey = `api-key add ${public_key} --scopes read,trade -a ${SELLER}`;
+  venue.runCommand(addKey);
+  venue.runCommand(`gateway init -a ${SELLER} --key api.key ${FREE_PORTS}`);
+  // Like that of release 0.2.0, the cache gets the feed of shard 0 but no home shard.
+  await stallShard(venue, 1, async () => {
+    await venue.startGateway();
+    await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", `orders?pair=${PAIRS[0]}`)).orders);
+    await sleep(1000);
+    await venue.gateway.sendSignal("SIGTERM");
+  });
+  venue.runCommand(`api-key revoke ${public_key} -a ${SELLER} --shard 0`);
+  await venue.startGateway();
+  assertIncludes(await placeAsk(venue, "ask", 1), { httpStatus: 504 });
+  venue.runCommand(`${addKey} --shard 0`);
+  await waitUntil(async () => (await placeAsk(venue, "ask", 1)).order);
 });
 
 test(

@@ -12,7 +12,7 @@ use crate::metrics::METRICS;
 use parking_lot::{Mutex, MutexGuard};
 use qcx_client::{Account, CertifiedUpdate, Client};
 use qcx_protocol::query::AccountSummary;
-use qcx_protocol::{AccountId, SecretKey, ShardId};
+use qcx_protocol::{AccountId, SecretKey, ShardId, Timestamp};
 use qcx_storage::DirectoryDisk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -105,6 +105,8 @@ pub struct OrderEntry {
     pub(super) activations: mpsc::UnboundedSender<Activation>,
     /// By shard.
     pub(super) index_requests: Vec<mpsc::UnboundedSender<IndexRequest>>,
+    /// By shard, the consensus time of an earlier read. All accounts share these reads.
+    pub(super) shard_times: Vec<tokio::sync::Mutex<Timestamp>>,
     pub(super) database: Arc<Database>,
     pub(super) receipts: Receipts,
     pub(super) commits: CommitRounds,

@@ -6,9 +6,10 @@ use super::keys::Key;
 use super::state::{State, describe_unknown_outcome};
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::{ReceiptId, iter_shards};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use qcx_protocol::{AccountId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Registrations within this time of the first count as simultaneous, and the lowest shard among
@@ -52,26 +53,31 @@ impl OrderEntry {
 
     /// Sets the home shard, unless the account is not registered.
     async fn compare_registrations(&self, account: AccountId) -> ApiResult<()> {
-        let (shards, _) = self.read_permitted_feeds(account).await?;
-        if shards.is_empty() {
-            return Ok(());
-        }
-        if let Some(&shard) = shards.first().filter(|&&shard| shard != ShardId(0)) {
-            // A lower shard can still register the account within the window.
-            let end_time = self.read_registration_time(account, shard).await? + REGISTRATION_WINDOW;
-            while let time = self.get_account(account).get_summary(shard).await?.time
-                && time <= end_time
-            {
-                tokio::time::sleep(end_time - time).await;
+        let mut shards = self.read_all_feeds(account).await?;
+        let shard = loop {
+            let registrations = self.read_registration_times(account, &shards).await?;
+            let Some(end_time) =
+                registrations.values().min().map(|&time| time + REGISTRATION_WINDOW)
+            else {
+                return Ok(());
+            };
+            let mut simultaneous = registrations.iter().filter(|&(_, &time)| time <= end_time);
+            let (&home, &home_time) = simultaneous.next().expect("the first is within the window");
+            // Each shard has its own clock. Until these times, its registration would change `home`.
+            let others = iter_shards(&self.sdk).filter(|shard| !shards.contains(shard));
+            try_join_all(others.map(|shard| {
+                let time = if shard < home { end_time } else { home_time - REGISTRATION_WINDOW };
+                self.wait_for_shard_time(shard, time)
+            }))
+            .await?;
+            let previous_shards =
+                std::mem::replace(&mut shards, self.read_all_feeds(account).await?);
+            if shards == previous_shards {
+                break home;
             }
-        }
-        // These reads follow all updates of the first ones, so they miss no earlier registration.
-        let (shards, is_complete) = self.read_permitted_feeds(account).await?;
-        let Some(shard) = self.find_first_registration(account, &shards).await? else {
-            return Ok(());
         };
         let has_imports = !self.list_unpublished_labels(account)?.is_empty();
-        let (mut state, mut has_all_ids) = (self.lock_state(account), is_complete);
+        let (mut state, mut has_all_ids) = (self.lock_state(account), true);
         for other in shards.into_iter().filter(|&other| other != shard) {
             let tag_count = state.store.get::<u64>(Key::TagCount(account, other))?;
             has_all_ids &= !has_imports && tag_count.is_none();
@@ -82,54 +88,53 @@ impl OrderEntry {
         Ok(())
     }
 
-    pub(super) async fn read_all_feeds(&self, account: AccountId) -> ApiResult<()> {
-        let reads = iter_shards(&self.sdk).map(|shard| self.synchronize_shard(account, shard));
-        try_join_all(reads).await.map(drop)
-    }
-
-    /// Returns the shards in which the account is registered, and whether its key may read all.
-    async fn read_permitted_feeds(&self, account: AccountId) -> ApiResult<(Vec<ShardId>, bool)> {
+    /// Returns the shards in which the account is registered.
+    pub(super) async fn read_all_feeds(&self, account: AccountId) -> ApiResult<Vec<ShardId>> {
         let read_feed = |shard| async move {
-            match self.synchronize_shard(account, shard).await {
-                Err(error) if error.code == ErrorCode::Forbidden => Ok(Some((shard, false))),
-                result => result.map(|summary| summary.map(|_| (shard, true))),
-            }
+            self.synchronize_shard(account, shard).await.map(|summary| summary.map(|_| shard))
         };
-        let feeds = try_join_all(iter_shards(&self.sdk).map(read_feed)).await?;
-        let (shards, permissions): (_, Vec<_>) = feeds.into_iter().flatten().unzip();
-        Ok((shards, !permissions.contains(&false)))
+        // An error waits for the other feeds, whose tags can name the home shard.
+        let results = join_all(iter_shards(&self.sdk).map(read_feed)).await;
+        results.into_iter().filter_map(Result::transpose).collect()
     }
 
-    async fn find_first_registration(
+    /// Returns once the shard's consensus time is after `time`.
+    async fn wait_for_shard_time(&self, shard: ShardId, time: Timestamp) -> ApiResult<()> {
+        loop {
+            let mut known_time = self.shard_times[usize::from(shard.0)].lock().await;
+            if *known_time <= time {
+                *known_time = self.sdk.get_markets(shard).await?.time;
+            }
+            if *known_time > time {
+                return Ok(());
+            }
+            let delay = (time - *known_time).min(REGISTRATION_WINDOW);
+            drop(known_time);
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    async fn read_registration_times(
         &self,
         account: AccountId,
         shards: &[ShardId],
-    ) -> ApiResult<Option<ShardId>> {
-        if let &[shard] = shards {
-            return Ok(Some(shard));
-        }
-        let mut registrations = Vec::new();
+    ) -> ApiResult<BTreeMap<ShardId, Timestamp>> {
+        let mut times = BTreeMap::new();
         for &shard in shards {
-            registrations.push((shard, self.read_registration_time(account, shard).await?));
+            let id = ReceiptId { shard, feed_index: 1 };
+            let update = self.lock_state(account).load_update(id);
+            let time = match update {
+                // An only registration is compared with no other, so an upper bound suffices.
+                Err(_) if shards.len() == 1 => {
+                    self.get_account(account).get_summary(shard).await?.time
+                }
+                Err(StoreError::Pruned(_) | StoreError::MissingRecord) => {
+                    self.get_receipt(account, id).await?.certificate.header.time
+                }
+                update => update?.time.0,
+            };
+            times.insert(shard, time);
         }
-        let end_time = registrations.iter().map(|&(_, time)| time + REGISTRATION_WINDOW).min();
-        let mut simultaneous =
-            registrations.into_iter().filter(|&(_, time)| Some(time) <= end_time);
-        Ok(simultaneous.next().map(|(shard, _)| shard))
-    }
-
-    async fn read_registration_time(
-        &self,
-        account: AccountId,
-        shard: ShardId,
-    ) -> ApiResult<Timestamp> {
-        let id = ReceiptId { shard, feed_index: 1 };
-        let update = self.lock_state(account).load_update(id);
-        Ok(match update {
-            Err(StoreError::Pruned(_) | StoreError::MissingRecord) => {
-                self.get_receipt(account, id).await?.certificate.header.time
-            }
-            update => update?.time.0,
-        })
+        Ok(times)
     }
 }

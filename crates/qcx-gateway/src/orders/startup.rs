@@ -50,6 +50,7 @@ impl OrderEntry {
             accounts: Default::default(),
             activations,
             index_requests: iter_shards(sdk).map(start_index_reader).collect(),
+            shard_times: iter_shards(sdk).map(|_| Default::default()).collect(),
             database,
             receipts,
             commits: Default::default(),
