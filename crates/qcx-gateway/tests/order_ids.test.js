@@ -6,7 +6,9 @@ import fs from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createClockWrapper } from "./clock.js";
-import { EXECUTABLE, FREE_PORTS, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { FixClient } from "./fix_client.js";
+import { EXECUTABLE, FREE_PORTS, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { waitForAnswers } from "./proxy.js";
 
 /** By shard. */
 const PAIRS = ["BTC-USD", "SOL-USD"];
@@ -92,6 +94,29 @@ test("a cancellation without an ID executes while the home shard stalls", async 
     assertIncludes(await Promise.race([blocked, cancellation]), { order: { status: "cancelled" } });
     await blocked;
   });
+});
+
+test("cancellations with IDs execute once while the home shard stalls", async (context) => {
+  const venue = await startVenue(context);
+  for (const id of ["a", "b"]) await waitUntil(async () => (await placeAsk(venue, id, 0)).order);
+  const [stream, client] = [await venue.openStream(SELLER), new FixClient(venue)];
+  await client.assertLogon("141=Y", "35=A");
+  await stallShard(venue, 1, async () => {
+    const ids = [
+      stream.sendCall("place_order", createOrder("blocked", "sell", "100", "1")),
+      stream.sendCall("cancel_order", { client_order_id: "cancel-a" }, "client:a"),
+    ];
+    assertIncludes(await waitForAnswers(stream, ids), [
+      { error: { code: "not_executed" } },
+      { result: { order: { status: "cancelled" } } },
+    ]);
+    await client.assertExchange("F", "11=cancel-b|41=b|55=BTC-USD|54=2", "150=4");
+  });
+  const other = await venue.addGateway(context);
+  assertIncludes(await other.sendRequest(SELLER, "GET", "orders"), { orders: [] });
+  const target = "orders/client:a?client_order_id=cancel-a";
+  assertIncludes(await other.sendRequest(SELLER, "DELETE", target), { duplicate: true });
+  assertIncludes(await placeAsk(other, "cancel-a", 1), { httpStatus: 409 });
 });
 
 test("a key without the trade scope withdraws outside the home shard", async (context) => {

@@ -93,7 +93,7 @@ impl Dispatcher<'_> {
             let authorizer = events.last().map(|event| event.action.authorizer());
             let target = call.request.command.get_target_client_order_id();
             let has_draft_target = target.is_some_and(|id| self.state.draft_ids.contains_key(&id));
-            let mut action = match self.poll_action(shard, &mut call) {
+            let mut action = match self.poll_action(shard, &mut call, &queue.waiting) {
                 Poll::Ready(Ok(action))
                     if authorizer.is_none_or(|authorizer| authorizer == action.authorizer()) =>
                 {
@@ -123,7 +123,12 @@ impl Dispatcher<'_> {
         (calls, events)
     }
 
-    fn poll_action(&mut self, shard: ShardId, call: &mut Call) -> Poll<ApiResult<Action>> {
+    fn poll_action(
+        &mut self,
+        shard: ShardId,
+        call: &mut Call,
+        successors: &VecDeque<Call>,
+    ) -> Poll<ApiResult<Action>> {
         use ErrorCode::{Expired, NotExecuted, Unavailable, UnknownOrder};
         let (account, entry) = (self.state.account, self.entry);
         let feed = entry.get_feed(account, shard);
@@ -164,7 +169,7 @@ impl Dispatcher<'_> {
             Unavailable => ApiError { code: NotExecuted, ..error },
             _ => error,
         })?;
-        ready!(self.poll_claim(shard, call))?;
+        ready!(self.poll_claim_or_stall(shard, call, successors))?;
         Poll::Ready(Ok(action))
     }
 }

@@ -9,6 +9,7 @@ use super::keys::Key;
 use super::label::{Label, create_carrier, is_part_id};
 use super::queue::{Call, PendingRecord};
 use super::state::{State, describe_conflict, describe_unknown_outcome};
+use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use qcx_client::PendingEvent;
 use qcx_protocol::event::{Authorizer, Event};
@@ -16,9 +17,11 @@ use qcx_protocol::{AccountId, ShardId};
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const MAX_CLAIMS_IN_FLIGHT: usize = 1024;
+/// A cancellation that has waited this long checks whether the home shard stalls.
+const STALL_CHECK_DELAY: Duration = Duration::from_millis(200);
 
 struct Claim {
     label: Label,
@@ -77,6 +80,33 @@ impl Dispatcher<'_> {
             queue.waiting.push_back_mut(claim).failure.clone()
         });
         failure.get().map_or(Poll::Pending, |error| Poll::Ready(Err(error.clone())))
+    }
+
+    /// Like `poll_claim`, but a stalled home shard blocks no cancellation: `call` needs no claim if
+    /// it is one, and is refused if one of `successors` is.
+    pub fn poll_claim_or_stall(
+        &mut self,
+        shard: ShardId,
+        call: &mut Call,
+        successors: &VecDeque<Call>,
+    ) -> Poll<ApiResult<()>> {
+        let result = self.poll_claim(shard, call);
+        if result.is_ready() || call.received_at.elapsed() < STALL_CHECK_DELAY {
+            return result;
+        }
+        let is_cancellation = |call: &&Call| call.request.command.is_cancellation();
+        let Some(cancellation) = [&*call].into_iter().chain(successors).find(is_cancellation)
+        else {
+            return Poll::Pending;
+        };
+        let min_time = cancellation.received_at + STALL_CHECK_DELAY;
+        match self.poll_read(ReadTarget::HomeShardStall(shard), min_time) {
+            Poll::Ready(Ok(())) if cancellation.serial == call.serial => Poll::Ready(Ok(())),
+            Poll::Ready(Ok(())) => Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
+                "the home shard stalls, and the request was delaying a later cancellation",
+            ))),
+            _ => Poll::Pending,
+        }
     }
 
     /// Requests the claim of a call that has not reached the front of its queue, if it looks valid.
