@@ -54,6 +54,11 @@ pub enum StoreError {
     Poisoned,
     #[error("the gateway has pruned the updates of shard {} up to feed_index {}", .0.shard, .0.feed_index)]
     Pruned(ReceiptId),
+    #[error(
+        "a disaster recovery has replaced the updates of shard {} from feed_index {} on; pass a \
+         current receipt_id as `after`, or 0", .0.shard, .0.feed_index
+    )]
+    Recovered(ReceiptId),
 }
 
 impl StoreError {
@@ -146,7 +151,9 @@ impl From<RejectReason> for ApiError {
 impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
         match error {
-            StoreError::Pruned(_) => ErrorCode::Expired.with_message(error),
+            StoreError::Pruned(_) | StoreError::Recovered(_) => {
+                ErrorCode::Expired.with_message(error)
+            }
             _ => ErrorCode::Unknown.with_message(GatewayError::Store(error)),
         }
     }

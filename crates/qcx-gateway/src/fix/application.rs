@@ -268,7 +268,7 @@ impl Application {
             _ => (get_order(echo.to_reference()), result),
         };
         // While other shards caught up, later reports of the order would overtake its state.
-        if let Ok(OrderState { receipt_id: ReceiptId { shard, feed_index }, .. }) = order {
+        if let Ok(OrderState { receipt_id: ReceiptId { shard, feed_index, .. }, .. }) = order {
             let index = feed_index.max(indexes[usize::from(shard.0)]);
             indexes.fill(0);
             indexes[usize::from(shard.0)] = index;

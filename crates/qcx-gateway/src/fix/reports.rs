@@ -141,7 +141,8 @@ pub fn translate_update(update: &FeedUpdate, source: &Source) -> Vec<Builder> {
             return Some(builder);
         }
         let builder = builder.add_field(SECONDARY_EXEC_ID, update.receipt_id);
-        Some(builder.add_field(EXEC_ID, format_args!("{}-{index}{suffix}", update.receipt_id)))
+        let (shard, feed_index) = (update.receipt_id.shard, update.receipt_id.feed_index);
+        Some(builder.add_field(EXEC_ID, format_args!("{shard}-{feed_index}-{index}{suffix}")))
     });
     messages.collect()
 }

@@ -226,5 +226,5 @@ pub async fn get_receipt(
 ) -> ApiResult<Json<Receipt>> {
     let id = ReceiptId::parse(&text)
         .ok_or_else(|| to_invalid_request(format!("{text:?} is not a receipt_id such as 0-17")))?;
-    services.orders.get_receipt(principal.account, id).await.map(Json)
+    services.orders.get_exact_receipt(principal.account, id).await.map(Json)
 }

@@ -159,8 +159,6 @@ async fn credit_transfer(
 ) -> ApiResult<Option<ReceiptId>> {
     let receipt = services.orders.get_receipt(account, debit_id).await?;
     let credit = services.orders.get_account(account).credit_transfer(&receipt).await?;
-    let update = &credit.update().update;
-    let feed_index =
-        update.feed_index.filter(|_| !matches!(credit.outcome(), Outcome::Rejected(_)));
-    Ok(feed_index.map(|feed_index| ReceiptId { shard: update.shard, feed_index }))
+    let id = ReceiptId::from_update(&credit.update().update);
+    Ok(id.filter(|_| !matches!(credit.outcome(), Outcome::Rejected(_))))
 }

@@ -8,7 +8,7 @@ use crate::market_data::{Book, BookUpdate, Level, Market};
 use crate::orders::FeedUpdate;
 use crate::quota::Output;
 use crate::services::Services;
-use crate::values::Time;
+use crate::values::{FeedCursor, Time};
 use qcx_protocol::{AccountId, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -80,15 +80,15 @@ impl Subscriber {
     pub async fn stream_account(
         self,
         account: AccountId,
-        after: BTreeMap<ShardId, u64>,
+        after: BTreeMap<ShardId, FeedCursor>,
         skip_pruned: bool,
         responder: SubscriptionResponder,
     ) -> Option<()> {
         self.services.orders.wait_until_started(account).await;
         let mut stream = self.services.orders.subscribe_reports(account);
-        for (shard, index) in after {
-            if let Err(error) = stream.resume_after(shard, index, skip_pruned) {
-                responder.into_inner().send_error(error.into());
+        for (shard, cursor) in after {
+            if let Err(error) = stream.resume_at_cursor(shard, &cursor, skip_pruned) {
+                responder.into_inner().send_error(error);
                 return None;
             }
         }

@@ -10,6 +10,7 @@ use crate::orders::{OrderReference, Request};
 use crate::quota::Output;
 use crate::services::Services;
 use crate::switch_renewals::submit_websocket_request;
+use crate::values::FeedCursor;
 use axum::body::{Body, Bytes};
 use axum::extract::{self, Extension};
 use axum::http::{HeaderMap, header};
@@ -94,9 +95,9 @@ struct Credentials {
 struct Subscription {
     channel: Channel,
     pair: Option<String>,
-    /// For the account channel: the last `feed_index` that the client has, by shard.
+    /// For the account channel: the last update that the client has, by shard.
     #[serde(default)]
-    after: BTreeMap<ShardId, u64>,
+    after: BTreeMap<ShardId, FeedCursor>,
     /// Raises `after` past the pruned updates, instead of failing.
     #[serde(default)]
     skip_pruned: bool,

@@ -7,13 +7,14 @@ use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
 use super::state::find_terms;
 use super::tracker::Tracker;
 use crate::clients::Principal;
-use crate::error::{GatewayError, StoreError};
-use crate::values::{ReceiptId, Time, iter_shards};
+use crate::error::{ApiResult, ErrorCode, GatewayError, StoreError};
+use crate::values::{FeedCursor, ReceiptId, Time, iter_shards};
 use qcx_client::{CertifiedUpdate, ClientError, MarketDirectory};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::QueryError;
 use qcx_protocol::{AccountId, ShardId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
@@ -79,14 +80,15 @@ impl OrderEntry {
         let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
         self.accounts[&id].forbidden_shards.send_if_modified(|shards| shards.remove(&shard));
         loop {
-            let feed_index = subscription.next_index();
             let certified = subscription.next_update().await?;
             let directory = self.sdk.get_directory();
             let mut records = certified.update.records.iter();
             if records.any(|record| needs_listings(record, shard, &directory)) {
                 self.sdk.get_markets(shard).await?;
             }
-            self.apply_update(id, ReceiptId { shard, feed_index }, certified)?;
+            let receipt_id =
+                ReceiptId::from_update(&certified.update).ok_or(ClientError::UnexpectedAnswer)?;
+            self.apply_update(id, receipt_id, certified)?;
             // The SDK's queue does not yield to other tasks while it has updates.
             tokio::task::coop::consume_budget().await;
         }
@@ -167,8 +169,14 @@ impl OrderEntry {
     /// Delivers the updates after the latest ones. See also `ReportStream::resume_after`.
     pub fn subscribe_reports(self: &Arc<Self>, account: AccountId) -> ReportStream {
         let (entry, receiver) = (self.clone(), self.accounts[&account].updates.subscribe());
-        let stream =
-            ReportStream { entry, account, receiver, last_indexes: vec![], is_behind: true };
+        let stream = ReportStream {
+            entry,
+            account,
+            receiver,
+            last_indexes: vec![],
+            is_behind: true,
+            cursors: BTreeMap::new(),
+        };
         ReportStream { last_indexes: stream.list_latest_indexes(), ..stream }
     }
 }
@@ -181,6 +189,8 @@ pub struct ReportStream {
     /// The last index delivered, by shard.
     pub last_indexes: Vec<u64>,
     is_behind: bool,
+    /// The updates after which a client has resumed, until this gateway has read that far.
+    cursors: BTreeMap<ShardId, ReceiptId>,
 }
 
 impl ReportStream {
@@ -206,9 +216,46 @@ impl ReportStream {
         let key = Key::PrunedFeedIndex(self.account, shard);
         let feed_index = self.entry.read_record(self.account, key)?.unwrap_or(0);
         if last_index < feed_index && !skip_pruned {
-            return Err(StoreError::Pruned(ReceiptId { shard, feed_index }));
+            return Err(StoreError::Pruned(ReceiptId::new(shard, feed_index)));
         }
         self.last_indexes[usize::from(shard.0)] = last_index.max(feed_index);
+        Ok(())
+    }
+
+    /// Like `resume_after`, but the stream fails if a disaster recovery has lost the cursor's update.
+    /// A bare index counts as one from before all recoveries, unless the client accepts gaps.
+    pub fn resume_at_cursor(
+        &mut self,
+        shard: ShardId,
+        cursor: &FeedCursor,
+        skip_pruned: bool,
+    ) -> ApiResult<()> {
+        let id = match cursor {
+            &FeedCursor::FeedIndex(index) if skip_pruned => {
+                return Ok(self.resume_after(shard, index, skip_pruned)?);
+            }
+            &FeedCursor::FeedIndex(index) => ReceiptId::new(shard, index),
+            FeedCursor::ReceiptId(text) => {
+                ReceiptId::parse(text).filter(|id| id.shard == shard).ok_or_else(|| {
+                    let message = format!("after: {text:?} is not a receipt_id of shard {shard}");
+                    ErrorCode::InvalidRequest.with_message(message)
+                })?
+            }
+        };
+        self.resume_after(shard, id.feed_index, skip_pruned)?;
+        self.cursors.insert(shard, id);
+        Ok(self.entry.lock_state(self.account).check_not_lost(id)?)
+    }
+
+    /// A cursor can be ahead of this gateway, so each new update can invalidate it.
+    fn check_cursors(&mut self) -> Result<(), StoreError> {
+        for id in self.cursors.values().copied().collect::<Vec<_>>() {
+            let mut state = self.entry.lock_state(self.account);
+            state.check_not_lost(id)?;
+            if self.entry.get_feed(self.account, id.shard).get_index() >= id.feed_index {
+                self.cursors.remove(&id.shard);
+            }
+        }
         Ok(())
     }
 
@@ -216,17 +263,20 @@ impl ReportStream {
     pub async fn next_update(&mut self) -> Result<Arc<FeedUpdate>, StoreError> {
         tokio::task::coop::consume_budget().await;
         loop {
-            if self.is_behind
-                && let Some(update) = self.load_missed_update()?
-            {
-                return Ok(Arc::new(update));
+            if self.is_behind {
+                let update = self.load_missed_update()?;
+                self.check_cursors()?;
+                if let Some(update) = update {
+                    return Ok(Arc::new(update));
+                }
             }
             self.is_behind = false;
             let Ok(update) = self.receiver.recv().await else {
                 self.is_behind = true;
                 continue;
             };
-            let ReceiptId { shard, feed_index } = update.receipt_id;
+            self.check_cursors()?;
+            let ReceiptId { shard, feed_index, .. } = update.receipt_id;
             let last_index = &mut self.last_indexes[usize::from(shard.0)];
             if feed_index - 1 == *last_index {
                 *last_index = feed_index;
@@ -241,7 +291,7 @@ impl ReportStream {
             let latest_index = self.entry.get_feed(self.account, shard).get_index();
             if *last_index < latest_index {
                 *last_index += 1;
-                let id = ReceiptId { shard, feed_index: *last_index };
+                let id = ReceiptId::new(shard, *last_index);
                 return self.entry.lock_state(self.account).load_update(id).map(Some);
             }
         }

@@ -37,7 +37,7 @@ pub struct HistoryPosition {
 impl HistoryPosition {
     /// Precedes all rows of `time`.
     pub fn from_time(time: Time) -> Self {
-        Self { time, receipt_id: ReceiptId { shard: ShardId(0), feed_index: 0 }, row_index: 0 }
+        Self { time, receipt_id: ReceiptId::new(ShardId(0), 0), row_index: 0 }
     }
 
     pub fn parse(text: &str) -> Option<Self> {

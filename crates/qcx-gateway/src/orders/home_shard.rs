@@ -121,7 +121,7 @@ impl OrderEntry {
     ) -> ApiResult<BTreeMap<ShardId, Timestamp>> {
         let mut times = BTreeMap::new();
         for &shard in shards {
-            let id = ReceiptId { shard, feed_index: 1 };
+            let id = ReceiptId::new(shard, 1);
             let update = self.lock_state(account).load_update(id);
             let time = match update {
                 // An only registration is compared with no other, so an upper bound suffices.

@@ -55,6 +55,8 @@ pub enum Key<'a> {
     Order(AccountId, OrderId),
     /// The index of the last update applied.
     FeedIndex(AccountId, ShardId),
+    /// `Vec<ReceiptId>`: the feed's first update after each disaster recovery.
+    Recoveries(AccountId, ShardId),
     /// The index of the last update pruned.
     PrunedFeedIndex(AccountId, ShardId),
     /// The index of the last update reported to a client's FIX session.
@@ -105,6 +107,7 @@ impl<'a> Key<'a> {
             Self::Claim(account, id) => (0x02, account, no_shard, 0, id),
             Self::HomeShard(account) => (0x03, account, no_shard, 0, ""),
             Self::FinalRefusals(account, id) => (0x04, account, no_shard, 0, id),
+            Self::Recoveries(account, shard) => (0x05, account, shard, 0, ""),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),
@@ -149,15 +152,15 @@ impl<'a> Key<'a> {
         let key = match tag {
             0x00 => Self::Request(account, text?),
             0x15 => Self::Order(account, OrderId { shard, number: OrderNumber(number) }),
-            0x20 => Self::Update(account, ReceiptId { shard, feed_index: number }),
+            0x20 => Self::Update(account, ReceiptId::new(shard, number)),
             0x21 => Self::FixMessage(account, text?, number),
             0x22 => {
                 let kind =
                     HistoryKind::ALL.get(usize::from(shard.0)).filter(|kind| kind.is_prunable())?;
-                let id = ReceiptId {
-                    shard: ShardId(u16::from_be_bytes(*suffix.first_chunk()?)),
-                    feed_index: u64::from_be_bytes(*suffix.last_chunk()?),
-                };
+                let id = ReceiptId::new(
+                    ShardId(u16::from_be_bytes(*suffix.first_chunk()?)),
+                    u64::from_be_bytes(*suffix.last_chunk()?),
+                );
                 Self::HistoryIndex(account, *kind, Time(Timestamp(number)), id)
             }
             _ => return None,
@@ -174,7 +177,7 @@ mod tests {
     fn only_prunable_keys_are_decoded() {
         let (account, shard) = (AccountId(7), ShardId(3));
         let order_id = OrderId { shard, number: OrderNumber(9) };
-        let (time, receipt_id) = (Time(Timestamp(1 << 60)), ReceiptId { shard, feed_index: 255 });
+        let (time, receipt_id) = (Time(Timestamp(1 << 60)), ReceiptId::new(shard, 255));
         for (key, is_prunable) in [
             (Key::Request(account, "a"), true),
             (Key::Order(account, order_id), true),

@@ -277,7 +277,7 @@ pub struct FeedUpdate {
     pub receipt_id: ReceiptId,
     pub time: Time,
     pub reports: Vec<Report>,
-    /// Differs after each disaster recovery, which reuses the receipt IDs that it has lost.
+    /// See `ReceiptId::recovery_epoch`.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
     pub recovery_epoch: Option<std::num::NonZeroU64>,
 }

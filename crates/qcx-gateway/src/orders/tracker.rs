@@ -69,8 +69,8 @@ impl<'a> Tracker<'a> {
     }
 
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
-        let sequence = records.iter().rev().find_map(Record::get_sequence).unwrap_or_default();
-        self.update.recovery_epoch = qcx_protocol::compute_recovery_epoch(sequence).try_into().ok();
+        self.update.recovery_epoch = self.update.receipt_id.recovery_epoch.try_into().ok();
+        self.state.record_recovery(self.update.receipt_id)?;
         self.update.reports.reserve(records.len());
         records.iter().try_for_each(|record| self.apply_record(record))?;
         let account = self.state.account;
@@ -221,7 +221,7 @@ impl<'a> Tracker<'a> {
             return Ok(());
         }
         let key = Key::Request(account, &label.client_order_id);
-        let receipt_id = ReceiptId { feed_index, ..self.update.receipt_id };
+        let receipt_id = ReceiptId::new(self.update.receipt_id.shard, feed_index);
         let order_id = order.map(|number| self.to_id(number));
         let binding = match label.fingerprint.zip(number) {
             Some((fingerprint, number)) => {
