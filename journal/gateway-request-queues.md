@@ -26,10 +26,9 @@ about four times as long as the SDK's, although [a slow feed](bugs/gateway-rebui
 
 ## Refusals
 
-`not_executed` and `overloaded` have causes that do not apply to another gateway. For a request with an ID they are now sent only
-after a read of the feed that started after the call's deadline. Answering `unknown` at once would also be true, but
-would remove 429 for orders. An attempt that a paused gateway reads later is indistinguishable from a later repetition, and may execute.
-`unknown_order` and `invalid_request` are confirmed by one read, without waiting for the deadline.
+`not_executed` and `overloaded` have causes that do not apply to another gateway. The first fix sent them only after a read of the feed that
+started after the call's deadline. That missed later attempts, so they are now [recorded in the venue](bugs/gateway-repeat-crosses-refusal.md).
+Answering `unknown` at once would also be true, but would remove 429 for orders.
 
 ## Cost
 

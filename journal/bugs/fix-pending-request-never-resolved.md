@@ -4,6 +4,8 @@ Found by a model-run test of FIX. After an outage, an order stayed Pending New a
 
 **Cause.** The timeout consumed the request's only reply.
 
-**Fix.** A call keeps a second reply for its final result. A repetition takes that over, because the client could not tell the two results apart. In the first version, a check of client records under faults still found four repetitions that crossed an Expired report on the network and then executed. A repetition within 2 s of such a report is now refused too.
+**Fix.** A call keeps a second reply for its final result. A repetition takes that over, because the client could not tell the two results apart. In the first version, a check of client records under faults still found four repetitions that crossed an Expired report on the network and then executed. Refusing those of the next 2 s was not enough, so the refusal is now [recorded in the venue](gateway-repeat-crosses-refusal.md).
+
+**Cost.** None beyond that record.
 
 **Test.** `fix_delivery.test.js`.

@@ -6,4 +6,6 @@ Found by a model-run test of FIX. After a restart, the status was Rejected and t
 
 **Fix.** Every queued call is indexed by its ID, and reads as pending.
 
-**Test.** `refusals.test.js` checks the new queues. It passes on 0.2.0, because it does not reach the race with the removed startup queue.
+**Cost.** None.
+
+**Test.** "a queued order is not reported as absent after a restart" in `refusals.test.js` fails on 0.2.0. The test without a restart covers the new queues.

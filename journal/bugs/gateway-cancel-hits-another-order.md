@@ -6,4 +6,4 @@ Found by a model-run test of the gateway and a model-run check of client records
 
 **Fix.** The cancellation depends on its order's event, and is rebuilt with it. See [the design](../gateway-request-queues.md) for the options and the cost.
 
-**Test.** `call_order.test.js`. Its test of a lagging gateway always shows the stale target; the one with two loaded gateways needs a collision, and passed once on 0.2.0.
+**Test.** "a pipelined cancellation follows its order when another gateway uses its number" in `call_order.test.js` stops both gateways' clocks at one time, and fails on 0.2.0. Load alone did not always cause a collision.

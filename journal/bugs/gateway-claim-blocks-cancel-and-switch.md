@@ -1,9 +1,17 @@
-# A waiting claim blocked cancellations
+# A stalled home shard blocked cancellations
 
 Found by a model-run test of the fix of [K1](k1-id-executes-in-two-shards.md). While the home shard stalled, a REST cancellation for a healthy shard waited 9 s behind an order.
+A cancellation with an ID, which includes every one over FIX, did not execute at all.
 
-**Cause.** All REST requests of a client shared one queue.
+**Cause.** It waited for its own claim, or for that of an earlier call in its queue.
 
-**Fix.** Those without an ID have their own. On a WebSocket, call order still makes them wait.
+**Fix.** REST requests without an ID have their own queue. When a cancellation has waited 200 ms, the gateway reads its shard, the home shard and its shard again. If only the
+home shard gives no answer within 1 s, the calls that block the cancellation are [refused](gateway-repeat-crosses-refusal.md), which keeps the call order, and it is sent without a claim.
 
-**Test.** `order_ids.test.js`.
+**Cost.** Its own shard still executes it once. But if the client has also used its ID for a different request in another shard, both can execute, instead of one getting a conflict.
+Each repetition returns its own outcome.
+
+**Open: orders still wait.** A gateway that cannot reach a shard cannot know whether that shard has executed an ID. So for any ID, at most one of two separated shards may accept it.
+A build that sent all requests without waiting for their claims executed one ID twice in "of two concurrent orders with one ID for two shards, one executes".
+
+**Tests.** In `order_ids.test.js`: "cancellations with IDs execute once while the home shard stalls", which failed before, and "known issue: a stalled home shard delays no order of another shard".

@@ -1,11 +1,16 @@
-# A disaster recovery reuses feed indexes and receipt IDs
+# A disaster recovery reused the gateway's receipt IDs
 
-**Found** while fixing [withdrawal IDs](operator-withdrawal-id-reused-after-recovery.md). After a recovery that loses updates, new ones get their feed indexes. A gateway's receipt ID is the
-shard and the feed index, so a lost receipt's ID returns another receipt, and a feed that resumes from a lost index skips the new updates below it.
+**Found** while fixing [withdrawal IDs](operator-withdrawal-id-reused-after-recovery.md). A lost receipt's ID returned another receipt, and an account channel that resumed from a lost index skipped the new updates below it.
 
-**Not fixed.** Raising the indexes, like the sequence numbers, would stall every client: feeds have no gaps, and a client waits for each missing index. A suffix with the recovery's epoch
-in the receipt ID would work, but the gateway stores that ID in its keys and in every order and binding, so it needs a new store format, and would not help a resumed feed. It was not attempted.
+**Cause.** Both were only a shard and a feed index, and new updates get the lost ones' indexes. Raising the indexes would stall every released client, which waits for each missing index.
 
-A client can detect the case: sequence numbers are never reused, and the gateway's updates have a `recovery_epoch`.
+**Fix.** A receipt ID ends with the recovery's epoch, unless that is 0. The store keeps the epoch in the bits above the shard's variable-length integer, so old records have the same bytes.
+`after` also takes a receipt ID. The gateway stores the first update of each epoch, and ends a subscription whose cursor is at or above it but has an earlier epoch.
+ExecIDs keep their values.
 
-**Test.** `known_issue_recovery_reuses_feed_indexes_and_receipt_ids`.
+**Cost.** After a recovery, a bare index above the surviving ones is ambiguous and is refused, so clients must resume by receipt ID, or accept gaps with `skip_pruned`.
+If the first build of 0.3.0 has already reported updates after a recovery, their IDs stay valid while the cache has them, and gain the suffix in a rebuild; `not_found` then names the new ID.
+
+The SDK's feeds still resume by a bare index. Their updates have sequence numbers, which are never reused.
+
+**Test.** `recovery.test.js`, which failed before. It replaces a test that expected new feed indexes.

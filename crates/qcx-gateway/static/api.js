@@ -101,7 +101,8 @@ export function fetchUpdates(after, ends, skipsPruned = false) {
 /** @type {(shard: number, feedIndex: number) => Promise<OrderReport[]>} */
 export async function fetchReports(shard, feedIndex) {
   const [update] = await fetchUpdates({ [shard]: feedIndex - 1 }, { [shard]: feedIndex }, true);
-  if (!update) throw new ApiError({ code: "expired", message: "the gateway has pruned the update" });
+  if (!update)
+    throw new ApiError({ code: "expired", message: "the gateway has pruned the update" });
   return update.reports;
 }
 

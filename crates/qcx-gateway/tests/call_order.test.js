@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { createClockWrapper } from "./clock.js";
 import { SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
 
@@ -40,6 +41,25 @@ test("pipelined cancellations on two gateways cancel their own orders", async (c
   };
   await Promise.all(streams.map(tradeOnStream));
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
+});
+
+test("a pipelined cancellation follows its order when another gateway uses its number", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  // Event numbers start at the wall clock, so equal stopped clocks make them collide.
+  for (const target of [venue, lagging]) await target.gateway.sendSignal("SIGKILL");
+  const wrapper = createClockWrapper(new Date().toISOString().slice(0, 19).replace("T", " "));
+  await Promise.all([venue, lagging].map((target) => target.startGateway(...wrapper)));
+  const stream = await lagging.openStream(SELLER);
+  await stream.callMethod(...placeAsk("first"));
+  lagging.proxy.setState("stalled");
+  await venue.placeOrder("other", "sell", "100", "1");
+  const ids = [stream.sendCall(...placeAsk("ask")), stream.sendCall(...cancelOrder("ask"))];
+  await waitUntilQueued(stream);
+  lagging.proxy.setState("open");
+  assertIncludes((await waitForAnswers(stream, ids))[1], {
+    result: { order: { client_order_id: "ask", status: "cancelled" } },
+  });
 });
 
 test("equal dead-man switches of two bots each get their own event", async (context) => {

@@ -7,7 +7,15 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createClockWrapper } from "./clock.js";
 import { FixClient } from "./fix_client.js";
-import { EXECUTABLE, FREE_PORTS, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import {
+  EXECUTABLE,
+  FREE_PORTS,
+  SELLER,
+  Venue,
+  assertIncludes,
+  createOrder,
+  waitUntil,
+} from "./harness.js";
 import { waitForAnswers } from "./proxy.js";
 
 /** By shard. */
@@ -201,7 +209,9 @@ test("a revoked shard may have IDs without claims, unless a tag rules that out",
   // Like that of release 0.2.0, the cache gets the feed of shard 0 but no home shard.
   await stallShard(venue, 1, async () => {
     await venue.startGateway();
-    await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", `orders?pair=${PAIRS[0]}`)).orders);
+    await waitUntil(
+      async () => (await venue.sendRequest(SELLER, "GET", `orders?pair=${PAIRS[0]}`)).orders,
+    );
     await sleep(1000);
     await venue.gateway.sendSignal("SIGTERM");
   });

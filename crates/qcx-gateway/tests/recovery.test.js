@@ -54,7 +54,10 @@ test("a disaster recovery reuses no ExecID, receipt ID or stream cursor", async 
     assertIncludes(await resumeStream(cursor), { error: { code: "expired" } });
   assertIncludes(await resumeStream("1-1"), { error: { code: "invalid_request" } });
   const nextId = (await venue.placeOrder("next", "sell", "100", "1")).receipt_id;
-  for (const [cursor, receipt_id] of [[lostIndex - 1, newId], [newId, nextId]]) {
+  for (const [cursor, receipt_id] of [
+    [lostIndex - 1, newId],
+    [newId, nextId],
+  ]) {
     const { stream } = await resumeStream(cursor);
     assertIncludes(await waitUntil(() => stream.listMessages("account")[0]), { receipt_id });
   }

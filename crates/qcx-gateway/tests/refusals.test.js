@@ -139,6 +139,27 @@ test("a queued order is not reported as absent", async (context) => {
   assert(["A", "0"].includes(status), received);
 });
 
+test("a queued order is not reported as absent after a restart", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 1 SOL -a ${SELLER}`);
+  for (let index = 0; index < 32; index++) {
+    await venue.gateway.sendSignal("SIGTERM");
+    await venue.startGateway();
+    const client = new FixClient(venue);
+    let received = "";
+    client.socket.on("data", (data) => (received += `${data}`.replaceAll("\x01", "|")));
+    client.socket.cork();
+    client.sendMessage("A", `141=Y|98=0|108=30|554=${client.token}`);
+    client.sendMessage("D", `11=${index}|55=BTC-USD|54=2|40=2|44=100|38=1`);
+    client.sendMessage("H", `11=${index}|790=${index}|55=BTC-USD|54=2`);
+    client.socket.uncork();
+    const findReport = () =>
+      received.split("8=FIX").find((text) => text.includes(`|790=${index}|`));
+    assert.match(await waitUntil(findReport), /\|39=[A0]\|/);
+    client.socket.destroy();
+  }
+});
+
 test("a mass cancel counts once against the rate limit", async (context) => {
   const venue = await Venue.start(context);
   for (const asset of ["BTC", "ETH", "SOL"]) {
