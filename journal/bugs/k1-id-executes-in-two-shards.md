@@ -29,4 +29,4 @@ The parts of a FIX mass cancel are not claimed, only its end. If another gateway
 
 Test: `order_ids.test.js`.
 
-The original checker of clients' records counts each claim as a second execution. A separate model-run test confirmed that this rejects a correct fix. With claims recognized, four of five new seeds pass. The fifth has one `unknown_order` for a request whose earlier attempt then executed as a rejection, which is a known issue.
+The original checker of clients' records [counts each claim as an execution](gateway-claim-looks-like-execution.md).

@@ -4,6 +4,11 @@ Found by a model-run check of client records under faults. That order took over 
 
 **Cause.** Accounts were followed from their first use.
 
-**Fix.** Every configured account is followed from the start, which costs the memory of an active account for each. The bug remains for a gateway that has just started with an empty disk: it must read the whole feed to know that an ID is unused, because a shard keeps only recent tags.
+**Fix.** Every configured account is followed from the start, which costs the memory of an active account for each.
 
-**Test.** `order_ids.test.js`.
+**Open for a gateway that has just started with an empty disk.** A shard forgets a tag after 2 s, and then skips every event whose sender has not read it. Only the feed has the older IDs, so
+a gateway that stated a higher tag count without reading them could execute one again. A fix needs a certified index of all tags in the nodes.
+
+**Failed attempt.** A build that sent orders without waiting for the feed still read all 543 kB of 5,000 orders first, because the search for the home shard reads it too.
+
+**Tests.** `order_ids.test.js`, and the known issue in `startup.test.js`.
