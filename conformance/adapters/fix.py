@@ -1,7 +1,6 @@
 """A FIX 4.4 initiator that resets its sequence numbers only for a new data directory."""
 
 import asyncio
-import time
 from contextlib import AsyncExitStack
 from enum import IntEnum
 from typing import TypeAlias
@@ -9,7 +8,7 @@ from typing import TypeAlias
 import simplefix
 
 from record import Answer, Json, Request, Status, StreamedFill, format_decimal
-from venue import REQUEST_TIMEOUT_S, FixSession
+from venue import FixSession
 
 from .base import GATEWAY_TIMEOUT_S, Adapter, PendingCalls, stop_task
 
@@ -131,8 +130,6 @@ class FixAdapter(Adapter):
         self._calls, self._is_logged_on = PendingCalls(), False
         self._report_bodies: dict[str, Fields] = {}
         self._final_order_ids: set[str] = set()
-        self._pending_order_ids: set[str] = set()
-        self._send_times: dict[str, float] = {}
         task = asyncio.create_task(self._calls.maintain_connection(self._run_connection))
         stack.push_async_callback(stop_task, task)
 
@@ -204,11 +201,6 @@ class FixAdapter(Adapter):
         elif sequence < session.next_inbound and fields.get(Tag.POSS_DUP_FLAG) != "Y":
             self.protocol_errors.append(f"expected MsgSeqNum {session.next_inbound}: {fields}")
 
-    def _is_earlier_denial(self, order_id: str) -> bool:
-        """Whether a denial follows a Pending report. The latest attempt's needs a full timeout."""
-        elapsed_s = time.monotonic() - self._send_times[order_id]
-        return order_id in self._pending_order_ids and elapsed_s < REQUEST_TIMEOUT_S
-
     async def _handle_message(self, fields: Fields) -> None:
         if self._check_repetition(fields):
             return
@@ -228,10 +220,6 @@ class FixAdapter(Adapter):
                 answer = Answer(*classify_message(fields), message=str(fields))
                 if answer.status == Status.FINAL and not is_read:
                     self._final_order_ids.add(order_id)
-                if answer.status == Status.UNKNOWN:
-                    self._pending_order_ids.add(order_id)
-                if answer.status == Status.NOT_EXECUTED and self._is_earlier_denial(order_id):
-                    return
                 if int(fields[Tag.MSG_SEQ_NUM]) > self._logon_sequence:
                     self._calls.set_answer((order_id, is_read), answer)
 
@@ -258,6 +246,5 @@ class FixAdapter(Adapter):
             return Answer(Status.UNAVAILABLE, message="the session is not logged on")
         message_type, fields = create_message(request)
         key = (fields[Tag.CL_ORD_ID], request.kind == "read")
-        self._send_times[str(request.number)] = time.monotonic()
         send = self._send_message(message_type, fields)
         return await self._calls.wait_for_answer(key, send, GATEWAY_TIMEOUT_S)

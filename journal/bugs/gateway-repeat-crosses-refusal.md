@@ -25,4 +25,4 @@ A REST or WebSocket attempt that a gateway reads after the record cannot be told
 If the shard accepts no record, a FIX request stays Pending.
 
 **Tests.** In `refusals.test.js`: "an order that FIX reports as Expired executes on no gateway", "unknown_order covers another gateway's attempt" and
-"a refusal covers an attempt that reached another gateway later". All three failed before.
+"a refusal covers an attempt that reached another gateway later". All three failed before. The conformance suite's FIX client ignored an early denial after a Pending report, and now trusts every denial.
