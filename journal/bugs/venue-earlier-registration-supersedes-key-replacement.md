@@ -7,8 +7,6 @@ proposed offline, and submitted just before a later `set-owner-key`. The replace
 
 **Fix.** That rule is removed: such a registration supersedes nothing, as in 0.2.0. An offline proposal takes the proposer's clock, and `qcx approve` refuses a time in the future.
 
-**Still open.** A registration without a time, from a file of 0.2.0 or a program that omits the condition, is not protected against an older unused `set-owner-key`. The shard cannot tell
-which of the two was decided first, so one of the two cases must lose. This one needs the custodians to approve a key for an account that does not exist. A slow offline clock has the same effect.
+**Cost.** It reopened [the earlier bug](venue-registration-without-time-supersedes-nothing.md) for registrations without a time.
 
-**Tests.** `offline_registration_does_not_supersede_a_later_owner_key`, `registration_supersedes_only_the_owner_keys_that_were_proposed_before` and
-`known_issue_registration_without_a_time_supersedes_no_owner_key`.
+**Test.** `offline_registration_does_not_supersede_a_later_owner_key`.

@@ -13,6 +13,10 @@ use triomphe::Arc;
 pub(crate) struct LatestProposal(Timestamp);
 
 impl LatestProposal {
+    pub fn is_unset(self) -> bool {
+        self == Self::default()
+    }
+
     pub fn check_order(self, proposed_at: Timestamp) -> Result<(), RejectReason> {
         (proposed_at >= self.0).then_some(()).ok_or(RejectReason::Superseded)
     }

@@ -17,6 +17,9 @@ pub enum Condition {
     /// For an `ApprovedTransferIn`: `compute_recovery_epoch` of the shard has this value. Without
     /// the condition it must be 0, because a recovery can lose the debit that the custodians saw.
     RecoveryEpoch(u64),
+    /// For a `SetOwnerKey`: the approvers state that some shard had the account at `proposed_at`.
+    /// From `RulesVersion::V4`, only such an event replaces a key that was registered without a time.
+    ExistingAccount,
 }
 
 impl Condition {
@@ -24,6 +27,7 @@ impl Condition {
         match self {
             Self::OwnerKey(_) => matches!(action, Action::Deposit { .. }),
             Self::RecoveryEpoch(_) => matches!(action, Action::ApprovedTransferIn(_)),
+            Self::ExistingAccount => matches!(action, Action::SetOwnerKey { .. }),
             Self::ProposedAt(_) => {
                 matches!(action, Action::Register { .. } | Action::SetRules { .. })
             }

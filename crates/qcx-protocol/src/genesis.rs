@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// All versions have the same fields. They differ in `Genesis::get_initial_rules`.
-pub const GENESIS_FORMAT_VERSION: u32 = 3;
+pub const GENESIS_FORMAT_VERSION: u32 = 4;
 pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 100_000;
 const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 
@@ -105,7 +105,8 @@ impl Genesis {
         match self.format_version {
             1 => RulesVersion::V1,
             2 => RulesVersion::V2,
-            _ => RulesVersion::V3,
+            3 => RulesVersion::V3,
+            _ => RulesVersion::V4,
         }
     }
 

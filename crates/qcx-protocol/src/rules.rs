@@ -21,10 +21,12 @@ pub enum RulesVersion {
     V2,
     /// The rules of release 0.3.0.
     V3,
+    /// A registration without a time of proposal supersedes older owner keys too.
+    V4,
 }
 
 impl RulesVersion {
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     pub fn to_number(self) -> u32 {
         self as u32 + 1

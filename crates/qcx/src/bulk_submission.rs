@@ -88,7 +88,7 @@ async fn is_registering_replacement(
     submission: &Submission,
     shard: ShardId,
 ) -> Result<bool, ReadTimeout> {
-    if !matches!(submission.event.action, Action::SetOwnerKey { .. }) {
+    if !matches!(submission.event.action.get_untagged(), Action::SetOwnerKey { .. }) {
         return Ok(false);
     }
     match submission.account.get_controls(shard).await {

@@ -175,6 +175,13 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
                 .merge(" ", describe!("for owner key {owner_key}", owner_key)),
             Condition::RecoveryEpoch(recovery_epoch) => describe_action(formatter, action)
                 .merge(", ", describe!("after disaster recovery {recovery_epoch}", recovery_epoch)),
+            Condition::ExistingAccount => describe_action(formatter, action).merge(
+                ", ",
+                Report::new(
+                    "for the existing account".to_owned(),
+                    json!({"is_existing_account": true}),
+                ),
+            ),
             Condition::ProposedAt(time) => {
                 add_proposal_time(describe_action(formatter, action), time)
             }

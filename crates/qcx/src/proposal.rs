@@ -51,8 +51,9 @@ pub fn get_proposal_time_mut(action: &mut Action) -> Option<&mut Timestamp> {
         | Action::SetCustodians { proposed_at, .. }
         | Action::SetFrozen { proposed_at, .. }
         | Action::SetOwnerKey { proposed_at, .. } => Some(proposed_at),
-        Action::Conditional { condition, .. } => match &mut **condition {
+        Action::Conditional { condition, action } => match &mut **condition {
             Condition::ProposedAt(proposed_at) => Some(proposed_at),
+            Condition::ExistingAccount => get_proposal_time_mut(action),
             Condition::OwnerKey(_) | Condition::RecoveryEpoch(_) => None,
         },
         _ => None,

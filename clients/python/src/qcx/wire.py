@@ -660,13 +660,21 @@ class ConditionRecoveryEpoch:
     value: U64
 
 
-Condition: TypeAlias = ConditionOwnerKey | ConditionProposedAt | ConditionRecoveryEpoch
+@dataclass(frozen=True, slots=True)
+class ConditionExistingAccount:
+    tag: ClassVar[str] = "existing_account"
+
+
+Condition: TypeAlias = (
+    ConditionOwnerKey | ConditionProposedAt | ConditionRecoveryEpoch | ConditionExistingAccount
+)
 
 
 class RulesVersion(StrEnum):
     V1 = "v1"
     V2 = "v2"
     V3 = "v3"
+    V4 = "v4"
 
 
 @dataclass(frozen=True, slots=True)

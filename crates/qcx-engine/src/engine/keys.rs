@@ -5,6 +5,7 @@ use crate::KeyChange;
 use crate::account::AccountIndex;
 use qcx_protocol::event::{ApiKey, MAX_API_KEYS, Scopes};
 use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{PublicKey, Timestamp};
 
 fn can_sign(api_key: &ApiKey) -> bool {
@@ -50,10 +51,19 @@ impl ShardEngine {
         index: AccountIndex,
         owner_key: PublicKey,
         proposed_at: Timestamp,
+        is_for_existing_account: bool,
     ) -> ActionResult {
+        let may_precede_registration = !is_for_existing_account
+            && self.accounts[index].owner_key.is_some()
+            && self.rules_version() >= RulesVersion::V4;
         let account = &mut self.accounts[index];
         reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
         let controls = account.settings_mut().extension.controls.get_or_insert_default();
+        // A registration without a time cannot be ordered, so it counts as the later decision.
+        reject_if(
+            may_precede_registration && controls.owner_key_proposal.is_unset(),
+            RejectReason::Superseded,
+        )?;
         controls.owner_key_proposal.check_order(proposed_at)?;
         controls.owner_key_proposal.record_change(proposed_at, self.time);
         let revoked_keys = Vec::from_iter(account.list_keys().filter(can_sign));

@@ -177,7 +177,7 @@ impl ShardEngine {
         match self.rules_version() {
             RulesVersion::V1 => return u64::MAX,
             RulesVersion::V2 => {}
-            RulesVersion::V3 => return self.get_index_threshold(taker),
+            RulesVersion::V3 | RulesVersion::V4 => return self.get_index_threshold(taker),
         }
         let account_budget = self.accounts[taker.account].settings.extension.scan_budget;
         let shard_balance = self.extension.scan_budget.get_balance(self.sequence);

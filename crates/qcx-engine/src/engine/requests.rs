@@ -362,6 +362,10 @@ impl ShardEngine {
             (Condition::RecoveryEpoch(epoch), Action::ApprovedTransferIn(proof)) => {
                 self.credit_approved_transfer(account, proof, epoch)
             }
+            (Condition::ExistingAccount, &Action::SetOwnerKey { owner_key, proposed_at }) => {
+                reject_if(!has_controls, RejectReason::UnsupportedAction)?;
+                self.set_owner_key(account, owner_key, proposed_at, true)
+            }
             _ => unreachable!("is_authorized checks Condition::applies_to"),
         }
     }
@@ -444,7 +448,7 @@ impl ShardEngine {
                 self.set_account_frozen(account, is_frozen, proposed_at)
             }
             Action::SetOwnerKey { owner_key, proposed_at } => {
-                self.set_owner_key(account, owner_key, proposed_at)
+                self.set_owner_key(account, owner_key, proposed_at, false)
             }
             Action::ReverseDeposit { asset, amount } => {
                 self.reverse_deposit(account, asset, amount)

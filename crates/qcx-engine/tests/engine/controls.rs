@@ -70,7 +70,8 @@ fn a_replaced_owner_and_its_api_keys_lose_access_within_the_block() {
     shard.register_account(A, &[]);
     let (old_key, api_key) = (get_owner_key(A), PublicKey([8; 32]));
     shard.assert_applied(A, Action::SetKey(ApiKey { key: api_key, scopes: Scopes::ALL }));
-    let replacement = Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: shard.time };
+    let replacement = Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: shard.time }
+        .with_condition(Condition::ExistingAccount);
     let cancel = Action::CancelAll { pair: PAIR };
     let requests = [
         (old_key, &cancel),
@@ -199,7 +200,7 @@ fn registration_supersedes_only_the_owner_keys_that_were_proposed_before() {
     let create_replacement =
         |time| Action::SetOwnerKey { owner_key: get_owner_key(C), proposed_at: Timestamp(time) };
     shard.assert_applied(A, create_registration(A));
-    shard.assert_applied(A, create_replacement(1));
+    shard.assert_rejected(A, create_replacement(1), RejectReason::Superseded);
     shard.assert_applied(
         B,
         create_registration(B).with_condition(Condition::ProposedAt(Timestamp(2))),
@@ -237,11 +238,23 @@ fn known_issue_shards_accept_different_owners_of_one_number() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier proposal took the account")]
-fn known_issue_registration_without_a_time_supersedes_no_owner_key() {
+fn registration_without_a_time_does_not_supersede_a_key_for_the_existing_account() {
     let mut shard = TestShard::new(&GENESIS, 0);
-    shard.assert_applied(A, Action::Register { owner_key: get_owner_key(A) });
-    let stale = Action::SetOwnerKey { owner_key: get_owner_key(C), proposed_at: Timestamp(1) };
-    let outcome = shard.execute_action(A, stale);
-    assert_ne!(outcome, Outcome::Applied, "the earlier proposal took the account");
+    shard.register_account(A, &[]);
+    let create_replacement = |time| {
+        Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: Timestamp(time) }
+            .with_condition(Condition::ExistingAccount)
+    };
+    shard.assert_applied(A, create_replacement(2));
+    shard.assert_rejected(A, create_replacement(1), Superseded);
+}
+
+#[test]
+fn activation_of_rules_version_4_protects_earlier_registrations_without_a_time() {
+    let mut shard = TestShard::new(&Genesis { format_version: 3, ..GENESIS.clone() }, 0);
+    [A, B].into_iter().for_each(|account| shard.register_account(account, &[]));
+    let stale = Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: Timestamp(1) };
+    shard.assert_applied(A, stale.clone());
+    shard.assert_applied(B, Action::ActivateRules { version: RulesVersion::V4 });
+    shard.assert_rejected(B, stale, Superseded);
 }

@@ -45,6 +45,16 @@ fn send_asset(
 
 fn certify_transfer(source: &TestShard, leaf_index: u32, chain: &CommitteeChain) -> TransferProof {
     let tree = MerkleTree::new(source.leaves.iter().map(|leaf| hash_leaf(leaf.bytes)));
+    certify_update(source, source.updates[leaf_index as usize].clone(), &tree, leaf_index, chain)
+}
+
+pub fn certify_update(
+    source: &TestShard,
+    update: AccountUpdate,
+    tree: &MerkleTree,
+    leaf_index: u32,
+    chain: &CommitteeChain,
+) -> TransferProof {
     let header = Header {
         epoch: chain.epoch(),
         group: GroupId(0),
@@ -59,7 +69,7 @@ fn certify_transfer(source: &TestShard, leaf_index: u32, chain: &CommitteeChain)
     let signatures = sign_as_test_committee(chain, &OperatorId::ALL[..3], &header);
     let receipt = Receipt {
         format_version: RECEIPT_FORMAT_VERSION,
-        update: source.updates[leaf_index as usize].clone(),
+        update,
         proof: tree.prove_leaf(leaf_index),
         certificate: SignedHeader { header, signatures },
         committee_changes: chain.changes().to_vec(),

@@ -8,6 +8,7 @@ mod matching_rules;
 mod metering;
 mod number_zones;
 mod reference;
+mod reference_transfers;
 mod requests;
 mod state;
 mod tags;

@@ -173,8 +173,11 @@ fn resolve_action(
     reference: &ReferenceShard,
     time: Timestamp,
 ) {
-    if let Action::SetOwnerKey { owner_key, .. } = action {
+    if let Action::SetOwnerKey { owner_key, proposed_at } = action {
         *owner_key = get_owner_key(account);
+        if proposed_at.0 / 1_000_000 % 4 != 0 {
+            *action = action.clone().with_condition(Condition::ExistingAccount);
+        }
     }
     if let Action::Cancel { target, .. }
     | Action::Reduce { target, .. }
@@ -194,6 +197,26 @@ fn resolve_action(
     }
 }
 
+/// Returns the records that the reference expects for `request`.
+pub fn predict_records(
+    reference: &mut ReferenceShard,
+    request: &Request,
+) -> Vec<(AccountId, Record)> {
+    reference.execute_request(&encode_request(request))
+}
+
+pub fn compare_records(
+    shard: &mut TestShard,
+    requests: &[Request],
+    mut expected: Vec<(AccountId, Record)>,
+) {
+    expected.sort_by_key(|(account, record)| (matches!(record, Record::Skipped { .. }), *account));
+    shard.execute_block(requests);
+    let actual: Vec<_> =
+        shard.list_records().map(|(account, record)| (account, record.clone())).collect();
+    assert_eq!(actual, expected);
+}
+
 fn compare_block(
     shard: &mut TestShard,
     reference: &mut ReferenceShard,
@@ -202,44 +225,18 @@ fn compare_block(
     let (mut requests, mut expected) = (Vec::new(), reference.advance_time(shard.time));
     for (account, number, mut action) in events {
         resolve_action(&mut action, account, reference, shard.time);
-        let bot = NonZeroU8::new((number % 8 / 3) as u8).filter(|_| action.can_have_bot());
-        if let Some(bot) = bot {
+        if let Some(bot) = NonZeroU8::new((number % 8 / 3) as u8) {
             action = action.with_bot(bot);
         }
         if number < 1_000 && number % 3 == 0 {
             action = crate::tags::add_tag(number % 29, number % 4, action);
         }
-        let event = Event { number: OrderNumber(number), action };
-        let request = shard.wrap_events(account, vec![event.clone()]);
-        let result = reference.record_tag(account, &event).and_then(|(record, event)| {
-            expected.extend(record.map(|record| (account, record)));
-            let event @ Event { number, .. } =
-                Event { action: event.action.get_untagged().clone(), ..event };
-            let status = reference.get_order_status(account, Authorizer::Account, number);
-            if let Some(bot) = bot.map(NonZeroU8::get).filter(|_| status == OrderStatus::Unused) {
-                reference.assign_bot(account, number, bot);
-                expected.push((account, Record::Bot { number, bot }));
-            }
-            Ok((reference.execute_event(account, &event).ok_or(SkipCause::Duplicate)?, event))
-        });
-        let record = match result {
-            Ok((execution, event)) => {
-                expected.extend(execution.notifications);
-                Record::Executed { sequence: execution.sequence, event, outcome: execution.outcome }
-            }
-            Err(cause) => {
-                Record::Skipped { request: encode_request(&request).digest(), event, cause }
-            }
-        };
-        expected.push((account, record));
-        expected.extend(reference.advance_time(shard.time));
+        let request =
+            shard.wrap_events(account, vec![Event { number: OrderNumber(number), action }]);
+        expected.extend(predict_records(reference, &request));
         requests.push(request);
     }
-    expected.sort_by_key(|(account, record)| (matches!(record, Record::Skipped { .. }), *account));
-    shard.execute_block(&requests);
-    let actual: Vec<_> =
-        shard.list_records().map(|(account, record)| (account, record.clone())).collect();
-    assert_eq!(actual, expected);
+    compare_records(shard, &requests, expected);
 }
 
 fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {

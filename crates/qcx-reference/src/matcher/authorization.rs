@@ -1,6 +1,7 @@
 //! Which requests may carry an action.
 
 use super::ReferenceShard;
+use qcx_protocol::WEAK_QUORUM;
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{ApprovalStatement, Request};
@@ -14,6 +15,18 @@ impl ReferenceShard {
         let is_owner = keys.is_some_and(|keys| keys.owner_key == request.key);
         let scopes =
             keys.and_then(|keys| keys.api_keys.get(&request.key).copied()).unwrap_or_default();
+        match action {
+            Action::Conditional { condition, action } if !condition.applies_to(action) => {
+                return false;
+            }
+            Action::TransferBack { .. } => return false,
+            Action::ReturnTransfer(proof) => {
+                let signer_count = self.verify_proof(request.account, proof).unwrap_or(0);
+                let may_sign = keys.is_none() || is_owner || scopes.withdraw;
+                return may_sign && !proof.is_refund() && signer_count >= WEAK_QUORUM;
+            }
+            _ => {}
+        }
         match (action.authorizer(), action.get_untagged()) {
             (Authorizer::Custodians, _) => {
                 self.is_approved(&self.controls.authorities.custodians, request)

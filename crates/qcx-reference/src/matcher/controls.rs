@@ -8,16 +8,17 @@ use qcx_protocol::event::{Authorizer, Side};
 use qcx_protocol::genesis::{Authority, Market};
 use qcx_protocol::outcome::RejectReason::{self, *};
 use qcx_protocol::outcome::RemovalCause;
-use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::rules::{MarketRules, MarketStatus, RulesVersion};
 use qcx_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Setting {
+pub(super) enum Setting {
     VenueStatus,
     Authority(Authorizer),
     Freeze(AccountId),
     OwnerKey(AccountId),
+    Rules(PairId),
 }
 
 #[derive(Clone, Debug)]
@@ -41,6 +42,10 @@ impl Controls {
         }
     }
 
+    fn has_change(&self, setting: Setting) -> bool {
+        self.changes.iter().any(|change| change.0 == setting)
+    }
+
     fn check_order(&self, setting: Setting, proposed_at: Timestamp) -> Result<(), RejectReason> {
         let mut changes = self.changes.iter().filter(|change| change.0 == setting);
         require_that(changes.all(|change| change.1 <= proposed_at), Superseded)
@@ -48,7 +53,7 @@ impl Controls {
 }
 
 impl ReferenceShard {
-    fn record_change(&mut self, setting: Setting, proposed_at: Timestamp) {
+    pub(super) fn record_change(&mut self, setting: Setting, proposed_at: Timestamp) {
         self.controls.changes.push((setting, proposed_at.min(self.time)));
     }
 
@@ -122,13 +127,44 @@ impl ReferenceShard {
         account: AccountId,
         owner_key: PublicKey,
         proposed_at: Timestamp,
+        is_for_existing_account: bool,
     ) -> Result<(), RejectReason> {
         require_that(!owner_key.has_small_order(), InvalidKey)?;
+        if self.rules_version >= RulesVersion::V4 && self.is_registered(account) {
+            let has_proposal_time = self.controls.has_change(Setting::OwnerKey(account));
+            require_that(has_proposal_time || is_for_existing_account, Superseded)?;
+        }
         self.controls.check_order(Setting::OwnerKey(account), proposed_at)?;
         self.record_change(Setting::OwnerKey(account), proposed_at);
         self.accounts.insert(account, AccountKeys { owner_key, api_keys: BTreeMap::new() });
         self.dead_man_deadlines.retain(|switch, _| switch.0 != account);
         self.remove_account_orders(account, RemovalCause::OwnerKeyReplaced);
+        Ok(())
+    }
+
+    pub(super) fn set_rules(
+        &mut self,
+        pair: PairId,
+        rules: MarketRules,
+        expected_rules: Option<&MarketRules>,
+        proposed_at: Option<Timestamp>,
+    ) -> Result<(), RejectReason> {
+        let (mut listing, setting) = (self.find_current_listing(pair)?, Setting::Rules(pair));
+        let is_expected = expected_rules.is_none_or(|expected| *expected == listing.rules);
+        let is_halt = rules.status >= listing.rules.status
+            && MarketRules { status: listing.rules.status, ..rules } == listing.rules;
+        let is_ordered = proposed_at.is_some() || expected_rules.is_some();
+        if is_ordered && !is_halt && self.controls.has_change(setting) {
+            require_that(is_expected, RulesChanged)?;
+            self.controls.check_order(setting, proposed_at.unwrap_or(Timestamp::ZERO))?;
+        }
+        require_that(rules.is_valid(), InvalidRules)?;
+        require_that(is_expected, RulesChanged)?;
+        listing.rules = rules;
+        self.listings.insert(pair, listing);
+        if let Some(proposed_at) = proposed_at {
+            self.record_change(setting, proposed_at);
+        }
         Ok(())
     }
 

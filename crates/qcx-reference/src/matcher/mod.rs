@@ -8,6 +8,7 @@ mod ledger;
 mod listing;
 mod placement;
 mod queries;
+mod requests;
 mod tags;
 mod timers;
 mod venue;
@@ -15,10 +16,11 @@ mod venue;
 pub(crate) use ledger::is_nonzero;
 
 use book::{Book, OrderId, RestingOrder};
-use controls::Controls;
+use controls::{Controls, Setting};
 use foldhash::HashMap;
 use ledger::Ledger;
 use listing::Listing;
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
@@ -26,6 +28,7 @@ use qcx_protocol::query::OpenOrder;
 use qcx_protocol::rules::{MarketRules, MarketStatus, RulesVersion};
 use qcx_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use venue::{AccountKeys, require_that};
 
 /// The result of one event.
@@ -58,6 +61,10 @@ pub struct ReferenceShard {
     tag_ids: HashMap<AccountId, Vec<String>>,
     sent_transfer_counts: HashMap<ShardId, u64>,
     received_transfers: BTreeSet<(ShardId, u64)>,
+    /// The source and sequence number of each debit that this shard has returned.
+    returned_debits: BTreeSet<(ShardId, Sequence)>,
+    /// The sequence numbers that disaster recoveries have skipped.
+    lost_sequences: Vec<RangeInclusive<Sequence>>,
     /// By account and bot. The switch without a bot covers the whole account.
     dead_man_deadlines: BTreeMap<(AccountId, Option<u8>), Timestamp>,
     /// The bot of each executed event that names one.
@@ -93,6 +100,8 @@ impl ReferenceShard {
             tag_ids: HashMap::default(),
             sent_transfer_counts: HashMap::default(),
             received_transfers: BTreeSet::new(),
+            returned_debits: BTreeSet::new(),
+            lost_sequences: Vec::new(),
             dead_man_deadlines: BTreeMap::new(),
             bots: HashMap::default(),
             scan_balances: HashMap::default(),
@@ -109,8 +118,10 @@ impl ReferenceShard {
 
     /// Applies the anchor block of a disaster recovery, after `set_committees` for that block.
     pub fn skip_lost_sequences(&mut self) {
+        let first_lost = self.sequence + 1;
         self.sequence =
             compute_recovered_sequence(self.sequence, self.committees.len() as Epoch - 1);
+        self.lost_sequences.push(first_lost..=self.sequence);
     }
 
     /// Assigns the event `number`, which has not executed yet, to `bot`.
@@ -168,12 +179,16 @@ impl ReferenceShard {
             Action::Dependent { .. } | Action::Tagged(_) | Action::Bot { .. } => {
                 unreachable!("the caller unwraps the action")
             }
-            // A record omits the condition and the proof on which their outcomes depend.
-            Action::Conditional { .. }
-            | Action::ReturnTransfer(_)
-            | Action::TransferBack { .. } => {
-                return Err(RejectReason::UnsupportedAction);
+            Action::Conditional { ref condition, ref action } => {
+                self.apply_conditional_action(account, **condition, action)?
             }
+            Action::ReturnTransfer(ref proof) => {
+                let transfer_index = self.return_transfer(proof)?;
+                let asset_name = proof.asset_name.clone();
+                return Ok(Outcome::TransferredOut { transfer_index, asset_name });
+            }
+            // This record omits the proof on which its outcome depends.
+            Action::TransferBack { .. } => return Err(RejectReason::UnsupportedAction),
             Action::CollectFees { asset } => {
                 return Ok(Outcome::FeesCollected { amount: self.collect_fees(account, asset)? });
             }
@@ -184,8 +199,7 @@ impl ReferenceShard {
             }
             Action::TransferIn(ref proof) => self.receive_transfer(account, proof, WEAK_QUORUM)?,
             Action::ApprovedTransferIn(ref proof) => {
-                require_that(compute_recovery_epoch(self.sequence) == 0, RejectReason::Superseded)?;
-                self.receive_transfer(account, proof, 0)?
+                self.receive_approved_transfer(account, proof, 0)?
             }
             Action::SetKey(api_key) => self.set_key(account, api_key)?,
             Action::RevokeKey { key } => self.revoke_key(account, key)?,
@@ -204,7 +218,7 @@ impl ReferenceShard {
             Action::ListAsset { asset, ref name } => self.add_asset(asset, name)?,
             Action::ListPair { ref market, ref rules } => self.add_pair(market, **rules, None)?,
             Action::SetRules { pair, ref rules, ref expected_rules } => {
-                self.set_rules(pair, **rules, expected_rules.as_deref())?
+                self.set_rules(pair, **rules, expected_rules.as_deref(), None)?
             }
             _ if self.rules_version == RulesVersion::V1 => {
                 return Err(RejectReason::UnsupportedAction);
@@ -228,7 +242,7 @@ impl ReferenceShard {
                 self.set_frozen(account, is_frozen, proposed_at)?
             }
             Action::SetOwnerKey { owner_key, proposed_at } => {
-                self.set_owner_key(account, owner_key, proposed_at)?
+                self.set_owner_key(account, owner_key, proposed_at, false)?
             }
             Action::ReverseDeposit { asset, amount } => {
                 self.check_debit(account, asset, amount)?;
@@ -236,6 +250,41 @@ impl ReferenceShard {
             }
         }
         Ok(Outcome::Applied)
+    }
+
+    fn apply_conditional_action(
+        &mut self,
+        account: AccountId,
+        condition: Condition,
+        action: &Action,
+    ) -> Result<(), RejectReason> {
+        let has_controls = self.rules_version >= RulesVersion::V2;
+        match (condition, action) {
+            (Condition::OwnerKey(key), &Action::Deposit { asset, amount }) => {
+                let is_owner = self.accounts.get(&account).is_none_or(|keys| keys.owner_key == key);
+                require_that(is_owner, RejectReason::AlreadyRegistered)?;
+                self.deposit_funds(account, asset, amount)
+            }
+            (Condition::ProposedAt(time), &Action::Register { owner_key }) => {
+                self.register_account(account, owner_key)?;
+                if has_controls {
+                    self.record_change(Setting::OwnerKey(account), time);
+                }
+                Ok(())
+            }
+            (Condition::ProposedAt(time), Action::SetRules { pair, rules, expected_rules }) => {
+                self.set_rules(*pair, **rules, expected_rules.as_deref(), Some(time))
+            }
+            (Condition::RecoveryEpoch(epoch), Action::ApprovedTransferIn(proof)) => {
+                self.receive_approved_transfer(account, proof, epoch)
+            }
+            (Condition::ExistingAccount, &Action::SetOwnerKey { owner_key, proposed_at })
+                if has_controls =>
+            {
+                self.set_owner_key(account, owner_key, proposed_at, true)
+            }
+            _ => Err(RejectReason::UnsupportedAction),
+        }
     }
 
     /// Returns the listing of a pair that is not halted, with the venue's status applied.

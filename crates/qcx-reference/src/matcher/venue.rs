@@ -6,7 +6,7 @@ use qcx_protocol::event::{ApiKey, MAX_API_KEYS, MAX_TEXT_BYTES, Scopes};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::RejectReason::{self, *};
 use qcx_protocol::rules::MarketRules;
-use qcx_protocol::transfer::TransferProof;
+use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
 use qcx_protocol::*;
 use std::collections::BTreeMap;
 
@@ -119,6 +119,39 @@ impl ReferenceShard {
             self.assets.iter().find(|(_, name)| name.eq_ignore_ascii_case(&proof.asset_name));
         let asset = *listed.ok_or(UnknownAsset)?.0;
         self.check_credit(account, asset, proof.amount)?;
+        let current_signer_count = self.verify_proof(account, proof)?;
+        if proof.is_refund() {
+            let debit = proof.transfer_index - REFUND_INDEX_OFFSET;
+            let is_lost = self.lost_sequences.iter().any(|range| range.contains(&debit));
+            require_that(debit < self.sequence && !is_lost, InvalidTransferProof)?;
+        }
+        self.check_not_credited(proof)?;
+        require_that(
+            !self.returned_debits.contains(&(proof.source, proof.sequence)),
+            TransferReturned,
+        )?;
+        require_that(current_signer_count >= min_current_signers, RetiredTransferSigners)?;
+        self.received_transfers.insert((proof.source, proof.transfer_index));
+        self.ledger.credit(account, asset, proof.amount.0);
+        Ok(())
+    }
+
+    pub(super) fn receive_approved_transfer(
+        &mut self,
+        account: AccountId,
+        proof: &TransferProof,
+        recovery_epoch: u64,
+    ) -> Result<(), RejectReason> {
+        require_that(self.sequence / RECOVERY_SEQUENCE_STEP == recovery_epoch, Superseded)?;
+        self.receive_transfer(account, proof, 0)
+    }
+
+    /// Returns the number of the proof's signers that are in the current committee.
+    pub(super) fn verify_proof(
+        &self,
+        account: AccountId,
+        proof: &TransferProof,
+    ) -> Result<usize, RejectReason> {
         let source_group = self.shard_groups.get(usize::from(proof.source.0));
         let groups =
             [*source_group.ok_or(InvalidTransferProof)?, proof.source.to_dedicated_group()];
@@ -126,15 +159,22 @@ impl ReferenceShard {
         let signers =
             self.committees.get(proof.signer_epoch as usize).ok_or(FutureTransferEpoch)?;
         require_that(proof.verify(account, self.shard, signers), InvalidTransferProof)?;
-        let id = (proof.source, proof.transfer_index);
-        require_that(!self.received_transfers.contains(&id), TransferAlreadyCredited)?;
         let current = &self.committees[self.committees.len() - 1].operators;
         let current_signers = (proof.certificate.signatures.iter())
             .filter(|share| current.contains(&signers.operators[share.operator.index()]));
-        require_that(current_signers.count() >= min_current_signers, RetiredTransferSigners)?;
-        self.received_transfers.insert(id);
-        self.ledger.credit(account, asset, proof.amount.0);
-        Ok(())
+        Ok(current_signers.count())
+    }
+
+    fn check_not_credited(&self, proof: &TransferProof) -> Result<(), RejectReason> {
+        let id = (proof.source, proof.transfer_index);
+        require_that(!self.received_transfers.contains(&id), TransferAlreadyCredited)
+    }
+
+    /// Returns the refund's index. `is_authorized` verifies `proof`.
+    pub(super) fn return_transfer(&mut self, proof: &TransferProof) -> Result<u64, RejectReason> {
+        self.check_not_credited(proof)?;
+        self.returned_debits.insert((proof.source, proof.sequence));
+        Ok(REFUND_INDEX_OFFSET + proof.sequence)
     }
 
     pub(super) fn collect_fees(
@@ -203,20 +243,6 @@ impl ReferenceShard {
         require_that(rules.is_valid(), InvalidRules)?;
         self.markets.push(market.clone());
         self.listings.insert(market.pair, listing);
-        Ok(())
-    }
-
-    pub(super) fn set_rules(
-        &mut self,
-        pair: PairId,
-        rules: MarketRules,
-        expected_rules: Option<&MarketRules>,
-    ) -> Result<(), RejectReason> {
-        self.find_current_listing(pair)?;
-        let listing = self.listings.get_mut(&pair).ok_or(UnknownPair)?;
-        require_that(rules.is_valid(), InvalidRules)?;
-        require_that(listing.rules == *expected_rules.unwrap_or(&listing.rules), RulesChanged)?;
-        listing.rules = rules;
         Ok(())
     }
 }

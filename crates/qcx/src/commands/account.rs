@@ -4,9 +4,12 @@ use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::Result;
-use qcx_client::Account;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use qcx_client::{Account, Wait};
+use qcx_protocol::condition::Condition;
 use qcx_protocol::controls::AccountControls;
 use qcx_protocol::event::Action;
+use qcx_protocol::query::{Query, QueryResult};
 use qcx_protocol::{AccountId, Amount, PublicKey, Timestamp};
 use serde_json::json;
 
@@ -71,13 +74,27 @@ struct TargetArguments {
     proposal: ProposalArguments,
 }
 
+/// Returns at the first shard that has `account`, so that an unavailable one delays no replacement.
+fn has_known_registration(session: &Session, account: AccountId) -> bool {
+    let reads = session.list_shards().into_iter().map(async |shard| {
+        let answer = session.client.read_state(shard, Query::Registrations(vec![account])).await;
+        answer.is_ok_and(|answer| answer.value == QueryResult::Registrations(vec![true]))
+    });
+    FuturesUnordered::from_iter(reads).any(std::future::ready).wait()
+}
+
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let (session, proposed_at) = (&Session::open(context)?, Timestamp::ZERO);
     let (TargetArguments { account, shard, proposal }, action) = match arguments.command {
         Command::Freeze(target) => (target, Action::SetFrozen { is_frozen: true, proposed_at }),
         Command::Unfreeze(target) => (target, Action::SetFrozen { is_frozen: false, proposed_at }),
         Command::SetOwnerKey { owner_key, target } => {
-            (target, Action::SetOwnerKey { owner_key, proposed_at })
+            let action = Action::SetOwnerKey { owner_key, proposed_at };
+            if has_known_registration(session, target.account) {
+                (target, action.with_condition(Condition::ExistingAccount))
+            } else {
+                (target, action)
+            }
         }
         Command::ReverseDeposit { amount, asset, target } => {
             let (shard, asset) = target.shard.resolve_asset(session, &asset)?;

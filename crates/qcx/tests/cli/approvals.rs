@@ -192,6 +192,43 @@ fn offline_registration_does_not_supersede_a_later_owner_key() {
 }
 
 #[test]
+fn registration_without_a_time_supersedes_only_keys_for_an_unused_number() {
+    let workspace = Workspace::start_cluster();
+    let [stale_key, stolen_key, new_key] =
+        ["stale.key", "stolen.key", "new.key"].map(|name| workspace.generate_key(name));
+    let register_without_time = |shard| {
+        let name = format!("register-{shard}.json");
+        workspace
+            .run_command(&format!("register {stolen_key} -a 7 --shard {shard} --propose {name}"));
+        edit_proposal(&workspace, &name, |proposal| {
+            let action = &mut proposal["event"]["action"];
+            *action = action["conditional"]["action"].take();
+        });
+        for key in CUSTODIANS {
+            workspace.run_command(&format!("approve {name} --yes --key {key}"));
+        }
+        workspace.run_command(&format!("submit {name} --key {}", CUSTODIANS[0]));
+    };
+    let approve_replacement = |key, name| {
+        approve_proposal(
+            &workspace,
+            &format!("account set-owner-key {key} -a 7"),
+            name,
+            &CUSTODIANS,
+        )
+    };
+    let stale_replacement = approve_replacement(stale_key, "stale.json");
+    register_without_time(0);
+    assert_includes(
+        &workspace.run_expecting(&stale_replacement, 3),
+        json!({"results": [{"reason": "superseded"}, {"status": "failed"}]}),
+    );
+    let replacement = approve_replacement(new_key, "owner.json");
+    register_without_time(1);
+    workspace.assert_result(&replacement, json!({"applied_count": 2}));
+}
+
+#[test]
 fn offline_cancel_only_halt_does_not_weaken_a_later_halt() {
     let mut workspace = Workspace::start_cluster();
     let command = "admin halt --cancel-only";
