@@ -146,7 +146,7 @@ pub struct Submission {
 
 /// Ignores the fields that come from the venue's state or the clock, which differ when a command is
 /// repeated.
-fn is_same_command(executed: &Action, submitted: &Action) -> bool {
+pub fn is_same_command(executed: &Action, submitted: &Action) -> bool {
     use Action::*;
     if let (
         ChangeTickSize { successor, tick_size, .. },

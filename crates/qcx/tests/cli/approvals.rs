@@ -97,12 +97,42 @@ fn summary_separates_earlier_executions() {
     write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,USD,5"));
     workspace.run_command("onboard accounts.csv --id 1");
     write_table(&workspace, "1,,0,USD,5\n2,,0,USD,5");
+    workspace.run_command("onboard accounts.csv --id 2");
     let halt = approve_proposal(&workspace, "admin halt", "halt.json", &ADMINISTRATORS);
     assert!(workspace.capture_output(&halt, 0).contains("Applied 2 of 2 events"));
     for command in ["onboard accounts.csv --id 2", &halt] {
         let text = workspace.capture_output(command, 0);
         assert!(text.contains("Applied 0 of 2 events\n2 had executed before"), "{text}");
     }
+}
+
+#[test]
+fn onboardings_with_adjacent_ids_deposit_once_each() {
+    let workspace = Workspace::start_cluster();
+    let key = workspace.generate_key("owner.key");
+    for (id, owner_key, event_count) in [(1, &key[..], 2), (2, "", 1)] {
+        write_table(&workspace, &format!("1,{owner_key},0,USD,5"));
+        for resubmission_count in [0, event_count] {
+            let expected =
+                json!({"applied_count": event_count, "resubmission_count": resubmission_count});
+            workspace.assert_result(
+                &format!("onboard accounts.csv --id {id} --receipt receipts/"),
+                expected,
+            );
+        }
+    }
+}
+
+#[test]
+fn repetition_of_an_onboarding_with_consecutive_ids_deposits_nothing() {
+    let workspace = Workspace::start_cluster();
+    let key = workspace.generate_key("owner.key");
+    workspace.run_command(&format!("register {key} -a 1 --shard 0 --id 1"));
+    workspace.run_command("deposit 5 USD -a 1 --shard 0 --id 2");
+    write_table(&workspace, &format!("1,{key},0,USD,5"));
+    workspace.run_expecting("onboard accounts.csv --id 1", 7);
+    workspace
+        .assert_rejection("account reverse-deposit 6 USD -a 1 --shard 0", "insufficient_escrow");
 }
 
 #[test]
