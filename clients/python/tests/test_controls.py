@@ -29,7 +29,8 @@ async def test_clients_follow_a_new_tick_size(cluster, maker):
         await cluster.open_account(unused_client, 1).place_order(PAIR, "sell", 1, price="100.001")
         assert (await reader.get_depth(PAIR)).asks[0].price == Decimal("100.001")
     for expected_reason in ["pair_delisted", None]:
-        execution = await maker.place_order(PAIR, "sell", 1, price=100)
+        number = maker.allocate_number()
+        execution = await maker.place_order(PAIR, "sell", 1, price=100, number=number)
         assert execution.reject_reason == expected_reason
     assert [order.price for order in await maker.get_open_orders(PAIR)] == [Decimal("100.001"), 100]
 

@@ -34,6 +34,30 @@ async def test_price_on_a_new_grid_is_accepted_in_call_order(cluster, client, ma
     assert (await client.get_market(PAIR)).tick_size == Decimal("0.5")
 
 
+async def test_first_call_after_a_tick_change_uses_the_new_listing(cluster, client, maker):
+    await client.get_market(PAIR)
+    cluster.run_command(f"admin set-tick-size {PAIR} 0.5")
+    assert (await maker.place_order(PAIR, "buy", 1, price=100)).reject_reason is None
+    assert [order.price for order in await maker.get_open_orders(PAIR)] == [100]
+    cluster.run_command(f"admin set-tick-size {PAIR} 2")
+    with pytest.raises(ValueError, match="tick_size"):
+        await maker.place_order(PAIR, "buy", 1, price=101)
+
+
+async def test_order_for_a_replaced_listing_never_follows_a_later_call(cluster, client, maker):
+    await client.get_market(PAIR)
+    cluster.run_command(f"admin set-tick-size {PAIR} 0.5")
+    await asyncio.gather(maker.place_order(PAIR, "buy", 1, price=1), maker.cancel_all_orders(PAIR))
+    assert not await maker.get_open_orders(PAIR)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rejection uses the number")
+async def test_known_issue_numbered_call_after_a_tick_change_is_rejected(cluster, client, maker):
+    await client.get_market(PAIR)
+    cluster.run_command(f"admin set-tick-size {PAIR} 0.5")
+    assert (await maker.place_order(PAIR, "buy", 1, price=100, number=1)).reject_reason is None
+
+
 async def test_repeat_after_a_tick_change_returns_the_original_outcome(cluster, client, maker):
     prices = {1: "100", 2: "100.01"}
     originals = [

@@ -50,6 +50,8 @@ class Session:
         )
         self.bridge = Bridge(client)
         self.catalog = Catalog(venue.genesis, self.read_markets)
+        # Identifies each account's latest call that takes part in call order.
+        self.latest_calls: dict[int, object] = {}
         self._resolver = Resolver(self.catalog, len(venue.genesis.shard_groups), self._timeout)
         self._logging_task: asyncio.Task[None] | None = None
 

@@ -13,7 +13,7 @@ from ._native import SigningKey
 from ._session import Session
 from .amounts import DecimalLike, from_units, to_units
 from .codec import decode, encode
-from .errors import NumberConflictError
+from .errors import NumberConflictError, QcxError
 from .feed import AccountFeed, check_first_index
 from .results import Balance, Execution, Market, OpenOrder, SideLike, Transfer
 
@@ -314,6 +314,7 @@ class Account:
         self, pair: str, start_call: Callable[[Market], tuple[Call[_Result], wire.Action]]
     ) -> tuple[Market, Call[_Result], wire.Action]:
         started: list[tuple[Market, Call[_Result], wire.Action]] = []
+        self._session.latest_calls[self.account_id] = start_call
         try:
             await self._session.run_with_market(
                 pair, lambda market: started.append((market, *start_call(market)))
@@ -325,12 +326,16 @@ class Account:
         return started[0]
 
     async def _submit_action(
-        self, pair: str, build_action: _ActionBuilder, number: int | None
+        self,
+        pair: str,
+        build_action: _ActionBuilder,
+        number: int | None,
+        running_timeout: Callable[[], float] | None = None,
     ) -> Execution:
         if number is not None:
             _check_number(number)
         session, bot = self._session, self._bot or 0
-        bridge, get_timeout = session.bridge, session.start_timeout()
+        bridge, get_timeout = session.bridge, running_timeout or session.start_timeout()
 
         def queue_event(market: Market) -> tuple[Call[tuple[ExecutionLocation, bool]], wire.Action]:
             action = build_action(market)
@@ -356,6 +361,14 @@ class Account:
             is_conflict = execution.action not in self._list_variants(market, build_action)
         if is_conflict:
             raise NumberConflictError(execution)
+        if number is None and execution.reject_reason is wire.RejectReason.PAIR_DELISTED:
+            with suppress(QcxError):  # The certified rejection stays the result.
+                async with session.limit_reads(pair, get_timeout()):
+                    await session.catalog.load_shard(market.shard)
+            has_successor = session.catalog.get_known_market(pair) is not market
+            # After a later call, a new event would break call order.
+            if has_successor and session.latest_calls[self.account_id] is queue_event:
+                return await self._submit_action(pair, build_action, None, get_timeout)
         return execution
 
     def _list_variants(self, market: Market, build_action: _ActionBuilder) -> list[wire.Action]:
