@@ -6,7 +6,12 @@
 
 **Fix.** Under rules version 3, both records have the outcome's recipients, and share a leaf.
 
-**Still open.** The leaf shows no bot if the event that executed had none, or if a removal or the size limit splits the two records. The client cannot tell those cases apart without the previous leaf,
-which costs a lookup for each such event and needs the read scope. A bot in the executed record would settle it, but no released client could decode that record.
+The leaf also shows no bot if the event that executed had none, or if the size limit splits the two records. For a bot's event with a number that the caller chose, the client then searches the
+preceding leaves of the batch before it completes the submission. A key that may not read them got the outcome only because it signed the event.
 
-**Tests.** `concurrent_event_of_another_bot_with_a_trade_only_key_is_flagged` and `known_issue_concurrent_event_without_a_bot_confirms_that_of_a_bot`.
+**Cost.** One lookup for such a leaf, and three for a trade-only key. Under rules version 2, that key pays them for every event of a bot with a chosen number.
+
+**Still open.** An event without a bot is still confused with a bot's if both programs share one trade-only key, or if the bot's executes first and its records are split.
+Both are cases of [a repeat in flight with its original](k12-resubmission-flag.md).
+
+**Tests.** `concurrent_event_of_another_bot_with_a_trade_only_key_is_flagged`, `concurrent_event_without_a_bot_is_flagged` and `own_event_of_a_bot_is_not_flagged_if_a_removal_splits_its_records`.

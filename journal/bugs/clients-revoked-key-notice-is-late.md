@@ -4,11 +4,9 @@
 
 **Cause.** A revoked key gets no update. Only a poll shows the revocation, and the SDK polled one feed every 2 s.
 
-**Fix.** It polls a fifth of its feeds each time, up to `max_polled_feeds`. One read of all feed indexes was rejected, because
-each read makes an idle group commit a block.
+**Fix.** It polls a fifth of its feeds in each interval. The first fix stopped at 256 polls, so the delay still grew beyond 1,280 feeds. Now 256 run at a time, and each one that ends starts the next,
+so other lookups queue behind no more than before. One read of all feed indexes was rejected, because each read makes an idle group commit a block.
 
-**Cost.** Up to about 400 lookups per second. The load generator keeps polling one feed. Beyond 1,280 feeds, the delay still
-grows, by 2 s for each 256.
+**Cost.** About 0.3 lookups per second for each feed. The polls fall behind if a client's 128 concurrent lookups cannot sustain that: by calculation, beyond 40,000 feeds at a round trip of 10 ms.
 
-**Test.** `revocation_ends_a_feed_within_ten_seconds_among_many_others` in `qcx-client/tests/scripted/feeds.rs`.
-`known_issue_revocation_notice_is_late_beyond_the_polled_feeds` shows the rest. Without a limit on polls, a large gateway would flood the nodes; a notice from the node needs a message that released clients cannot decode.
+**Tests.** `revocation_ends_a_feed_within_ten_seconds_among_many_others` and `revocation_ends_a_feed_within_ten_seconds_beyond_the_concurrent_polls`.

@@ -8,5 +8,9 @@ feeds have no gaps. It could raise `protocol_version`, which gives a clear error
 **What this release does about it.** Its new wrappers are not recorded, so feeds keep their former records. A deposit for another owner key first got its own reason for the rejection. That would have
 stalled the feed of an uninvolved owner on 0.2.0, so it now uses `already_registered`. Only an account whose transfer is refunded gets records that 0.2.0 cannot decode.
 
-**Test.** The suites do not build released clients. The current one decodes every record that exists, but would treat one of a later release in the same way, which
-`known_issue_feed_stalls_at_a_record_of_a_later_release` shows.
+**Fix for later records.** The current client had the same defect. Now a leaf with a valid proof that it cannot decode is no fault of the node. The client reads the feed and the index from the leaf's
+leading fields, delivers the updates before it, and ends the subscription with `UnsupportedUpdate`. An event whose outcome is in that leaf stays unknown.
+
+**Cost.** `ClientEvent` and `ClientError` each have a new variant.
+
+**Test.** `feed_ends_with_an_error_at_a_record_of_a_later_release`. The suites do not build released clients.

@@ -13,10 +13,11 @@ without a backoff. The caller still gets a failure only at its own deadline, bec
 Two options were rejected on paper. Dropping an event shortly before its deadline lets its request, which is still valid, execute
 after its successors. Dropping only unsent events leaves the same loop among the requests in flight.
 
-**Cost.** On a busy account, an event is retried for 8 to 10 s of a 10 s timeout. A timeout below three times the commit latency can still loop.
+**Cost.** On a busy account, an event is retried for 8 to 10 s of a 10 s timeout.
 
 **Tests.** `busy_account_resumes_after_an_outage_longer_than_its_timeout` and `event_with_a_shared_deadline_fails_no_earlier_than_its_own`
 in `qcx-client/tests/scripted/recovery.rs`.
 
-**Still open.** `known_issue_short_timeout_keeps_a_busy_account_failing_after_an_outage` shows the loop with a timeout of twice the latency. Longer intervals would only move the
-limit, and would take that time from the retries of every event.
+**Short timeouts.** With a timeout below three times the commit latency, one interval was too short, and the loop remained. Now, after two timeouts without a result and with no chained request left in
+flight, the queued events with under 1 s left fail as `NotSent`, except those of the newest deadline. They were never signed, so none can execute out of order. The cost is that some of them
+could have executed, if the outage ends just then. `busy_account_with_a_short_timeout_resumes_after_an_outage` covers timeouts from 1.8 times the latency.

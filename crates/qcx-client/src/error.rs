@@ -42,6 +42,8 @@ pub enum ClientError {
     InvalidTransferReceipt,
     #[error("market update {0} is inconsistent with the local book")]
     InconsistentBook(u64),
+    #[error("feed update {0} has a record that this release cannot decode; upgrade the client")]
+    UnsupportedUpdate(u64),
     #[error("fewer than 3 operators are reachable: {}", .0.join("; "))]
     Unreachable(Vec<String>),
     #[error(transparent)]

@@ -385,18 +385,15 @@ impl Account {
         if !execution.event().action.can_have_bot() {
             return Ok(None);
         }
-        let (account, height) = (self.start_timeout(), execution.update().header().height);
+        let account = self.start_timeout();
         let (mut certified, mut bot) = (execution.update().clone(), execution.find_bot());
-        // The records of one event are in consecutive leaves of one batch.
         while bot.is_none()
-            && certified.header().height == height
-            && certified.proof.leaf_index > 0
-            && let Some(index @ 2..) = certified.update.feed_index
+            && let Some(index) = execution.find_previous_update(&certified)
         {
             let (reply, receiver) = oneshot::channel();
             account.send_command(certified.update.shard, move |worker, origin, options| {
                 let deadline = options.deadline.unwrap_or(Timestamp::MAX);
-                worker.look_up_update(origin, index - 1, deadline, reply);
+                worker.look_up_update(origin, index, deadline, reply);
             });
             certified = receiver.await.unwrap_or(Err(ClientError::Stopped))?;
             bot = find_bot(&certified.update.records);

@@ -314,6 +314,9 @@ impl Worker {
             ClientEvent::FeedUnauthorized(feed) => {
                 self.fail_first_subscriber(feed, QueryError::Unauthorized.into());
             }
+            ClientEvent::UnsupportedUpdate(feed, index) => {
+                self.fail_first_subscriber(feed, ClientError::UnsupportedUpdate(index));
+            }
             ClientEvent::Refused { operator, cause, .. } => {
                 tracing::debug!(%operator, %cause, "an operator refused a request");
             }

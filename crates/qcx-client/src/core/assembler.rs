@@ -4,7 +4,7 @@
 
 use super::certificate::{Certificate, CertifiedUpdate};
 use super::context::Context;
-use super::leaves::LeafFormat;
+use super::leaves::{LeafFormat, LeafPrefix};
 use super::types::{NodeFault, NodeIndex};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
@@ -32,6 +32,7 @@ const MAX_CERTIFIED_HEADERS: usize = 256;
 pub(super) enum VerifiedLeaf {
     Account(Arc<CertifiedUpdate>),
     Market(Arc<MarketUpdate>, Arc<Certificate>),
+    Unsupported(LeafPrefix),
 }
 
 /// One node's message about a batch.
@@ -347,7 +348,9 @@ impl Candidate {
                 context.report_fault(batch.node, NodeFault::InvalidProof);
             }
             for (leaf, proof) in verified.into_iter().flatten() {
-                leaves.extend(leaf_indexes.insert(proof.leaf_index).then_some(leaf));
+                leaves.extend(
+                    leaf_indexes.insert(proof.leaf_index).then_some(leaf).and_then(Result::ok),
+                );
             }
         }
         counts.exceeds_count(leaf_indexes.len())
@@ -388,12 +391,13 @@ impl CertifiedHeader {
             if self.verified_leaf_indexes.insert(proof.leaf_index) {
                 let certificate = self.certificate.clone();
                 output.push(match leaf {
-                    Leaf::Account(update) => VerifiedLeaf::Account(Arc::new(CertifiedUpdate {
+                    Ok(Leaf::Account(update)) => VerifiedLeaf::Account(Arc::new(CertifiedUpdate {
                         update,
                         proof,
                         certificate,
                     })),
-                    Leaf::Market(update) => VerifiedLeaf::Market(Arc::new(update), certificate),
+                    Err(prefix) => VerifiedLeaf::Unsupported(prefix),
+                    Ok(Leaf::Market(update)) => VerifiedLeaf::Market(Arc::new(update), certificate),
                 });
             }
         }

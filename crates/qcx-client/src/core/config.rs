@@ -55,7 +55,7 @@ impl Default for ClientConfig {
             call_timeout: Duration::from_millis(200),
             ping_interval: Duration::from_secs(2),
             subscription_queue_capacity: 8192,
-            max_polled_feeds: 256,
+            max_polled_feeds: usize::MAX,
             connects_on_demand: false,
             chains_across_authorizers: false,
             seed: 0,

@@ -17,6 +17,8 @@ use std::ops::Bound;
 /// Updates behind gaps, over all feeds. Further ones are dropped and fetched from history.
 const MAX_BUFFERED_UPDATES: usize = 16_384;
 const POLLS_PER_ROTATION: usize = 5;
+/// Bounds the polls of one interval that other lookups can queue behind.
+const MAX_CONCURRENT_POLLS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FeedLookup {
@@ -58,6 +60,10 @@ pub(super) struct Feeds {
     shared: SharedFeeds,
     delivered_count: u64,
     last_polled: Option<FeedId>,
+    /// The polls of the current interval that have not started.
+    due_poll_count: usize,
+    /// The polls of the current interval that have started and not ended.
+    active_polls: HashSet<FeedId>,
     pub watched_accounts: HashSet<AccountId>,
     /// The feeds of `watched_accounts` that have had an update without a subscription.
     pub announced_feeds: BTreeSet<(AccountId, ShardId)>,
@@ -112,6 +118,7 @@ impl Feeds {
     pub fn remove_feed(&mut self, lookups: &mut Lookups, id: FeedId) {
         if let Some(mut feed) = self.feeds.remove(&id) {
             self.feed_ids.remove(&id);
+            self.active_polls.remove(&id);
             self.buffer.extract_if((id, 0)..=(id, u64::MAX), |_, _| true).for_each(drop);
             feed.cancel_lookup(lookups, &mut self.shared, id);
         }
@@ -143,7 +150,11 @@ impl Feeds {
         match event {
             Some(_) if index == *next_index => {
                 while let Some(next_event) = event {
+                    let is_unsupported = matches!(next_event, ClientEvent::UnsupportedUpdate(..));
                     context.events.push_back(next_event);
+                    if is_unsupported {
+                        return self.remove_feed(lookups, id);
+                    }
                     *next_index += 1;
                     self.delivered_count += 1;
                     event = self.buffer.remove(&(id, *next_index));
@@ -232,6 +243,9 @@ impl Feeds {
         } else if is_denied {
             feed.is_end_unknown = false;
         }
+        if !feed.is_end_unknown {
+            self.active_polls.remove(&id);
+        }
         feed.update_lookup(context, lookups, &mut self.shared, id);
     }
 
@@ -280,10 +294,18 @@ impl Feeds {
 
     /// Synchronizes feeds in rotation. This finds a last update that only one node delivered, and
     /// a revocation, of which the revoked key gets no update.
-    pub fn poll_feeds(&mut self, context: &mut Context, lookups: &mut Lookups) {
+    pub fn start_poll_interval(&mut self, context: &Context) {
         let count = self.feed_ids.len().div_ceil(POLLS_PER_ROTATION);
-        (0..count.min(context.config.max_polled_feeds))
-            .for_each(|_| self.poll_next_feed(context, lookups));
+        self.due_poll_count = count.min(context.config.max_polled_feeds);
+        // The polls of a stalled group must not block those of the others.
+        self.active_polls.clear();
+    }
+
+    pub fn poll_feeds(&mut self, context: &mut Context, lookups: &mut Lookups) {
+        while self.due_poll_count > 0 && self.active_polls.len() < MAX_CONCURRENT_POLLS {
+            self.due_poll_count -= 1;
+            self.poll_next_feed(context, lookups);
+        }
     }
 
     fn poll_next_feed(&mut self, context: &mut Context, lookups: &mut Lookups) {
@@ -292,6 +314,9 @@ impl Feeds {
         self.last_polled = next.or(self.feed_ids.first()).copied();
         if let Some(id) = self.last_polled.filter(|id| self.feeds[id].lookup == FeedLookup::Idle) {
             self.synchronize_feed(context, lookups, id);
+            if self.feeds[&id].is_end_unknown {
+                self.active_polls.insert(id);
+            }
         }
     }
 

@@ -2,16 +2,45 @@
 //!
 //! Each leaf arrives several times, so a copy is only scanned until it is known to be needed.
 
+use super::types::FeedId;
 use qcx_protocol::merkle::{MerkleProof, NODE_DOMAIN, hash_leaf};
 use qcx_protocol::multi_proof::MultiProof;
 use qcx_protocol::outcome::Leaf;
-use qcx_protocol::{Digest, codec};
+use qcx_protocol::{AccountId, Digest, ShardId, codec};
+use serde::Deserialize;
 
 const MAX_PROOF_DEPTH: usize = 32;
 /// A length byte and a digest.
 const ENCODED_DIGEST_BYTES: usize = 1 + size_of::<Digest>();
 /// Paths that are hashed together, one level at a time, in SIMD lanes.
 const LANE_COUNT: usize = 16;
+
+/// The leading fields of a `Leaf`, which every release encodes alike.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(super) enum LeafPrefix {
+    Account(ShardId, AccountId, Option<u64>),
+    Market(ShardId, u64),
+}
+
+impl LeafPrefix {
+    /// Returns the leaf's feed and its index there.
+    pub fn get_update_id(self) -> Option<(FeedId, u64)> {
+        match self {
+            Self::Account(shard, account, index) => Some((FeedId::Account(shard, account), index?)),
+            Self::Market(shard, index) => Some((FeedId::Market(shard), index)),
+        }
+    }
+}
+
+/// A leaf with a valid proof. If it cannot be decoded, it has a record of a later release.
+pub(super) type DecodedLeaf = Result<Leaf, LeafPrefix>;
+
+fn decode_leaf(bytes: &[u8]) -> Option<DecodedLeaf> {
+    match codec::decode(bytes) {
+        Ok(leaf) => Some(Ok(leaf)),
+        Err(_) => postcard::take_from_bytes(bytes).ok().map(|(prefix, _)| Err(prefix)),
+    }
+}
 
 /// What a message holds of the connection's leaves.
 #[derive(Clone, Copy)]
@@ -31,7 +60,7 @@ impl LeafFormat {
         encoded: &[u8],
         root: &Digest,
         is_needed: impl Fn(u32) -> bool,
-    ) -> Option<Vec<(Leaf, MerkleProof)>> {
+    ) -> Option<Vec<(DecodedLeaf, MerkleProof)>> {
         let proof = match self {
             Self::Paths => return verify_leaves(encoded, root, is_needed),
             Self::MultiProof => MultiProof::parse(encoded)?,
@@ -41,7 +70,7 @@ impl LeafFormat {
         let mut leaves = Vec::with_capacity(needed_count);
         if needed_count > 0 {
             for (bytes, path) in proof.verify(root)?.filter(|leaf| is_needed(leaf.1.leaf_index)) {
-                leaves.push((codec::decode(bytes).ok()?, path));
+                leaves.push((decode_leaf(bytes)?, path));
             }
         }
         Some(leaves)
@@ -79,10 +108,10 @@ fn verify_leaves(
     encoded: &[u8],
     root: &Digest,
     is_needed: impl Fn(u32) -> bool,
-) -> Option<Vec<(Leaf, MerkleProof)>> {
+) -> Option<Vec<(DecodedLeaf, MerkleProof)>> {
     let (leaf_count, mut input) = postcard::take_from_bytes::<usize>(encoded).ok()?;
     let (mut lanes, mut used_lane_count) = ([LeafView::default(); LANE_COUNT], 0);
-    let mut leaves: Vec<(Leaf, MerkleProof)> = Vec::new();
+    let mut leaves: Vec<(DecodedLeaf, MerkleProof)> = Vec::new();
     let mut unordered_indexes = foldhash::HashSet::default();
     for remaining_count in (0..leaf_count).rev() {
         lanes[used_lane_count] = LeafView::parse_next(&mut input)?;
@@ -104,7 +133,7 @@ fn verify_leaves(
                         continue;
                     }
                 }
-                leaves.push((codec::decode(view.bytes).ok()?, view.to_proof()));
+                leaves.push((decode_leaf(view.bytes)?, view.to_proof()));
             }
         }
     }
@@ -138,7 +167,6 @@ fn verify_paths(views: &[LeafView<'_>], root: &Digest) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use qcx_protocol::ShardId;
     use qcx_protocol::market_data::MarketUpdate;
     use qcx_protocol::merkle::MerkleTree;
     use qcx_protocol::message::ProvenLeaf;
@@ -156,8 +184,12 @@ mod tests {
         (codec::encode(&(0..leaf_count).map(prove).collect::<Vec<_>>()), tree.root())
     }
 
-    fn assert_proven(leaves: &[(Leaf, MerkleProof)], root: &Digest) {
-        assert!(leaves.iter().all(|(leaf, proof)| proof.verify(&codec::encode(leaf), root)));
+    fn assert_proven(leaves: &[(DecodedLeaf, MerkleProof)], root: &Digest) {
+        assert!(
+            leaves
+                .iter()
+                .all(|(leaf, proof)| proof.verify(&codec::encode(leaf.as_ref().unwrap()), root))
+        );
     }
 
     #[test]

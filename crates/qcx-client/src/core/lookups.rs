@@ -28,6 +28,8 @@ const MAX_OUTCOME_BYTES_IN_FLIGHT: usize = 4 << 20;
 pub(super) enum LookupTarget {
     Outcome(EventId),
     Update(UpdateId),
+    /// The update that a `BotCheck` awaits.
+    Bot(UpdateId),
     Feed(FeedId),
     /// The gaps in the feeds of the group that has this first shard.
     Gaps(ShardId),
@@ -37,7 +39,7 @@ impl LookupTarget {
     fn shard(self) -> ShardId {
         match self {
             Self::Outcome(event) => event.space.shard,
-            Self::Feed(feed) | Self::Update((feed, _)) => feed.shard(),
+            Self::Feed(feed) | Self::Update((feed, _)) | Self::Bot((feed, _)) => feed.shard(),
             Self::Gaps(shard) => shard,
         }
     }
@@ -60,7 +62,7 @@ pub(super) struct MissReports {
 
 struct PendingLookup {
     target: LookupTarget,
-    /// Only for `LookupTarget::Outcome` and `LookupTarget::Update`.
+    /// `None` for `LookupTarget::Feed` and `LookupTarget::Gaps`.
     lookup: Option<Lookup>,
     attempt_count: u32,
     /// The recipient of the latest attempt.
@@ -220,7 +222,7 @@ impl Lookups {
                 return context.now;
             }
             let lookup = match pending.target {
-                LookupTarget::Outcome(_) | LookupTarget::Update(_) => {
+                LookupTarget::Outcome(_) | LookupTarget::Update(_) | LookupTarget::Bot(_) => {
                     pending.lookup.clone().expect("the target has a lookup")
                 }
                 LookupTarget::Feed(id) => feeds.create_own_lookup(context, id),

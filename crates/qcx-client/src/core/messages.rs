@@ -234,6 +234,7 @@ impl ClientCore {
                     self.on_certified_records(&certified, is_outcome_lookup);
                     let Some(index) = update.feed_index else { continue };
                     let feed = FeedId::Account(update.shard, update.account);
+                    self.continue_bot_check((feed, index), &certified);
                     self.complete_update_lookup((feed, index), &certified);
                     (feed, index, ClientEvent::AccountUpdate(certified))
                 }
@@ -242,6 +243,10 @@ impl ClientCore {
                     self.context.observe_height(header.group, header.height);
                     let (feed, index) = (FeedId::Market(update.shard), update.feed_index);
                     (feed, index, ClientEvent::MarketUpdate(update, certificate))
+                }
+                VerifiedLeaf::Unsupported(prefix) => {
+                    let Some((feed, index)) = prefix.get_update_id() else { continue };
+                    (feed, index, ClientEvent::UnsupportedUpdate(feed, index))
                 }
             };
             self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, Some(event));
@@ -254,7 +259,7 @@ impl ClientCore {
     fn prefetch_state(&self, leaves: &[VerifiedLeaf]) {
         let updates = leaves.iter().take(PREFETCH_COUNT).filter_map(|leaf| match leaf {
             VerifiedLeaf::Account(leaf) => Some((leaf.update.shard, leaf.update.account)),
-            VerifiedLeaf::Market(..) => None,
+            VerifiedLeaf::Market(..) | VerifiedLeaf::Unsupported(_) => None,
         });
         for (shard, account) in updates.clone() {
             self.feeds.prefetch_feed(FeedId::Account(shard, account));
@@ -302,6 +307,7 @@ impl ClientCore {
             Some((LookupTarget::Gaps(shard), reports)) => {
                 self.feeds.on_gap_lookup_miss(&mut self.context, &mut self.lookups, shard, reports);
             }
+            Some((LookupTarget::Bot(id), reports)) => self.on_bot_update_missing(id, reports),
             Some((LookupTarget::Update(_), _)) | None => {}
         }
     }

@@ -2,6 +2,7 @@
 
 mod approval_lifetime;
 mod assembler;
+mod bot_checks;
 mod calls;
 mod certificate;
 mod config;
@@ -81,6 +82,8 @@ pub struct ClientCore {
     lookup_replies: Vec<lookup_replies::LookupReply>,
     feeds: Feeds,
     update_lookups: update_lookups::UpdateLookups,
+    /// By the update that each one awaits.
+    bot_checks: BTreeMap<UpdateId, bot_checks::BotCheck>,
     /// Empty between calls; kept for its capacity.
     leaf_buffer: Vec<VerifiedLeaf>,
     next_submission_id: u64,
@@ -126,6 +129,7 @@ impl ClientCore {
             lookup_replies: Vec::new(),
             feeds: Feeds::default(),
             update_lookups: Default::default(),
+            bot_checks: BTreeMap::new(),
             leaf_buffer: Vec::new(),
             next_submission_id: 0,
             next_tick_at: Timestamp::ZERO,
@@ -380,8 +384,9 @@ impl ClientCore {
                 };
             self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
             self.context.sessions.ping_nodes(now);
-            self.feeds.poll_feeds(&mut self.context, &mut self.lookups);
+            self.feeds.start_poll_interval(&self.context);
         }
+        self.feeds.poll_feeds(&mut self.context, &mut self.lookups);
         let has_pending = self.context.pending_submission_count > 0;
         self.pending_since = if has_pending { self.pending_since.min(now) } else { Timestamp::MAX };
         if self.next_clock_sample_at <= now && now - self.pending_since >= CLOCK_SAMPLE_DELAY {
@@ -425,6 +430,7 @@ impl ClientCore {
         self.lookups.on_tick(self.context.now);
         self.time_out_detached();
         self.time_out_update_lookups();
+        self.time_out_bot_checks();
     }
 
     /// When `flush` is due. It is not in the future while something is ready to be sent.

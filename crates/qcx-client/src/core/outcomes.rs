@@ -142,7 +142,7 @@ impl ClientCore {
             {
                 let execution =
                     create_execution(Some(&submission.event), Some((first_sent_at, sent_at)));
-                self.context.complete_submission(id.space.shard, submission.id, Ok(execution));
+                self.complete_after_bot_check(&submission, execution);
             }
         }
     }

@@ -161,6 +161,8 @@ pub enum ClientEvent {
     MarketUpdate(Arc<MarketUpdate>, Arc<Certificate>),
     /// Three operators deny that the key may read the feed. The subscription has ended.
     FeedUnauthorized(FeedId),
+    /// The feed's next update, with this index, needs a later release. The subscription has ended.
+    UnsupportedUpdate(FeedId, u64),
     /// `ClientCore::committee` has a new epoch, and one seat has a new TLS key.
     CommitteeChanged(Epoch),
     /// The first fault on a connection. The core continues with the other nodes.
@@ -204,6 +206,18 @@ impl Execution {
     /// See `find_bot`.
     pub(crate) fn find_bot(&self) -> Option<Option<NonZeroU8>> {
         find_bot(&self.update.update.records[..self.record_index])
+    }
+
+    /// Returns the feed index before `certified`, if that update can hold records of this event.
+    /// The records of one event are in consecutive leaves of one batch.
+    pub(crate) fn find_previous_update(&self, certified: &CertifiedUpdate) -> Option<u64> {
+        let has_previous_leaf = certified.header().height == self.update.header().height
+            && certified.proof.leaf_index > 0;
+        certified
+            .update
+            .feed_index
+            .filter(|&index| has_previous_leaf && index > 1)
+            .map(|index| index - 1)
     }
 
     /// Whether this update shows other content or another bot than `submitted` has.

@@ -1,5 +1,6 @@
 //! Fetches single updates of account feeds from history.
 
+use super::context::Context;
 use super::lookups::LookupTarget;
 use super::{CertifiedUpdate, ClientCore, FeedId, InputError, Origin};
 use qcx_protocol::Timestamp;
@@ -18,21 +19,24 @@ pub(super) struct UpdateLookups {
     results: Vec<UpdateResult>,
 }
 
+pub(super) fn create_update_lookup(context: &Context, origin: Origin, index: u64) -> Lookup {
+    let Origin { shard, account, key } = origin;
+    let reader = Some(FeedReader { account, key: context.sessions.get_key(key).public_key() });
+    Lookup::Feeds(vec![FeedRange { shard, reader, first_index: index, last_index: index }])
+}
+
 impl ClientCore {
     /// Concurrent lookups of one update have one result, by the earliest of their deadlines.
     pub(crate) fn look_up_update(
         &mut self,
-        Origin { shard, account, key }: Origin,
+        origin @ Origin { shard, account, key }: Origin,
         index: u64,
         deadline: Timestamp,
     ) -> Result<UpdateId, InputError> {
         self.log_in(key, shard)?;
         let id = (FeedId::Account(shard, account), index);
         let earliest = self.update_lookups.deadlines.entry(id).or_insert_with(|| {
-            let key = self.context.sessions.get_key(key).public_key();
-            let reader = Some(FeedReader { account, key });
-            let range = FeedRange { shard, reader, first_index: index, last_index: index };
-            let lookup = Some(Lookup::Feeds(vec![range]));
+            let lookup = Some(create_update_lookup(&self.context, origin, index));
             self.lookups.start_lookup(&mut self.context, LookupTarget::Update(id), lookup);
             deadline
         });

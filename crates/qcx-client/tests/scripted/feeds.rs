@@ -174,8 +174,7 @@ fn revocation_ends_a_feed_within_ten_seconds_among_many_others() {
 }
 
 #[test]
-#[should_panic(expected = "FeedUnauthorized")]
-fn known_issue_revocation_notice_is_late_beyond_the_polled_feeds() {
+fn revocation_ends_a_feed_within_ten_seconds_beyond_the_concurrent_polls() {
     assert_revocation_ends_feed(2500);
 }
 
@@ -203,10 +202,8 @@ fn assert_revocation_ends_feed(other_feed_count: u64) {
     ));
 }
 
-/// A client of 0.1.0 or 0.2.0 meets the same case in the records that later releases added.
 #[test]
-#[should_panic(expected = "the feed is silent")]
-fn known_issue_feed_stalls_at_a_record_of_a_later_release() {
+fn feed_ends_with_an_error_at_a_record_of_a_later_release() {
     let mut venue = Venue::new();
     venue.inject_event(TRADER, create_buy(1));
     venue.run_milliseconds(20);
@@ -222,6 +219,12 @@ fn known_issue_feed_stalls_at_a_record_of_a_later_release() {
     (venue.history, venue.events) = (history, Vec::new());
     venue.core.subscribe_account(venue.origin, FeedStart::Resume(1)).unwrap();
     venue.run_milliseconds(15_000);
-    let mut events = venue.events.iter();
-    assert!(events.any(|event| !matches!(event, ClientEvent::NodeFault(..))), "the feed is silent");
+    assert!(
+        matches!(
+            venue.events[..],
+            [ClientEvent::UnsupportedUpdate(FeedId::Account(SHARD, TRADER), 1)]
+        ),
+        "{:?}",
+        venue.events
+    );
 }

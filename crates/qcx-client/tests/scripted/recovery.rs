@@ -289,18 +289,31 @@ fn step_back_of_shard_time_does_not_lengthen_the_expiry_check() {
 }
 
 #[test]
-#[should_panic(expected = "orders still time out")]
-fn known_issue_short_timeout_keeps_a_busy_account_failing_after_an_outage() {
+fn busy_account_with_a_short_timeout_resumes_after_an_outage() {
+    for timeout_ms in [180, 200, 240, 280] {
+        for outage_end in [390, 400, 410, 420] {
+            assert_resumption_after_outage(timeout_ms, outage_end);
+        }
+    }
+}
+
+/// The outage lasts from event 200 to event `outage_end`.
+fn assert_resumption_after_outage(timeout_ms: u64, outage_end: u64) {
     let mut venue = Venue::new();
     venue.is_number_new = true;
     venue.request_latency = Duration::from_millis(100);
     let ids = Vec::from_iter((1..=2000).map(|number| {
-        venue.update_replicas(|replica| replica.is_unreachable = (200..400).contains(&number));
+        venue.update_replicas(|replica| {
+            replica.is_unreachable = (200..outage_end).contains(&number)
+        });
         venue.run_milliseconds(5);
-        venue.submit_with_timeout(create_buy(number), 200)
+        venue.submit_with_timeout(create_buy(number), timeout_ms)
     }));
     venue.run_milliseconds(1000);
     let has_executed = |&id: &SubmissionId| matches!(venue.find_result(id), Some(Ok(_)));
     assert!(ids[..100].iter().all(has_executed));
-    assert!(ids[1800..1900].iter().all(has_executed), "orders still time out");
+    assert!(
+        ids[1800..1900].iter().all(has_executed),
+        "timeout_ms {timeout_ms}, outage_end {outage_end}"
+    );
 }

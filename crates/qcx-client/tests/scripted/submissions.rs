@@ -498,7 +498,7 @@ fn known_issue_repeat_in_flight_with_its_original_is_not_flagged() {
 
 /// Bot 2 and `other_bot` send one event at the same time, the latter with a trade-only key. Returns
 /// `is_resubmission` for bot 2, whose request executes second.
-fn race_bots_with_api_keys(other_bot: Option<u8>) -> bool {
+fn race_bots_with_api_keys(other_bot: Option<u8>, has_earlier_leaf: bool) -> bool {
     let mut venue = Venue::new();
     let [key, other_key] = [1, 2].map(|index| {
         let key = derive_test_key("api", index);
@@ -514,20 +514,43 @@ fn race_bots_with_api_keys(other_bot: Option<u8>) -> bool {
         let action = bot.map_or(action.clone(), |bot| Action::Bot { bot, action: action.into() });
         Event { number: OrderNumber(7), action }
     });
-    let id = venue.submit_event(event);
+    let id =
+        if other_bot.is_some() { venue.submit_event(event) } else { venue.resubmit_event(event) };
     venue.flush_client();
     venue.inject_request(TRADER, &other_key, Vec::new(), vec![other_event]);
+    if has_earlier_leaf {
+        venue.inject_event(TRADER, create_buy(1));
+    }
     venue.run_milliseconds(20);
     venue.get_execution(id).is_resubmission
 }
 
 #[test]
 fn concurrent_event_of_another_bot_with_a_trade_only_key_is_flagged() {
-    assert!(race_bots_with_api_keys(Some(1)));
+    assert!(race_bots_with_api_keys(Some(1), false));
 }
 
 #[test]
-#[should_panic(expected = "is_resubmission is false")]
-fn known_issue_concurrent_event_without_a_bot_confirms_that_of_a_bot() {
-    assert!(race_bots_with_api_keys(None), "is_resubmission is false");
+fn concurrent_event_without_a_bot_is_flagged() {
+    for has_earlier_leaf in [false, true] {
+        assert!(race_bots_with_api_keys(None, has_earlier_leaf));
+    }
+}
+
+#[test]
+fn own_event_of_a_bot_is_not_flagged_if_a_removal_splits_its_records() {
+    let (mut venue, key) = (Venue::new(), derive_test_key("api", 1));
+    let scopes = Scopes { trade: true, ..Scopes::default() };
+    let action = Action::SetKey(ApiKey { key: key.public_key(), scopes });
+    venue.inject_event(TRADER, Event { number: OrderNumber(1), action });
+    let Action::Place(order) = create_buy(1).action else { unreachable!() };
+    let action = Action::Place(Order { side: Side::Sell, ..order });
+    venue.inject_event(TRADER, Event { number: OrderNumber(1), action });
+    venue.run_milliseconds(5);
+    venue.origin.key = venue.core.add_key(key);
+    let action = Action::Bot { bot: 2, action: Action::Place(order).into() };
+    let id = venue.submit_event(Event { number: OrderNumber(2), action });
+    venue.run_milliseconds(50);
+    let execution = venue.get_execution(id);
+    assert_eq!((execution.record_index(), execution.is_resubmission), (0, false));
 }

@@ -44,6 +44,11 @@ impl Worker<'_> {
             ClientEvent::FeedUnauthorized(feed) => {
                 self.count_failure(&format_args!("the owner key was denied the feed {feed:?}"));
             }
+            ClientEvent::UnsupportedUpdate(feed, index) => {
+                self.count_failure(&format_args!(
+                    "update {index} of {feed:?} needs a later release"
+                ));
+            }
             ClientEvent::NodeFault(node, fault) => {
                 self.last_error = Some(format!("node {node}: {fault}"));
             }

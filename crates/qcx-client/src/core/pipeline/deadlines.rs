@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// A request commits within this time on a stable network.
 const MAX_INTERVAL: Duration = Duration::from_secs(2);
+/// The least time that a backlog's first event should have left, unless no event has that much.
+pub(super) const MIN_BACKLOG_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_INTERVALS_PER_TIMEOUT: u32 = 3;
 
 #[derive(Default)]

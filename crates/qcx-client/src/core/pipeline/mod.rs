@@ -172,6 +172,8 @@ pub(super) struct Pipeline {
     retry_at: Option<Timestamp>,
     /// Retries since the last result.
     retry_count: u32,
+    /// Scans in which sent, chained submissions have timed out since the last result.
+    timeout_count: u32,
     /// No later than any submission's deadline.
     next_scan_at: Timestamp,
     /// The latest deadline of a chained submission.
@@ -370,7 +372,7 @@ impl Pipeline {
             None => self.requests.find_number(event.number)?,
         };
         let index = self.requests[serial].find_submission(event.number)?;
-        self.retry_count = 0;
+        (self.retry_count, self.timeout_count) = (0, 0);
         Some(self.remove_submission(serial, index, digests))
     }
 
@@ -400,7 +402,6 @@ impl Pipeline {
     ) -> (VecDeque<Submission>, Vec<SentSubmission>) {
         let mut unsent = self.chained_queue.take_overdue(now);
         unsent.append(&mut self.unchained_queue.take_overdue(now));
-        unsent.iter().for_each(|submission| self.overtaking.record_removal(submission));
         let is_overdue = |submission: &Submission| submission.get_deadline() <= now;
         let mut sent = Vec::new();
         for serial in
@@ -421,13 +422,29 @@ impl Pipeline {
         if sent.iter().any(|sent| sent.submission.options.is_chained) {
             // A backoff would use up the time until the next shared deadline.
             self.retry_at = Some(now);
+            self.timeout_count = self.timeout_count.saturating_add(1);
+            unsent.append(&mut self.take_stale_backlog(now));
         }
+        unsent.iter().for_each(|submission| self.overtaking.record_removal(submission));
         let in_flight = self.requests.iter_submissions();
         self.next_scan_at = (in_flight.map(Submission::get_deadline))
             .chain(self.chained_queue.find_next_deadline())
             .chain(self.unchained_queue.find_next_deadline())
             .fold(now + SCAN_INTERVAL, Ord::min);
         (unsent, sent)
+    }
+
+    /// If a whole chain has timed out, the oldest queued events would expire in transit too, and
+    /// the newer ones would become as old behind them.
+    fn take_stale_backlog(&mut self, now: Timestamp) -> VecDeque<Submission> {
+        let has_chain =
+            self.requests.range(..).any(|(_, request)| request.get_options().is_chained);
+        if self.timeout_count < 2 || has_chain {
+            return VecDeque::new();
+        }
+        let latest = self.chained_queue.iter().map(Submission::get_deadline).max().unwrap_or(now);
+        let min_deadline = latest.min(now + deadlines::MIN_BACKLOG_LIFETIME);
+        self.chained_queue.take_overdue(min_deadline - Duration::from_nanos(1))
     }
 }
 
