@@ -9,7 +9,8 @@ A cancellation with an ID, which includes every one over FIX, did not execute at
 home shard gives no answer within 1 s, the calls that block the cancellation are [refused](gateway-repeat-crosses-refusal.md), which keeps the call order, and it is sent without a claim.
 
 **Cost.** Its own shard still executes it once. But if the client has also used its ID for a different request in another shard, both can execute, instead of one getting a conflict.
-Each repetition returns its own outcome.
+Each repetition returns its own outcome. So K1 stays closed for orders, replaces, withdrawals and transfers: at most one of those executes for an ID, and no request executes twice.
+The only additional execution is a cancellation, reduction or switch setting that the client asked for.
 
 **Open: orders still wait.** A gateway that cannot reach a shard cannot know whether that shard has executed an ID. So for any ID, at most one of two separated shards may accept it.
 A build that sent all requests without waiting for their claims executed one ID twice in "of two concurrent orders with one ID for two shards, one executes".

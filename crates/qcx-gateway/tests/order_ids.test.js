@@ -222,6 +222,35 @@ test("a revoked shard may have IDs without claims, unless a tag rules that out",
   await waitUntil(async () => (await placeAsk(venue, "ask", 1)).order);
 });
 
+test("an ID stays used when a disaster recovery loses its claim", async (context) => {
+  const venue = await startVenue(context);
+  const runOnNodes = (indexes, command) =>
+    indexes.forEach((index) =>
+      venue.runCommand(`${command} --config qcx-local/nodes/node-${index}/node.toml`),
+    );
+  const homeNodes = [4, 5, 6, 7];
+  await waitUntil(async () => (await placeAsk(venue, "first", 1)).order);
+  venue.runCommand("cluster down");
+  runOnNodes(homeNodes, "backup backups");
+  venue.runCommand("cluster up");
+  await waitUntil(async () => (await placeAsk(venue, "ask", 0)).order);
+  await venue.gateway.sendSignal("SIGKILL");
+  venue.runCommand("cluster down");
+  for (const index of homeNodes)
+    fs.rmSync(venue.getPath(`nodes/node-${index}/data`), { recursive: true });
+  runOnNodes(homeNodes, "restore backups");
+  for (const step of ["join", "approve", "apply"])
+    runOnNodes([...homeNodes, 0, 1, 2, 3], `disaster-recovery ${step} plan.json`);
+  venue.runCommand("cluster up");
+  let other;
+  await stallShard(venue, 0, async () => {
+    other = await venue.addGateway(context, (config) => config.replace("= 10000", "= 3000"));
+    assertIncludes(await placeAsk(other, "ask", 1), { httpStatus: 504 });
+  });
+  await waitUntil(async () => (await placeAsk(other, "new", 1)).order);
+  assertIncludes(await placeAsk(other, "ask", 1), { httpStatus: 409 });
+});
+
 test(
   "known issue: a stalled home shard delays no order of another shard",
   { todo: true },

@@ -107,6 +107,8 @@ pub struct OrderEntry {
     pub(super) index_requests: Vec<mpsc::UnboundedSender<IndexRequest>>,
     /// By shard, the consensus time of an earlier read. All accounts share these reads.
     pub(super) shard_times: Vec<tokio::sync::Mutex<Timestamp>>,
+    /// By shard, as of this process's first read.
+    pub(super) recovery_epochs: Vec<tokio::sync::OnceCell<u64>>,
     pub(super) database: Arc<Database>,
     pub(super) receipts: Receipts,
     pub(super) commits: CommitRounds,

@@ -76,6 +76,7 @@ impl OrderEntry {
         shard: ShardId,
     ) -> Result<(), GatewayError> {
         let (account, feed) = (self.get_account(id), self.get_feed(id, shard));
+        self.record_unrecovered_shard(id, shard).await?;
         let first_index = feed.get_index() + 1;
         let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
         self.accounts[&id].forbidden_shards.send_if_modified(|shards| shards.remove(&shard));

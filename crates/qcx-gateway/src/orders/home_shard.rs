@@ -7,7 +7,8 @@ use super::state::{State, describe_unknown_outcome};
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::{ReceiptId, iter_shards};
 use futures_util::future::{join_all, try_join_all};
-use qcx_protocol::{AccountId, ShardId, Timestamp};
+use qcx_client::ClientError;
+use qcx_protocol::{AccountId, ShardId, Timestamp, compute_recovery_epoch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -49,6 +50,22 @@ impl OrderEntry {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// A disaster recovery can lose a claim and keep its request, which only that request's feed
+    /// then shows. The tags of a recovered shard therefore never replace the read of all feeds.
+    pub(super) async fn record_unrecovered_shard(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> Result<(), ClientError> {
+        let read_epoch = || async {
+            self.sdk.get_markets(shard).await.map(|read| compute_recovery_epoch(read.sequence))
+        };
+        if *self.recovery_epochs[usize::from(shard.0)].get_or_try_init(read_epoch).await? == 0 {
+            self.lock_state(account).unrecovered_shards.insert(shard);
+        }
+        Ok(())
     }
 
     /// Sets the home shard, unless the account is not registered.

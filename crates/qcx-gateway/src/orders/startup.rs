@@ -51,6 +51,7 @@ impl OrderEntry {
             activations,
             index_requests: iter_shards(sdk).map(start_index_reader).collect(),
             shard_times: iter_shards(sdk).map(|_| Default::default()).collect(),
+            recovery_epochs: iter_shards(sdk).map(|_| Default::default()).collect(),
             database,
             receipts,
             commits: Default::default(),

@@ -15,7 +15,7 @@ use crate::values::{OrderId, ReceiptId};
 use qcx_protocol::event::{Action, Event, Order};
 use qcx_protocol::{AccountId, Amount, OrderNumber, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What a client order ID is bound to.
@@ -95,6 +95,8 @@ pub struct State {
     pub store: Store,
     pub open_orders: BTreeMap<OrderId, Box<OrderState>>,
     pub home: Option<HomeShard>,
+    /// The shards that have had no disaster recovery, so that their tags can name `home`.
+    pub unrecovered_shards: BTreeSet<ShardId>,
     pub queues: Queues,
     /// By the shard that records them.
     pub claims: BTreeMap<ShardId, ClaimQueue>,
@@ -130,6 +132,7 @@ impl State {
             store: Store::new(database, account),
             open_orders: BTreeMap::new(),
             home: None,
+            unrecovered_shards: BTreeSet::new(),
             queues: Default::default(),
             claims: Default::default(),
             shared_reads: Default::default(),

@@ -148,8 +148,8 @@ impl<'a> Tracker<'a> {
         if label.source.is_none() && label.import.is_none() {
             return;
         }
-        if metadata.ends_with(HOME_SHARD_SUFFIX) {
-            let shard = self.update.receipt_id.shard;
+        let shard = self.update.receipt_id.shard;
+        if metadata.ends_with(HOME_SHARD_SUFFIX) && self.state.unrecovered_shards.contains(&shard) {
             self.state.set_home_shard(HomeShard { shard, has_all_ids: true });
         }
     }
