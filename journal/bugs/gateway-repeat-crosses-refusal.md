@@ -15,11 +15,15 @@ but only after a Pending report and only on that gateway.
 
 **Fix.** Before `not_executed`, `overloaded` or `unknown_order`, the gateway writes a tag with the request's ID into the request's shard, or into the
 home shard if the target is unknown. The shard skips an event with that ID whose sender had not read the tag. A sender that has read it refuses the attempts
-that it received earlier, or all attempts if the tag names FIX. So either the request precedes the record, and the answer is its outcome, or no covered attempt
+that it received earlier, or every request with that ID if the tag names FIX. So either the request precedes the record, and the answer is its outcome, or no covered attempt
 executes. A gateway relies on a record that is not final only if it follows a read that began after the call. The window of 2 s is removed, and `not_executed` no longer waits for the deadline.
 A mass cancel of all pairs has no record, and reports these refusals as unknown.
 
 A REST or WebSocket attempt that a gateway reads after the record cannot be told from a deliberate retry. It can execute, and its own answer says so.
+
+**Open.** A rejection for invalid input, an unknown pair or a missing permission has no record. If the pair is listed or the permission granted before a crossing repetition arrives, that executes.
+A key without the permission cannot write a record at all. For the others, a record would use up the ID at every typing error, and was not built.
+The test is "known issue: a FIX order for an unknown pair stays rejected".
 
 **Cost.** Such a refusal takes one more round trip and one event. A FIX client needs a new ClOrdID after it, and the gateway keeps that ID forever.
 If the shard accepts no record, a FIX request stays Pending.

@@ -317,8 +317,22 @@ test("an order that FIX reports as Expired executes on no gateway", async (conte
       assertIncludes(answer, { error: { code: "not_executed" } });
     }
   }
+  assertIncludes(await venue.placeOrder(pairs[0], "sell", "101", "1"), { httpStatus: 503 });
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
 });
+
+test(
+  "known issue: a FIX order for an unknown pair stays rejected",
+  { todo: true },
+  async (context) => {
+    const venue = await Venue.start(context);
+    const [client, order] = [new FixClient(venue), "11=ask|55=BTC-ETH|54=2|40=2|44=100|38=1"];
+    await client.assertLogon("141=Y", "35=A");
+    await client.assertExchange("D", order, "150=8");
+    venue.runCommand("admin list-pair BTC ETH --shard 0 --tick-size 0.01 --lot-size 0.01");
+    await client.assertExchange("D", order, "150=8");
+  },
+);
 
 test("a timed-out change of a filled order is reported as pending", async (context) => {
   const direct = await Venue.start(context);

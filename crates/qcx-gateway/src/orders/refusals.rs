@@ -31,7 +31,7 @@ pub struct RefusalRecord {
     pub fingerprint: u64,
 }
 
-/// A FIX report names a request and not an attempt, so its refusal also covers all later attempts.
+/// A FIX report names an ID and not an attempt, so its refusal covers every later use of that ID.
 fn has_final_refusals(source: &Source) -> bool {
     source.protocol == Protocol::Fix
 }
@@ -63,7 +63,7 @@ impl State {
         Ok(self.store.get(Key::FinalRefusals(self.account, id))?.unwrap_or_default())
     }
 
-    /// Returns the shards of the request's final records, and of those applied since `min_time`.
+    /// Returns the shards of the ID's final records, and of those applied since `min_time`.
     fn list_refusal_shards(
         &mut self,
         call: &Call,
@@ -73,8 +73,10 @@ impl State {
         let mut records = self.list_final_refusals(id)?;
         let recent = self.queues.recent_refusals.get(id).into_iter().flatten();
         let recent = recent.filter(|(time, _)| min_time.is_some_and(|min_time| *time >= min_time));
-        records.extend(recent.map(|(_, record)| record));
-        records.retain(|record| call.request.command.has_fingerprint(record.fingerprint));
+        let recent = recent.map(|(_, record)| record);
+        records.extend(
+            recent.filter(|record| call.request.command.has_fingerprint(record.fingerprint)),
+        );
         Ok(records.iter().map(|record| record.shard).collect())
     }
 
