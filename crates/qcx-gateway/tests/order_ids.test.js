@@ -245,7 +245,7 @@ test("an ID stays used when a disaster recovery loses its claim", async (context
   let other;
   await stallShard(venue, 0, async () => {
     other = await venue.addGateway(context, (config) => config.replace("= 10000", "= 3000"));
-    assertIncludes(await placeAsk(other, "ask", 1), { httpStatus: 504 });
+    assert.match(`${(await placeAsk(other, "ask", 1)).error?.code}`, /^(not_executed|unknown)$/);
   });
   await waitUntil(async () => (await placeAsk(other, "new", 1)).order);
   assertIncludes(await placeAsk(other, "ask", 1), { httpStatus: 409 });
