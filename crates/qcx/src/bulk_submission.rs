@@ -2,14 +2,14 @@
 
 use crate::describe::{describe_event, describe_origin, get_variant_name};
 use crate::failure::{Failure, FailureKind};
-use crate::owner_check::OwnerCheck;
+use crate::owner_check::{OwnerCheck, fetch_registration};
 use crate::report::Report;
 use crate::session::Session;
 use crate::submission::{Submission, is_same_command};
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
-use qcx_client::{ClientError, Execution, ReadTimeout, Wait};
+use qcx_client::{ClientError, Execution, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::{AccountId, OrderNumber, ShardId};
@@ -55,10 +55,10 @@ pub fn execute_submissions(
         }))
     };
     let first_results = join_all(shards.keys().map(async |shard| {
-        match is_registering_replacement(&submissions[0], *shard).await {
+        match is_registering_replacement(session, &submissions[0], *shard).await {
             Ok(true) => None,
             Ok(false) => Some(execute_shard(shard).await),
-            Err(error) => Some(skip_shard(shard, FailureKind::Unavailable, &error.to_string())),
+            Err(error) => Some(skip_shard(shard, FailureKind::UnknownOutcome, &error.to_string())),
         }
     }))
     .wait();
@@ -85,16 +85,14 @@ pub fn execute_submissions(
 /// Whether `submission` is a `SetOwnerKey` and `shard` lacks its account. Only a shard that has the
 /// account can tell whether a later registration has superseded the event.
 async fn is_registering_replacement(
+    session: &Session,
     submission: &Submission,
     shard: ShardId,
-) -> Result<bool, ReadTimeout> {
+) -> Result<bool, ClientError> {
     if !matches!(submission.event.action.get_untagged(), Action::SetOwnerKey { .. }) {
         return Ok(false);
     }
-    match submission.account.get_controls(shard).await {
-        Err(ClientError::ReadTimeout(cause)) => Err(cause),
-        result => Ok(result.is_ok_and(|controls| controls.value.owner_key.is_none())),
-    }
+    Ok(!fetch_registration(session, shard, submission.account.id()).await?)
 }
 
 fn describe_failure(session: &Session, submission: &Submission, failure: Failure) -> Report {
@@ -125,7 +123,13 @@ async fn execute_sequence(
                         let id = OrderNumber(sequence[0].event.number.0.saturating_add(index));
                         check_consecutive_id(submission, id).await?;
                     }
-                    submission.send_event().await
+                    submission.send_event().await.map_err(|failure| match failure {
+                        // Without the shard's proof, an earlier run may have executed the event.
+                        Failure { kind: FailureKind::Unavailable, id: None, .. } => {
+                            Failure { kind: FailureKind::UnknownOutcome, ..failure }
+                        }
+                        _ => failure,
+                    })
                 }
                 .await
             }

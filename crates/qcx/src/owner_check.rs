@@ -5,7 +5,7 @@ use crate::session::Session;
 use crate::submission::Submission;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use qcx_client::Wait;
+use qcx_client::{ClientError, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::query::{Query, QueryResult};
 use qcx_protocol::{AccountId, PublicKey, ShardId};
@@ -69,6 +69,16 @@ impl OwnerCheck {
         }
         Ok(())
     }
+}
+
+/// Returns whether `shard` has `account`. This needs no key.
+pub async fn fetch_registration(
+    session: &Session,
+    shard: ShardId,
+    account: AccountId,
+) -> Result<bool, ClientError> {
+    let answer = session.client.read_state(shard, Query::Registrations(vec![account])).await?;
+    Ok(answer.value == QueryResult::Registrations(vec![true]))
 }
 
 async fn fetch_owner_keys(

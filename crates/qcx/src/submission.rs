@@ -148,14 +148,6 @@ pub struct Submission {
 /// repeated.
 pub fn is_same_command(executed: &Action, submitted: &Action) -> bool {
     use Action::*;
-    if let (
-        ChangeTickSize { successor, tick_size, .. },
-        ChangeTickSize { pair, tick_size: submitted_size, .. },
-    ) = (executed, submitted)
-        && (successor, tick_size) == (pair, submitted_size)
-    {
-        return true;
-    }
     let [executed, submitted] = [executed, submitted.get_untagged()].map(|action| {
         let mut action = action.clone();
         match &mut action {
@@ -170,6 +162,50 @@ pub fn is_same_command(executed: &Action, submitted: &Action) -> bool {
         action
     });
     executed == submitted
+}
+
+/// Whether one `set-rules` or `set-tick-size` command gives both actions, at different times.
+fn is_same_pair_change(
+    session: &Session,
+    shard: ShardId,
+    executed: &Action,
+    submitted: &Action,
+) -> bool {
+    use Action::{ChangeTickSize, SetRules};
+    let is_same_name = |first: PairId, second: PairId| {
+        let directory = session.client.get_directory();
+        let get_name = |pair| directory.get_pair(shard, pair).map(|listing| &listing.name);
+        first == second || get_name(first).is_some_and(|name| Some(name) == get_name(second))
+    };
+    match (executed, submitted.get_untagged()) {
+        (
+            ChangeTickSize { successor, tick_size, .. },
+            ChangeTickSize { pair, tick_size: submitted_size, .. },
+        ) => tick_size == submitted_size && is_same_name(*successor, *pair),
+        (
+            SetRules { pair: first_pair, rules: first, expected_rules: Some(first_base) },
+            SetRules { pair, rules: second, expected_rules: Some(second_base) },
+        ) => {
+            // A command copies the rules that it does not set.
+            macro_rules! compare_fields {
+                ($($field:ident),*) => {
+                    $((first.$field == second.$field
+                        || (first.$field, second.$field)
+                            == (first_base.$field, second_base.$field)))&&*
+                };
+            }
+            is_same_name(*first_pair, *pair)
+                && compare_fields!(
+                    status,
+                    maker_fee_ppm,
+                    taker_fee_ppm,
+                    price_band,
+                    min_notional,
+                    max_open_orders
+                )
+        }
+        _ => false,
+    }
 }
 
 impl Submission {
@@ -214,8 +250,10 @@ impl Submission {
         has_other_bot: bool,
     ) -> Report {
         let mut report = describe_receipt(session, execution);
-        let is_conflict =
-            has_other_bot || !is_same_command(&execution.event().action, &self.event.action);
+        let (executed, submitted) = (&execution.event().action, &self.event.action);
+        let is_conflict = has_other_bot
+            || !(is_same_command(executed, submitted)
+                || is_same_pair_change(session, self.shard, executed, submitted));
         report.json["is_resubmission"] = json!(execution.is_resubmission || is_conflict);
         report.json["is_id_conflict"] = json!(is_conflict);
         if is_conflict {

@@ -1,5 +1,6 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
+use crate::owner_check::fetch_registration;
 use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
@@ -9,7 +10,6 @@ use qcx_client::{Account, Wait};
 use qcx_protocol::condition::Condition;
 use qcx_protocol::controls::AccountControls;
 use qcx_protocol::event::Action;
-use qcx_protocol::query::{Query, QueryResult};
 use qcx_protocol::{AccountId, Amount, PublicKey, Timestamp};
 use serde_json::json;
 
@@ -76,11 +76,9 @@ struct TargetArguments {
 
 /// Returns at the first shard that has `account`, so that an unavailable one delays no replacement.
 fn has_known_registration(session: &Session, account: AccountId) -> bool {
-    let reads = session.list_shards().into_iter().map(async |shard| {
-        let answer = session.client.read_state(shard, Query::Registrations(vec![account])).await;
-        answer.is_ok_and(|answer| answer.value == QueryResult::Registrations(vec![true]))
-    });
-    FuturesUnordered::from_iter(reads).any(std::future::ready).wait()
+    let reads =
+        session.list_shards().into_iter().map(|shard| fetch_registration(session, shard, account));
+    FuturesUnordered::from_iter(reads).any(async |result| matches!(result, Ok(true))).wait()
 }
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {

@@ -54,7 +54,7 @@ fn owner_key_registers_no_account_while_another_shard_is_unavailable() {
     let command = format!("account set-owner-key {} -a 7", workspace.generate_key("stale.key"));
     let replacement = approve_proposal(&workspace, &command, "owner.json", &CUSTODIANS);
     crate::repetitions::kill_second_shard(&mut workspace);
-    workspace.run_expecting(&format!("{replacement} --timeout 2s"), 6);
+    workspace.run_expecting(&format!("{replacement} --timeout 2s"), 4);
     let status = format!("account status -a 7 --shard 0 --key {}", CUSTODIANS[0]);
     workspace.assert_result(&status, json!({"shards": [{"owner_key": null}]}));
 }

@@ -127,3 +127,35 @@ fn command_during_a_stall_uses_the_current_listing() {
     output.assert_next(json!({"is_id_conflict": false}));
     workspace.assert_result("orders -a 1", json!({"open_orders": []}));
 }
+
+#[test]
+fn repeated_pair_change_does_not_depend_on_later_changes() {
+    let workspace = Workspace::start_cluster();
+    for (command, later_command) in [
+        ("set-rules BTC-USD --status halted --id 1", "set-rules BTC-USD --taker-fee-ppm 5"),
+        ("set-tick-size BTC-USD 0.5 --id 2", "set-tick-size BTC-USD 2"),
+        ("set-rules BTC-USD --status open --id 3", "set-tick-size BTC-USD 4"),
+    ] {
+        assert_same_outcome(&workspace, &format!("admin {command}"), || {
+            workspace.run_command(&format!("admin {later_command}"));
+        });
+    }
+    workspace.run_expecting("admin set-rules BTC-USD --status halted --maker-fee-ppm 1 --id 1", 7);
+    workspace.run_expecting("admin set-tick-size BTC-USD 8 --id 2", 7);
+}
+
+#[test]
+fn executed_control_is_not_denied_while_a_shard_is_unavailable() {
+    use crate::controls::{CUSTODIANS, approve_proposal};
+    let mut workspace = start_separate_shards();
+    let replacement = format!("account set-owner-key {} -a 1", workspace.generate_key("new.key"));
+    let submissions = [(&replacement[..], "owner.json"), ("account freeze -a 1", "freeze.json")]
+        .map(|(command, name)| approve_proposal(&workspace, command, name, &CUSTODIANS));
+    for submission in &submissions {
+        workspace.run_command(submission);
+    }
+    kill_second_shard(&mut workspace);
+    for submission in submissions {
+        workspace.run_expecting(&format!("{submission} --timeout 2s"), 4);
+    }
+}
