@@ -54,7 +54,11 @@ impl Account {
                 debit.is_resubmission = true;
                 debit
             }
-            Ok(None) | Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
+            // Such a key could not fetch the debit again to complete an interrupted transfer.
+            Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
+                return Err(ClientError::MissingReadScope(source));
+            }
+            Ok(None) => {
                 account.check_destination(&transfer).await?;
                 held_debit.send_event().await?
             }

@@ -12,13 +12,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Commands between two polls, so that a busy caller does not starve the sockets.
 const MAX_COMMANDS_PER_POLL: usize = 4096;
 /// The worker calls the application's wakers and `tracing` subscriber, which can wait for a lock
 /// that the dropping thread holds. After this timeout the thread is detached.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the core reads a feed with one of its subscribers' keys.
+const KEY_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
 
 type Command = Box<dyn FnOnce(&mut Worker) + Send>;
 pub(super) type Reply<T> = oneshot::Sender<Result<T, ClientError>>;
@@ -121,7 +123,7 @@ impl Worker {
         commands: &Receiver<Command>,
         is_notified: &AtomicBool,
     ) -> io::Result<()> {
-        let mut events = Vec::new();
+        let (mut events, mut rotated_at) = (Vec::new(), Instant::now());
         loop {
             is_notified.swap(false, Ordering::AcqRel);
             let mut command_count = 0;
@@ -130,11 +132,15 @@ impl Worker {
                 command_count += 1;
             }
             let can_sleep = self.stop_sender.is_none() && command_count < MAX_COMMANDS_PER_POLL;
-            let timeout = if can_sleep { Duration::from_secs(60) } else { Duration::ZERO };
+            let timeout = if can_sleep { KEY_ROTATION_INTERVAL } else { Duration::ZERO };
             self.driver.poll(timeout, |_, event| events.push(event))?;
             events.drain(..).for_each(|event| self.dispatch_event(event));
             self.publish_announced_feeds();
             self.dispatch_update_results();
+            if rotated_at.elapsed() >= KEY_ROTATION_INTERVAL {
+                rotated_at = Instant::now();
+                self.rotate_feed_keys();
+            }
             if self.stop_sender.is_some() {
                 return Ok(());
             }
@@ -256,6 +262,20 @@ impl Worker {
     pub fn add_subscriber(&mut self, feed: FeedId, subscriber: Subscriber) {
         self.subscribers.entry(feed).or_default().push(subscriber);
         self.update_subscription(feed);
+    }
+
+    /// The core checks only the first subscriber's key, so each key must be first in turn.
+    fn rotate_feed_keys(&mut self) {
+        let get_key = |subscriber: &Subscriber| subscriber.origin.map(|origin| origin.key);
+        let feeds = self.subscribers.iter_mut().filter_map(|(&feed, subscribers)| {
+            let key = get_key(subscribers.first()?);
+            subscribers
+                .sort_by_key(|subscriber| (subscriber.next_index, get_key(subscriber) == key));
+            (get_key(&subscribers[0]) != key).then_some(feed)
+        });
+        for feed in Vec::from_iter(feeds) {
+            self.update_subscription(feed);
+        }
     }
 
     /// Makes the core follow the subscriber that is furthest behind.

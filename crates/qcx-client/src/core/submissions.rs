@@ -142,8 +142,11 @@ impl Submissions {
         let is_refusing = context.now < self.refusing_until;
         let mut drafts = Vec::with_capacity(self.flush_queue.len());
         let mut flush_queue = std::mem::take(&mut self.flush_queue);
-        drafts.extend(flush_queue.drain(..).filter_map(|space| {
-            let end_id = self.get_linked_pipeline(space).and_then(Pipeline::find_first_ordered_id);
+        // A draft's submissions are outside their pipeline until it is sent, so these come first.
+        let end_ids: SmallVec<[_; PREFETCH_COUNT]> = (flush_queue.iter())
+            .map(|&space| self.get_linked_pipeline(space).and_then(Pipeline::find_first_ordered_id))
+            .collect();
+        drafts.extend(flush_queue.drain(..).zip(end_ids).filter_map(|(space, end_id)| {
             let pipeline = self.pipelines.get_mut(&space)?;
             pipeline.is_flush_scheduled = false;
             let (request, submissions) = pipeline.draft_request(context, space, end_id)?;

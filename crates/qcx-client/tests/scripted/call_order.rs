@@ -59,6 +59,23 @@ fn chain_across_authorizers_keeps_call_order_after_a_lost_request() {
 }
 
 #[test]
+fn events_of_one_flush_keep_call_order_across_authorizers() {
+    let action = Action::RevokeKey { key: derive_test_key("api", 0).public_key() };
+    let key_change = Event { number: OrderNumber(2), action };
+    for events in [[create_buy(1), key_change.clone()], [key_change, create_buy(1)]] {
+        let config = ClientConfig { chains_across_authorizers: true, ..Default::default() };
+        let mut venue = Venue::with_config(config);
+        venue.update_replicas(|replica| replica.is_censoring = true);
+        let ids = events.map(|event| venue.submit_event(event));
+        venue.run_milliseconds(100);
+        assert_eq!(venue.core.statistics().signed_request_count, 1);
+        venue.update_replicas(|replica| replica.is_censoring = false);
+        venue.run_milliseconds(4000);
+        assert!(ids.map(|id| venue.get_execution(id).sequence()).is_sorted());
+    }
+}
+
+#[test]
 #[should_panic(expected = "the successor executed first")]
 fn known_issue_number_that_another_client_uses_releases_its_successor() {
     let mut venue = Venue::new();

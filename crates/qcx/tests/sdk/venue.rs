@@ -182,13 +182,49 @@ fn transfer_to_an_unregistered_shard_is_never_denied_after_its_debit() {
 
 #[test]
 fn key_that_cannot_check_the_destination_debits_nothing() {
+    assert_transfer_refused(Scopes::ALL, None);
+}
+
+#[test]
+fn key_that_cannot_read_the_source_debits_nothing() {
+    assert_transfer_refused(Scopes { withdraw: true, ..Scopes::default() }, Some(Scopes::ALL));
+}
+
+fn assert_transfer_refused(source_scopes: Scopes, destination_scopes: Option<Scopes>) {
     let fixture = Fixture::start();
     let (source, destination, amount) = (ShardId(0), ShardId(1), Amount::from_integer(100));
-    let (key, scopes) = (derive_test_key("api", 0), Scopes { withdraw: true, ..Scopes::default() });
-    fixture.taker.set_api_key(source, key.public_key(), scopes).wait().unwrap();
+    let key = derive_test_key("api", 0);
+    fixture.taker.set_api_key(source, key.public_key(), source_scopes).wait().unwrap();
+    if let Some(scopes) = destination_scopes {
+        let registration =
+            Action::Register { owner_key: derive_test_key("account", 2).public_key() };
+        fixture.execute_approved(fixture.taker.id(), destination, vec![registration]);
+        fixture.taker.set_api_key(destination, key.public_key(), scopes).wait().unwrap();
+    }
     let transfer = Transfer { number: OrderNumber(1), source, destination, asset: USD, amount };
     let delegate = fixture.client.open_account(fixture.taker.id(), key);
     let error = delegate.transfer_escrow(transfer).wait().unwrap_err();
     assert!(!error.is_outcome_unknown(), "{error}");
     assert_eq!(get_available_usd(&fixture.taker, source), Amount::from_integer(INITIAL_BALANCE));
+}
+
+#[test]
+fn revoked_key_loses_a_feed_that_it_shares_with_the_owner() {
+    let fixture = Fixture::start();
+    let (owner, shard, key) = (&fixture.maker, fixture.pair.shard, derive_test_key("api", 0));
+    owner.set_api_key(shard, key.public_key(), Scopes::ALL).wait().unwrap();
+    let delegate = fixture.client.open_account(owner.id(), key.clone());
+    let [mut owner_feed, mut delegate_feed] =
+        [owner, &delegate].map(|account| account.subscribe_feed(shard, Some(1)).wait().unwrap());
+    owner.submit_action(shard, Action::RevokeKey { key: key.public_key() }).wait().unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        sender.send(
+            std::iter::repeat_with(|| delegate_feed.next_update().wait()).find_map(Result::err),
+        )
+    });
+    let error = receiver.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+    assert!(matches!(error, Some(ClientError::Query(_))), "{error:?}");
+    let order = fixture.place_order(owner, Side::Buy, "5", "1").wait().unwrap();
+    while owner_feed.next_update().wait().unwrap().update != order.update().update {}
 }

@@ -1,0 +1,11 @@
+# A revoked key's feed continued beside the owner's
+
+**Found** by a model-run test of the clients. One client had opened the feed with both keys.
+
+**Cause.** The subscribers of a feed share one subscription, which checked only the first one's key.
+
+**Fix.** The subscription changes to the next key about every 5 s.
+
+**Cost.** Three lookups at each change, only for a feed with several keys. The notice takes one such interval per key.
+
+**Test.** `revoked_key_loses_a_feed_that_it_shares_with_the_owner`.
