@@ -42,7 +42,7 @@ so that its peers can complete it; no test reaches that case. Writing every fetc
 ## Adversary seeds that did not finish
 
 Seeds 9400025 and 9400052 are only long: their 40 strategies passed in 78 and 106 s. In seed 9400007, shard time steps back by an hour, and a denial
-rightly waits that long for an expiry, while `frame-leader` keeps signing requests. The simulator now pauses the nodes until 20 s before the unchanged deadline.
+rightly waits that long for an expiry, while `frame-leader` keeps signing requests. Pausing the nodes meanwhile [weakened the check](bugs/k18-unfinished-adversary-seeds.md).
 
 A profile of that seed also showed a fault of the product. Two thirds of the time went to the checker's copies of the write-ahead log, which never shrank.
 A pooled request retained its record and all later ones until it expired. A replica now writes such a request again after 4,096 records.

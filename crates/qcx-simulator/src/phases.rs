@@ -116,15 +116,7 @@ impl Simulation {
             })
         };
         if !self.run_until(COMPLETION_TIMEOUT, is_idle)? {
-            let timeout = self.compute_denial_timeout();
-            if self.adversary.is_some() && timeout > 2 * COMPLETION_TIMEOUT {
-                // An hour of an adversary's requests would take many hours to simulate.
-                for node in 0..self.nodes.len() {
-                    let pause = Fault::Pause { node, is_clock_frozen: false };
-                    self.inject_fault(pause, timeout - COMPLETION_TIMEOUT);
-                }
-            }
-            self.run_until(timeout, is_idle)?;
+            self.run_until(self.compute_denial_timeout(), is_idle)?;
         }
         for (index, client) in self.clients.iter().enumerate() {
             let submission = client.submissions.iter().find(|record| record.result.is_none());

@@ -256,11 +256,8 @@ fn each_connection_receives_one_message_with_exactly_its_leaves() {
 }
 
 /// Account 1 rests 2,560 sells and sends `fok_count` buys, each of which reads them all and fails.
-/// The shard has rules version 2, under which no depth index shortens the scans.
 fn send_scanning_batch(harness: &mut FrontendHarness, fok_count: usize) {
-    let venue = &mut TestVenue::new(1, 1);
-    Arc::make_mut(&mut venue.genesis).format_version = 2;
-    venue.committee = Committee::from_genesis(&venue.genesis);
+    let venue = &harness.venue;
     let mut state = GroupState::new(&venue.genesis, GROUP);
     let sell = create_order(0, Side::Sell, 100);
     let fok = event::Order { side: Side::Buy, time_in_force: event::TimeInForce::Fok, ..sell };
@@ -282,11 +279,28 @@ fn send_scanning_batch(harness: &mut FrontendHarness, fok_count: usize) {
     harness.send_notice(0, FrontendNotice::Batch(batch, signature));
 }
 
+/// With a depth index, each scan after the first 262,144 work units costs 64.
 #[test]
 fn rejected_scans_suspend_only_their_senders_orders() {
+    check_scan_suspension(|harness| send_scanning_batch(harness, 12_000));
+}
+
+#[test]
+fn rejected_scans_of_rules_version_2_suspend_only_their_senders_orders() {
+    check_scan_suspension(|harness| {
+        let mut venue = TestVenue::new(1, 1);
+        Arc::make_mut(&mut venue.genesis).format_version = 2;
+        venue.committee = Committee::from_genesis(&venue.genesis);
+        let original_venue = std::mem::replace(&mut harness.venue, venue);
+        send_scanning_batch(harness, 400);
+        harness.venue = original_venue;
+    });
+}
+
+fn check_scan_suspension(send_batch: impl FnOnce(&mut FrontendHarness)) {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let [sender, other] = [1, 2].map(|account| harness.connect_registered_account(account));
-    send_scanning_batch(&mut harness, 400);
+    send_batch(&mut harness);
     assert_eq!(
         harness.submit_action(sender, 0, 1, create_place()),
         Err(message::RefusalCause::RateLimited)
