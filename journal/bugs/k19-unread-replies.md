@@ -16,6 +16,9 @@ We ran that case on a machine with a load average of 150, the fix in the optimiz
 | 0.2.0 | 640, 820 | 2,165, 2,505 |
 | with the windows | 348, 878, 453 | 1,792, 1,588, 1,826 |
 
-**Cost.** A connection that does not read still holds the window and the replies that were in progress: four of 1 MiB for local lookups, and up to 32 for forwarded ones.
+A second cause was the kernel. It accepted 3.9 MB from a socket whose client did not read, so the windows opened until the node had computed and encrypted that much for each connection.
+Client sockets now set `TCP_NOTSENT_LOWAT` to 128 KiB.
 
-**Tests.** `lookups_of_a_client_that_does_not_read_fill_no_buffer`, `lookups_are_answered_only_as_fast_as_their_replies_are_written` and `reads_wait_while_their_connection_has_unwritten_replies`.
+**Cost.** A slow reader reaches the node's limit on unsent output up to 4 MiB earlier. A connection that does not read still holds the window and the replies that were in progress: four of 1 MiB for local lookups, and up to 32 for forwarded ones.
+
+**Tests.** `socket_of_a_client_that_does_not_read_accepts_few_bytes`, `lookups_of_a_client_that_does_not_read_fill_no_buffer`, `lookups_are_answered_only_as_fast_as_their_replies_are_written` and `reads_wait_while_their_connection_has_unwritten_replies`.

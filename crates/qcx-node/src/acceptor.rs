@@ -104,6 +104,15 @@ pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeErro
     bind().map_err(|cause| NodeError::Listen { address, cause })
 }
 
+/// Accepted sockets inherit the limit. Without it, the kernel takes 4 MiB for each client that does
+/// not read, and the node computes and encrypts all of it.
+pub(crate) fn bind_client_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
+    let listener = bind_listener(address)?;
+    socket2::SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
+    Ok(listener)
+}
+
 pub(crate) fn run_acceptor(
     shared: &Shared,
     mut listener: TcpListener,
@@ -251,5 +260,24 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
             self.next_warning_at = now + Duration::from_secs(1);
             tracing::warn!(listener, %address, %error, "handshake failed");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+
+    #[test]
+    fn socket_of_a_client_that_does_not_read_accepts_few_bytes() {
+        let listener = bind_client_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = std::net::TcpListener::from(listener);
+        listener.set_nonblocking(false).unwrap();
+        let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket2::SockRef::from(&client).set_recv_buffer_size(64 << 10).unwrap();
+        let mut socket = listener.accept().unwrap().0;
+        socket.set_nonblocking(true).unwrap();
+        let byte_count: usize = std::iter::from_fn(|| socket.write(&[0; 1 << 16]).ok()).sum();
+        assert!(byte_count < 512 << 10, "the kernel accepted {byte_count} bytes");
     }
 }

@@ -3,6 +3,7 @@
 use crate::NodeError;
 use crate::scheduling::Priority;
 use mio::Waker;
+use rustix::thread::{Pid, gettid};
 use std::any::Any;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::AtomicBool;
@@ -20,6 +21,7 @@ pub(crate) struct Lifecycle {
 #[derive(Default)]
 struct LifecycleState {
     threads: Vec<JoinHandle<()>>,
+    thread_ids: Vec<Pid>,
     stop_callbacks: Vec<Box<dyn FnOnce() + Send>>,
     first_error: Option<NodeError>,
 }
@@ -34,6 +36,7 @@ impl Lifecycle {
     ) -> Result<(), NodeError> {
         let lifecycle = self.clone();
         let thread = thread::Builder::new().name(name.clone()).spawn(move || {
+            lifecycle.lock_state().thread_ids.push(gettid());
             if let Err(error) = priority.apply_to_current_thread() {
                 tracing::warn!(%error, "cannot set the thread's scheduling policy");
             }
@@ -79,6 +82,10 @@ impl Lifecycle {
         self.is_stopped.store(true, SeqCst);
         let callbacks = std::mem::take(&mut self.lock_state().stop_callbacks);
         callbacks.into_iter().for_each(|callback| callback());
+    }
+
+    pub fn list_thread_ids(&self) -> Vec<Pid> {
+        self.lock_state().thread_ids.clone()
     }
 
     pub fn take_threads(&self) -> Vec<JoinHandle<()>> {

@@ -18,6 +18,8 @@ use qcx_protocol::{GroupId, OperatorId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_PEER_FRAME_BYTES: usize = 256 * 1024 * 1024;
+/// No stage uses more items of one message. Freeing this many takes a few milliseconds.
+pub(crate) const MAX_PEER_MESSAGE_ITEMS: usize = 1 << 17;
 
 /// Each lane has its own connections and thread, so a large transfer never delays a vote. The
 /// history and checkpoint stages send on `Bulk`.
@@ -166,6 +168,21 @@ impl PeerMessage {
     /// Such a message always fits in the consensus lane.
     pub fn has_clock_sample(&self) -> bool {
         matches!(self, Self::Ordering(OrderingMessage::Heartbeat(_) | OrderingMessage::Segment(_)))
+    }
+
+    /// Whether a stage can use the message. The driver checks a large one on a background thread,
+    /// so that no stage spends its time on freeing it.
+    pub fn is_within_limits(&self, sender: OperatorId) -> bool {
+        let item_count = match self {
+            Self::Ordering(message) => return message.is_within_limits(sender),
+            Self::Execution(ExecutionMessage::Headers(headers)) => headers.len(),
+            Self::Execution(ExecutionMessage::Attestations(digests)) => digests.len(),
+            Self::History(HistoryMessage::Batches { records, .. }) => records.len(),
+            Self::History(HistoryMessage::Headers { headers, .. }) => headers.len(),
+            Self::Checkpoint(CheckpointMessage::Offers(offers)) => offers.len(),
+            Self::Execution(_) | Self::History(_) | Self::Checkpoint(_) => 1,
+        };
+        item_count <= MAX_PEER_MESSAGE_ITEMS
     }
 
     pub fn into_input(self, sender: OperatorId) -> ReplicaInput {

@@ -15,6 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use prometheus::{TEXT_FORMAT, TextEncoder};
 use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::AbortHandle;
 
@@ -35,7 +36,11 @@ pub(crate) fn run_status_server(
     let stop_signal = Arc::new(Notify::new());
     let stop_sender = stop_signal.clone();
     shared.lifecycle.call_on_stop(move || stop_sender.notify_one());
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(1).thread_keep_alive(Duration::MAX);
+    builder.build()?.block_on(async {
+        // Starts the report thread. On a saturated machine, that takes longer than a report.
+        tokio::task::spawn_blocking(|| {});
         let listener = tokio::net::TcpListener::from_std(listener)?;
         tokio::spawn(serve_connections(listener, router));
         stop_signal.notified().await;

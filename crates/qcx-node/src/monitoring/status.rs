@@ -151,7 +151,9 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
 pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
     let process = Process::myself().ok();
     let process_stat = process.as_ref().and_then(|process| process.stat().ok());
-    let tasks = process.iter().flat_map(Process::tasks).flatten().flatten();
+    // A program that embeds the node can have thousands of other threads.
+    let tasks = (shared.lifecycle.list_thread_ids().into_iter())
+        .filter_map(|id| process.as_ref()?.task_from_tid(id.as_raw_pid()).ok());
     let threads = (tasks.flat_map(|task| task.stat()))
         .map(|stat| ThreadStatus { cpu_seconds: compute_cpu_seconds(&stat), name: stat.comm });
     let identity = &shared.identity;

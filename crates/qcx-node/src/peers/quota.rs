@@ -38,6 +38,14 @@ impl QueueQuota {
 }
 
 impl QuotaCharge<'_> {
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn count_dropped_message(self) {
+        self.quota.dropped_count.inc();
+    }
+
     /// `None` means that the message must be dropped. One message may cross the limit.
     pub fn acquire_permit(self) -> Option<QuotaPermit> {
         let QueueQuota { queued_bytes, max_queued_bytes, dropped_count } = self.quota;

@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Only turns a hang into a failure.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -30,16 +31,17 @@ pub fn fetch_endpoint(address: SocketAddr, path: &str) -> std::io::Result<String
     qcx_cluster::fetch_endpoint(&address.to_string(), path)
 }
 
-/// A report lists the threads of all concurrent tests, which can take longer than one request's timeout.
-pub fn fetch_report(address: SocketAddr, path: &str) -> String {
-    let started_at = Instant::now();
-    loop {
-        match fetch_endpoint(address, path) {
-            Err(error)
-                if error.to_string().contains("timeout") && started_at.elapsed() < TIMEOUT => {}
-            result => return result.unwrap(),
-        }
+/// Blocks while four other tests have clusters. Nodes in one process share the kernel's locks for
+/// memory maps and descriptors, so dozens that start at once stall one another for seconds.
+fn acquire_test_permit() {
+    static PERMITS: Semaphore = Semaphore::const_new(4);
+    thread_local! {
+        static PERMIT: SemaphorePermit<'static> = {
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            runtime.block_on(PERMITS.acquire()).unwrap()
+        };
     }
+    PERMIT.with(|_| {});
 }
 
 pub struct TestCluster {
@@ -53,6 +55,7 @@ pub struct TestCluster {
 impl TestCluster {
     /// Writes the files, but neither initializes nor starts a node.
     pub fn create() -> Self {
+        acquire_test_permit();
         let _ = tracing_subscriber::fmt().with_test_writer().with_thread_names(true).try_init();
         let (directory, ports) = (TempDir::new().unwrap(), reserve_ports(12).unwrap());
         let genesis = Genesis { checkpoint_interval: 2_000, ..create_test_genesis(2, 2) };
@@ -128,7 +131,7 @@ impl TestCluster {
 
     /// Sums the node's series that start with `prefix`.
     pub fn sum_metric(&self, index: usize, prefix: &str) -> f64 {
-        let text = fetch_report(self.configs[index].status_listen_address, "/metrics");
+        let text = fetch_endpoint(self.configs[index].status_listen_address, "/metrics").unwrap();
         let lines = text.lines().filter(|line| line.starts_with(prefix));
         let values = lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap());
         values.reduce(|sum, value| sum + value).expect("the metric exists")

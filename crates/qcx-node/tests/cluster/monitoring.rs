@@ -1,6 +1,6 @@
 //! The HTTP endpoints, and the alert rules against a real Prometheus.
 
-use crate::fixture::{TIMEOUT, TestCluster, Trader, fetch_endpoint, fetch_report, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, Trader, fetch_endpoint, wait_until};
 use qcx_cluster::reserve_ports;
 use qcx_node::NodeStatus;
 use std::fs;
@@ -16,7 +16,8 @@ fn endpoints_follow_trading_and_the_loss_of_quorum() {
     let address = cluster.configs[1].status_listen_address;
     Trader::register(&cluster, "A0-USD").execute_trade();
     wait_until("six events are counted", || cluster.sum_metric(1, "qcx_executed_events") == 6.0);
-    let status: NodeStatus = serde_json::from_str(&fetch_report(address, "/status")).unwrap();
+    let status: NodeStatus =
+        serde_json::from_str(&fetch_endpoint(address, "/status").unwrap()).unwrap();
     assert_eq!((status.operator_name.as_str(), status.groups.len()), ("operator-1", 2));
     assert!(
         status.memory_bytes > 0 && status.threads.iter().any(|thread| thread.name == "ordering-1")
@@ -45,7 +46,7 @@ impl Drop for KillOnDrop {
 fn prometheus_accepts_the_metrics_and_raises_alerts() {
     let mut cluster = TestCluster::start(|_| {});
     let directory = cluster.directory.path().to_owned();
-    let metrics = fetch_report(cluster.configs[0].status_listen_address, "/metrics");
+    let metrics = fetch_endpoint(cluster.configs[0].status_listen_address, "/metrics").unwrap();
     let rules = fs::read_to_string(RULES_PATH).unwrap();
     let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("qcx_")) {
@@ -106,4 +107,11 @@ fn idle_node_is_ready_only_while_writes_to_its_data_directory_complete() {
     assert!(!node.has_failed());
     fs::rename(&renamed_directory, directory).unwrap();
     cluster.wait_until_ready();
+}
+
+#[test]
+fn report_reads_no_thread_of_another_node() {
+    let cluster = TestCluster::start(|_| {});
+    let threads = cluster.get_node(0).get_status().threads;
+    assert_eq!(threads.iter().filter(|thread| thread.name == "accept-peers").count(), 1);
 }

@@ -126,8 +126,7 @@ fn one_address_cannot_evict_the_handshakes_of_another() {
 }
 
 #[test]
-#[should_panic(expected = "the message reached its stage")]
-fn known_issue_unrequested_large_message_is_freed_on_the_bulk_thread() {
+fn unrequested_large_message_is_freed_on_the_bulk_thread() {
     let mut cluster = TestCluster::create();
     cluster.configs[1].network.peer_timeout_ms = 3_600_000;
     cluster.start_node(1);

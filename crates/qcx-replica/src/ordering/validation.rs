@@ -4,6 +4,7 @@
 
 use super::OrderingMessage;
 use super::message::PeerError;
+use crate::stage::MAX_PEER_MESSAGE_ITEMS;
 use qcx_consensus::{Block, Certificates, QuorumCertificate, TimeoutCertificate};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, MAX_UNCOMMITTED_SEGMENTS};
@@ -46,6 +47,17 @@ fn validate_proposal(proposal: &super::Proposal, sender: OperatorId) -> Result<(
 }
 
 impl OrderingMessage {
+    /// See `PeerMessage::is_within_limits`.
+    pub(crate) fn is_within_limits(&self, sender: OperatorId) -> bool {
+        match self {
+            Self::Hedged(nonce, copy) => {
+                copy.clone().into_original(*nonce).is_within_limits(sender)
+            }
+            Self::Chain { blocks, .. } if blocks.len() > MAX_PEER_MESSAGE_ITEMS => false,
+            _ => self.validate(sender).is_ok(),
+        }
+    }
+
     pub(super) fn validate(&self, sender: OperatorId) -> Result<(), PeerError> {
         match self {
             Self::Segment(signed) => require(
