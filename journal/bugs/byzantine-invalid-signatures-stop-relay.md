@@ -5,7 +5,10 @@
 **Cause.** The peers cannot tell that node from a forger. One balance decided both whether they complained about it and whether they fetched its log.
 
 **Fix.** The two are separate. The complaint still lasts 100 s, because a leader can introduce 32,768 requests in one proposal. The log is paused for 2 s, and then fetched at the usual rate in bursts of at most 256 units.
-A shorter pause was not tried: the adversary tests require that a forger's log stays paused that long.
+
+We also replaced the pause by a charge of 156 units for each forgery, which is the same mean rate. The valid request behind 200 forgeries then committed within 1 s.
+But a forger's log was fetched without interruption, which failed `relay_stops_fetching_a_forging_peers_log` and `postdated_forgeries_do_not_cancel_the_forgery_deficit`.
+The wait would also still grow with the number of cheating accounts, so this was dropped. Only `max_deferred_requests = 0` removes the cause, for [2.8 times the verification work](../deferred-verification.md).
 
 **Cost.** A forger can make each replica verify a few hundred more signatures every 2 s.
 

@@ -13,4 +13,15 @@ A receipt needs three replicas that have executed the order, and so hold the sta
 [Earlier attempts](../restart-time.md) cut the restart from 16.5 s, and found that more frequent checkpoints still missed the bound.
 Slowing the group to its slowest replica would prevent the lag, but would let one faulty operator slow every order.
 
-**Test.** `known_issue_orders_wait_for_a_long_catch_up_that_the_quorum_needs`. The simulator charges no time for computation, and the links' rate alone exceeds the bound after a lag of 6 s. A lag of 1 s meets it.
+We also ran the test's lag of 6 s (12,000 orders, links of 300 kB/s) with more frequent checkpoints:
+
+| `checkpoint_interval` | longest wait, s |
+| --- | --- |
+| none | 9.4 |
+| 100,000, the default | 7.4 |
+| 4,000 | 0.96 |
+| 1,000 | 1.02 |
+
+So a small venue on slow links can meet the bound with a low interval. That is no default: the test's state is tiny, and at peak the same interval asks for 60 checkpoints of 2,000,000 orders per second.
+
+**Test.** `known_issue_orders_wait_for_a_long_catch_up_that_the_quorum_needs`. The simulator charges no time for computation, and without a checkpoint the links' rate alone exceeds the bound after a lag of 6 s. A lag of 1 s meets it.

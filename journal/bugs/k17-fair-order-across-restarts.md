@@ -9,18 +9,20 @@
 
 | cause | fix |
 | --- | --- |
-| Requests reached the write-ahead log with the next vote, and a stall has none. | Each heartbeat writes them. |
+| Requests reached the write-ahead log with the next vote, and a stall has none. | They are written after 10 ms without a vote. The first fix waited for the heartbeat, and so lost the last 200 ms. |
 | A restarted replica admitted the clients' retries while it verified the restored requests. | It admits nothing until those are logged. |
 | The first verified request could get the published watermark as its timestamp. The log raised that by 1 ns, to the second request's, so their digests decided. | The timestamps start 1 ns later. |
 
-**Cost.** Up to five more writes per second for each active group, and a restarted replica admits requests only after it has verified its backlog.
+**Cost.** Up to 100 more writes per second for each active group that stalls or votes less often than every 10 ms, and a restarted replica admits requests only after it has verified its backlog.
 
 ## Left
 
-- **Requests of the last 200 ms before all four lose power.** No disk holds them, so no algorithm can know their order. Writing each at once would shrink the window to one fsync, and not close it.
+- **Requests of the last 10 ms and one fsync before all four lose power.** No disk holds them, so no algorithm can know their order.
 - **A restart beside a lying operator** is two faults.
-- **A shard's move.** The source skips the requests behind the move, and their clients sign them again for the new group. To keep their order, the final state would have to carry them. That was not attempted.
+- **A shard's move.** The source skips the requests behind the move, and their clients sign them again for the new group. We made the SDK resend each request a fixed delay after its first send, which restores the spacing.
+  With a move of 250 ms, a delay of 500 ms kept the order of the eight requests, and one of 100 ms did not. It was dropped: a request that is first sent after the announcement would overtake all the delayed ones,
+  as would a client that ignores the delay. Carrying the requests in the final state covers only those before the freeze. A fix needs a certified stream from the source group to the new one, which was not built.
 - **An operator that races a nearby trader** stays within the promise, because the honest timestamps overlap. Only sealed orders would prevent it, and they are a new feature.
 
-**Tests.** `fair_order::` in the simulator, which includes `known_issue_power_loss_of_all_nodes_reorders_the_latest_requests` and
+**Tests.** `fair_order::` in the simulator, which includes `known_issue_power_loss_of_all_nodes_reorders_unsynced_requests` and
 `known_issue_shard_move_reorders_the_requests_in_flight`, and `known_issue_operator_overtakes_a_nearby_trader`.

@@ -1,12 +1,14 @@
-# Three accounts could displace all orders with cancellations (K19)
+# A few accounts could displace all orders with cancellations (K19)
 
-**Found** by a review of the admission rules, and listed as a limit.
+**Found** by a review of the admission rules. In a model of the queue, 20 accounts that cancelled at 300,000 events/s got another account's 5,000 orders/s refused.
 
-**Cause.** Each account's cancellations had precedence up to a third of the throughput, whether or not it had anything to cancel.
+**Cause.** Each account's cancellations had absolute precedence up to a third of the throughput. A few such shares filled the backlog to the level at which every order is refused.
 
-**Fix.** Precedence spends a credit of 200,000 cancellations, which the account's admitted orders refill, and time at 1,000 per second. Without credit, a cancellation competes like an order.
-A lasting flood with precedence now needs one registered account for every 1,000 events/s of capacity. A burst from many accounts still displaces orders while it executes.
+**Fix.** Precedence is a weight. An account may cancel four times as fast as it may send orders, and at least 1,000 times per second. Both thresholds fall together, so the backlog settles while light senders still pass.
 
-**Cost.** Under overload, an account that cancels over 200,000 orders one by one waits longer for the rest.
+The first fix gave each account a credit of 200,000 cancellations. That ended a lasting flood, but not a burst. The credit and the estimate of the throughput are removed.
 
-**Test.** `flood_of_cancellations_within_the_allowance_loses_its_precedence`.
+**Cost.** Under overload, the guaranteed rate of an account's cancellations falls from 10,000/s or more to 1,000/s. `cancel_all` is one event. The overload benchmark was not repeated on separate machines.
+Displacing all orders still works with one registered account for every 1,000 events/s of capacity.
+
+**Tests.** `burst_of_cancellations_from_many_accounts_displaces_no_order` and `cancellations_get_four_times_the_share_of_orders`.

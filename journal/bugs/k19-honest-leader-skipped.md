@@ -8,6 +8,9 @@
 Without the complaint, the faulty one would delay every view that it leads. The operator could limit its own intake of requests that no peer logs, and verify every signature at intake.
 The first needs the peers' logs in admission, and was not tried. The second is `max_deferred_requests = 0`, which leaves the flood.
 
+We removed the complaint and ran the adversaries. `inflate-blocks` then stayed a leader, and pushed 697,600 events through its proposals in 3 s, where the quotas allow 480,000. Two other defence tests failed too.
+That harms every trader, so the complaint stays.
+
 A skipped operator still votes, logs and signs. The complaint gives way to one about a dead or slow operator, so it keeps no faulty leader in the rotation.
 
 **Test.** `known_issue_clients_cannot_put_an_honest_peer_over_its_quota`.

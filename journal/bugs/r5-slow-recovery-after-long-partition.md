@@ -1,17 +1,20 @@
 # Orders waited over 2 s after a long partition
 
-**Found** by `chaos --seconds 600 --rate 1000 --groups 2 --faults split --max-fault-ms 90000 --seed 710900300`, with a wait of 3.2 s. **It is not fixed.**
+**Found** by `chaos --seconds 600 --rate 1000 --groups 2 --faults split --max-fault-ms 90000 --seed 710900300`, with a wait of 3.2 s.
 
-| run | longest wait after the partition |
-| --- | --- |
-| The same command, with a debug build at a load average of 70 to 150 on 32 cores; seven partitions of 37 to 75 s | about 1.1, 1.0, 2.4, 4.7, 2.6, 4.5 and 1.3 s |
-| The simulator, which charges no time for computation; 1,000 events/s from eight accounts for 75 to 78 s | 0.89, 0.34 and 0.87 s |
+**Cause.** Clients sign each waiting request again every 3 s. Consensus time stands still in a partition, so the replicas logged every copy, and had to exchange and commit all of them before any order.
+After a partition of 58 s, the peers reconnected within 0.2 s, but one group's backlog was 47,000 events, of which 8,000 executed. Dial backoff and TCP were wrong guesses.
 
-No answer was wrong. Partitions of 58 and 59 s gave 1.1 and 4.7 s, and the slow recoveries were followed by a slow steady state too. So the wait is probably CPU time, plus the SDK's backoff of up to 1 s.
-The first guess, a chain of requests that advances only as fast as it expires, did not show in the simulator. No run on an idle machine has confirmed this.
+**Fix.** A replica whose log has not committed for 2 s, and that hears from fewer than two peers, seals no segment. It removes the unsealed entries of requests that expired over 1 s ago, by both its own clock and its peers'.
 
-The work grows with the partition. The clients queue 75,000 events, and sign those in flight again every 3 s. Consensus time stands still, so the replicas keep and then order every expired version.
-Reopening the logs without expired entries would remove that part. It was not built, because the old segments already wait in the connections and arrive first.
-The queued events themselves take time in proportion to the partition, so no fix covers every length.
+Reopening the log without those entries also met the bound. It was dropped, because it gives the live requests new timestamps, and can fork the log.
 
-**Test.** None: the miss does not occur in simulated time. `chain_of_orders_drains_within_two_seconds_of_the_heal` covers the protocol's part.
+**Safety.** No rule for votes, locks or commits changes, and no signed segment does. A late seal is a network delay. The other entries keep their timestamps, so the watermarks still cover every request that has not expired.
+A removed request stays in the pool and the write-ahead log until the horizon passes it, so a block that names it can be served. It can lose its fair order, but it is one that replicas [already refuse to execute](../../docs/consensus-timing.md#after-a-stall).
+One wrong clock removes nothing, because three must agree. Sealing resumes with the first message of a second peer, without which the replica could not form a quorum.
+
+**Cost.** Even the peer on the same side gets the live entries only after the partition.
+
+**Left.** The events that clients queue during a partition take time in proportion to its length, so no fix covers every length.
+
+**Test.** `orders_drain_within_two_seconds_of_a_long_partition`: 2,000 orders in a partition of 75 s, on links of 300 kB/s. Without the fix, they had not drained after 20 s.

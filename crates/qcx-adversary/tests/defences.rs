@@ -8,7 +8,9 @@ use qcx_protocol::message::ClientMessage;
 use qcx_protocol::{OPERATOR_COUNT, PairId, ShardId};
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::{Defence, OrderingMessage};
-use qcx_simulator::{DiskDamage, Fault, LIVENESS_LIMIT, SimulationConfig, Violation};
+use qcx_simulator::{
+    DiskDamage, Fault, LIVENESS_LIMIT, NetworkConditions, SimulationConfig, Violation,
+};
 use std::time::Duration;
 
 type TestResult<T = ()> = Result<T, Violation>;
@@ -171,6 +173,22 @@ fn proposals_do_not_bypass_the_relay_quota() -> TestResult {
     // Each of the three honest replicas grants 20,000 events/s and a deficit of 100,000.
     assert!(event_count <= 3 * (60_000 + 100_000), "{event_count} events were relayed in 3 s");
     experiment.simulation.finish().map(drop)
+}
+
+#[test]
+fn relayed_requests_on_slow_links_cause_no_refusal() -> TestResult {
+    let network = NetworkConditions::with_delay(Duration::from_millis(30));
+    let mut experiment =
+        start_attack(Strategy::InflateBlocks, SimulationConfig { network, ..create_config() })?;
+    // The commit latency more than doubles, so batches count as late.
+    let network = NetworkConditions::with_delay(Duration::from_millis(100));
+    experiment.simulation.inject_fault(Fault::DegradeNetwork(network), Duration::from_secs(60));
+    let result = experiment.send_pairs(create_load(6000));
+    for node in 0..3 {
+        let status = &experiment.simulation.get_status(node).unwrap().frontend;
+        assert_eq!(status.overloaded_request_count, 0, "node {node} refused requests");
+    }
+    result.map(drop)
 }
 
 #[test]

@@ -70,6 +70,11 @@ impl OwnLog {
         self.unsealed.push((Entry { key, timestamp }, size));
     }
 
+    /// Removes the unsealed entries whose requests expire before `min_expiry`.
+    pub fn remove_expired_entries(&mut self, min_expiry: Timestamp) {
+        self.unsealed.retain(|(entry, _)| entry.key.expires_at >= min_expiry);
+    }
+
     /// Seals the next segment. Every request received up to `complete_until` has been appended.
     pub fn seal_segment(
         &mut self,

@@ -262,7 +262,7 @@ impl Simulation {
                 );
                 status.checkpoints = *new;
             }
-            StageReport::Frontend(_) => {}
+            StageReport::Frontend(new) => status.frontend = *new,
         }
     }
 

@@ -64,6 +64,7 @@ pub struct NodeStatus {
     pub execution: ExecutionStatus,
     pub history: HistoryStatus,
     pub checkpoints: CheckpointStatus,
+    pub frontend: qcx_replica::frontend::FrontendStatus,
 }
 
 #[derive(Debug)]

@@ -4,10 +4,12 @@
 //! the connection. A forged request or a foreign key therefore costs the named account nothing.
 
 use super::delay_limit::{DelayLimit, DrainSample};
-use super::rate::RateEstimator;
 use super::senders::{GroupBit, Sender, Senders};
 use super::sessions::Sessions;
-use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_to_unit_interval};
+use super::shedding::{
+    CANCELLATION_ALLOWANCE, CANCELLATION_WEIGHT, compute_cancellation_threshold,
+    compute_thresholds, hash_to_unit_interval,
+};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
 use crate::ConnectionId;
 use crate::execution::ExecutedBatch;
@@ -35,8 +37,9 @@ const EVENTS_PER_SIGNATURE: usize = 20;
 const MAX_THRESHOLD_EXCESS: f64 = 2.0;
 /// The cancellations of one account that are admitted while the disk is nearly full.
 const DISK_FULL_LIMIT: RateLimit = RateLimit { per_second: 1_000, burst: 10_000 };
-/// Cancellations take precedence while they exceed the account's orders by no more than this.
-const CANCELLATION_CREDIT: RateLimit = RateLimit { per_second: 1_000, burst: 200_000 };
+/// The same for requests that hold other events beside a cancellation. At `DISK_FULL_LIMIT`, market
+/// makers would keep trading until the disk has no room for any cancellation.
+const DISK_FULL_MIXED_LIMIT: RateLimit = RateLimit { per_second: 1, burst: 1_000 };
 /// In work units, for one account in all shards: a few percent of a core.
 const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
 
@@ -72,6 +75,11 @@ struct GroupAdmission {
 }
 
 impl GroupAdmission {
+    /// A refusal cannot reduce the relayed part of the backlog, so the delay limit ignores it.
+    fn count_own_backlog(&self) -> u64 {
+        self.load.backlog_event_count.saturating_sub(self.load.relayed_event_count)
+    }
+
     /// Returns how far all shards of `request` execute ahead of the group's slowest shard.
     fn compute_shard_lead(&self, request: &SignedRequest) -> Duration {
         let delays =
@@ -94,7 +102,6 @@ pub struct Admission {
     authorities: Vec<Arc<Authorities>>,
     groups: HashMap<GroupId, GroupAdmission>,
     pub senders: Senders,
-    throughput: RateEstimator,
 }
 
 impl Admission {
@@ -120,7 +127,6 @@ impl Admission {
                 .map(|(&group, index)| (group, create_state(index)))
                 .collect(),
             senders: Senders::default(),
-            throughput: RateEstimator::default(),
         }
     }
 
@@ -171,7 +177,6 @@ impl Admission {
     }
 
     pub fn record_batch(&mut self, group: GroupId, batch: &ExecutedBatch, now: Timestamp) {
-        self.throughput.record_events(batch.event_count, now);
         for &(account, work) in &batch.account_work {
             let slot = self.senders.find_or_insert_account(account);
             let usage = &mut self.senders.get_account_mut(slot).usage;
@@ -182,10 +187,9 @@ impl Admission {
         if let Some(state) = self.groups.get_mut(&group) {
             state.shard_delays = batch.shard_delays.iter().copied().collect();
             state.max_shard_delay = state.shard_delays.values().max().copied().unwrap_or_default();
-            let GroupAdmission { delay_limit, load, .. } = state;
-            let age = now + load.clock_offset - batch.header.time;
-            let (event_count, backlog) = (batch.event_count, load.backlog_event_count);
-            delay_limit.record_batch(DrainSample { event_count, backlog, age }, now);
+            let age = now + state.load.clock_offset - batch.header.time;
+            let (event_count, backlog) = (batch.event_count, state.count_own_backlog());
+            state.delay_limit.record_batch(DrainSample { event_count, backlog, age }, now);
         }
     }
 
@@ -288,12 +292,19 @@ impl Admission {
         let state = self.groups.get_mut(&group).ok_or(RefusalCause::UnknownShard)?;
         let usage = self.senders.get_usage_mut(sender);
         let cost = compute_cost(request);
-        let is_cancellation =
-            matches!(sender, Sender::Account(_)) && request.class() == RequestClass::Cancellation;
+        let is_account = matches!(sender, Sender::Account(_));
+        let is_cancellation = is_account && request.class() == RequestClass::Cancellation;
         let class = if is_cancellation { &mut usage.cancellations } else { &mut usage.orders };
         let offered_rate = class.offered.record_events(cost, now);
+        let (disk_bucket, disk_limit) = if is_cancellation {
+            (&mut usage.disk_full_bucket, DISK_FULL_LIMIT)
+        } else {
+            (&mut usage.disk_full_mixed_bucket, DISK_FULL_MIXED_LIMIT)
+        };
         if state.is_disk_full
-            && !(is_cancellation && usage.disk_full_bucket.has_tokens(1, DISK_FULL_LIMIT, now))
+            && !(is_account
+                && disk_bucket.has_tokens(1, disk_limit, now)
+                && has_cancellation(request))
         {
             return Err(RefusalCause::DiskFull);
         }
@@ -307,7 +318,6 @@ impl Admission {
         }
 
         let score = offered_rate * hash_to_unit_interval(request);
-        let throughput = self.throughput.record_events(0, now);
         let mut unreported_count = state.unreported_event_count;
         if matches!(sender, Sender::Approved(_)) {
             unreported_count += state.unreported_approved_event_count;
@@ -315,18 +325,14 @@ impl Admission {
         let thresholds = compute_thresholds(
             &self.config,
             (state.effective_backlog + unreported_count) << state.load.limit_halving_count,
-            throughput,
         );
         let delay_threshold = state.delay_limit.compute_threshold(
-            state.load.backlog_event_count + unreported_count,
+            state.count_own_backlog() + unreported_count,
             state.compute_shard_lead(request),
             now,
         );
-        let allowance = compute_cancellation_allowance(throughput);
-        let credit = &mut usage.cancellation_credit;
-        let has_precedence = is_cancellation && credit.has_tokens(1, CANCELLATION_CREDIT, now);
-        let threshold = if has_precedence {
-            thresholds.cancellations.min(delay_threshold.max(allowance))
+        let threshold = if is_cancellation {
+            thresholds.cancellations.min(compute_cancellation_threshold(delay_threshold))
         } else {
             thresholds.orders.min(delay_threshold)
         };
@@ -339,15 +345,11 @@ impl Admission {
 
         usage.bucket.consume_tokens(cost, limit, now);
         if state.is_disk_full {
-            usage.disk_full_bucket.consume_tokens(cost, DISK_FULL_LIMIT, now);
-        }
-        if has_precedence {
-            credit.consume_tokens(cost, CANCELLATION_CREDIT, now);
-        } else if !is_cancellation {
-            credit.refund_tokens(cost);
+            disk_bucket.consume_tokens(cost, disk_limit, now);
         }
         *state.get_unreported_count_mut(sender) += request.event_count() as u64;
-        let is_order = !has_precedence || score > allowance;
+        let is_order = !is_cancellation || score > CANCELLATION_ALLOWANCE;
+        let score = if is_cancellation { score / CANCELLATION_WEIGHT } else { score };
         Ok(Rank { is_order, score_bits: score.to_bits() })
     }
 
@@ -362,6 +364,12 @@ impl Admission {
             *event_count = event_count.saturating_sub(request.event_count() as u64);
         }
     }
+}
+
+fn has_cancellation(request: &SignedRequest) -> bool {
+    request.class() == RequestClass::Cancellation
+        || (request.decode_parts())
+            .any(|part| part.events.iter().any(|event| event.action.is_cancellation()))
 }
 
 fn hash_approvals(request: &Request) -> u64 {

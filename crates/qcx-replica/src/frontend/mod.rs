@@ -7,7 +7,7 @@ mod deferral;
 mod delay_limit;
 mod delivery;
 mod interface;
-mod rate;
+pub(crate) mod rate;
 mod senders;
 mod sessions;
 mod shedding;

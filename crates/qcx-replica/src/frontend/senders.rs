@@ -42,8 +42,8 @@ impl Sender {
 pub struct SenderUsage {
     pub bucket: TokenBucket,
     pub scan_bucket: TokenBucket,
-    pub cancellation_credit: TokenBucket,
     pub disk_full_bucket: TokenBucket,
+    pub disk_full_mixed_bucket: TokenBucket,
     pub orders: ClassUsage,
     pub cancellations: ClassUsage,
 }

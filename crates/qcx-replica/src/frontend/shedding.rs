@@ -16,11 +16,11 @@ const ORDER_RANGE: f64 = 0.75;
 /// Thresholds fall geometrically between these rates, in events per second and sender.
 const MAX_THRESHOLD: f64 = 1_000_000.0;
 const MIN_THRESHOLD: f64 = 0.25;
-/// The share of throughput up to which one sender's cancellations take precedence over the orders
-/// of others. Without this bound, a flood of cancellations would starve every other account.
-const CANCELLATION_SHARE: f64 = 1.0 / 3.0;
-/// Lower bound of that allowance, for a group that has stopped executing.
-const MIN_CANCELLATION_ALLOWANCE: f64 = 10_000.0;
+/// A sender may cancel this many times faster than it may send orders. With absolute precedence,
+/// a few accounts' cancellations would fill the backlog and displace all orders.
+pub const CANCELLATION_WEIGHT: f64 = 4.0;
+/// A cancellation with at most this score is refused only after all orders.
+pub const CANCELLATION_ALLOWANCE: f64 = 1_000.0;
 /// Requests of one account and shard whose `expires_at` fall in one window are admitted or refused
 /// together, because a request is useless if the predecessor that it names in `after` is refused.
 const SAMPLING_WINDOW_NANOSECONDS: u64 = 20_000_000;
@@ -32,8 +32,7 @@ pub struct Thresholds {
     pub cancellations: f64,
 }
 
-/// `throughput` is the node's rate of executed events.
-pub fn compute_thresholds(config: &FrontendConfig, backlog: u64, throughput: f64) -> Thresholds {
+pub fn compute_thresholds(config: &FrontendConfig, backlog: u64) -> Thresholds {
     if backlog >= config.max_backlog_events {
         return Thresholds { orders: 0.0, cancellations: 0.0 };
     }
@@ -43,19 +42,17 @@ pub fn compute_thresholds(config: &FrontendConfig, backlog: u64, throughput: f64
     let pressure =
         excess as f64 / (config.max_backlog_events - config.shedding_backlog_events) as f64;
     let interpolate = |start: f64, fraction: f64| start * (MIN_THRESHOLD / start).powf(fraction);
-    let allowance = compute_cancellation_allowance(throughput);
     if pressure < ORDER_RANGE {
         let orders = interpolate(MAX_THRESHOLD, pressure / ORDER_RANGE);
-        Thresholds { orders, cancellations: orders.max(allowance) }
+        Thresholds { orders, cancellations: compute_cancellation_threshold(orders) }
     } else {
         let fraction = (pressure - ORDER_RANGE) / (1.0 - ORDER_RANGE);
-        Thresholds { orders: 0.0, cancellations: interpolate(allowance, fraction) }
+        Thresholds { orders: 0.0, cancellations: interpolate(CANCELLATION_ALLOWANCE, fraction) }
     }
 }
 
-/// Returns the score up to which a cancellation is refused only after all orders.
-pub fn compute_cancellation_allowance(throughput: f64) -> f64 {
-    (throughput * CANCELLATION_SHARE).max(MIN_CANCELLATION_ALLOWANCE)
+pub fn compute_cancellation_threshold(order_threshold: f64) -> f64 {
+    (order_threshold * CANCELLATION_WEIGHT).max(CANCELLATION_ALLOWANCE)
 }
 
 /// Returns a value in (0, 1] that is equal on all replicas.

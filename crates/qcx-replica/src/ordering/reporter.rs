@@ -10,6 +10,7 @@ use super::request_fetcher::RequestFetcher;
 use super::request_store::RequestStore;
 use super::{OperatorStatus, OrderingStatus};
 use crate::Effect;
+use crate::frontend::rate::RateEstimator;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
 use qcx_consensus::{View, count_complaints};
@@ -69,6 +70,9 @@ pub(super) fn report_dropped_requests(env: &mut Environment, requests: Vec<(Dige
 #[derive(Default)]
 pub(super) struct Reporter {
     has_admitted: bool,
+    total_event_rate: RateEstimator,
+    relayed_event_rate: RateEstimator,
+    relayed_share: f64,
     /// The committed height at which the replica began to vote.
     start_height: Height,
     /// When a block above `start_height` first committed.
@@ -83,6 +87,12 @@ impl Reporter {
     /// A frontend that has passed on requests gets a report even if the load is unchanged.
     pub fn record_admission(&mut self) {
         self.has_admitted = true;
+    }
+
+    pub fn record_events(&mut self, admitted_count: usize, relayed_count: usize, now: Timestamp) {
+        let total_count = (admitted_count + relayed_count) as u64;
+        self.relayed_share = self.relayed_event_rate.record_events(relayed_count as u64, now)
+            / self.total_event_rate.record_events(total_count, now).max(1.0);
     }
 
     pub fn record_voting_start(&mut self, height: Height) {
@@ -109,9 +119,11 @@ impl Reporter {
         logs: &ArrivalLogs,
         is_accepting: bool,
     ) {
+        let backlog_event_count = count_backlog_events(chain, store);
         let load = OrderingLoad {
             is_accepting,
-            backlog_event_count: count_backlog_events(chain, store),
+            backlog_event_count,
+            relayed_event_count: (backlog_event_count as f64 * self.relayed_share) as u64,
             limit_halving_count: self.update_limit_halving_count(chain.height(), env.now),
             clock_offset: logs.clock_offset(),
             horizon: chain.sequencer().horizon(),

@@ -138,8 +138,9 @@ impl Ordering {
         }
         let mut dropped = Vec::new();
         requests.iter().for_each(|admitted| admitted.request.prefetch());
-        let event_counts = requests.iter().map(|admitted| admitted.request.event_count());
-        self.fetcher.credit_admission(event_counts.sum());
+        let event_count = requests.iter().map(|admitted| admitted.request.event_count()).sum();
+        self.fetcher.credit_admission(event_count);
+        self.reporter.record_events(event_count, 0, self.env.now);
         self.route_events();
         let Self { env, health, chain, store, logs, consensus, .. } = self;
         let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
@@ -174,7 +175,10 @@ impl Ordering {
         for (index, relayed) in (1..).zip(requests) {
             let received_at = self.env.intake_watermark + Duration::from_nanos(index);
             match self.store.apply_verdict(relayed, self.env.now) {
-                Ok(request) => self.log_request(request, received_at, true),
+                Ok(request) => {
+                    self.reporter.record_events(0, request.event_count(), self.env.now);
+                    self.log_request(request, received_at, true);
+                }
                 Err(author) => {
                     self.fetcher.charge_invalid_signature(author, self.env.now);
                     self.route_events();
@@ -501,10 +505,7 @@ impl Ordering {
         let (now, horizon) = (self.env.now, self.chain.sequencer().horizon());
         self.store.remove_expired_requests(horizon);
         self.store.rewrite_old_requests();
-        // No vote writes the requests of a stall, and a restart must not lose their order.
-        if self.store.has_unwritten_requests() {
-            self.consensus.write_state(borrow_dependencies!(self));
-        }
+        self.logs.remove_expired_entries(&self.env, &self.health, self.store.get_peer_clock(now));
         if self.is_accepting() {
             for request in self.store.take_invalid_requests(self.chain.sequencer(), now) {
                 self.log_request(request, now, false);
@@ -600,6 +601,9 @@ impl Stage for Ordering {
                 self.health.sample_round_trips(&self.env);
             }
             self.env.halt_if_retired();
+        }
+        if self.store.poll_write_deadline(&mut self.env) {
+            self.consensus.write_state(borrow_dependencies!(self));
         }
         let is_accepting = self.is_accepting();
         let Self { env, health, chain, store, logs, consensus, fetcher, reporter, .. } = self;

@@ -320,8 +320,7 @@ fn full_disk_admits_cancellations_at_their_limit_despite_refused_retries() {
 }
 
 #[test]
-#[should_panic(expected = "orders were displaced")]
-fn known_issue_burst_of_cancellations_from_many_accounts_displaces_no_order() {
+fn burst_of_cancellations_from_many_accounts_displaces_no_order() {
     let mut flows =
         Vec::from_iter((1..=20).map(|account| Flow::new(account, create_cancel(), 300_000)));
     flows.push(Flow::new(0, create_place(), 5_000));
@@ -332,11 +331,46 @@ fn known_issue_burst_of_cancellations_from_many_accounts_displaces_no_order() {
 }
 
 #[test]
-#[should_panic(expected = "DiskFull")]
-fn known_issue_full_disk_admits_a_cancellation_beside_an_order() {
+fn cancellations_get_four_times_the_share_of_orders() {
+    let mut flows =
+        Vec::from_iter((1..=6).map(|account| Flow::new(account, create_place(), 300_000)));
+    flows.push(Flow::new(0, create_cancel(), 480_000));
+    let mut model = LoadModel::new();
+    (0..2).for_each(|_| model.run_flows(&mut flows, 1_000));
+    let admitted_count = flows[6].admitted_count;
+    assert!((350_000..450_000).contains(&admitted_count), "{admitted_count}");
+}
+
+#[test]
+fn full_disk_admits_a_cancellation_beside_an_order() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let connection = harness.connect_registered_account(1);
     harness.send_notice(0, FrontendNotice::DiskFull(true));
     let request = harness.sign_actions(0, 1, vec![create_place(), create_cancel()]);
     assert_eq!(harness.submit_requests(connection, &[request]), [Ok(())]);
+}
+
+/// Returns the admitted count of 1,000 requests, each of which holds an order and a cancellation.
+fn submit_mixed_requests_on_full_disk() -> usize {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    harness.send_notice(0, FrontendNotice::DiskFull(true));
+    let requests = Vec::from_iter(
+        (0..1_000).map(|_| harness.sign_actions(0, 1, vec![create_place(), create_cancel()])),
+    );
+    let verdicts = harness.submit_requests(connection, &requests);
+    assert_eq!(harness.submit_action(connection, 0, 1, create_cancel()), Ok(()));
+    verdicts.iter().flatten().count()
+}
+
+#[test]
+fn full_disk_limits_the_orders_beside_cancellations() {
+    assert_eq!(submit_mixed_requests_on_full_disk(), 500);
+}
+
+/// A signed request cannot be split; see journal/bugs/admission-full-disk-refuses-mixed-request.md.
+#[test]
+#[should_panic(expected = "a cancellation was refused")]
+fn known_issue_full_disk_admits_every_cancellation_beside_an_order() {
+    assert_eq!(submit_mixed_requests_on_full_disk(), 1_000, "a cancellation was refused");
 }

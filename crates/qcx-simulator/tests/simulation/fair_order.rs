@@ -64,11 +64,24 @@ fn power_loss_of_all_nodes_keeps_the_order_of_a_stall() -> TestResult {
     (0..20).try_for_each(|seed| check_order(seed, None, &[0, 1, 2, 3], SECOND / 4))
 }
 
+#[test]
+fn power_loss_of_all_nodes_keeps_the_order_of_the_latest_requests() -> TestResult {
+    (0..10).try_for_each(|seed| check_order(seed, None, &[0, 1, 2, 3], SECOND / 500))
+}
+
 /// No disk holds the requests; see journal/bugs/k17-fair-order-across-restarts.md.
 #[test]
 #[should_panic(expected = "an order was overtaken")]
-fn known_issue_power_loss_of_all_nodes_reorders_the_latest_requests() {
-    (0..10).for_each(|seed| check_order(seed, None, &[0, 1, 2, 3], SECOND / 500).unwrap());
+fn known_issue_power_loss_of_all_nodes_reorders_unsynced_requests() {
+    let config = SimulationConfig { client_count: CLIENT_COUNT, ..SimulationConfig::new(0) };
+    let mut simulation = Simulation::start(config, None).unwrap();
+    for node in 0..4 {
+        let fault = Fault::SlowStage { node, stage: StageKind::Log, extra_delay: 100 * SECOND };
+        simulation.inject_fault(fault, SECOND / 5);
+    }
+    let submissions = submit_spaced_orders(&mut simulation).unwrap();
+    simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), SECOND / 10);
+    assert_order(&mut simulation, submissions, 0).unwrap();
 }
 
 /// The source group receives the orders in sequence, after the move. The clients then send them to

@@ -244,3 +244,25 @@ fn known_issue_block_with_votes_in_transit_commits_after_the_deadline() {
     let sequence = commit_order(&mut simulation).unwrap();
     assert_eq!(sequence, first_sequence + 1, "the request executed after its deadline");
 }
+
+/// The links are too slow for logs that name every expired copy of each waiting order.
+#[test]
+fn orders_drain_within_two_seconds_of_a_long_partition() {
+    let network = NetworkConditions {
+        bytes_per_second: Some(300_000),
+        ..NetworkConditions::with_delay(Duration::from_millis(1))
+    };
+    let config = SimulationConfig { network, ..SimulationConfig::new(0) };
+    let mut simulation = Simulation::start(config, None).unwrap();
+    let (links, duration) = (list_links_between(&[0, 1], &[2, 3]), 75 * SECOND);
+    simulation.inject_fault(Fault::Partition(links, LinkFailure::Disconnect), duration);
+    let healed_at = simulation.now() + duration;
+    for index in 0..2000 {
+        simulation.submit_order(index % 2, OperatorSet::ALL);
+        simulation.run_for(duration / 2000).unwrap();
+    }
+    simulation.wait_for_clients().unwrap();
+    let elapsed = simulation.now() - healed_at;
+    assert!(elapsed <= LIVENESS_LIMIT, "the orders took {elapsed:?} after the heal");
+    simulation.finish().unwrap();
+}

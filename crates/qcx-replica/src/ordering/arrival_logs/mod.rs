@@ -6,6 +6,7 @@ mod log_quota;
 mod tests;
 
 use super::committed_chain::CommittedChain;
+use super::consensus::MAX_EXPIRY_AGE;
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
 use super::safety_rules::TipSigner;
@@ -14,12 +15,14 @@ use foldhash::{HashMap, HashSet};
 use log_clock::LogClock;
 use log_quota::LogQuota;
 use qcx_consensus::{Conflict, Signed};
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, QUORUM, Timestamp};
 use qcx_sequencer::*;
 use std::time::Duration;
 
 /// An uncommitted segment of this age indicates a stall.
 const STALL_AGE: Duration = Duration::from_millis(200);
+/// A shorter partition leaves few expired requests.
+const PARTITION_AGE: Duration = Duration::from_secs(2);
 const MAX_SEGMENT_BACKOFF: Duration = Duration::from_millis(25);
 const LARGE_SEGMENT_ENTRIES: usize = MAX_SEGMENT_ENTRIES / 4;
 /// More segments hardly lower the latency, and each is a further packet that can be lost.
@@ -33,7 +36,7 @@ pub(super) struct ArrivalLogs {
     segments_fetched_at: [Option<Timestamp>; OPERATOR_COUNT],
     committed_cut: Cut,
     requested_watermark: Timestamp,
-    /// The highest watermark for which a peer has asked.
+    /// The highest watermark for which a peer has asked, or that removed entries need.
     peer_requested_watermark: Timestamp,
     clock: LogClock,
     quota: LogQuota,
@@ -245,7 +248,7 @@ impl ArrivalLogs {
 
     pub fn poll(&mut self, env: &mut Environment, health: &PeerHealth, chain: &CommittedChain) {
         let interval = self.get_segment_interval(env, health);
-        if self.own_log.can_seal()
+        if self.can_seal(env, health)
             && (self.own_log.has_unsealed_entries()
                 || self
                     .find_watermark_deadline(chain)
@@ -256,6 +259,33 @@ impl ArrivalLogs {
             if self.own_log.has_unsealed_entries() {
                 env.schedule_poll(env.now + interval);
             }
+        }
+    }
+
+    fn is_partitioned(&self, env: &Environment, health: &PeerHealth) -> bool {
+        let peers = env.operator.peers().into_iter();
+        self.get_uncommitted_age(env.now) > PARTITION_AGE
+            && peers.filter(|&peer| health[peer].is_reachable(env.now)).count() + 1 < QUORUM
+    }
+
+    /// Entries stay unsealed in a partition, so that `remove_expired_entries` can remove them.
+    fn can_seal(&self, env: &Environment, health: &PeerHealth) -> bool {
+        self.own_log.can_seal() && !self.is_partitioned(env, health)
+    }
+
+    /// Clients sign each waiting request again when it expires. After a partition, the group would
+    /// have to exchange and commit all those copies before any order.
+    pub fn remove_expired_entries(
+        &mut self,
+        env: &Environment,
+        health: &PeerHealth,
+        peer_clock: Timestamp,
+    ) {
+        if self.is_partitioned(env, health) {
+            let min_expiry = peer_clock.min(env.now + self.clock.offset()) - MAX_EXPIRY_AGE;
+            self.own_log.remove_expired_entries(min_expiry);
+            // The pool holds the requests until the horizon passes them.
+            self.serve_watermark(min_expiry, env.now);
         }
     }
 
@@ -316,7 +346,7 @@ impl ArrivalLogs {
     pub fn flush_own_log(&mut self, env: &mut Environment, health: &PeerHealth) {
         let (own_log, complaint) = (&self.own_log, health.select_complaint(env));
         let has_due_entries = own_log.has_unsealed_entries() && env.pacing.interval().is_none();
-        if (has_due_entries || own_log.tip().complaint != complaint) && own_log.can_seal() {
+        if (has_due_entries || own_log.tip().complaint != complaint) && self.can_seal(env, health) {
             self.seal_segment(env, complaint);
         }
     }

@@ -17,6 +17,8 @@ mod timeouts;
 mod view_change;
 mod voting;
 
+pub(super) use stall::MAX_EXPIRY_AGE;
+
 use super::arrival_logs::ArrivalLogs;
 use super::committed_chain::CommittedChain;
 use super::environment::Environment;

@@ -15,7 +15,7 @@ use std::time::Duration;
 /// Bounds the wait for a backlog that exceeds one block, or for clocks that have stepped back.
 const WATERMARK_TIMEOUT: Duration = Duration::from_millis(250);
 /// A block is *late* if it executes a request that expired this long ago.
-const MAX_EXPIRY_AGE: Duration = Duration::from_secs(1);
+pub const MAX_EXPIRY_AGE: Duration = Duration::from_secs(1);
 /// Late blocks are refused only in this many views after a QC. All replicas count the same views, so
 /// refusals delay a block by at most that many, even if no leader can avoid a late one.
 const MAX_REFUSED_VIEWS: View = 2;

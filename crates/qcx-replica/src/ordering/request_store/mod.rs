@@ -22,10 +22,13 @@ use qcx_consensus::Block;
 use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{RequestKey, RequestSize, Sequencer};
 use quarantine::Quarantine;
+use std::time::Duration;
 use verification_queue::VerificationQueue;
 
 /// Requests are normally written with the next vote. This bounds the queue while none is cast.
 const MAX_UNWRITTEN_REQUESTS: usize = 8192;
+/// No vote writes the requests of a stall, and a restart must not lose their order.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(10);
 /// The number of WAL records that a pooled request may retain.
 const MAX_RETAINED_RECORDS: u64 = 4096;
 
@@ -37,6 +40,7 @@ pub(super) struct RequestStore {
     verification_queue: VerificationQueue,
     /// Pooled requests that the write-ahead log (WAL) record `next_wal_sequence` will hold.
     unwritten_requests: Vec<SignedRequest>,
+    write_deadline: Option<Timestamp>,
     next_wal_sequence: u64,
     /// From the oldest record of the rewritten requests to their new one, until that is durable.
     rewrite: Option<std::ops::Range<u64>>,
@@ -291,14 +295,17 @@ impl RequestStore {
         self.unwritten_requests.len() >= MAX_UNWRITTEN_REQUESTS
     }
 
-    pub fn has_unwritten_requests(&self) -> bool {
+    /// Returns whether a request has waited `MAX_WRITE_DELAY` for a WAL record.
+    pub fn poll_write_deadline(&mut self, env: &mut Environment) -> bool {
         !self.unwritten_requests.is_empty()
+            && env.poll_deadline(*self.write_deadline.get_or_insert(env.now + MAX_WRITE_DELAY))
     }
 
     /// Must be called for every WAL record.
     pub fn take_unwritten_requests(&mut self, wal_sequence: u64) -> Vec<SignedRequest> {
         assert_eq!(wal_sequence, self.next_wal_sequence, "a WAL record was skipped");
         self.next_wal_sequence += 1;
+        self.write_deadline = None;
         std::mem::take(&mut self.unwritten_requests)
     }
 

@@ -1,0 +1,14 @@
+# A full disk refused a cancellation that shared a request with an order
+
+**Found** by a model-run review of the admission rules. **It is only partly fixed.**
+
+**Cause.** Only a request that held nothing but cancellations passed.
+
+**Fix.** A request with any cancellation passes, within a budget of its own: 1,000 events per account, plus one per second. Pure cancellations keep their budget.
+
+**Left.** Beyond that, a mixed request is refused with `DiskFull`. One signature covers all its events, so a node must store all or none. If it stored all, adding a cancellation to each request
+would keep trading open until the disk had no room for any cancellation.
+
+**Cost.** Those orders execute, and use the disk's reserve.
+
+**Tests.** `full_disk_admits_a_cancellation_beside_an_order`, `full_disk_limits_the_orders_beside_cancellations` and `known_issue_full_disk_admits_every_cancellation_beside_an_order`.
