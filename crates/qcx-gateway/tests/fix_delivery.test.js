@@ -4,8 +4,16 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { FixClient } from "./fix_client.js";
-import { BUYER, SELLER, TIMEOUT_MS, Venue, createOrder, waitUntil } from "./harness.js";
+import { FixClient, parseFields } from "./fix_client.js";
+import {
+  BUYER,
+  SELLER,
+  TIMEOUT_MS,
+  Venue,
+  createOrder,
+  encodeFixMessage,
+  waitUntil,
+} from "./harness.js";
 import { Initiator, countUnreadBytes, setSessionStartTime } from "./initiator.js";
 import { addProxiedGateway } from "./proxy.js";
 
@@ -269,6 +277,27 @@ test("a return to an earlier gateway without a reset loses no fill", async (cont
   const last = new FixClient(venue);
   last.sendMessage("A", `34=4|98=0|108=30|554=${last.token}`);
   await last.assertExchange("H", `11=a|${TARGET}`, "35=A", "150=F|14=2", "150=I");
+});
+
+test("a resend to an earlier gateway does not execute an Expired order", async (context) => {
+  const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "3000"));
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  first.socket.destroy();
+  const other = await addProxiedGateway(context, venue);
+  const second = new FixClient(other);
+  await second.assertLogon("141=Y", "35=A");
+  other.proxy.setState("closed");
+  const sendingTime = parseFields(encodeFixMessage("D", ASK))[52];
+  await second.assertExchange("D", ASK, "150=A");
+  other.proxy.setState("open");
+  await second.assertAnswers("150=C");
+  const third = new FixClient(venue);
+  await third.assertLogon("34=3", "35=A", "35=2|7=2");
+  let received = "";
+  third.socket.on("data", (data) => (received += data));
+  third.sendMessage("D", `34=2|43=Y|122=${sendingTime}|${ASK}`);
+  assert.equal((await waitUntil(() => received.match(/\b150=[^A]/)))[0], "150=C");
 });
 
 test("a gateway that stops directly after a reset loses no fill", async (context) => {

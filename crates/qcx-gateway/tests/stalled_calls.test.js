@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
-import { SELLER, Venue, createOrder, waitUntil } from "./harness.js";
-import { waitForAnswers } from "./proxy.js";
+import { FixClient } from "./fix_client.js";
+import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { addProxiedGateway, waitForAnswers } from "./proxy.js";
 
 test("a dead-man renewal takes effect before the throttled orders end", async (context) => {
   const venue = await Venue.start(context);
@@ -29,4 +30,27 @@ test("a dead-man renewal takes effect before the throttled orders end", async (c
   const indexes = answers.map(({ result }) => Number(result.receipt_id.split("-")[1]));
   assert(indexes.every((index, position) => index >= (indexes[position - 1] ?? 0)));
   assert(!(await readDeadline()));
+});
+
+test("a mass cancel that timed out gets a final answer", async (context) => {
+  const direct = await Venue.start(context);
+  const venue = await addProxiedGateway(context, direct, (config) =>
+    config.replace(`${TIMEOUT_MS}`, "8000"),
+  );
+  const client = new FixClient(venue);
+  await client.assertExchange("A", `141=Y|98=0|108=300|554=${client.token}`, "35=A");
+  const cancelDuringStall = async (id, expectedAnswer) => {
+    venue.proxy.setState("closed");
+    await client.assertExchange("q", `11=${id}|530=7`, "35=j|380=4");
+    venue.proxy.setState("open");
+    return (await client.assertAnswers(expectedAnswer))[0];
+  };
+  await waitUntil(async () => (await venue.placeOrder("ask", "sell", "100", "1")).order);
+  assertIncludes(await cancelDuringStall("first", "35=j|380=4"), {
+    58: "the request expired without cancelling in BTC-USD; repeat it",
+  });
+  await client.assertExchange("q", "11=first|530=7", "35=r|531=7|533=1");
+  await cancelDuringStall("second", "35=r|531=7|533=0");
+  await direct.placeOrder("later", "sell", "100", "1");
+  await client.assertExchange("q", "11=second|530=7", "35=r|531=7|533=0");
 });

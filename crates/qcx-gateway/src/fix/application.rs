@@ -15,7 +15,6 @@ use crate::orders::{
 };
 use crate::services::Services;
 use crate::values::{ReceiptId, iter_shards};
-use futures_util::FutureExt;
 use parking_lot::Mutex;
 use qcx_client::Client;
 use std::sync::{Arc, OnceLock};
@@ -115,12 +114,8 @@ impl Application {
             Instruction::Submit(command) => self.submit_command(echo, command),
             Instruction::CancelAllPairs => {
                 let (principal, id) = (self.principal.clone(), echo.client_order_id.clone());
-                match self.orders.cancel_all_pairs(principal, Protocol::Fix, id) {
-                    Ok(count) => {
-                        drop(tokio::spawn(count.map(move |count| queue_reply(echo, count))))
-                    }
-                    Err(error) => queue_reply(echo, Err(error)),
-                }
+                let reply = move |count| queue_reply(echo.clone(), count);
+                self.orders.cancel_all_pairs(principal, Protocol::Fix, id, reply);
             }
             Instruction::ReportStatus if let Err(error) = self.principal.quota.admit_request() => {
                 queue_reply(echo, Err(error));

@@ -20,6 +20,7 @@ use qcx_protocol::{AccountId, PairId, ShardId};
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use tokio::sync::oneshot;
 
 /// Keeps other requests from using a client order ID until the mass cancel has bound it.
 struct IdReservation {
@@ -47,14 +48,19 @@ impl Drop for IdReservation {
 
 impl OrderEntry {
     /// Submits all parts before it returns, so they keep their order among the client's requests.
-    /// The future yields the number of cancelled orders.
+    /// `reply` receives the number of cancelled orders. If a part times out, it receives `Unknown`,
+    /// and then the final result unless a repetition has taken over.
     pub fn cancel_all_pairs(
         self: &Arc<Self>,
         principal: Arc<Principal>,
         protocol: Protocol,
         id: Arc<str>,
-    ) -> ApiResult<impl Future<Output = ApiResult<u64>> + use<>> {
-        check_client_order_id(&id)?;
+        reply: impl Fn(ApiResult<u64>) + Send + Sync + 'static,
+    ) {
+        if let Err(error) = check_client_order_id(&id) {
+            return reply(Err(error));
+        }
+        let last_serial = self.lock_state(principal.account).queues.last_serial;
         let reservation = IdReservation::new(self.clone(), principal.account, id.clone());
         // The request counts once against the rate limit, however many pairs the venue has.
         let admission = principal.admit_command(true);
@@ -63,18 +69,75 @@ impl OrderEntry {
                 client_order_id: Some(derive_part_id(&id, &pair.name)),
                 command: Command::MassCancelPart { parent_id: id.clone(), pair: pair.name.clone() },
             };
-            let options =
-                RequestOptions { admission: Some(admission.clone()), ..Default::default() };
-            (pair.clone(), self.execute_request(&principal, protocol, request, options))
+            let (sender, late_result) = oneshot::channel();
+            let options = RequestOptions {
+                admission: Some(admission.clone()),
+                late_reply: Some(Box::new(|result| drop(sender.send(result)))),
+                ..Default::default()
+            };
+            (
+                pair.clone(),
+                self.execute_request(&principal, protocol, request, options),
+                late_result,
+            )
         };
         let parts: Vec<_> = self.sdk.get_directory().iter_pairs().map(submit_part).collect();
-        Ok(async move {
-            let mut results = Vec::new();
-            for (pair, result) in parts {
-                results.push((pair, result.await));
+        let get_count = |completion: Completion| completion.cancelled_count.unwrap_or(0);
+        tokio::spawn(async move {
+            let (entry, mut results, mut late_results) =
+                (&reservation.entry, Vec::new(), Vec::new());
+            for (pair, result, late_result) in parts {
+                let result = result.await.map(get_count);
+                if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unknown) {
+                    late_results.push((results.len(), late_result));
+                }
+                results.push((pair, result));
             }
-            reservation.entry.finish_mass_cancel(&principal, protocol, id, results).await
-        })
+            reply(
+                entry.finish_mass_cancel(&principal, protocol, id.clone(), results.clone()).await,
+            );
+            if late_results.is_empty() {
+                return;
+            }
+            for (index, late_result) in late_results {
+                let Ok(result) = late_result.await else { return };
+                results[index].1 = result.map(get_count);
+            }
+            reply(
+                match entry.complete_expired_parts(principal.account, last_serial, &mut results) {
+                    Ok(()) => entry.finish_mass_cancel(&principal, protocol, id, results).await,
+                    Err(error) => Err(error),
+                },
+            );
+        });
+    }
+
+    /// Counts the parts that never executed as done. Fails if the pair of one has an open order, or
+    /// may still get one from a call up to `last_serial`.
+    fn complete_expired_parts(
+        &self,
+        account: AccountId,
+        last_serial: u64,
+        results: &mut [(Pair, ApiResult<u64>)],
+    ) -> ApiResult<()> {
+        let state = self.lock_state(account);
+        let may_have_order = |pair: &Pair| {
+            let clients = state.queues.clients.values();
+            let batches =
+                clients.filter_map(|client| client.shards.get(&pair.shard)?.batch.as_ref());
+            batches.flat_map(|batch| &batch.calls).any(|sent| sent.call.serial <= last_serial)
+                || state.iter_open_orders(pair.shard).any(|order| order.pair_id == pair.pair)
+        };
+        let mut names = Vec::new();
+        for (pair, result) in results {
+            if result.as_ref().is_err_and(|error| error.code == ErrorCode::NotExecuted) {
+                names.extend(may_have_order(pair).then_some(&pair.name[..]));
+                *result = Ok(0);
+            }
+        }
+        let names = names.join(", ");
+        let message = format!("the request expired without cancelling in {names}; repeat it");
+        names.is_empty().then_some(()).ok_or(ErrorCode::Unknown.with_message(message))
     }
 
     async fn finish_mass_cancel(
@@ -82,7 +145,7 @@ impl OrderEntry {
         principal: &Arc<Principal>,
         protocol: Protocol,
         id: Arc<str>,
-        results: Vec<(Pair, ApiResult<Completion>)>,
+        results: Vec<(Pair, ApiResult<u64>)>,
     ) -> ApiResult<u64> {
         let pairs = results.iter().map(|(pair, _)| (pair.shard, pair.pair)).collect();
         let (mut cancelled_count, mut has_executed) = (0, false);
@@ -94,7 +157,7 @@ impl OrderEntry {
                 ..error
             };
             match result.map_err(add_pair) {
-                Ok(completion) => cancelled_count += completion.cancelled_count.unwrap_or(0),
+                Ok(count) => cancelled_count += count,
                 // Delisting has removed the pair's orders.
                 Err(ApiError { reason: Some(RejectReason::PairDelisted), .. }) => {
                     delisted_names.insert(pair.name.clone());

@@ -1,0 +1,13 @@
+# A mass cancel stayed unknown after a stall
+
+Found by reading the code. If one shard stalled, a mass cancel of all pairs got a BusinessMessageReject and nothing else, even if no order remained.
+
+**Cause.** The late results of its parts were discarded.
+
+**Fix.** The gateway waits for them. It sends the report if each part executed or its pair has no order. Otherwise a second BusinessMessageReject names the pairs.
+A rejection would be wrong there, because a repetition that crosses it cancels in those pairs. No final answer is possible during the stall:
+the stalled shard may hold an order that the gateway has not read, and may still execute the part.
+
+**Cost.** None.
+
+**Test.** "a mass cancel that timed out gets a final answer" in `stalled_calls.test.js`.
