@@ -344,3 +344,30 @@ test("a reply that waited for a Logon has the order's current state", async (con
   await waitUntil(() => received.includes("790=last"));
   assert.doesNotMatch(received, /\b39=A/);
 });
+
+test("an order that a reload refused does not execute when it is repeated", async (context) => {
+  const venue = await addProxiedGateway(context, await Venue.start(context));
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  await first.assertExchange("D", ASK, "150=0");
+  venue.proxy.setState("stalled");
+  for (const id of ["sent", "queued"]) first.sendMessage("D", ASK.replace("a", id));
+  await first.assertExchange("1", "112=queued", "35=0");
+  const configPath = venue.getPath("gateway/gateway.toml");
+  fs.writeFileSync(configPath, fs.readFileSync(configPath, "utf8").replace("= 50000", "= 40000"));
+  await first.waitUntilClosed();
+  venue.proxy.setState("open");
+  const readOrder = () => venue.sendRequest(SELLER, "GET", "orders/client:queued");
+  await waitUntil(async () => {
+    const metrics = await (await venue.fetchResponse(SELLER, "GET", "../metrics")).text();
+    return /^(?=.*"fix").*"unauthenticated".* 1$/m.test(metrics);
+  });
+  const second = new FixClient(venue);
+  let received = "";
+  second.socket.on("data", (data) => (received += `${data}`.replaceAll("\x0110=", "\n")));
+  second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
+  for (const id of ["queued", "last"]) second.sendMessage("D", ASK.replace("a", id));
+  await waitUntil(() => received.includes("11=last") && received.includes("11=queued"));
+  assert.match(received, /\b150=8.*\b11=queued/);
+  assert.equal((await readOrder()).status, undefined);
+});

@@ -38,7 +38,8 @@ fn has_final_refusals(source: &Source) -> bool {
 
 /// Whether another attempt of the same request can execute although this one is refused.
 pub fn is_transient_refusal(code: ErrorCode) -> bool {
-    matches!(code, ErrorCode::Overloaded | ErrorCode::NotExecuted | ErrorCode::UnknownOrder)
+    use ErrorCode::{NotExecuted, Overloaded, Unauthenticated, UnknownOrder};
+    matches!(code, Overloaded | NotExecuted | UnknownOrder | Unauthenticated)
 }
 
 impl State {

@@ -60,9 +60,6 @@ impl OrderEntry {
             METRICS.record_request(protocol, code, received_at.elapsed());
             reply(result);
         };
-        if let Err(error) = principal.check_not_revoked() {
-            return reply(Err(error));
-        }
         if principal.is_read_only {
             let message = format!("client {:?} is read_only", principal.name);
             return reply(Err(ErrorCode::Forbidden.with_message(message)));
@@ -140,6 +137,7 @@ impl Dispatcher<'_> {
     }
 
     fn check_admission(&self, call: &Call, admission: Option<ApiResult<()>>) -> ApiResult<()> {
+        call.principal.check_not_revoked()?;
         let (state, Request { client_order_id, command }) = (&*self.state, &call.request);
         if state.queues.count_calls() > MAX_PENDING_COUNT
             || state.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
