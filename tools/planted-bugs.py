@@ -100,7 +100,7 @@ BUGS = {
         "self.context.sessions.resample_clocks(now);",
         "",
     ),
-    "no-fsync": ("qcx-storage/src/wal/mod.rs", "self.file.sync_data()?;", ""),
+    "no-fsync": ("qcx-storage/src/wal/mod.rs", "self.file.sync_data()", "Ok(())"),
     "no-deduplication-after-snapshot": (
         "qcx-engine/src/account.rs",
         "order_numbers: NumberSet,",

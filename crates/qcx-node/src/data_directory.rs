@@ -12,7 +12,7 @@ use qcx_config::ConfigError;
 use qcx_protocol::{Digest, GroupId, OperatorId};
 use qcx_replica::Replica;
 use qcx_storage::disk::PRIVATE_FILE_MODE;
-use qcx_storage::wal::SharedLog;
+use qcx_storage::wal::{SharedLog, WAL_FILE_NAME};
 use qcx_storage::{DirectoryDisk, Disk};
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::PermissionsExt;
@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 
 /// In the data directory, and in each group's directory, which operators may move by itself.
 pub(crate) const OWNER_FILE: &str = "owner.toml";
+/// In the data directory, once each group that it held under an earlier release has an owner file.
+const CLAIM_MARKER: &str = "groups.claimed";
 /// In a group's directory, from the start of a restore until it has succeeded.
 pub(crate) const RESTORE_MARKER: &str = "restore.incomplete";
 /// A backup of a stopped node holds the data directory's lock while it reads the logs.
@@ -120,9 +122,30 @@ pub(crate) fn lock_data_directory(
             result => break result?,
         }
     };
+    let is_upgrade = has_unclaimed_groups(&config.data_directory)?;
+    if !is_upgrade {
+        lock.open_writer(CLAIM_MARKER)?;
+    }
     claim_directory(&config.data_directory, identity)?;
     split_shared_log(&config.data_directory)?;
+    if is_upgrade {
+        for group in identity.genesis.list_possible_groups() {
+            let directory = config.get_group_directory(group);
+            if directory.join(WAL_FILE_NAME).try_exists()?
+                && !directory.join(OWNER_FILE).try_exists()?
+            {
+                claim_directory(&directory, identity)?;
+            }
+        }
+        lock.open_writer(CLAIM_MARKER)?;
+    }
     Ok(lock)
+}
+
+/// Whether the owner file of `data_directory` still stands for those of its groups.
+fn has_unclaimed_groups(data_directory: &Path) -> std::io::Result<bool> {
+    Ok(data_directory.join(OWNER_FILE).try_exists()?
+        && !data_directory.join(CLAIM_MARKER).try_exists()?)
 }
 
 impl Owner {
@@ -145,7 +168,7 @@ fn check_owner(directory: &Path, identity: &NodeIdentity) -> Result<bool, NodeEr
     Ok(true)
 }
 
-fn claim_directory(directory: &Path, identity: &NodeIdentity) -> Result<(), NodeError> {
+pub(crate) fn claim_directory(directory: &Path, identity: &NodeIdentity) -> Result<(), NodeError> {
     if !check_owner(directory, identity)? {
         let path = directory.join(OWNER_FILE);
         qcx_config::save_toml(&path, &Owner::new(identity))?;
@@ -161,8 +184,19 @@ pub(crate) fn check_group_directory(
     group: GroupId,
 ) -> Result<(), NodeError> {
     let directory = config.get_group_directory(group);
-    check_owner(&directory, identity)?;
-    check_restore_is_complete(&directory)
+    let has_owner = check_owner(&directory, identity)?;
+    check_restore_is_complete(&directory)?;
+    if !has_owner
+        && directory.join(WAL_FILE_NAME).try_exists()?
+        && !has_unclaimed_groups(&config.data_directory)?
+    {
+        let cause = format!(
+            "the directory holds votes but has no {OWNER_FILE}; copy that file into it from the data \
+             directory in which the group last ran"
+        );
+        return Err(ConfigError::new_invalid(&directory, cause).into());
+    }
+    Ok(())
 }
 
 pub(crate) fn check_restore_is_complete(directory: &Path) -> Result<(), NodeError> {
@@ -244,7 +278,7 @@ fn open_replica(
     let directory = config.get_group_directory(group);
     qcx_storage::disk::make_private_directory(&directory)?;
     let mut disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(&directory)?);
-    check_restore_is_complete(&directory)?;
+    check_group_directory(config, identity, group)?;
     claim_directory(&directory, identity)?;
     let objects = open_archive(config, identity, group)?;
     let recoveries = load_recoveries(config, identity.cluster_id, group)?;

@@ -7,12 +7,12 @@ use crate::abandoned_history::{
 };
 use crate::data_directory::{
     RECOVERY_FILE, RecoveryAuthorization, check_group_directory, check_restore_is_complete,
-    join_group_directory, lock_data_directory, open_archive,
+    claim_directory, join_group_directory, lock_data_directory, open_archive,
 };
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, ObjectDirectory};
-use qcx_protocol::{Digest, Epoch, Genesis, GroupId, Height, OperatorId};
+use qcx_protocol::{Epoch, Genesis, GroupId, Height, OperatorId};
 use qcx_storage::{DirectoryDisk, Disk};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -83,7 +83,7 @@ pub struct StoppedNode {
     pub operator: OperatorId,
     /// The local files, and the archived ones below them.
     pub disks: GroupDisks,
-    cluster_id: Digest,
+    identity: NodeIdentity,
     stores: BTreeMap<GroupId, (Arc<dyn Disk>, Option<ObjectDirectory>)>,
     _lock: DirectoryDisk,
 }
@@ -106,8 +106,7 @@ impl StoppedNode {
             }
             disks.insert(group, disk);
         }
-        let NodeIdentity { operator, cluster_id, .. } = identity;
-        Ok(Self { operator, disks, cluster_id, stores, _lock: lock })
+        Ok(Self { operator: identity.operator, disks, identity, stores, _lock: lock })
     }
 
     /// Returns the recoveries of `recoveries.toml` that the hosted `group`'s directory has not applied.
@@ -116,7 +115,7 @@ impl StoppedNode {
         config: &NodeConfig,
         group: GroupId,
     ) -> Result<qcx_archive::Recoveries, NodeError> {
-        let recoveries = load_recoveries(config, self.cluster_id, group)?;
+        let recoveries = load_recoveries(config, self.identity.cluster_id, group)?;
         Ok(list_pending_recoveries(&*self.stores[&group].0, &recoveries)?)
     }
 
@@ -129,9 +128,10 @@ impl StoppedNode {
         epoch: Epoch,
         surviving_heights: &BTreeMap<GroupId, Height>,
     ) -> Result<(), NodeError> {
-        save_recovery(config, self.cluster_id, epoch, surviving_heights)?;
+        save_recovery(config, self.identity.cluster_id, epoch, surviving_heights)?;
         self.stores.iter().try_for_each(|(&group, (disk, archive))| {
-            let recoveries = load_recoveries(config, self.cluster_id, group)?;
+            claim_directory(&config.get_group_directory(group), &self.identity)?;
+            let recoveries = load_recoveries(config, self.identity.cluster_id, group)?;
             discard_abandoned_files(disk, archive.as_ref(), &recoveries)
                 .map_err(|cause| NodeError::Group { group, cause })
         })

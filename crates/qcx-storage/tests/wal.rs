@@ -190,17 +190,20 @@ fn failed_fsync_of_the_shared_log_fails_every_partition() {
 }
 
 #[test]
-#[should_panic(expected = "a synced record is dropped without an error")]
-fn known_issue_damage_after_the_loss_of_the_end_marker_is_taken_for_a_torn_write() {
-    let disk = MemoryDisk::new();
-    let (mut log, _) = open_log(&disk).unwrap();
-    write_records(&mut log, &[create_record(1, 1000)]).unwrap();
-    let mut contents = disk.read_file(WAL_FILE_NAME).unwrap();
-    contents[PAGE_SIZE..].fill(0);
-    contents[500] ^= 1;
-    let result = WriteAheadLog::parse_records(&contents);
-    assert!(
-        !result.is_ok_and(|records| records.is_empty()),
-        "a synced record is dropped without an error"
-    );
+fn damage_after_a_power_loss_is_not_taken_for_a_torn_write() {
+    for seed in 0..50 {
+        let disk = MemoryDisk::new();
+        let (mut log, _) = open_log(&disk).unwrap();
+        write_records(&mut log, &[create_record(1, 1000)]).unwrap();
+        if seed % 2 == 0 {
+            disk.fail_syncs_after(0);
+            write_records(&mut log, &[create_record(2, 6000)]).unwrap_err();
+        }
+        disk.lose_power(seed);
+        for offset in [10, 500] {
+            let copy = disk.copy_contents();
+            copy.corrupt_byte(WAL_FILE_NAME, offset);
+            assert!(matches!(open_log(&copy), Err(LogError::Corrupt(_))), "seed {seed}");
+        }
+    }
 }

@@ -33,11 +33,11 @@ impl Backup {
         Ok((backup.manifest.is_some() || !backup.list_files().is_empty()).then_some(backup))
     }
 
-    /// Whether the manifest shows that another replica wrote the backup.
+    /// Whether another replica may have written the backup. Only a manifest names the writer.
     pub fn is_foreign(&self) -> bool {
         self.manifest
             .as_ref()
-            .is_some_and(|manifest| manifest.subdirectory != self.location.subdirectory)
+            .is_none_or(|manifest| manifest.subdirectory != self.location.subdirectory)
     }
 
     /// Returns each file's name and hash.

@@ -55,7 +55,7 @@ pub struct GroupStatus {
     pub group: GroupId,
     /// The replica votes, answers clients, and has a responsive disk and a quorum of connections.
     pub is_serving: bool,
-    /// The replica serves and holds the whole history, so another operator may replace its disk.
+    /// The replica serves, a quorum votes, and the replica holds the whole history, so another operator may replace its disk.
     pub is_ready: bool,
     pub connected_peers: Vec<OperatorId>,
     pub ordering: OrderingStatus,
@@ -133,12 +133,19 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
     // A report below `catch_up_height` may precede a checkpoint's installation and omit its gap.
     let is_history_complete = history.missing_batch_count == 0
         && !history.is_archive_unverified
+        && !history.is_first_scrub_pending
+        && !history.is_chain_unverified
         && !history.is_reindexing
         && history.stored_height >= handle.reports.catch_up_height.load();
+    // A connected peer that has lost its disk does not vote.
+    let voter_count = ordering.operators.iter().filter(|operator| operator.is_responsive).count();
     GroupStatus {
         group: handle.group,
         is_serving,
-        is_ready: is_serving && is_history_complete && !execution.is_final_state_missing,
+        is_ready: is_serving
+            && voter_count >= QUORUM
+            && is_history_complete
+            && !execution.is_final_state_missing,
         connected_peers,
         ordering,
         execution,

@@ -26,6 +26,8 @@ const MAX_EMPTY_RESPONSE_COUNT: usize = 20;
 const MAX_BATCHES_PER_REQUEST: u64 = 128;
 /// A batch that is larger, decompressed or decoded, needs two peers that send one of its size.
 const MAX_UNCONFIRMED_BATCH_BYTES: usize = 16 << 20;
+/// If a peer lacks a large batch, one record suffices that expands by at most this factor.
+const MAX_UNCONFIRMED_EXPANSION: usize = 8;
 /// The longest time by which new batches postpone a request.
 const MAX_DEFERRAL: Duration = Duration::from_millis(200);
 const BACKOFF_STEP: Duration = Duration::from_millis(20);
@@ -167,8 +169,12 @@ impl Backfill {
         record: &Bytes,
     ) -> Result<Option<CertifiedBatch>, BatchError> {
         let size = record::get_declared_size(record);
-        if size <= MAX_UNCONFIRMED_BATCH_BYTES {
-            match record::decode_batch_with_limit(record, MAX_UNCONFIRMED_BATCH_BYTES) {
+        let is_absent_elsewhere = (self.peers.iter())
+            .any(|&other| other != peer && self.empty_response_counts[other.index()] > 0);
+        let expansion = if is_absent_elsewhere { MAX_UNCONFIRMED_EXPANSION } else { 0 };
+        let max_bytes = MAX_UNCONFIRMED_BATCH_BYTES.max(expansion * record.len());
+        if size <= max_bytes {
+            match record::decode_batch_with_limit(record, max_bytes) {
                 Err(BatchError::Decode(DecodeError::TooLarge(_))) => {}
                 result => return result.map(Some),
             }

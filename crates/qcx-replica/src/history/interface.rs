@@ -124,6 +124,12 @@ pub struct HistoryStatus {
     /// The archive has not been listed since the start, so it may lack batches that count as stored.
     #[serde(default)]
     pub is_archive_unverified: bool,
+    /// Some local batches have not been read since the start, so they may be damaged.
+    #[serde(default)]
+    pub is_first_scrub_pending: bool,
+    /// The search for batches that a disaster recovery has abandoned waits for a read.
+    #[serde(default)]
+    pub is_chain_unverified: bool,
     /// The index lacks stored batches, so lookups cannot find them yet.
     #[serde(default)]
     pub is_reindexing: bool,

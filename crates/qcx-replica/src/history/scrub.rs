@@ -15,6 +15,8 @@ const MIN_CHARGED_BYTES: usize = 4096;
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(60);
 /// Between two passes, the stage still has to notice what the archive has lost.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The node is not ready until the first pass has ended, so that one runs this many times faster.
+const FIRST_PASS_SPEEDUP: u32 = 16;
 
 pub struct Scrub {
     step_interval: Duration,
@@ -23,12 +25,20 @@ pub struct Scrub {
     next_step_at: Timestamp,
     next_pass_at: Timestamp,
     pub is_archive_verified: bool,
+    pub has_finished_pass: bool,
 }
 
 impl Scrub {
     pub fn new(step_interval: Duration) -> Self {
         let (remaining, next_step_at, next_pass_at, is_archive_verified) = Default::default();
-        Self { step_interval, remaining, next_step_at, next_pass_at, is_archive_verified }
+        Self {
+            step_interval,
+            remaining,
+            next_step_at,
+            next_pass_at,
+            is_archive_verified,
+            has_finished_pass: false,
+        }
     }
 
     /// Returns when to call it again.
@@ -67,7 +77,10 @@ impl Scrub {
             }
         }
         let is_idle = self.remaining.is_empty() && self.is_archive_verified;
-        self.next_step_at = now + if is_idle { IDLE_INTERVAL } else { self.step_interval };
+        self.has_finished_pass |= self.remaining.is_empty();
+        let speedup = if self.has_finished_pass { 1 } else { FIRST_PASS_SPEEDUP };
+        self.next_step_at =
+            now + if is_idle { IDLE_INTERVAL } else { self.step_interval / speedup };
         Ok(self.next_step_at)
     }
 }

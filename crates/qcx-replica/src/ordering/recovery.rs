@@ -19,8 +19,6 @@ const CAUGHT_UP_EVENT_LAG: u64 = 20_000;
 /// A rejoined replica lacks the requests in flight, and its execution backlog takes its CPU time.
 /// It would be a slow leader until its execution has kept up for this long.
 const LEADERSHIP_DELAY: Duration = Duration::from_millis(500);
-/// It exceeds the usual restart of a peer, after which the three peers form a quorum again.
-const PEER_QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -28,8 +26,6 @@ pub(super) struct Recovery {
     ready_view: Option<View>,
     /// Set while a rejoined replica votes but asks not to lead.
     leads_at: Option<Timestamp>,
-    /// The view that the peers cannot finish by themselves, and since when.
-    stalled_view: Option<(View, Timestamp)>,
 }
 
 impl Recovery {
@@ -37,22 +33,17 @@ impl Recovery {
         self.leads_at.is_some()
     }
 
-    /// Returns whether the peers have no quorum without this replica. It must then vote before the
-    /// end of its backfill, whose duration grows with the group's history.
+    /// Returns whether the peers have no quorum after `qcx recover`. Only then does the replica vote
+    /// before the end of its backfill: both survivors have audited their history.
     pub fn poll_quorum_loss(
-        &mut self,
-        env: &mut Environment,
+        &self,
+        env: &Environment,
         health: &PeerHealth,
         consensus: &Consensus,
     ) -> bool {
-        let view = consensus.pacemaker().view();
         let is_stalled = consensus.pacemaker().list_timed_out().count() >= WEAK_QUORUM
             || env.operator.peers().into_iter().any(|peer| !health[peer].is_responsive(env.now));
-        let previous = self.stalled_view.filter(|&(stalled_view, _)| stalled_view == view);
-        self.stalled_view = is_stalled.then_some(previous.unwrap_or((view, env.now)));
-        self.stalled_view.is_some_and(|(_, start_time)| {
-            env.config.lost_peer.is_some() || env.poll_deadline(start_time + PEER_QUORUM_TIMEOUT)
-        })
+        env.config.lost_peer.is_some() && is_stalled
     }
 
     /// Returns whether the replica has begun to vote.

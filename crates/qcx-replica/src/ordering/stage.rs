@@ -448,7 +448,7 @@ impl Ordering {
         }
     }
 
-    /// A replica that has lost its disk votes only once this is false, or a quorum needs it.
+    /// A replica that has lost its disk votes only once this is false, or after `qcx recover`.
     fn is_backfill_pending(&self) -> bool {
         self.backfilled_height < self.checkpoint_height || self.sync.is_downloading_checkpoint()
     }
@@ -458,7 +458,7 @@ impl Ordering {
         let Self { consensus, sync, recovery, .. } = self;
         let awaits_backfill = consensus.safety().is_rejoining()
             && is_backfill_pending
-            && !recovery.poll_quorum_loss(&mut self.env, &self.health, consensus);
+            && !recovery.poll_quorum_loss(&self.env, &self.health, consensus);
         if consensus.is_voting() {
             if recovery.poll_leadership_delay(&mut self.env, &self.health, &self.chain) {
                 self.heartbeats.schedule_round(self.env.now);

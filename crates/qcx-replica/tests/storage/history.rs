@@ -643,3 +643,57 @@ fn lookups_are_answered_only_as_fast_as_their_replies_are_written() {
         total_count += reply_count;
     }
 }
+
+#[test]
+fn no_status_shows_a_complete_history_before_the_scrub_has_found_the_damage() {
+    let disk = MemoryDisk::new();
+    append_batches(&mut open_history(&disk), &BATCHES);
+    let segments = list_segments(&disk);
+    disk.corrupt_byte(&segments[segments.len() * 3 / 4], 100);
+    let mut history = open_history_with_scrub(&disk, CONTEXTS[0].clone(), Some(10 * SECOND));
+    let reports = history.advance_time(5 * SECOND).into_iter().filter_map(|effect| match effect {
+        Effect::Report(_, qcx_replica::stage::StageReport::History(status)) => {
+            Some((status.is_first_scrub_pending, status.missing_batch_count > 0))
+        }
+        _ => None,
+    });
+    let reports = Vec::from_iter(reports);
+    assert!(!reports.contains(&(false, false)));
+    assert_eq!(reports.last(), Some(&(false, true)));
+}
+
+#[test]
+fn large_batch_of_one_peer_is_stored_if_another_lacks_it() {
+    let mut chain = Chain::new(1);
+    let requests = (0..3000).map(|index| {
+        let create_event =
+            |offset| crate::chain::create_order(10 + index * 128 + offset, event::Side::Buy);
+        chain.sign_request(1, (0..128).map(create_event).collect())
+    });
+    chain.append_block(requests.collect());
+    let records =
+        Vec::from_iter(chain.batches.iter().map(|batch| bytes::Bytes::from(encode_batch(batch))));
+    assert!(records[1].len() > 16 << 20, "{} bytes", records[1].len());
+    let mut history = open_history(&MemoryDisk::new());
+    append_batches(&mut history, &chain.batches[..1]);
+    history.send_input(HistoryInput::Installed(Box::new(chain.batches[1].certificate.header)));
+    // Operator 3 is stopped.
+    for _ in 0..30 {
+        for effect in history.advance_time(SECOND) {
+            match effect {
+                Effect::SendToPeer(_, peer, _) if peer.index() < 3 => {
+                    let records = records[peer.index()..].to_vec();
+                    history.send_input(HistoryInput::Peer(
+                        peer,
+                        HistoryMessage::Batches { first_height: 2, records },
+                    ));
+                }
+                Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Backfilled { .. })) => {
+                    return;
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("the batch was not stored within 30 s");
+}

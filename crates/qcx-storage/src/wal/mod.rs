@@ -1,4 +1,4 @@
-//! A write-ahead log of opaque records, with one fsync for each group of records.
+//! A write-ahead log of opaque records, with one fsync for each group of records and one for its end marker.
 //!
 //! The log is one file of page-sized slots that are reused in ring order. Every page names its
 //! group, so no superblock is updated, and a group normally overwrites allocated blocks: its fsync
@@ -119,7 +119,7 @@ impl WriteAheadLog {
         };
         log.erase_slots(&recovery.torn_slots)?;
         // The previous process may have exited between its last write and the fsync.
-        log.file.sync_data()?;
+        log.sync_file()?;
         log.write_end_marker()?;
         Ok((log, recovery.records))
     }
@@ -153,7 +153,7 @@ impl WriteAheadLog {
         self.check_sequences(records)?;
         self.is_poisoned = true;
         let slots = self.write_records(records)?;
-        self.file.sync_data()?;
+        self.sync_file()?;
         // The discarded groups were needed for recovery until this group became durable.
         let obsolete_groups = self.groups.drain(..std::mem::take(&mut self.discarded_group_count));
         self.free_slots.extend(obsolete_groups.flat_map(|group| group.slots));
@@ -165,7 +165,8 @@ impl WriteAheadLog {
     }
 
     /// Writes an incomplete next group, which that group overwrites. It proves that the last group was
-    /// synced, so recovery does not take its damage for a torn write. The marker itself is not synced.
+    /// synced, so recovery does not take its damage for a torn write. It needs its own fsync: in
+    /// the group's, it could become durable without the group.
     fn write_end_marker(&mut self) -> io::Result<()> {
         let header = PageHeader {
             format_version: FORMAT_VERSION.into(),
@@ -175,7 +176,12 @@ impl WriteAheadLog {
         let slot = self.free_slots.front().copied();
         self.write_slots(slot.as_slice(), |buffer| {
             page::append_page(buffer, header, &mut &mut [][..])
-        })
+        })?;
+        self.sync_file()
+    }
+
+    fn sync_file(&mut self) -> io::Result<()> {
+        self.file.sync_data()
     }
 
     /// Allows later groups to overwrite the records below `sequence`, except the latest record.

@@ -237,6 +237,55 @@ fn archive_that_is_mounted_after_a_recovery_adds_no_abandoned_batch() {
     run_on_nodes(&workspace, &cluster.nodes, "audit");
 }
 
+/// Waits until `node` exits, and requires that it was never ready.
+fn assert_start_fails(node: &mut qcx_cluster::Node, expected_text: &str) {
+    node.start().unwrap();
+    let error = node.wait_until_ready(TIMEOUT).unwrap_err().to_string();
+    assert!(error.contains(expected_text), "{error}");
+    assert_eq!(node.find_pid().unwrap(), None);
+}
+
+#[test]
+fn node_without_the_recovery_record_refuses_an_abandoned_backup_or_archive() {
+    let (workspace, mut cluster) = start_cluster();
+    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
+    archive_first_segments(&workspace, &mut cluster);
+    cluster.stop().unwrap();
+    let old_height =
+        run_on_nodes(&workspace, &cluster.nodes[..1], "audit")["groups"][0]["height"].as_u64();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    let [archive, old_archive] = ["archive", "old-archive"].map(|name| workspace.get_path(name));
+    let copy_directory = |source, destination| {
+        let mut command = std::process::Command::new("cp");
+        assert!(command.arg("-a").args([source, destination]).status().unwrap().success());
+    };
+    copy_directory(&archive, &old_archive);
+    abandon_chain(&workspace, &mut cluster, lost_height);
+    cluster.start().unwrap();
+    while workspace.run_command("deposit 1 BTC -a 1")["height"].as_u64() < old_height {}
+    place_orders(&workspace, 101..120, false);
+
+    let record_name = "qcx-local/recoveries.toml";
+    let record = workspace.read_file(record_name);
+    std::fs::remove_file(workspace.get_path(record_name)).unwrap();
+    let copies = ["first", "second"].map(|name| workspace.get_path(name));
+    for (copy, is_restored) in copies.iter().zip([true, false]) {
+        cluster.nodes[0].wipe().unwrap();
+        copy_directory(&old_archive, copy);
+        let setting = format!("archive.location = {copy:?}");
+        cluster.nodes[0].override_config(&setting.parse().unwrap()).unwrap();
+        if is_restored {
+            run_on_nodes(&workspace, &cluster.nodes[..1], "restore backups");
+        }
+        assert_start_fails(&mut cluster.nodes[0], "disaster recovery has abandoned");
+    }
+
+    workspace.write_file(record_name, record);
+    cluster.nodes[0].wipe().unwrap();
+    cluster.start().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
+}
+
 #[test]
 #[should_panic(expected = "the restored history has an abandoned batch")]
 fn known_issue_recovery_without_a_record_does_not_truncate_a_backup() {
@@ -257,15 +306,34 @@ fn known_issue_recovery_without_a_record_does_not_truncate_a_backup() {
     }
 }
 
-#[test]
-#[should_panic(expected = "node 0 accepted the directory of operator 1")]
-fn known_issue_group_directory_without_an_owner_file_is_adopted() {
-    let (workspace, mut cluster) = start_cluster();
+/// Gives node 0 the directory of node 1, as an earlier release wrote it.
+fn move_directory_without_owner(cluster: &mut Cluster) -> std::path::PathBuf {
     cluster.stop().unwrap();
     let [own, other] = [0, 1].map(|index| cluster.nodes[index].data_directory().join("group-0"));
     std::fs::remove_file(other.join("owner.toml")).unwrap();
     std::fs::remove_dir_all(&own).unwrap();
-    std::fs::rename(other, own).unwrap();
+    std::fs::rename(other, &own).unwrap();
+    own
+}
+
+#[test]
+fn moved_group_directory_needs_the_owner_file_of_its_origin() {
+    let (workspace, mut cluster) = start_cluster();
+    let directory = move_directory_without_owner(&mut cluster);
+    for command in ["backup backups", "disaster-recovery join plan.json", "node"] {
+        workspace.assert_error(&format_command(&cluster, command), 1, "has no owner.toml");
+    }
+    let origin = cluster.nodes[1].data_directory().join("owner.toml");
+    std::fs::copy(origin, directory.join("owner.toml")).unwrap();
+    workspace.assert_error(&format_command(&cluster, "node"), 1, "belongs to operator 1");
+}
+
+#[test]
+#[should_panic(expected = "node 0 accepted the directory of operator 1")]
+fn known_issue_group_directory_that_was_replaced_before_the_upgrade_is_adopted() {
+    let (workspace, mut cluster) = start_cluster();
+    move_directory_without_owner(&mut cluster);
+    std::fs::remove_file(cluster.nodes[0].data_directory().join("groups.claimed")).unwrap();
     let output = workspace.create_command(&format_command(&cluster, "backup backups")).output();
     assert!(!output.unwrap().status.success(), "node 0 accepted the directory of operator 1");
 }

@@ -89,14 +89,36 @@ fn known_issue_replaced_disk_serves_without_history_if_a_quorum_needs_it() {
 }
 
 #[test]
-fn group_trades_if_a_peer_stops_during_a_backfill() {
+fn replaced_disk_finishes_its_backfill_first_if_a_peer_stops() {
     let (workspace, mut cluster) = start_cluster_with_replaced_disk();
     start_suspended_backfill(&workspace, &mut cluster.nodes[0]);
     cluster.nodes[3].stop().unwrap();
-    let status =
-        wait_for_status(&cluster.nodes[0], |status| status["ordering"]["is_voting"] == true);
-    assert_eq!(status["is_ready"], false);
-    workspace.run_command("deposit 1 BTC -a 1");
+    let deadline = Instant::now() + std::time::Duration::from_secs(13);
+    wait_for_status(&cluster.nodes[0], |status| {
+        assert_ne!(status["ordering"]["is_voting"], true);
+        Instant::now() > deadline
+    });
+}
+
+#[test]
+fn survivor_of_a_halted_group_is_not_ready() {
+    let (_workspace, mut cluster) = start_cluster();
+    cluster.nodes[2..].iter_mut().for_each(|node| node.wipe().unwrap());
+    wait_for_status(&cluster.nodes[0], |status| status["is_serving"] == false);
+    cluster.nodes[2..].iter_mut().for_each(|node| node.start().unwrap());
+    wait_for_status(&cluster.nodes[0], |status| {
+        status["is_serving"] == true && status["is_ready"] == false
+    });
+}
+
+#[test]
+fn audit_and_export_name_the_move_that_a_dedicated_group_awaits() {
+    let (workspace, mut cluster) = start_cluster();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    for command in ["audit", "export balances --output reports"] {
+        let command = format!("{command} --config {}", cluster.nodes[4].config_path().display());
+        workspace.assert_error(&command, 1, "once the shard has moved");
+    }
 }
 
 fn start_suspended_backfill(workspace: &Workspace, node: &mut qcx_cluster::Node) {

@@ -235,11 +235,15 @@ fn abandon_saves_its_signature_before_it_replaces_keys() {
     let nodes = &cluster.nodes[..3];
     run_step(&workspace, nodes, "join plan.json");
     run_step(&workspace, &nodes[..2], "abandon plan.json");
-    // An invalid signature ends the third signer's command between those two steps.
-    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
-    plan["change_signatures"]["0"] = plan["change_signatures"]["1"].clone();
-    workspace.write_file("plan.json", plan.to_string());
-    assert_refusal(&workspace, &nodes[2], "abandon plan.json", "operator 0 is invalid");
+    // No committee.toml can be saved beside this path, which ends the command between those two steps.
+    nodes[2].override_config(&toml::toml! { genesis_file = "/dev/fd/0" }).unwrap();
+    let genesis = fs::File::open(workspace.get_path("qcx-local/genesis.toml")).unwrap();
+    let command = format!(
+        "disaster-recovery abandon plan.json --config {}",
+        nodes[2].config_path().display()
+    );
+    let output = workspace.create_command(&command).stdin(genesis).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("committee.toml"), "{output:?}");
     let plan: Value = workspace.read_file("plan.json").parse().unwrap();
     assert!(plan["change_signatures"]["2"].is_array());
 }
@@ -264,4 +268,108 @@ fn partly_applied_plan_does_not_outrank_an_intact_disk() {
     cluster.nodes[0].wipe().unwrap();
     cluster.start().unwrap();
     workspace.run_command("transfer 150 USD --from 0 --to 1 -a 1");
+}
+
+#[test]
+fn invalid_signatures_of_one_participant_do_not_block_a_plan() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.stop().unwrap();
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    run_step(&workspace, &cluster.nodes, "approve plan.json");
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    let signature = plan["change_signatures"]["1"][0].clone();
+    plan["change_signatures"]["0"][3] = signature.clone();
+    plan["participants"]["0"]["anchor_votes"]["0"]["timeout"] = signature;
+    workspace.write_file("plan.json", plan.to_string());
+    let nodes = &mut cluster.nodes[1..];
+    assert_eq!(run_step(&workspace, nodes, "apply plan.json")["groups"][0]["approvals"], 3);
+    nodes.iter_mut().try_for_each(Node::start).unwrap();
+    workspace.run_command(ORDER);
+}
+
+#[test]
+fn plan_with_a_reused_key_gets_no_approval() {
+    let mut workspace = Workspace::start_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.stop().unwrap();
+    run_step(&workspace, &cluster.nodes[..3], "join plan.json");
+    let plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    let key_path = workspace.get_path("qcx-local/keys/operator-3-signing.key");
+    fs::copy(&key_path, key_path.with_extension(format!("recovery-{}.key", plan["id"]))).unwrap();
+    run_step(&workspace, &cluster.nodes[3..], "join plan.json");
+    assert_refusal(
+        &workspace,
+        &cluster.nodes[0],
+        "approve plan.json",
+        "keys of operator 3 are invalid",
+    );
+}
+
+#[test]
+fn backup_without_a_manifest_is_no_stopped_disk() {
+    let (workspace, mut cluster) = start_two_groups();
+    let prefix = format!("older/{}/operator-0/group-0", cluster.genesis.compute_cluster_id());
+    for entry in Vec::from_iter(workspace.get_path(&prefix).read_dir().unwrap()) {
+        let path = entry.unwrap().path();
+        fs::rename(&path, path.with_extension("")).unwrap();
+    }
+    restore_groups(&workspace, &mut cluster.nodes[..1], &["older", "older"]);
+    assert_includes(
+        &run_step(&workspace, &cluster.nodes[..1], "join plan.json")["groups"],
+        json!([{"stopped_disks": 0}, {"stopped_disks": 1}]),
+    );
+}
+
+#[test]
+fn recovery_with_a_refunded_transfer_creates_no_funds() {
+    let (mut workspace, mut cluster) = start_two_groups();
+    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.start().unwrap();
+    workspace.cluster = Some(cluster);
+    crate::funds::debit_transfer(&workspace);
+    let mut cluster = workspace.cluster.take().unwrap();
+    let refund = "refund-transfer 5 --from 0 -a 2";
+    workspace.assert_result(refund, json!({"status": "applied"}));
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+
+    // Without its return, the destination could credit the refunded transfer.
+    restore_groups(&workspace, &mut cluster.nodes, &["newer", "older"]);
+    run_step(&workspace, &cluster.nodes, "join first.json");
+    assert_refusal(&workspace, &cluster.nodes[0], "approve first.json", "of group 1 is lost");
+
+    // The return survives without its debit, and a new debit takes the same ID and index.
+    restore_groups(&workspace, &mut cluster.nodes, &["older", "newer"]);
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    workspace.assert_error(refund, 1, "no transfer with ID 5");
+    workspace.run_command("transfer 900 USD --from 0 --to 1 -a 2 --id 5");
+    workspace.assert_error(refund, 3, "already been credited");
+    let balances = json!([{"shard": 0, "available": "100"}, {"shard": 1, "available": "900"}]);
+    workspace.assert_result("balance -a 2", json!({"balances": balances}));
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
+
+#[test]
+fn move_survives_although_the_final_state_has_a_lost_header() {
+    let (workspace, mut cluster) = start_two_groups();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+    cluster.start().unwrap();
+    cluster.stop().unwrap();
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    // A replica with a new disk fetches the final state with the source group's newest header.
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    for participant in plan["participants"].as_object_mut().unwrap().values_mut() {
+        participant["tips"]["10000"]["source_height"] = json!(1_000_000);
+    }
+    workspace.write_file("plan.json", plan.to_string());
+    for seat in ["1", "2", "3"] {
+        plan["participants"][seat]["tips"]["0"]["moved_shards"] = json!([]);
+    }
+    workspace.write_file("single.json", plan.to_string());
+    assert_refusal(&workspace, &cluster.nodes[4], "approve single.json", "may have lost the move");
+    run_step(&workspace, &cluster.nodes, "approve plan.json");
 }

@@ -4,10 +4,10 @@ use crate::describe::format_time;
 use crate::json_file::read_json;
 use crate::report::{Report, join_values};
 use crate::signing_record::SigningRound;
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use qcx_consensus::{QuorumCertificate, TimeoutCertificate};
 use qcx_protocol::committee::{
-    CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature,
+    CertificateError, CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature,
 };
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{
@@ -73,8 +73,8 @@ pub fn describe_lost_move(source: GroupId, shard: ShardId) -> String {
     let group = shard.to_dedicated_group();
     format!(
         "group {source} may have lost the move of shard {shard} to group {group}. Restore a newer \
-         backup of group {source}, or empty the directories of group {group} on all nodes, and \
-         start a new plan"
+         backup of group {source} on the nodes of two operators, or empty the directories of group \
+         {group} on all nodes, and start a new plan"
     )
 }
 
@@ -94,9 +94,57 @@ impl Plan {
 
     pub fn load(path: &Path, chain: &CommitteeChain) -> Result<Self> {
         let describe_error = || format!("{} is not a valid recovery plan", path.display());
-        let plan: Self = read_json(path)?.with_context(describe_error)?;
+        let mut plan: Self = read_json(path)?.with_context(describe_error)?;
         plan.validate(chain).with_context(describe_error)?;
+        plan.check_rotation(chain).with_context(describe_error)?;
+        plan.remove_invalid_anchor_votes();
         Ok(plan)
+    }
+
+    /// Refuses new keys that no signatures could certify, and removes each signer with an invalid
+    /// signature, which would invalidate the certificate of the others.
+    fn check_rotation(&mut self, chain: &CommitteeChain) -> Result<()> {
+        let mut committee = chain.get_committee(self.previous_epoch)?.clone();
+        for (index, change) in self.list_changes().into_iter().enumerate() {
+            let unsigned =
+                CertifiedCommitteeChange { change: change.clone(), signatures: Vec::new() };
+            if let Err(error @ (CertificateError::ReusedKey | CertificateError::SmallOrderKey(_))) =
+                committee.apply_change(&unsigned)
+            {
+                bail!(
+                    "the new keys of operator {} are invalid: {error}; start a new plan",
+                    change.seat
+                );
+            }
+            self.change_signatures.retain(|&signer, signatures| {
+                signatures.get(index).is_some_and(|signature| {
+                    committee.verify_signature(signer, &change, signature).is_ok()
+                })
+            });
+            committee.epoch = change.epoch;
+            committee.operators[change.seat.index()] = change.operator;
+        }
+        Ok(())
+    }
+
+    fn remove_invalid_anchor_votes(&mut self) {
+        let groups =
+            self.participants.values().flat_map(|participant| participant.anchor_votes.keys());
+        let anchors = BTreeMap::from_iter(groups.filter_map(|&group| {
+            Some((
+                group,
+                self.find_surviving_tip(group)?.create_anchor_statement(self.get_new_epoch()),
+            ))
+        }));
+        for Participant { operator, anchor_votes, .. } in self.participants.values_mut() {
+            let (key, cluster_id) = (operator.signing_key, &self.cluster_id);
+            anchor_votes.retain(|group, AnchorSignatures { vote, timeout }| {
+                anchors.get(group).is_some_and(|anchor| {
+                    key.verify(cluster_id, anchor, vote)
+                        && key.verify(cluster_id, &create_anchor_timeout(anchor), timeout)
+                })
+            });
+        }
     }
 
     fn validate(&self, chain: &CommitteeChain) -> Result<()> {
@@ -265,9 +313,12 @@ impl Plan {
             let Some(shard) = group.get_dedicated_shard() else { continue };
             let source = genesis.shard_groups[usize::from(shard.0)];
             let move_height = self.list_tips(group).filter_map(|tip| tip.source_height).min();
+            // A replica that fetched the final state later holds a later header. One of two claims is honest.
+            let claims = self.list_tips(source).filter(|tip| tip.moved_shards.contains(&shard));
             ensure!(
-                move_height
-                    .map_or(tip.last_header.is_none(), |height| height <= tips[&source].height),
+                claims.count() >= WEAK_QUORUM
+                    || move_height
+                        .map_or(tip.last_header.is_none(), |height| height <= tips[&source].height),
                 describe_lost_move(source, shard)
             );
         }
