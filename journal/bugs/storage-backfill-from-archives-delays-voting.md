@@ -22,23 +22,20 @@ builds at a load average of 167 on 32 cores, so they show only that an archive n
 | directory archive | 4.2 | 4.3 |
 | S3 mock with 30 ms latency | 11.8 | 5.5 |
 
-**Fix of the halt.** No rate suffices: a terabyte takes 5.5 hours at the default limit. So the replica waits for its backfill only
-while its three peers can trade without it. It stops waiting when one view has lasted 10 s with a peer that is unresponsive or with two
-that have timed out, and after `qcx recover` without that delay. The safety rules of a rejoin are unchanged.
+**Fix of the halt.** No rate suffices: a terabyte takes 5.5 hours at the default limit. So after `qcx recover`, the replica
+does not wait for its backfill while its peers have no quorum. The safety rules of a rejoin are unchanged.
 
-**What reopens.** K13 stays fixed while the three other replicas work: a replaced disk that serves is a full copy. If a second
-replica fails, the group must either halt for a time that grows with its history, or use a replica without history. A stopped peer
-does not say whether it has crashed or is about to lose its disk, so no rule can separate the two. Trading wins: a halt follows from any
-second fault, whereas a loss needs four deletions in turn, although `/ready` fails and `qcx cluster status` reports the backfill.
+The first fix also ended the wait by itself, after 10 s without a quorum. That reopened K13: each replaced disk served as soon as the next node
+stopped, so four replacements lost history without any halt. A stopped peer does not say whether it is about to lose its disk, so that rule was removed.
+The group now halts until the backfill ends if a second replica fails during it, unless the operator runs `qcx recover`, whose procedure has both survivors audit their history.
 
-**Rejected.** Exempting only `qcx recover` leaves the halt when a machine fails during another one's backfill. Voting without answering
-clients leaves two nodes to serve them, and does not stop an operator from deleting a disk. **Failed attempt.** Skipping a peer after one
+**Failed attempt.** Skipping a peer after one
 timeout excluded it for a single lost message, which `retired_keys_cannot_forge_a_backfilled_batch` showed.
 
 **Cost.** Each of the three peers reads ahead, so together they read up to three times the backfill from their archives. Headers of retired
 committees are read in descending order, without read-ahead.
 
-**Test.** `qcx`, `cli`: `recovered_group_trades_before_the_backfill`, `group_trades_if_a_peer_stops_during_a_backfill`,
+**Test.** `qcx`, `cli`: `recovered_group_trades_before_the_backfill`, `replaced_disk_finishes_its_backfill_first_if_a_peer_stops`,
 `known_issue_replaced_disk_serves_without_history_if_a_quorum_needs_it`. `qcx-replica`:
 `backfill_response_waits_for_the_archive_until_a_timeout`, `a_stopped_peer_is_skipped_until_the_other_peers_fail`. `qcx-archive`:
 `only_consecutive_reads_are_fetched_ahead`. The case of two timeouts with three responsive peers has no test.

@@ -4,10 +4,11 @@ Found by a model-run test of storage. With a copy of a peer's group directory, a
 
 **Cause.** Only the data directory named its owner.
 
-**Fix.** Each group's directory has an `owner.toml` too. A directory of an earlier release gets it at its first start, so such a
-copy is still not recognized.
+**Fix.** Each group's directory has an `owner.toml` too. The groups of an earlier release's data directory get it once, together, and
+`groups.claimed` records that. After it, and in a new data directory, a log without an owner has come from elsewhere. It is refused until the
+operator adds the `owner.toml` of the data directory that it came from. **Cost.** That step, when a group moves during an upgrade.
 
-**Test.** `qcx`, `cli`: `node_refuses_the_group_directory_of_another_operator`.
+**Test.** `qcx`, `cli`: `node_refuses_the_group_directory_of_another_operator`, `moved_group_directory_needs_the_owner_file_of_its_origin`.
 
-**Open.** `known_issue_group_directory_without_an_owner_file_is_adopted` shows the remaining case. The logged voting state names no
-operator. Distrusting every log without `owner.toml` would halt a group whose nodes upgrade together.
+**Remains.** `known_issue_group_directory_that_was_replaced_before_the_upgrade_is_adopted`. No file of an earlier release's group names its operator, and two
+operators' files can be equal. Distrusting all such logs would halt a group whose nodes upgrade together.

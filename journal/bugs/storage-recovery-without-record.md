@@ -1,12 +1,18 @@
-# A backup restores an abandoned chain if its recovery has no record (open)
+# A node served an abandoned chain if its recovery had no record
 
-Found by a model-run review of the backup fixes. Without `recoveries.toml`, a restore or an archive import accepts the batches that a
-disaster recovery has abandoned. 0.2.0 did not write that file, and an operator can lose it or fail to copy it.
+Found by a model-run review of the backup fixes. Without `recoveries.toml`, a node restored the abandoned batches, installed a peer's
+checkpoint above them, and became ready with two chains. 0.2.0 did not write that file, and an operator can fail to copy it.
 
-**Cause.** Only that file has the surviving height. In `committee.toml`, a recovery consists of ordinary key changes.
+**Cause.** Nothing compared the batches on a disk with those that the node added.
 
-**Why it is open.** The same local files result from key rotations without a recovery, so an offline command cannot decide.
-Refusing every backup from before such changes would refuse valid last copies. A fix needs a restored replica to compare its last header
-with its peers' before it replays, and to truncate its history and archive otherwise. That change of the start was not attempted.
+**Fix.** The history stage checks the hash chain and stops the node at a break, with the remedy. A recovery starts a new epoch, so a
+bisection finds the few links that can be broken. It also compares a stored header with that of a checkpoint or of execution. The end of a backfill, and `/ready`,
+wait for the check. It keeps no state, so a crash cannot skip it. Truncating automatically was rejected: the archive may be the only record of the lost receipts.
 
-**Test.** `qcx`, `cli`: `known_issue_recovery_without_a_record_does_not_truncate_a_backup`.
+**Cost.** From epoch 3 on, each start reads about 60 headers per committee change, also from the archive.
+
+**Remains.** `restore`, `audit` and `export` accept such a backup while it is offline. They cannot do otherwise: every file that they read is the same after
+three key rotations without a recovery. By reading, a replica that needs no checkpoint can answer for as long as the check's archive reads take.
+
+**Test.** `qcx`, `cli`: `node_without_the_recovery_record_refuses_an_abandoned_backup_or_archive`,
+`known_issue_recovery_without_a_record_does_not_truncate_a_backup`.

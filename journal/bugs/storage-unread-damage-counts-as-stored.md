@@ -1,13 +1,15 @@
-# A damaged batch counts as stored until it is read (open)
+# `/ready` passed with a damaged batch
 
-This remains of [K11](storage-damaged-history-is-not-noticed.md). `/ready` passes until the scrub, a lookup or a peer reads the batch.
-The scrub omits the archive. No damaged record is served, and `qcx audit` finds it.
+This remained of [K11](storage-damaged-history-is-not-noticed.md). A started node was ready before it had read any of its history.
 
 **Cause.** Stored heights come from file names.
 
-**Why it is open.** Only a read finds damage, which can occur right after the previous read, so some delay always remains. Readiness
-that waits for a pass would add 17 minutes per 16 GiB to each restart. A scrub of the archive was not attempted: at peak, history
-grows faster than the scrub reads, and each pass would download all of it.
+**Fix.** `/ready` waits for the scrub's first pass, which runs 16 times faster than later ones. Voting and trading do not wait.
 
-**Test.** `qcx-archive`: `known_issue_damaged_local_batch_counts_as_stored_until_the_scrub`,
+**Cost.** By calculation, at least 64 s per 16 GiB of local history until `/ready` after each start, with reads of up to 256 MiB/s.
+
+**Remains.** Only a read finds damage, so damage after a pass is unknown until the next one. The scrub omits the archive: a day at peak
+writes about 3 TB, so readiness would follow a restart by over three hours per archived day. That was not built. `qcx audit` reads it.
+
+**Test.** `qcx-replica`, `storage`: `no_status_shows_a_complete_history_before_the_scrub_has_found_the_damage`. `qcx-archive`:
 `known_issue_damaged_archived_batch_counts_as_stored_until_it_is_read`.

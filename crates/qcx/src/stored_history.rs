@@ -194,10 +194,11 @@ impl StoredHistory {
                 self.client.get_or_init(|| client.with_timeout(self.timeout))
             }
         };
-        // Any of the shards may have moved to another group.
+        // Any of the shards may have moved to another group, which need not be available.
         let reads =
             self.genesis.list_shards(group).into_iter().map(|shard| client.get_markets(shard));
-        futures_util::future::try_join_all(reads).wait()?;
+        let results = futures_util::future::join_all(reads).wait();
+        results.into_iter().reduce(Result::or).transpose()?;
         Ok(())
     }
 }

@@ -348,12 +348,3 @@ fn known_issue_damaged_archived_batch_counts_as_stored_until_it_is_read() {
     let history = HistoryStore::open(disk, SEGMENT_BYTES).unwrap();
     assert!(!history.contains_height(1), "a damaged batch counts as stored");
 }
-
-#[test]
-#[should_panic(expected = "a damaged batch counts as stored")]
-fn known_issue_damaged_local_batch_counts_as_stored_until_the_scrub() {
-    let local = create_replica(1..21);
-    local.corrupt_byte(FIRST_SEGMENT, 100);
-    let history = HistoryStore::open(local, SEGMENT_BYTES).unwrap();
-    assert!(!history.contains_height(1), "a damaged batch counts as stored");
-}

@@ -2,12 +2,16 @@ use super::transfer::{describe_credit, resolve_shard};
 use crate::arguments::AccountArguments;
 use crate::context::Context;
 use crate::failure::{Failure, FailureKind};
+use crate::json_file::PendingFile;
 use crate::report::Report;
 use crate::session::Session;
-use anyhow::{Context as _, Result};
-use qcx_client::{ClientError, SubmissionFailure, Wait};
+use anyhow::{Context as _, Result, bail, ensure};
+use qcx_client::{Account, ClientError, SubmissionFailure, Wait};
 use qcx_protocol::OrderNumber;
 use qcx_protocol::event::Authorizer;
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
+use std::path::PathBuf;
 
 /// Undo a transfer that its destination has not credited
 ///
@@ -21,16 +25,28 @@ pub struct Arguments {
     /// The transfer's source: a shard number, or a pair that the shard lists
     #[arg(long = "from", value_name = "SHARD")]
     source: String,
+    /// Only save the receipt of an earlier return, for `qcx credit-transfer`
+    #[arg(long = "save-return", value_name = "FILE")]
+    return_path: Option<PathBuf>,
     #[command(flatten)]
     account: AccountArguments,
 }
 
-pub fn run(context: &Context, Arguments { id, source, account }: Arguments) -> Result<Report> {
+pub fn run(
+    context: &Context,
+    Arguments { id, source, return_path, account }: Arguments,
+) -> Result<Report> {
     let session = &Session::open(context)?;
     let (source, account) = (resolve_shard(session, &source)?, account.open_account(session)?);
     let debit = session
         .read_shard(source, || account.get_outcome(source, Authorizer::AccountManagement, id))?
         .with_context(|| format!("shard {source} has no transfer with ID {id}"))?;
+    if let Some(path) = return_path {
+        ensure!(!path.try_exists()?, "{} exists", path.display());
+        PendingFile::create(&path)?.write_json(&find_return(&account, &debit.to_receipt())?)?;
+        let text = format!("`qcx credit-transfer {}` completes the refund", path.display());
+        return Ok(Report::new(text, serde_json::json!({"path": path.to_string_lossy()})));
+    }
     match account.refund_transfer(&debit.to_receipt()).wait() {
         Err(error)
             if error.is_outcome_unknown() || matches!(error, ClientError::ReadTimeout(_)) =>
@@ -48,6 +64,31 @@ pub fn run(context: &Context, Arguments { id, source, account }: Arguments) -> R
             let message = format!("the refund is not complete: {failure}; repeat the command");
             Err(Failure::new(FailureKind::UnknownOutcome, message).into())
         }
+        Err(ClientError::Submission {
+            failure: failure @ SubmissionFailure::Unauthorized, ..
+        }) => bail!(
+            "{failure}. If the debit's signers have been retired, the custodians must run `qcx \
+             credit-transfer` with the debit's receipt, or for a returned transfer with the one from --save-return"
+        ),
         result => Ok(describe_credit(session, &result?)),
     }
+}
+
+/// Searches the destination's feed, because a debit with retired signers cannot be returned again.
+fn find_return(account: &Account, debit: &Receipt) -> Result<Receipt> {
+    let (shard, debit) =
+        TransferProof::from_receipt(debit).ok_or(ClientError::InvalidTransferReceipt)?;
+    let summary = account.get_summary(shard).wait().with_context(|| {
+        format!("cannot read the account in shard {shard}, in which it must be registered")
+    })?;
+    let mut feed = account.subscribe_feed(shard, Some(1)).wait()?;
+    for _ in 0..summary.value.feed_index {
+        let receipt = feed.next_update().wait()?.to_receipt();
+        if TransferProof::from_receipt(&receipt).is_some_and(|(source, proof)| {
+            source == debit.source && proof.transfer_index == REFUND_INDEX_OFFSET + debit.sequence
+        }) {
+            return Ok(receipt);
+        }
+    }
+    bail!("shard {shard} has not returned the transfer")
 }

@@ -158,3 +158,16 @@ fn export_reaches_the_current_time_after_the_last_shard_of_a_group_has_moved() {
         assert_includes(&rows.into(), serde_json::json!([{"asset": "SOL"}]));
     }
 }
+
+#[test]
+fn export_of_an_idle_group_needs_no_dedicated_group() {
+    let (workspace, mut cluster) = start_cluster();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+    cluster.start().unwrap();
+    cluster.nodes[4..].iter_mut().for_each(|node| node.stop().unwrap());
+    // The group commits its last blocks and becomes idle.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let options = format!("balances --timeout 10s --to {}", format_current_time());
+    assert!(export_rows(&workspace, &cluster.nodes[0], &options).is_empty());
+}

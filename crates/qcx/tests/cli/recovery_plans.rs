@@ -373,3 +373,33 @@ fn move_survives_although_the_final_state_has_a_lost_header() {
     assert_refusal(&workspace, &cluster.nodes[4], "approve single.json", "may have lost the move");
     run_step(&workspace, &cluster.nodes, "approve plan.json");
 }
+
+#[test]
+fn refund_whose_credit_is_lost_completes_exactly_once() {
+    use crate::controls::{CUSTODIANS, approve_proposal};
+    let (mut workspace, cluster) = start_two_groups();
+    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
+    workspace.run_command("transfer 100 USD --from 0 --to 1 -a 2");
+    workspace.cluster = Some(cluster);
+    crate::funds::debit_transfer(&workspace);
+    let mut cluster = workspace.cluster.take().unwrap();
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.start().unwrap();
+    let refund = "refund-transfer 5 --from 0 -a 2";
+    let save_return = format!("{refund} --save-return return.json");
+    workspace.assert_error(&save_return, 1, "has not returned");
+    workspace.run_command(refund);
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    restore_groups(&workspace, &mut cluster.nodes, &["older", "newer"]);
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+
+    workspace.assert_error(refund, 1, "--save-return");
+    workspace.run_command(&save_return);
+    let [first, second] = ["first.json", "second.json"]
+        .map(|name| approve_proposal(&workspace, "credit-transfer return.json", name, &CUSTODIANS));
+    workspace.run_command(&first);
+    workspace.assert_rejection(&second, "transfer_already_credited");
+    let balances = json!([{"shard": 0, "available": "900"}, {"shard": 1, "available": "100"}]);
+    workspace.assert_result("balance -a 2", json!({"balances": balances}));
+}

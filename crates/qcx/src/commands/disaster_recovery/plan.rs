@@ -14,7 +14,7 @@ use qcx_protocol::{
     CommitteeChain, Digest, Epoch, Genesis, GroupId, OperatorId, QUORUM, ShardId, Signature,
     WEAK_QUORUM,
 };
-use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc};
+use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc, create_anchor_timeout};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
