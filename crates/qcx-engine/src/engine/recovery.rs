@@ -1,7 +1,8 @@
 //! Keeps a shard from reusing the sequence numbers that a disaster recovery has lost.
 
 use super::ShardEngine;
-use qcx_protocol::{Sequence, compute_recovered_sequence};
+use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::{RECOVERY_SEQUENCE_STEP, Sequence, compute_recovered_sequence};
 
 impl ShardEngine {
     /// Applies the anchor block of a disaster recovery, after `set_committees` for that block.
@@ -10,6 +11,12 @@ impl ShardEngine {
             return;
         }
         let epoch = self.committees.last().map_or(0, |latest| latest.epoch);
+        // A dedicated group also executes the anchors from before its shard's move.
+        let is_applied = (self.extension.prefix.lost_sequences.iter())
+            .any(|range| *range.end() == u64::from(epoch) * RECOVERY_SEQUENCE_STEP);
+        if is_applied && self.rules_version() >= RulesVersion::V4 {
+            return;
+        }
         let last_lost = compute_recovered_sequence(self.sequence, epoch);
         self.extension.prefix.lost_sequences.push(self.sequence + 1..=last_lost);
         (self.sequence, self.root) = (last_lost, None);

@@ -447,3 +447,14 @@ fn conditional_deposit_reaches_only_the_approved_owner() {
     shard.assert_applied(B, deposit);
     assert_eq!(shard.get_balance(B, QUOTE).0, 1_005);
 }
+
+#[test]
+fn anchors_that_a_dedicated_group_repeats_skip_no_sequence_number() {
+    let mut shard = create_shard(0);
+    for epoch in [3, 6, 3, 6] {
+        set_chain(&mut shard, &vec![0; epoch]);
+        shard.engine.set_committees(shard.committees.clone());
+        shard.engine.skip_lost_sequences();
+    }
+    assert_eq!(shard.engine.sequence(), 6 * qcx_protocol::RECOVERY_SEQUENCE_STEP);
+}

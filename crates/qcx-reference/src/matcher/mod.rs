@@ -118,6 +118,12 @@ impl ReferenceShard {
 
     /// Applies the anchor block of a disaster recovery, after `set_committees` for that block.
     pub fn skip_lost_sequences(&mut self) {
+        let last_lost = (self.committees.len() as u64 - 1) * qcx_protocol::RECOVERY_SEQUENCE_STEP;
+        if self.rules_version >= RulesVersion::V4
+            && self.lost_sequences.iter().any(|range| *range.end() == last_lost)
+        {
+            return;
+        }
         let first_lost = self.sequence + 1;
         self.sequence =
             compute_recovered_sequence(self.sequence, self.committees.len() as Epoch - 1);

@@ -665,7 +665,7 @@ fn no_status_shows_a_complete_history_before_the_scrub_has_found_the_damage() {
 #[test]
 fn large_batch_of_one_peer_is_stored_if_another_lacks_it() {
     let mut chain = Chain::new(1);
-    let requests = (0..3000).map(|index: u64| {
+    let requests = (0..12_000).map(|index: u64| {
         let create_event =
             |offset: u64| crate::chain::create_order(10 + index * 128 + offset, event::Side::Buy);
         chain.sign_request(1, (0..128).map(create_event).collect())
