@@ -229,6 +229,8 @@ fn disaster_recovery_never_leaves_a_shard_in_two_groups() {
     workspace.run_command("admin move-shard 0");
     workspace.assert_result(SELL_ORDER, json!({"is_resubmission": false}));
 
+    // The fourth replica may still backfill, and a backup needs its whole history.
+    cluster.start().unwrap();
     cluster.stop().unwrap();
     run_on_nodes(&workspace, &cluster.nodes, "backup newer");
     cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
