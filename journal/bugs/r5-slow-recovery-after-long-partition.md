@@ -16,5 +16,7 @@ One wrong clock removes nothing, because three must agree. Sealing resumes with 
 **Cost.** Even the peer on the same side gets the live entries only after the partition.
 
 **Left.** The events that clients queue during a partition take time in proportion to its length, so no fix covers every length.
+The command's first partition, of 58 s, still missed the bound at a load average of 140: 2.2, 2.7 and 1.6 s in the test profile, against 2.9, 3.4 and 2.3 s for a release build without the fix. No idle machine was available.
 
 **Test.** `orders_drain_within_two_seconds_of_a_long_partition`: 2,000 orders in a partition of 75 s, on links of 300 kB/s. Without the fix, they had not drained after 20 s.
+`known_issue_large_queue_drains_within_two_seconds_of_a_long_partition` shows the remainder.

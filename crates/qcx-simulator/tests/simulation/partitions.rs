@@ -248,8 +248,19 @@ fn known_issue_block_with_votes_in_transit_commits_after_the_deadline() {
 /// The links are too slow for logs that name every expired copy of each waiting order.
 #[test]
 fn orders_drain_within_two_seconds_of_a_long_partition() {
+    check_long_partition(300_000);
+}
+
+/// On slower links, the unexpired requests of the same queue exceed the bound.
+#[test]
+#[should_panic(expected = "the orders took")]
+fn known_issue_large_queue_drains_within_two_seconds_of_a_long_partition() {
+    check_long_partition(100_000);
+}
+
+fn check_long_partition(bytes_per_second: u32) {
     let network = NetworkConditions {
-        bytes_per_second: Some(300_000),
+        bytes_per_second: Some(bytes_per_second),
         ..NetworkConditions::with_delay(Duration::from_millis(1))
     };
     let config = SimulationConfig { network, ..SimulationConfig::new(0) };
