@@ -4,10 +4,11 @@
 //! the connection. A forged request or a foreign key therefore costs the named account nothing.
 
 use super::delay_limit::{DelayLimit, DrainSample};
+use super::rate::RateEstimator;
 use super::senders::{GroupBit, Sender, Senders};
 use super::sessions::Sessions;
 use super::shedding::{
-    CANCELLATION_ALLOWANCE, CANCELLATION_WEIGHT, compute_cancellation_threshold,
+    CANCELLATION_WEIGHT, compute_cancellation_allowance, compute_cancellation_threshold,
     compute_thresholds, hash_to_unit_interval,
 };
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
@@ -40,6 +41,9 @@ const DISK_FULL_LIMIT: RateLimit = RateLimit { per_second: 1_000, burst: 10_000 
 /// The same for requests that hold other events beside a cancellation. At `DISK_FULL_LIMIT`, market
 /// makers would keep trading until the disk has no room for any cancellation.
 const DISK_FULL_MIXED_LIMIT: RateLimit = RateLimit { per_second: 1, burst: 1_000 };
+/// An account has cancellation credit while its `order_balance` exceeds the lower bound, which covers
+/// orders that this frontend has not seen.
+const ORDER_BALANCE_RANGE: (i64, i64) = (-25_000, 200_000);
 /// In work units, for one account in all shards: a few percent of a core.
 const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
 
@@ -102,6 +106,7 @@ pub struct Admission {
     authorities: Vec<Arc<Authorities>>,
     groups: HashMap<GroupId, GroupAdmission>,
     pub senders: Senders,
+    throughput: RateEstimator,
 }
 
 impl Admission {
@@ -127,6 +132,7 @@ impl Admission {
                 .map(|(&group, index)| (group, create_state(index)))
                 .collect(),
             senders: Senders::default(),
+            throughput: RateEstimator::default(),
         }
     }
 
@@ -177,6 +183,7 @@ impl Admission {
     }
 
     pub fn record_batch(&mut self, group: GroupId, batch: &ExecutedBatch, now: Timestamp) {
+        self.throughput.record_events(batch.event_count, now);
         for &(account, work) in &batch.account_work {
             let slot = self.senders.find_or_insert_account(account);
             let usage = &mut self.senders.get_account_mut(slot).usage;
@@ -322,9 +329,14 @@ impl Admission {
         if matches!(sender, Sender::Approved(_)) {
             unreported_count += state.unreported_approved_event_count;
         }
+        let (min_balance, max_balance) = ORDER_BALANCE_RANGE;
+        let has_credit = usage.order_balance > min_balance;
+        let allowance =
+            compute_cancellation_allowance(self.throughput.record_events(0, now), has_credit);
         let thresholds = compute_thresholds(
             &self.config,
             (state.effective_backlog + unreported_count) << state.load.limit_halving_count,
+            allowance,
         );
         let delay_threshold = state.delay_limit.compute_threshold(
             state.count_own_backlog() + unreported_count,
@@ -332,7 +344,7 @@ impl Admission {
             now,
         );
         let threshold = if is_cancellation {
-            thresholds.cancellations.min(compute_cancellation_threshold(delay_threshold))
+            thresholds.cancellations.min(compute_cancellation_threshold(delay_threshold, allowance))
         } else {
             thresholds.orders.min(delay_threshold)
         };
@@ -347,8 +359,10 @@ impl Admission {
         if state.is_disk_full {
             disk_bucket.consume_tokens(cost, disk_limit, now);
         }
+        let change = if is_cancellation { -cost.cast_signed() } else { cost.cast_signed() };
+        usage.order_balance = (usage.order_balance + change).clamp(min_balance, max_balance);
         *state.get_unreported_count_mut(sender) += request.event_count() as u64;
-        let is_order = !is_cancellation || score > CANCELLATION_ALLOWANCE;
+        let is_order = !is_cancellation || score > allowance;
         let score = if is_cancellation { score / CANCELLATION_WEIGHT } else { score };
         Ok(Rank { is_order, score_bits: score.to_bits() })
     }

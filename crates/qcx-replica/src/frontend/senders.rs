@@ -42,6 +42,8 @@ impl Sender {
 pub struct SenderUsage {
     pub bucket: TokenBucket,
     pub scan_bucket: TokenBucket,
+    /// Admitted orders minus admitted cancellations, within `ORDER_BALANCE_RANGE`.
+    pub order_balance: i64,
     pub disk_full_bucket: TokenBucket,
     pub disk_full_mixed_bucket: TokenBucket,
     pub orders: ClassUsage,

@@ -19,8 +19,12 @@ const MIN_THRESHOLD: f64 = 0.25;
 /// A sender may cancel this many times faster than it may send orders. With absolute precedence,
 /// a few accounts' cancellations would fill the backlog and displace all orders.
 pub const CANCELLATION_WEIGHT: f64 = 4.0;
-/// A cancellation with at most this score is refused only after all orders.
-pub const CANCELLATION_ALLOWANCE: f64 = 1_000.0;
+/// The allowance of an account without cancellation credit.
+const BASE_CANCELLATION_ALLOWANCE: f64 = 1_000.0;
+/// With credit, the allowance is this share of the throughput.
+const CANCELLATION_SHARE: f64 = 1.0 / 3.0;
+/// Lower bound of that allowance, for a group that has stopped executing.
+const MIN_CANCELLATION_ALLOWANCE: f64 = 10_000.0;
 /// Requests of one account and shard whose `expires_at` fall in one window are admitted or refused
 /// together, because a request is useless if the predecessor that it names in `after` is refused.
 const SAMPLING_WINDOW_NANOSECONDS: u64 = 20_000_000;
@@ -32,7 +36,8 @@ pub struct Thresholds {
     pub cancellations: f64,
 }
 
-pub fn compute_thresholds(config: &FrontendConfig, backlog: u64) -> Thresholds {
+/// `allowance` is a result of `compute_cancellation_allowance`.
+pub fn compute_thresholds(config: &FrontendConfig, backlog: u64, allowance: f64) -> Thresholds {
     if backlog >= config.max_backlog_events {
         return Thresholds { orders: 0.0, cancellations: 0.0 };
     }
@@ -44,15 +49,25 @@ pub fn compute_thresholds(config: &FrontendConfig, backlog: u64) -> Thresholds {
     let interpolate = |start: f64, fraction: f64| start * (MIN_THRESHOLD / start).powf(fraction);
     if pressure < ORDER_RANGE {
         let orders = interpolate(MAX_THRESHOLD, pressure / ORDER_RANGE);
-        Thresholds { orders, cancellations: compute_cancellation_threshold(orders) }
+        Thresholds { orders, cancellations: compute_cancellation_threshold(orders, allowance) }
     } else {
         let fraction = (pressure - ORDER_RANGE) / (1.0 - ORDER_RANGE);
-        Thresholds { orders: 0.0, cancellations: interpolate(CANCELLATION_ALLOWANCE, fraction) }
+        Thresholds { orders: 0.0, cancellations: interpolate(allowance, fraction) }
     }
 }
 
-pub fn compute_cancellation_threshold(order_threshold: f64) -> f64 {
-    (order_threshold * CANCELLATION_WEIGHT).max(CANCELLATION_ALLOWANCE)
+/// Returns the score up to which a cancellation is refused only after all orders. `throughput` is
+/// the node's rate of executed events.
+pub fn compute_cancellation_allowance(throughput: f64, has_credit: bool) -> f64 {
+    if has_credit {
+        (throughput * CANCELLATION_SHARE).max(MIN_CANCELLATION_ALLOWANCE)
+    } else {
+        BASE_CANCELLATION_ALLOWANCE
+    }
+}
+
+pub fn compute_cancellation_threshold(order_threshold: f64, allowance: f64) -> f64 {
+    (order_threshold * CANCELLATION_WEIGHT).max(allowance)
 }
 
 /// Returns a value in (0, 1] that is equal on all replicas.

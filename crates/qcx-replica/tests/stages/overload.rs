@@ -331,6 +331,19 @@ fn burst_of_cancellations_from_many_accounts_displaces_no_order() {
 }
 
 #[test]
+fn market_maker_cancels_all_its_orders_at_once_during_an_overload() {
+    // In the first case, another frontend admitted the orders.
+    for (order_count, cancel_count) in [(0, 20_000), (100_000, 100_000)] {
+        let mut model = create_model_with_throughput();
+        model.run_flows(&mut [Flow::new(0, create_place(), order_count)], 1_000);
+        model.backlog = 600_000;
+        let mut flows = [Flow::new(0, create_cancel(), 1_000_000)];
+        model.run_flows(&mut flows, cancel_count / 1_000);
+        assert_eq!(flows[0].admitted_count, cancel_count);
+    }
+}
+
+#[test]
 fn cancellations_get_four_times_the_share_of_orders() {
     let mut flows =
         Vec::from_iter((1..=6).map(|account| Flow::new(account, create_place(), 300_000)));
