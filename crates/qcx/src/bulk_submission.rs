@@ -206,8 +206,12 @@ fn summarize_results(reports: Vec<Report>) -> Report {
         let id = &reports[0].json["id"];
         lines.push(format!("Submit the file again, or repeat the command with --id {id}"));
     }
+    // A revocation succeeds with a rejection, which must not hide that a shard had used the ID.
+    let conflict = failures
+        .iter()
+        .find_map(|report| report.failure.filter(|&kind| kind == FailureKind::IdConflict));
     let Report { mut json, failure, .. } = Report::join("results", reports);
     json["applied_count"] = json!(applied_count);
     json["resubmission_count"] = json!(resubmission_count);
-    Report { text: lines.join("\n"), json, failure: incomplete.or(failure) }
+    Report { text: lines.join("\n"), json, failure: incomplete.or(conflict).or(failure) }
 }

@@ -52,10 +52,9 @@ impl OwnerCheck {
         };
         for (shard, owners) in self.0.iter().filter(|entry| *entry.0 != submission.shard) {
             let (kind, cause) = match owners.as_ref().map(|owners| owners.get(&account)) {
-                Ok(Some(&other)) if other != owner_key => (
-                    FailureKind::Rejected,
-                    format!("it has the owner key {other} in shard {shard}"),
-                ),
+                Ok(Some(&other)) if other != owner_key => {
+                    (FailureKind::Error, format!("it has the owner key {other} in shard {shard}"))
+                }
                 Ok(_) => continue,
                 Err(error) => (
                     FailureKind::Unavailable,

@@ -29,6 +29,9 @@ pub struct Proposal {
     /// count approvals: the shard checks them against its own state.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authority: Option<Authority>,
+    /// No shard answered the proposer, so any key may sign, and `qcx submit` reads the approvers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_authority_unknown: bool,
     #[serde(default, skip_serializing_if = "ListingNames::is_empty")]
     pub names: ListingNames,
 }
@@ -119,7 +122,7 @@ impl Proposal {
         let (name, authority) = self.get_authority(genesis);
         let mut authorities = self.get_successors().into_iter().chain([authority]);
         ensure!(
-            authorities.any(|authority| authority.keys.contains(&key)),
+            self.is_authority_unknown || authorities.any(|authority| authority.keys.contains(&key)),
             "key {key} is not one of the venue's {name}"
         );
         Ok(())
@@ -175,6 +178,15 @@ impl Proposal {
 
     pub fn describe_approvals(&self, genesis: &Genesis) -> Report {
         let ((name, authority), expiry) = (self.get_authority(genesis), self.format_expiry());
+        if self.is_authority_unknown {
+            let count = self.approvals.len();
+            return Report::new(
+                format!(
+                    "Expires at {expiry}\nApprovals: {count}; `qcx submit` checks them against the current {name}"
+                ),
+                json!({"authority": name, "approval_count": count, "threshold": null, "expires_at": expiry}),
+            );
+        }
         let (count, threshold) = (self.list_approvals(authority).len(), authority.threshold);
         let report = Report::new(
             format!("Expires at {expiry}\nApprovals by {name}: {count} of {threshold} required"),

@@ -140,9 +140,7 @@ impl ProposalArguments {
         let shards = Vec::from_iter(BTreeSet::from_iter(actions.iter().map(|action| action.0)));
         match session.fetch_authority(&shards, authorizer) {
             Err(error) if self.proposal_path.is_some() => {
-                print_notice(format_args!(
-                    "warning: assuming the {name} of the genesis file: {error:#}"
-                ));
+                print_notice(format_args!("warning: cannot read the current {name}: {error:#}"));
                 Ok((None, None))
             }
             result => {
@@ -177,6 +175,7 @@ impl ProposalArguments {
                 expires_at,
                 approvals: Vec::new(),
                 authority: authority.clone(),
+                is_authority_unknown: authority.is_none() && time.is_none(),
             })
         });
         Ok(ProposalFile { proposals: proposals.collect::<Result<_>>()? })

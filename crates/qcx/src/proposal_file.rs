@@ -12,6 +12,7 @@ use crate::submission::Submission;
 use anyhow::{Context, Result, ensure};
 use qcx_client::MarketDirectory;
 use qcx_protocol::event::Action;
+use qcx_protocol::query::ShardMarkets;
 use qcx_protocol::*;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -154,6 +155,20 @@ impl ProposalFile {
         Report::new(text, json)
     }
 
+    /// Reads the approvers if no shard answered the proposer.
+    pub fn resolve_authority(&mut self, session: &Session) -> Result<()> {
+        let first = self.get_first();
+        if first.is_authority_unknown {
+            let authority =
+                session.fetch_authority(&self.list_shards(), first.event.action.authorizer())?;
+            for proposal in &mut self.proposals {
+                (proposal.authority, proposal.is_authority_unknown) =
+                    (Some(authority.clone()), false);
+            }
+        }
+        Ok(())
+    }
+
     /// `key` must belong to the authority, so that it can read the outcome of a resubmission.
     pub fn submit(
         &self,
@@ -178,6 +193,9 @@ impl ProposalFile {
         });
         let submissions = Vec::from_iter(submissions);
         session.connect_any_shard(&self.list_shards())?;
+        if let Action::ListPair { market, .. } = &first.event.action {
+            check_pair_name(session, first.shard, &market.name)?;
+        }
         let owners = OwnerCheck::fetch(session, key.public_key(), &submissions);
         let is_directory = |path: &Path| path.is_dir() || path.to_string_lossy().ends_with('/');
         match &submissions[..] {
@@ -189,4 +207,18 @@ impl ProposalFile {
             _ => execute_submissions(session, &submissions, &owners, &named_shards, receipt_path),
         }
     }
+}
+
+/// Fails if `name` is new in `shard` and another shard lists it, which no shard can detect.
+fn check_pair_name(session: &Session, shard: ShardId, name: &str) -> Result<()> {
+    let has_name = |markets: &ShardMarkets| {
+        markets.listings.iter().any(|listing| listing.market.name.eq_ignore_ascii_case(name))
+    };
+    if !has_name(&session.fetch_listings(&[shard])?[0])
+        && let Some(other) =
+            session.fetch_listings(&session.list_shards())?.iter().position(has_name)
+    {
+        anyhow::bail!("the proposal was not sent, because shard {other} already lists {name}");
+    }
+    Ok(())
 }

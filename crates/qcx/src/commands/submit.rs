@@ -1,4 +1,5 @@
 use crate::context::Context;
+use crate::failure::mark_outcome_unknown;
 use crate::proposal_file::ProposalFile;
 use crate::report::Report;
 use crate::session::Session;
@@ -30,5 +31,11 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         proposal.merge_approvals(genesis, ProposalFile::load(path, genesis)?)?;
     }
     let key = KeyFile::load(&arguments.key_path)?.to_secret_key();
-    proposal.submit(session, &key, arguments.receipt_path.as_deref())
+    let id = proposal.get_first().event.number;
+    (proposal.resolve_authority(session))
+        .and_then(|()| proposal.submit(session, &key, arguments.receipt_path.as_deref()))
+        .map_err(|mut error| {
+            mark_outcome_unknown(&mut error, id);
+            error
+        })
 }

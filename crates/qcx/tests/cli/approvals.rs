@@ -85,7 +85,7 @@ fn taken_account_number_gets_no_deposit_and_no_second_owner() {
     write_table(&workspace, &format!("2,{key},0,USD,5\n2,,1,USD,5"));
     let submission = approve_proposal(&workspace, "onboard accounts.csv", "file.json", &CUSTODIANS);
     assert_eq!(workspace.run_expecting(&submission, 3)["applied_count"], 0);
-    workspace.assert_error(&format!("register {key} -a 2 --shard 1"), 3, "in shard 0");
+    workspace.assert_error(&format!("register {key} -a 2 --shard 1"), 1, "in shard 0");
     edit_proposal(&workspace, "file.json", |proposals| *proposals = proposals[1].take());
     workspace.assert_rejection(&submission, "already_registered");
 }
@@ -282,4 +282,46 @@ fn fee_collection_is_revoked_in_its_receiving_account() {
     }
     workspace.run_expecting(&submission.replace("fees.json", "revoke.json"), 3);
     workspace.run_expecting(&submission, 7);
+}
+
+#[test]
+fn executed_proposal_is_not_denied_during_an_outage() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let submission =
+        approve_proposal(&workspace, "deposit 5 BTC -a 1", "deposit.json", &CUSTODIANS);
+    workspace.run_command(&submission);
+    workspace.cluster.as_mut().unwrap().stop().unwrap();
+    workspace.assert_error(&format!("{submission} --timeout 100ms"), 4, "may have executed");
+}
+
+#[test]
+fn pending_proposals_do_not_list_one_name_in_two_shards() {
+    let workspace = Workspace::start_cluster();
+    let [first, second] = [0, 1].map(|shard| {
+        let command = format!("admin list-pair SOL BTC --shard {shard} --tick-size 1 --lot-size 1");
+        approve_proposal(&workspace, &command, &format!("{shard}.json"), &ADMINISTRATORS)
+    });
+    workspace.run_command(&second);
+    workspace.assert_error(&first, 1, "shard 1 already lists SOL-BTC");
+    workspace.assert_result(&second, json!({"is_resubmission": true}));
+}
+
+#[test]
+fn revocation_reports_an_execution_in_any_shard() {
+    let workspace = Workspace::start_cluster();
+    workspace.run_command("admin halt --shard 1 --id 9");
+    workspace.run_expecting("admin activate-rules --id 9", 7);
+}
+
+#[test]
+fn later_administrators_approve_an_offline_halt() {
+    let mut workspace = Workspace::start_cluster();
+    let command =
+        format!("admin set-administrators {} --threshold 1", workspace.generate_key("new.key"));
+    let keys = [ADMINISTRATORS[0], ADMINISTRATORS[1], "new.key"];
+    workspace.run_command(&approve_proposal(&workspace, &command, "keys.json", &keys));
+    let submission = approve_offline_proposal(&mut workspace, "admin halt", &ADMINISTRATORS);
+    workspace.assert_error(&submission, 1, "0 of the 1 required");
+    workspace.run_command("approve offline.json --yes --key new.key");
+    workspace.assert_result("submit offline.json --key new.key", json!({"applied_count": 2}));
 }

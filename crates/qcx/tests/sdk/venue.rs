@@ -214,8 +214,12 @@ fn revoked_key_loses_a_feed_that_it_shares_with_the_owner() {
     let (owner, shard, key) = (&fixture.maker, fixture.pair.shard, derive_test_key("api", 0));
     owner.set_api_key(shard, key.public_key(), Scopes::ALL).wait().unwrap();
     let delegate = fixture.client.open_account(owner.id(), key.clone());
-    let [mut owner_feed, mut delegate_feed] =
-        [owner, &delegate].map(|account| account.subscribe_feed(shard, Some(1)).wait().unwrap());
+    let mut delegate_feed = delegate.subscribe_feed(shard, None).wait().unwrap();
+    let order = fixture.place_order(owner, Side::Buy, "5", "1").wait().unwrap();
+    delegate_feed.next_update().wait().unwrap();
+    // The shared subscription takes the key of the subscriber that is furthest behind.
+    let mut owner_feed = owner.subscribe_feed(shard, Some(1)).wait().unwrap();
+    while owner_feed.next_update().wait().unwrap().update != order.update().update {}
     owner.submit_action(shard, Action::RevokeKey { key: key.public_key() }).wait().unwrap();
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
