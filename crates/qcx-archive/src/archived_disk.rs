@@ -1,6 +1,6 @@
 //! A `Disk` that shows the local files and the archived ones as one directory.
 
-use crate::catalog::{Catalog, is_marker};
+use crate::catalog::{Catalog, is_archive_imported, is_marker};
 use crate::mover::Mover;
 use crate::read_cache::{ArchivedFile, ReadCache};
 use crate::{ObjectDirectory, StorageLocation};
@@ -57,7 +57,10 @@ impl ArchivedDisk {
         report_failure: impl Fn() + Send + 'static,
     ) -> io::Result<Self> {
         let catalog = Arc::new(Catalog::read_markers(local.clone())?);
-        if let Err(error) = catalog.import_files(&archive) {
+        if !is_archive_imported(&*local)
+            && let Err(error) =
+                archive.check_responsive().and_then(|()| catalog.import_files(&archive))
+        {
             tracing::warn!(%error, "cannot list the archive; missing history comes from peers");
         }
         let cache = Arc::new(ReadCache::new(archive.clone(), false));
@@ -66,6 +69,7 @@ impl ArchivedDisk {
             local: local.clone(),
             archive: archive.with_cancellation(cancellation.clone()),
             catalog: catalog.clone(),
+            cache: cache.clone(),
             config,
             report_failure: Box::new(report_failure),
             damaged_names: Default::default(),

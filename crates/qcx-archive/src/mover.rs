@@ -1,6 +1,7 @@
 //! The thread that moves the oldest permanent files from the local disk to the archive.
 
 use crate::catalog::Catalog;
+use crate::read_cache::ReadCache;
 use crate::{ArchiveConfig, ObjectDirectory};
 use qcx_storage::Disk;
 use qcx_storage::names::FileName;
@@ -8,6 +9,7 @@ use qcx_storage::verification::verify_file;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
@@ -17,6 +19,7 @@ pub struct Mover {
     pub local: Arc<dyn Disk>,
     pub archive: ObjectDirectory,
     pub catalog: Arc<Catalog>,
+    pub cache: Arc<ReadCache>,
     pub config: ArchiveConfig,
     pub report_failure: Box<dyn Fn() + Send>,
     /// These files stay local, so that they never replace an intact copy.
@@ -41,6 +44,9 @@ impl Mover {
     }
 
     fn verify_archive(&self, due_at: &mut Instant) -> io::Result<()> {
+        if self.cache.is_listing_due.swap(false, Ordering::Relaxed) {
+            *due_at = Instant::now();
+        }
         if Instant::now() >= *due_at {
             self.catalog.verify_files(&self.archive)?;
             *due_at = Instant::now() + VERIFICATION_INTERVAL;
@@ -58,7 +64,14 @@ impl Mover {
                 self.damaged_names.insert(name);
                 continue;
             }
-            self.catalog.check_upload_target(&self.archive, &name)?;
+            self.catalog.check_upload_target(&self.archive, &name).inspect_err(|error| {
+                // An archive with other files is no empty mount point, so it has lost its newest file.
+                if error.kind() == io::ErrorKind::NotFound
+                    && self.archive.list_files().is_ok_and(|files| !files.is_empty())
+                {
+                    self.cache.is_listing_due.store(true, Ordering::Relaxed);
+                }
+            })?;
             self.archive.upload_file(&name, &*reader, |part_size| {
                 self.archive.wait_until(next_part_at)?;
                 let seconds = part_size as f64 / self.config.upload_bytes_per_second.get() as f64;

@@ -31,6 +31,7 @@ pub(crate) fn read_parts(
 
 /// How long a cancelled upload may take to remove its parts.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread()
@@ -186,6 +187,13 @@ impl ObjectDirectory {
         self.run_request(self.open_store()?.head(&self.get_path(name))).map(drop)
     }
 
+    /// Fails if a bucket sends no answer in time. A listing has no such limit, because it may be long.
+    pub fn check_responsive(&self) -> io::Result<()> {
+        let Store::Bucket(store) = &self.store else { return Ok(()) };
+        let probe = async { tokio::time::timeout(PROBE_TIMEOUT, store.head(&self.prefix)).await };
+        Ok(RUNTIME.block_on(probe).map(drop)?)
+    }
+
     fn get_path(&self, name: &str) -> Path {
         self.prefix.clone().join(name)
     }
@@ -278,17 +286,45 @@ mod tests {
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
+    fn open_store(store: impl ObjectStore) -> ObjectDirectory {
+        ObjectDirectory {
+            subdirectory: String::new(),
+            store: Store::Bucket(Arc::new(store)),
+            prefix: "group".into(),
+            local_directory: None,
+            cancellation: CancellationToken::new(),
+        }
+    }
+
+    #[test]
+    fn absent_object_is_not_lost_before_a_listing() {
+        let cache = ReadCache::new(open_store(InMemory::new()), false);
+        let mut errors = std::iter::repeat_with(|| cache.read_range("name", 1, 0..1).unwrap_err());
+        let error = errors.find(|error| error.kind() != io::ErrorKind::WouldBlock).unwrap();
+        assert!(!qcx_storage::is_data_loss(&error), "{error}");
+        assert!(cache.is_listing_due.into_inner());
+    }
+
+    #[test]
+    fn start_does_not_wait_for_a_silent_bucket() {
+        let delay = Duration::from_secs(60);
+        let config = ThrottleConfig {
+            wait_get_per_call: delay,
+            wait_list_with_delimiter_per_call: delay,
+            ..Default::default()
+        };
+        let archive = open_store(ThrottledStore::new(InMemory::new(), config));
+        let config = serde_json::from_str(r#"{"location": "s3://bucket"}"#).unwrap();
+        let (local, start_time) = (Arc::new(qcx_storage::MemoryDisk::new()), Instant::now());
+        crate::ArchivedDisk::start(local, archive, config, || {}).unwrap();
+        assert!(start_time.elapsed() < delay);
+    }
+
     #[test]
     fn cancellation_ends_a_request_without_an_answer() {
         let config =
             ThrottleConfig { wait_put_per_call: Duration::from_secs(60), ..Default::default() };
-        let directory = ObjectDirectory {
-            subdirectory: String::new(),
-            store: Store::Bucket(Arc::new(ThrottledStore::new(InMemory::new(), config))),
-            prefix: Path::default(),
-            local_directory: None,
-            cancellation: CancellationToken::new(),
-        };
+        let directory = open_store(ThrottledStore::new(InMemory::new(), config));
         let result = directory.upload_file("name", &Bytes::from("contents"), |_| {
             let cancellation = directory.cancellation.clone();
             std::thread::spawn(move || cancellation.cancel());

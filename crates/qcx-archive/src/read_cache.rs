@@ -7,6 +7,7 @@ use qcx_storage::disk::{FileReader, PAGE_SIZE};
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -45,6 +46,8 @@ impl Extent {
 pub struct ReadCache {
     pub archive: ObjectDirectory,
     is_blocking: bool,
+    /// A bucket has denied that an object exists. Only a listing shows whether it is lost.
+    pub is_listing_due: AtomicBool,
     /// Least recently used first.
     extents: Mutex<VecDeque<Arc<Extent>>>,
     /// The file name and offsets of each recent series of consecutive reads, newest first.
@@ -54,7 +57,13 @@ pub struct ReadCache {
 impl ReadCache {
     /// Unless `is_blocking`, a read fails with `WouldBlock` until its range has been fetched.
     pub fn new(archive: ObjectDirectory, is_blocking: bool) -> Self {
-        Self { archive, is_blocking, extents: Mutex::default(), scans: Mutex::default() }
+        Self {
+            archive,
+            is_blocking,
+            is_listing_due: false.into(),
+            extents: Mutex::default(),
+            scans: Mutex::default(),
+        }
     }
 
     /// `range` must be within `file_size`.
@@ -66,7 +75,15 @@ impl ReadCache {
                 if self.is_blocking { Some(extent.result.wait()) } else { extent.result.get() };
             let bytes = result.ok_or(io::ErrorKind::WouldBlock)?.as_ref().map_err(|error| {
                 self.extents.lock().retain(|other| !Arc::ptr_eq(other, extent));
-                io::Error::new(error.kind(), format!("cannot read archived {name}: {error}"))
+                let mut kind = error.kind();
+                if kind == io::ErrorKind::NotFound
+                    && !self.is_blocking
+                    && !self.archive.is_local_directory()
+                {
+                    self.is_listing_due.store(true, Ordering::Relaxed);
+                    kind = io::ErrorKind::Other;
+                }
+                io::Error::new(kind, format!("cannot read archived {name}: {error}"))
             })?;
             let end = range.end.min(extent.range.end);
             parts.push(&bytes[(offset - extent.range.start) as usize..][..(end - offset) as usize]);

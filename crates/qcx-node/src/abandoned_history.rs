@@ -179,7 +179,7 @@ pub(crate) fn prepare_archive_import(
 ) -> io::Result<()> {
     if recoveries.is_empty()
         || qcx_archive::is_archive_imported(disk)
-        || archive.list_files().is_err()
+        || archive.check_responsive().and_then(|()| archive.list_files()).is_err()
     {
         return Ok(());
     }

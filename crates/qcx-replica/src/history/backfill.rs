@@ -20,7 +20,7 @@ use std::time::Duration;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OVERDUE_REQUEST_COUNT: usize = 64;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
-/// A peer also sends an empty response if a read from its archive fails.
+/// A peer that lacks a batch may be about to fetch it.
 const MAX_EMPTY_RESPONSE_COUNT: usize = 20;
 /// Bounds the signature verification that one response causes.
 const MAX_BATCHES_PER_REQUEST: u64 = 128;

@@ -40,7 +40,7 @@ impl BackfillQueues {
     }
 
     /// `send_response` receives the first requested height, and returns the bytes that were read.
-    fn serve_requests<T: Default>(
+    fn serve_requests<T>(
         &mut self,
         now: Timestamp,
         read_range: impl Fn(Range<Height>) -> io::Result<T>,
@@ -58,7 +58,9 @@ impl BackfillQueues {
                 }
                 0
             }
-            result => send_response(peer, heights.start, ignore_read_error(result)),
+            result => {
+                ignore_read_error(result.map(|value| send_response(peer, heights.start, value)))
+            }
         });
     }
 

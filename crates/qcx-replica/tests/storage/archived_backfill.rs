@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 struct BlockingDisk {
     inner: MemoryDisk,
     is_blocked: AtomicBool,
+    error_kind: io::ErrorKind,
 }
 
 impl Disk for BlockingDisk {
@@ -24,7 +25,7 @@ impl Disk for BlockingDisk {
 
     fn open_reader(&self, name: &str) -> io::Result<Box<dyn FileReader>> {
         if name.ends_with(".history") && self.is_blocked.load(Ordering::Relaxed) {
-            return Err(io::ErrorKind::WouldBlock.into());
+            return Err(self.error_kind.into());
         }
         self.inner.open_reader(name)
     }
@@ -59,7 +60,17 @@ fn list_response_sizes(effects: Vec<Effect>) -> Vec<usize> {
 
 #[test]
 fn backfill_response_waits_for_the_archive_until_a_timeout() {
-    let disk = Arc::new(BlockingDisk { inner: MemoryDisk::new(), is_blocked: false.into() });
+    check_responses(io::ErrorKind::WouldBlock, &[(1000, &[2]), (11_000, &[])]);
+}
+
+#[test]
+fn failed_read_is_not_answered_as_an_absent_batch() {
+    check_responses(io::ErrorKind::Other, &[(1000, &[])]);
+}
+
+fn check_responses(error_kind: io::ErrorKind, cases: &[(u32, &[usize])]) {
+    let disk =
+        Arc::new(BlockingDisk { inner: MemoryDisk::new(), is_blocked: false.into(), error_kind });
     let config = HistoryConfig { segment_bytes: 1, min_free_bytes: 0, ..HistoryConfig::default() };
     let mut history =
         Driver::new(HistoryStage::open(CONTEXTS[0].clone(), config, disk.clone()).unwrap());
@@ -67,7 +78,7 @@ fn backfill_response_waits_for_the_archive_until_a_timeout() {
         history.send_input(HistoryInput::Append(Box::new(batch)));
         history.advance_time(1000 * TICK);
     }
-    for (blocked_tick_count, expected_sizes) in [(1000, &[2][..]), (11_000, &[])] {
+    for &(blocked_tick_count, expected_sizes) in cases {
         for request in [
             HistoryMessage::BatchRequest { first_height: 1, end_height: 3 },
             HistoryMessage::HeaderRequest { first_height: 1, last_height: 2 },
