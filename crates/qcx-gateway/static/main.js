@@ -26,6 +26,7 @@ const PAIR_KEY = "qcx-pair";
 const RENDER_INTERVAL_MS = 100;
 const REFRESH_INTERVAL_MS = 500;
 const RULES_INTERVAL_MS = 2000;
+const LISTINGS_INTERVAL_MS = 10_000;
 
 const stream = new Stream();
 const accountView = new AccountView();
@@ -85,7 +86,7 @@ async function refreshRules() {
   renderRules(marketView.market);
 }
 
-/** Repeats until every shard has listed its pairs. */
+/** Repeats, and sooner while a shard has not listed its pairs. */
 async function loadMarkets() {
   /** @type {{markets: Market[], unavailable_shards: number[]} | undefined} */
   const response = await fetchJson("markets").catch(() => undefined);
@@ -100,7 +101,8 @@ async function loadMarkets() {
     pairSelect.append(new Option(market.pair));
   }
   if (!marketView && markets.length > 0) startTrading();
-  if (response?.unavailable_shards.length !== 0) setTimeout(loadMarkets, REFRESH_INTERVAL_MS);
+  const isComplete = response?.unavailable_shards.length === 0;
+  setTimeout(loadMarkets, isComplete ? LISTINGS_INTERVAL_MS : REFRESH_INTERVAL_MS);
 }
 
 function startTrading() {

@@ -44,6 +44,12 @@ test("the console's orders and activity", async (context) => {
     await venue.sendRequest(BUYER, "DELETE", "orders/client:own");
   });
 
+  await context.test("a new pair appears without a reload", async (context) => {
+    const { page } = await openConsole(context, venue);
+    venue.runCommand("admin list-pair BTC ETH --shard 0 --tick-size 0.01 --lot-size 0.01");
+    await page.selectOption("#pair", "BTC-ETH");
+  });
+
   await context.test("a second click on Cancel sends no second request", async (context) => {
     await venue.placeOrder("cancelled", "sell", "300", "1");
     const { page, requests, waitForText } = await openConsole(context, venue);

@@ -329,9 +329,11 @@ test("a reply that waited for a Logon has the order's current state", async (con
   await first.assertLogon("141=Y", "35=A");
   venue.proxy.setState("closed");
   first.sendMessage("D", ASK);
+  first.sendMessage("D", `11=altered|${TARGET}|40=2|44=201|38=1`);
   await first.assertExchange("5", "58=done", "35=5");
   const second = new FixClient(direct);
   await second.assertLogon("141=Y", "35=A");
+  await second.assertExchange("D", `11=altered|${TARGET}|40=2|44=200|38=1`, "150=0");
   await second.assertExchange("D", ASK, "150=0");
   await sleep(REQUEST_TIMEOUT_MS + 5000);
   venue.proxy.setState("open");
@@ -343,6 +345,7 @@ test("a reply that waited for a Logon has the order's current state", async (con
   third.sendMessage("H", `11=a|790=last|${TARGET}`);
   await waitUntil(() => received.includes("790=last"));
   assert.doesNotMatch(received, /\b39=A/);
+  assert.doesNotMatch(received.replaceAll("\x0110=", "\n"), /\b150=I.*\b11=altered/);
 });
 
 test("an order that a reload refused does not execute when it is repeated", async (context) => {

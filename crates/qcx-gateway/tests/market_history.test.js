@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
-import { BUYER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { BUYER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
 async function readHistory(venue) {
   const readMarket = (target) => venue.sendRequest(BUYER, "GET", `markets/BTC-USD/${target}`);
@@ -37,4 +37,21 @@ test("trades and candles are the same after a restart and after a disk loss", as
   await venue.killNodes(0);
   await venue.startGateway();
   assert.deepEqual(await readHistory(venue), history);
+});
+
+test("a list of 1,000 trades is complete while more trades arrive", async (context) => {
+  const venue = await Venue.start(context);
+  await venue.placeOrder("ask", "sell", "100", "100");
+  const stream = await venue.openStream(BUYER);
+  let bidCount = 0;
+  const placeBid = () =>
+    stream.sendCall("place_order", createOrder(`${bidCount++}`, "buy", "100", "0.0001"));
+  stream.socket.on("message", placeBid);
+  for (let index = 0; index < 16; index++) placeBid();
+  await waitUntil(() => stream.messages.length >= 1000);
+  for (let count = 0; count < 100; count++) {
+    const { trades } = await venue.sendRequest(BUYER, "GET", "markets/BTC-USD/trades?limit=1000");
+    assert.equal(trades.length, 1000);
+  }
+  stream.socket.off("message", placeBid);
 });

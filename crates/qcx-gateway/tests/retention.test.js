@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 
 function startVenue(context, extraSettings = "") {
@@ -54,4 +55,16 @@ test("the former setting expired_id_retention_s frees no ID", async (context) =>
     await waitUntil(async () => (await placeOrder(id)).error);
   }
   assertIncludes(await placeOrder("first"), { error: { code: "expired", receipt_id } });
+});
+
+test("a repeated FIX replace whose outcome is pruned does not deny its order", async (context) => {
+  const venue = await startVenue(context);
+  const client = new FixClient(venue);
+  const terms = "55=BTC-USD|54=2|40=2|44=100|38=1";
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("D", `11=old|${terms}`, "150=0");
+  await client.assertExchange("G", `11=new|41=old|${terms}`, "150=5");
+  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:old")).error);
+  await waitUntil(async () => (await venue.placeOrder("new", "sell", "1", "1")).httpStatus === 410);
+  await client.assertExchange("G", `11=new|41=old|${terms}`, "35=j|380=0");
 });

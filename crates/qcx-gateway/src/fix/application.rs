@@ -130,7 +130,8 @@ impl Application {
         }
     }
 
-    fn submit_command(&self, echo: Echo, command: Command) {
+    fn submit_command(&self, mut echo: Echo, command: Command) {
+        echo.command = Some(Arc::new(command.clone()));
         let request = Request { client_order_id: Some(echo.client_order_id.clone()), command };
         let (target_order_id, sender) =
             (echo.order_id, Mutex::new(Some(self.reply_sender.clone())));
@@ -242,7 +243,16 @@ impl Application {
     }
 
     fn prepare_reply(&mut self, reply: Reply) {
-        let (echo, result) = (&reply.0, reply.1.clone());
+        let (echo, mut result) = (&reply.0, reply.1.clone());
+        // Since the timeout, the feed may have shown another request with this ClOrdID.
+        if let Err(error) = &mut result
+            && error.code == ErrorCode::Unknown
+            && let Some(command) = &echo.command
+            && let Some(conflict) =
+                self.orders.find_conflict(self.principal.account, &echo.client_order_id, command)
+        {
+            *error = conflict;
+        }
         let mut indexes = self.stream.list_latest_indexes();
         let get_order = |reference| self.orders.get_known_order(self.principal.account, &reference);
         let get_own_order =

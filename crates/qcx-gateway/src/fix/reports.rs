@@ -242,6 +242,11 @@ pub fn create_reply(
             return create_business_reject("H", echo, error)
                 .add_field(BUSINESS_REJECT_REASON, OTHER_BUSINESS_REASON);
         }
+        // The replace has executed, and OrdStatus Rejected would deny its order.
+        (Replace, Err((Expired, error))) if error.duplicate && order.is_none() => {
+            return create_business_reject("G", echo, error)
+                .add_field(BUSINESS_REJECT_REASON, OTHER_BUSINESS_REASON);
+        }
         (MassCancel, Err((code, _))) => create_mass_cancel_report(echo.symbol.is_some(), None)
             .add_optional(MASS_CANCEL_REJECT_REASON, (code == UnknownPair).then_some('1')),
         (NewOrder, Err((NotExecuted, _))) => describe(EXPIRED, EXPIRED),

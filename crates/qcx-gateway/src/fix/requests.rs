@@ -38,6 +38,8 @@ pub struct Echo {
     pub symbol: Option<String>,
     /// `None` for a mass cancel.
     pub side: Option<Side>,
+    /// Set once the request has been submitted as one command.
+    pub command: Option<Arc<Command>>,
 }
 
 pub enum Instruction {
@@ -181,6 +183,7 @@ fn decode_fields(fields: &Fields) -> DecodeResult<(Echo, Instruction)> {
         status_request_id: fields.find_value(ORD_STATUS_REQ_ID, |text| Some(text.to_owned()))?,
         symbol: has_symbol.then(|| fields.get_text(SYMBOL)).transpose()?,
         side,
+        command: None,
     };
     let command = match (request_type, &echo.symbol) {
         (NewOrder, _) => fields.decode_new_order()?,

@@ -118,7 +118,9 @@ pub async fn list_trades(
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
     market.history.wait_for_trades(&market.name, limit).await;
     let last_index = market.lock_book().sequence;
-    let trades = market.history.list_trades(&market.name, last_index, limit).await;
+    market.history.wait_for_update(last_index).await;
+    // Trades after `last_index` evict older ones, so a list without them could be too short.
+    let trades = market.history.list_trades(&market.name, u64::MAX, limit);
     encode_list(&reader.quota, move || json!({"trades": trades})).await
 }
 

@@ -156,8 +156,8 @@ impl Subscriber {
                 let (cursor, ()) = MarketCursor::open(&market, channel, |_| ());
                 let text = if channel == Channel::Trades {
                     let Market { history, name, .. } = &*market;
-                    let trades =
-                        history.list_trades(name, cursor.sequence, SNAPSHOT_TRADE_COUNT).await;
+                    history.wait_for_update(cursor.sequence).await;
+                    let trades = history.list_trades(name, cursor.sequence, SNAPSHOT_TRADE_COUNT);
                     cursor.encode_message(kind, [("trades", trades)])
                 } else {
                     cursor.encode_message(kind, ["bid", "ask"].into_iter().zip(cursor.best_levels))

@@ -154,8 +154,7 @@ impl ShardHistory {
     }
 
     /// Returns the latest known trades up to the update `last_index`, newest first.
-    pub async fn list_trades(&self, name: &str, last_index: u64, max_count: usize) -> Vec<Trade> {
-        self.wait_for_update(last_index).await;
+    pub fn list_trades(&self, name: &str, last_index: u64, max_count: usize) -> Vec<Trade> {
         self.read_pair(name, |pair| pair.list_trades(last_index, max_count))
     }
 

@@ -1,6 +1,6 @@
 //! Reads of an account's orders.
 
-use super::command::{OrderReference, check_client_order_id};
+use super::command::{Command, OrderReference, Request, check_client_order_id};
 use super::entry::OrderEntry;
 use super::keys::Key;
 use super::report::OrderState;
@@ -124,6 +124,18 @@ impl OrderEntry {
         }
         state.check_not_pruned(reference, id)?;
         Err(add_receipt_id(describe_unknown_order(id)))
+    }
+
+    /// Returns the error for `command` if a different request has executed with `id`.
+    pub fn find_conflict(
+        &self,
+        account: AccountId,
+        id: &str,
+        command: &Command,
+    ) -> Option<ApiError> {
+        let request = Request { client_order_id: Some(id.into()), command: command.clone() };
+        let error = self.lock_state(account).find_original_result(&request)?.err()?;
+        (error.code == ErrorCode::ClientOrderIdConflict).then_some(error)
     }
 
     /// Returns the ID and the terms of an order that has a receipt.
