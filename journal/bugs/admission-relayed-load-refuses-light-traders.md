@@ -13,3 +13,4 @@ The same command then had no refusal, in one run of a debug build with less stea
 **Left.** When the simulated one-way delay rose from 30 to 120 ms, node 0 still refused 1,279 requests, instead of 1,882. The median order then took 1.9 s, so the traders' own backlog was near 2,000.
 
 **Test.** `relayed_requests_on_slow_links_cause_no_refusal` raises it to 100 ms. Without the fix, node 0 refuses 3,176 requests and the longest wait is 4.3 s. With it, none and 1.4 s.
+`known_issue_relayed_requests_on_very_slow_links_cause_no_refusal` raises it to 150 ms.

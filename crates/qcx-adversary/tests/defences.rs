@@ -177,11 +177,21 @@ fn proposals_do_not_bypass_the_relay_quota() -> TestResult {
 
 #[test]
 fn relayed_requests_on_slow_links_cause_no_refusal() -> TestResult {
+    check_refusals_after_delay_step(Duration::from_millis(100))
+}
+
+#[test]
+#[should_panic(expected = "refused requests")]
+fn known_issue_relayed_requests_on_very_slow_links_cause_no_refusal() {
+    check_refusals_after_delay_step(Duration::from_millis(150)).unwrap();
+}
+
+fn check_refusals_after_delay_step(delay: Duration) -> TestResult {
     let network = NetworkConditions::with_delay(Duration::from_millis(30));
     let mut experiment =
         start_attack(Strategy::InflateBlocks, SimulationConfig { network, ..create_config() })?;
     // The commit latency more than doubles, so batches count as late.
-    let network = NetworkConditions::with_delay(Duration::from_millis(100));
+    let network = NetworkConditions::with_delay(delay);
     experiment.simulation.inject_fault(Fault::DegradeNetwork(network), Duration::from_secs(60));
     let result = experiment.send_pairs(create_load(6000));
     for node in 0..3 {
