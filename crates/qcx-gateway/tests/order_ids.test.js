@@ -106,19 +106,31 @@ test("a cancellation without an ID executes while the home shard stalls", async 
 
 test("cancellations with IDs execute once while the home shard stalls", async (context) => {
   const venue = await startVenue(context);
-  for (const id of ["a", "b"]) await waitUntil(async () => (await placeAsk(venue, id, 0)).order);
+  for (const id of ["a", "b", "c"])
+    await waitUntil(async () => (await placeAsk(venue, id, 0)).order);
   const [stream, client] = [await venue.openStream(SELLER), new FixClient(venue)];
   await client.assertLogon("141=Y", "35=A");
   await stallShard(venue, 1, async () => {
     const ids = [
       stream.sendCall("place_order", createOrder("blocked", "sell", "100", "1")),
+      stream.sendCall("cancel_order", {}, "client:absent"),
       stream.sendCall("cancel_order", { client_order_id: "cancel-a" }, "client:a"),
     ];
     assertIncludes(await waitForAnswers(stream, ids), [
       { error: { code: "not_executed" } },
+      { error: { code: "not_executed" } },
       { result: { order: { status: "cancelled" } } },
     ]);
     await client.assertExchange("F", "11=cancel-b|41=b|55=BTC-USD|54=2", "150=4");
+    await venue.gateway.sendSignal("SIGTERM");
+    await venue.startGateway();
+    const successor = new FixClient(venue);
+    successor.sendMessage("A", `141=Y|98=0|108=30|554=${successor.token}`);
+    successor.sendMessage("q", "11=all|530=7");
+    await waitUntil(
+      async () =>
+        (await venue.sendRequest(SELLER, "GET", "orders/client:c")).status === "cancelled",
+    );
   });
   const other = await venue.addGateway(context);
   assertIncludes(await other.sendRequest(SELLER, "GET", "orders"), { orders: [] });

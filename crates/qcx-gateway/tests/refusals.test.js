@@ -334,6 +334,26 @@ test(
   },
 );
 
+test("a backlog of refusals delays no claim", async (context) => {
+  const venue = await Venue.start(context, applySettings({ request_timeout_ms: 20_000 }));
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  venue.runCommand("cluster down");
+  const limit = "\n[frontend]\naccount_limit = { per_second = 50, burst = 400 }\n";
+  for (const node of fs.readdirSync(venue.getPath("nodes")))
+    fs.appendFileSync(venue.getPath(`nodes/${node}/node.toml`), limit);
+  venue.runCommand("cluster up");
+  await waitUntil(async () => (await venue.placeOrder("first", "sell", "100", "1")).order);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  for (let index = 0; index < 8000; index++)
+    client.sendMessage("F", `11=${index}|41=absent|55=BTC-USD|54=2`);
+  await waitUntil(() => client.lastReceivedSequence > 500);
+  const startCount = client.lastReceivedSequence;
+  const answer = await venue.placeOrder("claimed", "sell", "100", "1", { pair: "SOL-USD" });
+  assertIncludes(answer, { httpStatus: 200 });
+  assert(client.lastReceivedSequence - startCount < 500);
+});
+
 test("a timed-out change of a filled order is reported as pending", async (context) => {
   const direct = await Venue.start(context);
   await direct.placeOrder("ask", "sell", "100", "1");

@@ -11,15 +11,18 @@ use super::queue::{Call, PendingRecord};
 use super::state::{State, describe_conflict, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
+use crate::values::iter_shards;
 use qcx_client::PendingEvent;
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::{AccountId, ShardId};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 const MAX_CLAIMS_IN_FLIGHT: usize = 1024;
+/// Records use the account's rate limit at the venue, so its other events wait behind this many.
+const MAX_RECORDS_IN_FLIGHT: usize = 32;
 /// A cancellation that has waited this long checks whether the home shard stalls.
 const STALL_CHECK_DELAY: Duration = Duration::from_millis(200);
 
@@ -51,6 +54,10 @@ impl State {
     /// Returns the shard for which `id` is claimed, unless a request with `id` has executed.
     pub fn find_claim(&mut self, id: &str) -> Result<Option<ShardId>, StoreError> {
         self.store.get(Key::Claim(self.account, id))
+    }
+
+    fn get_claim_queues(&mut self, is_refusal: bool) -> &mut BTreeMap<ShardId, ClaimQueue> {
+        if is_refusal { &mut self.refusal_records } else { &mut self.claims }
     }
 
     /// Returns the home shard if a request with `id` in `shard` needs a claim there.
@@ -109,6 +116,19 @@ impl Dispatcher<'_> {
         }
     }
 
+    /// Whether the home shard has stalled since `call` arrived, while another shard has answered.
+    pub fn is_home_shard_stalled(&mut self, home_shard: ShardId, call: &Call) -> bool {
+        let min_time = call.received_at + STALL_CHECK_DELAY;
+        iter_shards(&self.entry.sdk).any(|shard| {
+            shard != home_shard
+                && self.entry.is_registered(self.state.account, shard)
+                && matches!(
+                    self.poll_read(ReadTarget::HomeShardStall(shard), min_time),
+                    Poll::Ready(Ok(()))
+                )
+        })
+    }
+
     /// Requests the claim of a call that has not reached the front of its queue, if it looks valid.
     pub fn prefetch_claim(&mut self, shard: ShardId, call: &mut Call) {
         let (id, command) = (call.request.client_order_id.as_ref(), &call.request.command);
@@ -131,7 +151,7 @@ impl Dispatcher<'_> {
         authorizer: Authorizer,
     ) -> PendingRecord {
         let record = PendingRecord { shard, requested_at: Instant::now(), failure: Arc::default() };
-        self.state.claims.entry(shard).or_default().waiting.push_back(Claim {
+        self.state.refusal_records.entry(shard).or_default().waiting.push_back(Claim {
             label,
             authorizer: Authorizer::Account,
             fallback_authorizer: authorizer,
@@ -142,14 +162,20 @@ impl Dispatcher<'_> {
     }
 
     pub fn send_claims(&mut self) {
-        let mut queues = std::mem::take(&mut self.state.claims);
-        queues.iter_mut().for_each(|(&shard, queue)| self.send_shard_claims(shard, queue));
-        self.state.claims = queues;
+        for (is_refusal, max_count) in
+            [(false, MAX_CLAIMS_IN_FLIGHT), (true, MAX_RECORDS_IN_FLIGHT)]
+        {
+            let mut queues = std::mem::take(self.state.get_claim_queues(is_refusal));
+            queues
+                .iter_mut()
+                .for_each(|(&shard, queue)| self.send_shard_claims(shard, queue, max_count));
+            *self.state.get_claim_queues(is_refusal) = queues;
+        }
     }
 
-    fn send_shard_claims(&mut self, shard: ShardId, queue: &mut ClaimQueue) {
+    fn send_shard_claims(&mut self, shard: ShardId, queue: &mut ClaimQueue, max_count: usize) {
         let (account, mut claims, mut events) = (self.state.account, Vec::new(), Vec::new());
-        while queue.in_flight_count + claims.len() < MAX_CLAIMS_IN_FLIGHT
+        while queue.in_flight_count + claims.len() < max_count
             && let Some(claim) = queue.waiting.pop_front()
         {
             match self.create_claim_event(shard, &claim) {
@@ -211,7 +237,7 @@ impl OrderEntry {
         }
         let has_refusals = claims.iter().any(|claim| claim.label.get_refused_request().is_some());
         self.dispatch_calls(account, |dispatcher| {
-            let queue = dispatcher.state.claims.entry(shard).or_default();
+            let queue = dispatcher.state.get_claim_queues(has_refusals).entry(shard).or_default();
             queue.in_flight_count -= claims.len();
             for (mut claim, result) in claims.into_iter().zip(results).rev() {
                 let failure = result.err().and_then(|error| match &read {
@@ -230,7 +256,8 @@ impl OrderEntry {
                 }
                 queue.waiting.push_front(claim);
             }
-            if has_refusals {
+            // With a backlog, `expire_requests` confirms them less often.
+            if has_refusals && queue.waiting.is_empty() {
                 dispatcher.confirm_refusals();
             }
         });

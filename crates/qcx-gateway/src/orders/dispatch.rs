@@ -7,7 +7,7 @@ use super::queue::{Call, ClientQueue, Reply};
 use super::report::Completion;
 use super::state::{State, describe_unknown_order, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
-use crate::error::ApiResult;
+use crate::error::{ApiResult, ErrorCode};
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -89,7 +89,8 @@ impl Dispatcher<'_> {
             let home_shard = ready!(self.poll_home_shard(call))?;
             // The parts of a mass cancel are sent only if its own ID is unused.
             if let Command::MassCancelPart { parent_id, .. } = command
-                && (!self.entry.get_feed(self.state.account, home_shard).has_caught_up()
+                && (!(self.entry.get_feed(self.state.account, home_shard).has_caught_up()
+                    || self.is_home_shard_stalled(home_shard, call))
                     || self.state.queues.find_active_id(parent_id, call.serial).is_some())
             {
                 return Poll::Pending;
@@ -104,7 +105,13 @@ impl Dispatcher<'_> {
             }
             // The home shard's feed has either the target or its claim.
             let home_shard = ready!(self.poll_home_shard(call))?;
-            ready!(self.poll_read(ReadTarget::Feed(home_shard), call.received_at))?;
+            let read = self.poll_read(ReadTarget::Feed(home_shard), call.received_at);
+            if read.is_pending() && self.is_home_shard_stalled(home_shard, call) {
+                let message =
+                    format!("the home shard stalls, so order client:{id} cannot be found");
+                return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
+            }
+            ready!(read)?;
             self.state.resolve_reference(&OrderReference::ClientOrderId(id.clone()))?;
             return Poll::Ready(Err(describe_unknown_order(format_args!("client:{id}"))));
         }

@@ -98,7 +98,7 @@ impl OrderEntry {
     fn apply_update(
         self: &Arc<Self>,
         account: AccountId,
-        id: ReceiptId,
+        mut id: ReceiptId,
         certified: Arc<CertifiedUpdate>,
     ) -> Result<(), StoreError> {
         let feed = self.get_feed(account, id.shard);
@@ -109,6 +109,12 @@ impl OrderEntry {
 
         let (directory, time) = (self.sdk.get_directory(), Time(certified.header().time));
         let mut state = self.lock_state(account);
+        // An update that has only a tag has no sequence number, and takes its predecessor's epoch.
+        if certified.update.records.iter().all(|record| record.get_sequence().is_none())
+            && let Some(recovery) = state.list_recoveries(id.shard)?.pop()
+        {
+            id.recovery_epoch = recovery.recovery_epoch;
+        }
         let mut tracker = Tracker::new(&mut state, &directory, id, time);
         let result = tracker.apply_records(&certified.update.records);
         let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);

@@ -51,6 +51,8 @@ pub enum Key<'a> {
     UnpublishedId(AccountId, &'a str),
     /// `EventLabel`.
     EventLabel(AccountId, OrderId),
+    /// The imported client order ID and source of an order, whose updates can outlive it.
+    ImportedOrder(AccountId, OrderId),
     /// `OrderState`.
     Order(AccountId, OrderId),
     /// The index of the last update applied.
@@ -108,6 +110,7 @@ impl<'a> Key<'a> {
             Self::HomeShard(account) => (0x03, account, no_shard, 0, ""),
             Self::FinalRefusals(account, id) => (0x04, account, no_shard, 0, id),
             Self::Recoveries(account, shard) => (0x05, account, shard, 0, ""),
+            Self::ImportedOrder(account, id) => (0x06, account, id.shard, id.number.0, ""),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),

@@ -30,6 +30,7 @@ impl OrderEntry {
         let synchronize = async {
             let Some(summary) = self.read_summary(account, shard).await? else { return Ok(None) };
             let feed = self.get_feed(account, shard);
+            feed.set_start_index(summary.feed_index);
             self.activate_feed(account, shard);
             feed.wait_until(|index| index >= summary.feed_index).await;
             Ok(Some(summary))

@@ -100,6 +100,8 @@ pub struct State {
     pub queues: Queues,
     /// By the shard that records them.
     pub claims: BTreeMap<ShardId, ClaimQueue>,
+    /// Like `claims`, which must not wait behind them.
+    pub refusal_records: BTreeMap<ShardId, ClaimQueue>,
     pub shared_reads: foldhash::HashMap<ReadTarget, SharedRead>,
     pub drafts: foldhash::HashMap<OrderId, Draft>,
     /// The keys of `drafts`, by client order ID.
@@ -135,6 +137,7 @@ impl State {
             unrecovered_shards: BTreeSet::new(),
             queues: Default::default(),
             claims: Default::default(),
+            refusal_records: Default::default(),
             shared_reads: Default::default(),
             drafts: Default::default(),
             draft_ids: Default::default(),
@@ -178,10 +181,14 @@ impl State {
         if let Some(mut update) = self.store.get::<FeedUpdate>(Key::Update(self.account, id))? {
             // An imported client order ID follows its order's updates in the feed.
             for order in update.reports.iter_mut().flat_map(|report| &mut report.order) {
-                if order.client_order_id.is_none()
-                    && let Some(latest) = self.find_order(order.order_id)?
-                {
-                    (order.client_order_id, order.source) = (latest.client_order_id, latest.source);
+                if order.client_order_id.is_none() {
+                    (order.client_order_id, order.source) = match self.find_order(order.order_id)? {
+                        Some(latest) => (latest.client_order_id, latest.source),
+                        None => self
+                            .store
+                            .get(Key::ImportedOrder(self.account, order.order_id))?
+                            .unwrap_or_default(),
+                    };
                 }
             }
             return Ok(update);
@@ -194,7 +201,7 @@ impl State {
         })
     }
 
-    fn list_recoveries(&mut self, shard: ShardId) -> Result<Vec<ReceiptId>, StoreError> {
+    pub fn list_recoveries(&mut self, shard: ShardId) -> Result<Vec<ReceiptId>, StoreError> {
         Ok(self.store.get(Key::Recoveries(self.account, shard))?.unwrap_or_default())
     }
 

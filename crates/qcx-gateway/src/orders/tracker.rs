@@ -232,6 +232,10 @@ impl<'a> Tracker<'a> {
         self.state.store.insert(key, &binding);
         let Some(event_id) = number.map(|number| self.to_id(number)) else { return Ok(()) };
         let info = describe_request(event_id, Some(label));
+        if order_id == Some(event_id) {
+            let key = Key::ImportedOrder(account, event_id);
+            self.state.store.insert(key, &(&info.client_order_id, &info.source));
+        }
         if let Some(mut order) = self.state.find_order(event_id)?
             && order.client_order_id.is_none()
         {
