@@ -8,4 +8,4 @@
 
 **Cost.** None. A `--price-band` is compared in ticks, so its repetition after a tick change is still a conflict, which shows the original outcome.
 
-**Test.** `repeated_pair_change_does_not_depend_on_later_changes`.
+**Tests.** `repeated_pair_change_does_not_depend_on_later_changes` and `known_issue_price_band_conflicts_with_itself_after_a_tick_change`.

@@ -4,7 +4,8 @@
 
 **Cause.** The subscribers of a feed share one subscription, which checked only the first one's key.
 
-**Fix.** The subscription changes to the next key about every 5 s.
+**Fix.** The subscription changes to the next key about every 5 s, unless it has a lookup pending. Without that exception, a model-run test found that a feed on a slow link never caught up,
+because each change discarded the reply in transit. The suites have no test of the exception.
 
 **Cost.** Three lookups at each change, only for a feed with several keys. The notice takes one such interval per key.
 

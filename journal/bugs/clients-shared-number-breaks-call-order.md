@@ -6,4 +6,6 @@ An unchained repeat of an event in flight does the same.
 **Not fixed.** `after` names a number, and a shard remembers only that the number is used, not by which request. The client avoids the case for numbers that a program chooses, by keeping one
 request in flight. Doing so for automatic numbers too would limit every account to 256 events per round trip, for a collision that needs two processes to pick the same microsecond.
 
+**Failed attempt.** That change was made, and it keeps the order in this test. It also fails at least seven other scripted tests, among them both in which a busy account must resume after an outage, so it was dropped.
+
 **Test.** `known_issue_number_that_another_client_uses_releases_its_successor`.

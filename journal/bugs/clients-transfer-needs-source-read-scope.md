@@ -4,7 +4,8 @@
 
 **Cause.** The credit needs the debit's receipt, which a key without `read` in the source cannot fetch again.
 
-**Fix.** The SDK refuses such a key before the debit, with `MissingReadScope`. Keeping the receipt in memory would not survive a crash.
+**Fix.** The SDK and `qcx transfer` refuse such a key before the debit. Keeping the receipt in memory would not survive a crash. The refusal is a "maybe": it was first a definite error, which
+a model-run test showed to be wrong for a repetition by a key that had lost the scope.
 
 **Cost.** A key that transfers needs `read` in the source too.
 

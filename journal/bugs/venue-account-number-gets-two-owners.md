@@ -11,4 +11,8 @@
 **Still open.** Two conflicting files that are submitted at the same moment both pass the read, and a program can send approvals without it. The custodians must have approved both keys.
 Closing that needs a home shard per number whose receipt every registration carries. That would refuse the registrations of all existing programs and need a migration of existing accounts; it was not built.
 
+**Failed attempt.** Every proposal also registered its accounts in shard 0, and `qcx submit` sent that first and then read the owners again. None of 20 races then gave two owners. It was dropped: accounts
+appear in a shard that nobody chose, a file of one registration becomes an array, and three tests of the command line failed. Shard 0 would also become every account's home shard, so that its stall
+would block new IDs at every gateway. A program that sends approvals itself would still bypass it.
+
 **Tests.** `taken_account_number_gets_no_deposit_and_no_second_owner`, and `known_issue_shards_accept_different_owners_of_one_number`.

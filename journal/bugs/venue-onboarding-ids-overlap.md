@@ -2,12 +2,10 @@
 
 **Found** by a model-run test of the venue's controls. The first file used IDs 1 and 2, so equal deposits under `--id 2` were repeats, and the summary called them applied.
 
-**Cause.** An account's events took consecutive IDs. The first fix only made the [summary](clients-used-halt-reports-applied.md) say that they had executed before.
+**Cause.** An account's events take consecutive IDs. The [summary](clients-used-halt-reports-applied.md) now says that they had executed before, at no cost. The overlap remains.
 
-**Fix.** The IDs are 1,000,000,007 apart, so two files overlap only if their `--id` values differ by a multiple of that prime. With that alone, a command that is repeated across the upgrade would
-deposit twice. If the first event is a repeat, a later one is therefore refused when an equal event has executed under its consecutive ID.
+**Failed attempt.** IDs that are 1,000,000,007 apart removed the overlap. So that a command repeated after the upgrade would not deposit twice, an event was refused if an equal one had executed under its
+consecutive ID. A model-run test broke both parts: a repetition with the `qcx` of 0.2.0 deposited twice, and the refusal kept an interrupted onboarding from completing after a file with the next `--id`.
+It was reverted. Any other allocation deposits twice against released programs, and with this one the two events have the same number and record.
 
-**Cost.** A repetition takes one or two more lookups per event. One across the upgrade ends with exit code 7 instead of 0. An unexpired file from before the upgrade and a new proposal with the same
-`--id` hold different deposits.
-
-**Tests.** `onboardings_with_adjacent_ids_deposit_once_each` and `repetition_of_an_onboarding_with_consecutive_ids_deposits_nothing`.
+**Tests.** `summary_separates_earlier_executions` and `known_issue_onboardings_with_adjacent_ids_overlap`.

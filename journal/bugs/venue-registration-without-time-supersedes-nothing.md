@@ -11,7 +11,7 @@ has the account. Under rules version 4, a registration without a time supersedes
 **Failed attempt.** Counting such a registration from its execution let the thief supersede the replacement.
 
 **Cost.** A new rules version, genesis format and peer protocol, so all operators upgrade together. For such an account, a program must add the condition, and an older file must be proposed again.
-The command waits for its timeout if a shard is unavailable and no other has the account.
+The command fails if a shard is unavailable and no other has the account. It first omitted the condition then, and a model-run test had that proposal rejected after its approvals.
 
 **Tests.** `registration_supersedes_only_the_owner_keys_that_were_proposed_before`, `activation_of_rules_version_4_protects_earlier_registrations_without_a_time` and
 `registration_without_a_time_supersedes_only_keys_for_an_unused_number`.

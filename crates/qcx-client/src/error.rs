@@ -38,8 +38,6 @@ pub enum ClientError {
     TransferIncomplete { number: OrderNumber, cause: Box<ClientError> },
     #[error("the key lacks the withdraw scope in shard {0}, so it could not credit the transfer")]
     MissingWithdrawScope(ShardId),
-    #[error("the key lacks the read scope in shard {0}, so it could not resume the transfer")]
-    MissingReadScope(ShardId),
     #[error("the receipt is not that of a successful TransferOut of this account")]
     InvalidTransferReceipt,
     #[error("market update {0} is inconsistent with the local book")]

@@ -12,7 +12,6 @@ pub fn convert_error(error: ClientError) -> PyErr {
         _ if error.is_outcome_unknown() => "unknown",
         ClientError::Submission { failure: SubmissionFailure::BelowFloor, .. } => "below_floor",
         ClientError::Submission { failure: SubmissionFailure::Unauthorized, .. }
-        | ClientError::MissingReadScope(_)
         | ClientError::MissingWithdrawScope(_)
         | ClientError::Query(QueryError::Unauthorized) => "unauthorized",
         // An earlier call with the same number may have executed.

@@ -5,14 +5,14 @@ use crate::failure::{Failure, FailureKind};
 use crate::owner_check::{OwnerCheck, fetch_registration};
 use crate::report::Report;
 use crate::session::Session;
-use crate::submission::{Submission, is_same_command};
+use crate::submission::Submission;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use qcx_client::{ClientError, Execution, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::RejectReason;
-use qcx_protocol::{AccountId, OrderNumber, ShardId};
+use qcx_protocol::{AccountId, ShardId};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -111,7 +111,7 @@ async fn execute_sequence(
     receipt_directory: Option<&Path>,
 ) -> Vec<Report> {
     let mut reports: Vec<Report> = Vec::new();
-    for (index, submission) in (0..).zip(sequence) {
+    for submission in sequence {
         let result = match reports.last().and_then(|report| report.failure) {
             Some(kind) => {
                 Err(Failure::new(kind, "not sent, because the account's preceding event failed"))
@@ -119,10 +119,6 @@ async fn execute_sequence(
             None => {
                 async {
                     owners.check_submission(submission)?;
-                    if reports.first().is_some_and(|first| first.json["is_resubmission"] == true) {
-                        let id = OrderNumber(sequence[0].event.number.0.saturating_add(index));
-                        check_consecutive_id(submission, id).await?;
-                    }
                     submission.send_event().await.map_err(|failure| match failure {
                         // Without the shard's proof, an earlier run may have executed the event.
                         Failure { kind: FailureKind::Unavailable, id: None, .. } => {
@@ -144,29 +140,6 @@ async fn execute_sequence(
             .push(result.unwrap_or_else(|failure| describe_failure(session, submission, failure)));
     }
     reports
-}
-
-/// Fails if `submission` is unexecuted, and an equal event has `id`. Earlier builds gave an
-/// account's events consecutive IDs, so a repetition of their command would deposit twice.
-async fn check_consecutive_id(submission: &Submission, id: OrderNumber) -> Result<(), Failure> {
-    let Submission { shard, account, event, .. } = submission;
-    let fetch_outcome = async |id| {
-        account.get_outcome(*shard, event.action.authorizer(), id).await.map_err(|error| {
-            let message = format!("not sent, because ID {id} cannot be read: {error}");
-            Failure::new(FailureKind::UnknownOutcome, message)
-        })
-    };
-    if id != event.number
-        && let Some(earlier) = fetch_outcome(id).await?
-        && is_same_command(&earlier.event().action, &event.action)
-        && fetch_outcome(event.number).await?.is_none()
-    {
-        let message = format!(
-            "not sent, because an equal event has executed under ID {id}, possibly in an earlier run of this command"
-        );
-        return Err(Failure::new(FailureKind::IdConflict, message));
-    }
-    Ok(())
 }
 
 fn write_receipt(

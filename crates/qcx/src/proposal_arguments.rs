@@ -23,10 +23,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-/// The distance between the IDs of an account's events in one shard. It is a large prime, so that
-/// the IDs of proposals with nearby or round values of `--id` are disjoint.
-const ID_STRIDE: usize = 1_000_000_007;
-
 pub type ProposedAction = (ShardId, AccountId, Action);
 
 pub fn get_current_time() -> Timestamp {
@@ -152,6 +148,7 @@ impl ProposalArguments {
         }
     }
 
+    /// The events of one account and shard get consecutive IDs.
     fn create_file(&self, session: &Session, actions: Vec<ProposedAction>) -> Result<ProposalFile> {
         let (authority, time) = self.fetch_venue_state(session, &actions)?;
         let first_id = self.event.id.unwrap_or_else(|| session.client.allocate_number());
@@ -161,10 +158,8 @@ impl ProposalArguments {
         let (directory, mut unused_ids) = (session.client.get_directory(), BTreeMap::new());
         let proposals = actions.into_iter().map(|(shard, account, action)| {
             let action = set_proposal_time(action, time, local_time, expires_at)?;
-            let ids = unused_ids
-                .entry((shard, account))
-                .or_insert((first_id.0..=u64::MAX).step_by(ID_STRIDE));
-            let number = OrderNumber(ids.next().context("--id is too high for several events")?);
+            let ids = unused_ids.entry((shard, account)).or_insert(first_id.0..=u64::MAX);
+            let number = OrderNumber(ids.next().context("--id is too high for consecutive IDs")?);
             Ok(Proposal {
                 format_version: PROPOSAL_FORMAT_VERSION,
                 cluster_id: session.client.cluster_id(),

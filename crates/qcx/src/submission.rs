@@ -146,7 +146,7 @@ pub struct Submission {
 
 /// Ignores the fields that come from the venue's state or the clock, which differ when a command is
 /// repeated.
-pub fn is_same_command(executed: &Action, submitted: &Action) -> bool {
+fn is_same_command(executed: &Action, submitted: &Action) -> bool {
     use Action::*;
     let [executed, submitted] = [executed, submitted.get_untagged()].map(|action| {
         let mut action = action.clone();

@@ -55,8 +55,9 @@ impl Account {
                 debit
             }
             // Such a key could not fetch the debit again to complete an interrupted transfer.
-            Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
-                return Err(ClientError::MissingReadScope(source));
+            Err(error @ ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
+                account.check_destination(&transfer).await?;
+                return Err(error);
             }
             Ok(None) => {
                 account.check_destination(&transfer).await?;

@@ -268,6 +268,10 @@ impl Worker {
     fn rotate_feed_keys(&mut self) {
         let get_key = |subscriber: &Subscriber| subscriber.origin.map(|origin| origin.key);
         let feeds = self.subscribers.iter_mut().filter_map(|(&feed, subscribers)| {
+            // A new subscription would discard the reply, which can take longer than the interval.
+            if self.driver.core(self.core_index).has_feed_lookup(feed) {
+                return None;
+            }
             let key = get_key(subscribers.first()?);
             subscribers
                 .sort_by_key(|subscriber| (subscriber.next_index, get_key(subscriber) == key));

@@ -76,6 +76,10 @@ impl Feeds {
         self.feeds.get(&id)?.next_index
     }
 
+    pub fn has_lookup(&self, id: FeedId) -> bool {
+        self.feeds.get(&id).is_some_and(|feed| feed.lookup != FeedLookup::Idle)
+    }
+
     pub fn prefetch_feed(&self, id: FeedId) {
         self.feeds.get(&id).into_iter().for_each(prefetch::prefetch);
     }

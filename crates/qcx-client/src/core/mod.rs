@@ -364,6 +364,10 @@ impl ClientCore {
         (!std::mem::take(&mut self.feeds.has_missed_announcements)).then_some(feeds)
     }
 
+    pub(crate) fn has_feed_lookup(&self, feed: FeedId) -> bool {
+        self.feeds.has_lookup(feed)
+    }
+
     /// The index of the update that a subscription delivers next.
     pub fn get_next_feed_index(&self, feed: FeedId) -> Option<u64> {
         self.feeds.get_next_index(feed)

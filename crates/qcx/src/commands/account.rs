@@ -1,5 +1,6 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
+use crate::failure::{Failure, FailureKind};
 use crate::owner_check::fetch_registration;
 use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
@@ -75,10 +76,23 @@ struct TargetArguments {
 }
 
 /// Returns at the first shard that has `account`, so that an unavailable one delays no replacement.
-fn has_known_registration(session: &Session, account: AccountId) -> bool {
-    let reads =
-        session.list_shards().into_iter().map(|shard| fetch_registration(session, shard, account));
-    FuturesUnordered::from_iter(reads).any(async |result| matches!(result, Ok(true))).wait()
+fn has_registration(session: &Session, account: AccountId) -> Result<bool, Failure> {
+    let shards = session.list_shards().into_iter();
+    let mut reads = FuturesUnordered::from_iter(
+        shards.map(|shard| fetch_registration(session, shard, account)),
+    );
+    let mut result = Ok(false);
+    while let Some(answer) = reads.next().wait() {
+        match answer {
+            Ok(true) => return Ok(true),
+            Ok(false) => {}
+            Err(error) => {
+                let message = format!("cannot read whether account {account} exists: {error}");
+                result = Err(Failure::new(FailureKind::Unavailable, message));
+            }
+        }
+    }
+    result
 }
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
@@ -88,7 +102,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         Command::Unfreeze(target) => (target, Action::SetFrozen { is_frozen: false, proposed_at }),
         Command::SetOwnerKey { owner_key, target } => {
             let action = Action::SetOwnerKey { owner_key, proposed_at };
-            if has_known_registration(session, target.account) {
+            if has_registration(session, target.account)? {
                 (target, action.with_condition(Condition::ExistingAccount))
             } else {
                 (target, action)

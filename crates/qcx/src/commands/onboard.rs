@@ -21,7 +21,7 @@ const COLUMNS: [&str; 6] = ["account", "owner_key", "asset", "amount", "shard", 
 /// An account with an owner_key is registered in every shard that its rows name. If that is
 /// rejected, it gets no deposit there. Leave owner_key empty to fund a registered account.
 ///
-/// An account's events in a shard take the IDs --id, --id + 1000000007, and so on.
+/// An account's events in a shard take consecutive IDs, starting at --id.
 #[derive(clap::Args)]
 #[command(after_help = "The file, in which a `pair` column can replace `shard`:
   account,owner_key,shard,asset,amount

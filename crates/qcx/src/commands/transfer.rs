@@ -63,6 +63,17 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let transfer = Transfer { number: id, source, destination, asset, amount };
     if is_new {
         session.read_shard(destination, || debit.account.check_destination(&transfer))?;
+        let can_read_source = session.read_shard(source, async || {
+            match debit.account.get_settings(source).await {
+                Err(qcx_client::ClientError::Query(_)) => Ok(false),
+                result => result.map(|_| true),
+            }
+        })?;
+        let kind = sender.event.id.map_or(FailureKind::Error, |_| FailureKind::UnknownOutcome);
+        let message = format!(
+            "this run sent nothing: the key needs the read scope in shard {source} to resume a transfer"
+        );
+        ensure!(can_read_source, Failure::new(kind, message));
     }
     print_notice(format_args!("If this command is interrupted, repeat it with --id {id}"));
     let (report, receipt) = debit.execute(session, sender.event.receipt_path.as_deref())?;

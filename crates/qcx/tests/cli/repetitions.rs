@@ -159,3 +159,28 @@ fn executed_control_is_not_denied_while_a_shard_is_unavailable() {
         workspace.run_expecting(&format!("{submission} --timeout 2s"), 4);
     }
 }
+
+#[test]
+#[should_panic(expected = "the repetition is a conflict")]
+fn known_issue_price_band_conflicts_with_itself_after_a_tick_change() {
+    let workspace = Workspace::start_cluster();
+    let command = "admin set-rules BTC-USD --price-band 10 20 --id 1";
+    workspace.run_command(command);
+    workspace.run_command("admin set-tick-size BTC-USD 2");
+    let output = workspace.create_command(command).output().unwrap();
+    assert_ne!(output.status.code(), Some(7), "the repetition is a conflict");
+}
+
+#[test]
+fn transfer_with_a_key_that_cannot_read_the_source_is_not_sent() {
+    let workspace = Workspace::start_cluster();
+    let key = workspace.generate_key("api.key");
+    for (shard, scopes) in [(0, "withdraw"), (1, "read,withdraw")] {
+        workspace.run_command(&format!("deposit 5 USD -a 1 --shard {shard}"));
+        workspace.run_command(&format!("api-key add {key} --scopes {scopes} -a 1 --shard {shard}"));
+    }
+    for (option, exit_code) in [("", 1), (" --id 1", 4)] {
+        let command = format!("transfer 5 USD --from 0 --to 1 -a 1 --key api.key{option}");
+        workspace.assert_error(&command, exit_code, "read scope in shard 0");
+    }
+}

@@ -182,7 +182,9 @@ fn transfer_to_an_unregistered_shard_is_never_denied_after_its_debit() {
 
 #[test]
 fn key_that_cannot_check_the_destination_debits_nothing() {
-    assert_transfer_refused(Scopes::ALL, None);
+    for read in [false, true] {
+        assert_transfer_refused(Scopes { read, withdraw: true, trade: false }, None);
+    }
 }
 
 #[test]
@@ -204,7 +206,8 @@ fn assert_transfer_refused(source_scopes: Scopes, destination_scopes: Option<Sco
     let transfer = Transfer { number: OrderNumber(1), source, destination, asset: USD, amount };
     let delegate = fixture.client.open_account(fixture.taker.id(), key);
     let error = delegate.transfer_escrow(transfer).wait().unwrap_err();
-    assert!(!error.is_outcome_unknown(), "{error}");
+    // A key that cannot read the source cannot rule out an earlier debit.
+    assert_eq!(error.is_outcome_unknown(), destination_scopes.is_some(), "{error}");
     assert_eq!(get_available_usd(&fixture.taker, source), Amount::from_integer(INITIAL_BALANCE));
 }
 
