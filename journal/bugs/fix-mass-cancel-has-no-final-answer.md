@@ -7,6 +7,7 @@ Found by reading the code. If one shard stalled, a mass cancel of all pairs got 
 **Fix.** The gateway waits for them. It sends the report if each part executed or its pair has no order. Otherwise a second BusinessMessageReject names the pairs.
 A rejection would be wrong there, because a repetition that crosses it cancels in those pairs. No final answer is possible during the stall:
 the stalled shard may hold an order that the gateway has not read, and may still execute the part.
+The first version missed a stall that ends between the deadline and the first answer; a model-run test found that.
 
 **Cost.** None.
 

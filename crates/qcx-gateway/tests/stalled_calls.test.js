@@ -3,8 +3,17 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
-import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import {
+  BUYER,
+  SELLER,
+  TIMEOUT_MS,
+  Venue,
+  assertIncludes,
+  createOrder,
+  waitUntil,
+} from "./harness.js";
 import { addProxiedGateway, waitForAnswers } from "./proxy.js";
 
 test("a dead-man renewal takes effect before the throttled orders end", async (context) => {
@@ -51,6 +60,19 @@ test("a mass cancel that timed out gets a final answer", async (context) => {
   });
   await client.assertExchange("q", "11=first|530=7", "35=r|531=7|533=1");
   await cancelDuringStall("second", "35=r|531=7|533=0");
+
+  // This stall ends after the deadline, and normally before the BusinessMessageReject.
+  const other = new FixClient(venue, BUYER);
+  let received = "";
+  await other.assertLogon("141=Y", "35=A");
+  await other.assertExchange("q", "11=first|530=7", "35=r");
+  other.socket.on("data", (data) => (received += data));
+  venue.proxy.setState("closed");
+  other.sendMessage("q", "11=second|530=7");
+  await sleep(8500);
+  venue.proxy.setState("open");
+  await waitUntil(() => received.includes("531=7"));
+
   await direct.placeOrder("later", "sell", "100", "1");
   await client.assertExchange("q", "11=second|530=7", "35=r|531=7|533=0");
 });

@@ -10,7 +10,7 @@ use super::home_shard::HomeShard;
 use super::label::derive_part_id;
 use super::refusals::is_transient_refusal;
 use super::report::{Completion, OrderState};
-use super::state::describe_unknown_outcome;
+use super::state::{describe_timeout, describe_unknown_outcome};
 use super::submission::RequestOptions;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
@@ -93,11 +93,12 @@ impl OrderEntry {
                 }
                 results.push((pair, result));
             }
-            reply(
-                entry.finish_mass_cancel(&principal, protocol, id.clone(), results.clone()).await,
-            );
-            if late_results.is_empty() {
-                return;
+            if !late_results.is_empty() {
+                reply(
+                    entry
+                        .finish_mass_cancel(&principal, protocol, id.clone(), results.clone())
+                        .await,
+                );
             }
             for (index, late_result) in late_results {
                 let Ok(result) = late_result.await else { return };
@@ -130,7 +131,7 @@ impl OrderEntry {
         };
         let mut names = Vec::new();
         for (pair, result) in results {
-            if result.as_ref().is_err_and(|error| error.code == ErrorCode::NotExecuted) {
+            if result.as_ref().is_err_and(|error| error.message == describe_timeout().message) {
                 names.extend(may_have_order(pair).then_some(&pair.name[..]));
                 *result = Ok(0);
             }
