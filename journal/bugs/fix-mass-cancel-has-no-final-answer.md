@@ -8,6 +8,7 @@ Found by reading the code. If one shard stalled, a mass cancel of all pairs got 
 A rejection would be wrong there, because a repetition that crosses it cancels in those pairs. No final answer is possible during the stall:
 the stalled shard may hold an order that the gateway has not read, and may still execute the part.
 The first version missed a stall that ends between the deadline and the first answer; a model-run test found that.
+A stall that begins between the last part and the event that binds the ID still ends with a BusinessMessageReject, and needs a repeat.
 
 **Cost.** None.
 

@@ -12,4 +12,4 @@ rejected without being built:
 
 **Cost.** A second event for a delayed renewal. The answer still waits, so a client must renew on a timer. A connection with 8,192 unanswered calls is still not read.
 
-**Test.** "a dead-man renewal takes effect before the throttled orders end" in `stalled_calls.test.js`.
+**Test.** "a dead-man renewal takes effect before the throttled orders end" and "known issue: a renewal is answered before its switch fires" in `stalled_calls.test.js`.

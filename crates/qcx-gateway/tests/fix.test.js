@@ -160,10 +160,10 @@ test("sequence numbers survive a kill, and unconfirmed messages also a reset", a
   const [rejection] = await assertExchange("D", `34=2|${order}`, "34=2|150=8");
 
   const [logon] = await restartAndLogOn("34=3", "35=A");
-  // The copy of the unconfirmed rejection and a TestRequest follow the Logon.
-  const nextNumber = Number(logon[34]) + 3;
+  // The copy of the unconfirmed rejection and two TestRequests follow the Logon.
+  const nextNumber = Number(logon[34]) + 4;
   await waitUntil(() => client.lastReceivedSequence === nextNumber - 1);
-  assert(nextNumber > 5);
+  assert(nextNumber > 6);
   const resent = `34=2|150=8|43=Y|122=${rejection[52]}|17=${rejection[17]}`;
   await assertExchange("2", "34=4|7=1|16=0", "35=4|34=1|36=2", resent, `34=3|36=${nextNumber}`);
   await assertExchange("2", "34=5|7=2|16=2", resent);
@@ -173,9 +173,9 @@ test("sequence numbers survive a kill, and unconfirmed messages also a reset", a
 
   await restartAndLogOn("34=1|141=Y", "35=A|34=1");
   await assertExchange("1", "34=2|112=x", "35=0");
-  await waitUntil(() => client.lastReceivedSequence >= 3);
-  const copy = `150=8|97=Y|17=${rejection[17]}`;
-  await assertExchange("2", "34=3|7=1|16=0", "35=4|34=1", copy);
+  await waitUntil(() => client.lastReceivedSequence === 5);
+  const copy = `34=6|150=8|97=Y|17=${rejection[17]}`;
+  await assertExchange("2", "34=3|7=1|16=0", "35=4|34=1|36=6", copy);
 });
 
 test("a restart reuses no sequence number of a long run of reports", async (context) => {

@@ -16,7 +16,7 @@ import {
 } from "./harness.js";
 import { addProxiedGateway, waitForAnswers } from "./proxy.js";
 
-test("a dead-man renewal takes effect before the throttled orders end", async (context) => {
+async function startThrottledVenue(context) {
   const venue = await Venue.start(context);
   venue.runCommand("cluster down");
   for (const node of fs.readdirSync(venue.getPath("nodes"))) {
@@ -28,6 +28,11 @@ test("a dead-man renewal takes effect before the throttled orders end", async (c
   const placeAsk = (id) => stream.sendCall("place_order", createOrder(id, "sell", "100", "0.01"));
   const setSwitch = (timeout_ms) =>
     stream.sendCall("set_dead_man_switch", { shard: 0, timeout_ms });
+  return { venue, stream, placeAsk, setSwitch };
+}
+
+test("a dead-man renewal takes effect before the throttled orders end", async (context) => {
+  const { venue, stream, placeAsk, setSwitch } = await startThrottledVenue(context);
   const readDeadline = async () =>
     (await venue.sendRequest(SELLER, "GET", "account")).shards[0].dead_man_deadline;
   const orderIds = Array.from({ length: 2000 }, (_, index) => placeAsk(`${index}`));
@@ -40,6 +45,18 @@ test("a dead-man renewal takes effect before the throttled orders end", async (c
   assert(indexes.every((index, position) => index >= (indexes[position - 1] ?? 0)));
   assert(!(await readDeadline()));
 });
+
+test(
+  "known issue: a renewal is answered before its switch fires",
+  { todo: true },
+  async (context) => {
+    const { stream, placeAsk, setSwitch } = await startThrottledVenue(context);
+    for (let index = 0; index < 1500; index++) placeAsk(`${index}`);
+    const startTime = performance.now();
+    await waitForAnswers(stream, [setSwitch(2000)]);
+    assert(performance.now() - startTime < 2000);
+  },
+);
 
 test("a mass cancel that timed out gets a final answer", async (context) => {
   const direct = await Venue.start(context);
