@@ -2,6 +2,7 @@
 
 use crate::{NetworkConditions, NodeStages};
 use qcx_protocol::OperatorId;
+use qcx_protocol::genesis::GENESIS_FORMAT_VERSION;
 use qcx_replica::{ReplicaConfig, ReplicaContext};
 use std::time::Duration;
 
@@ -43,8 +44,7 @@ impl SimulationConfig {
             moved_shard: None,
             client_count: 2,
             checkpoint_interval: 1000,
-            // The cluster ID covers this, so another value changes the run of every seed.
-            genesis_format_version: 3,
+            genesis_format_version: GENESIS_FORMAT_VERSION,
             replica,
             active_group_counts: [1; _],
             network: NetworkConditions::with_delay(Duration::from_micros(500)),
