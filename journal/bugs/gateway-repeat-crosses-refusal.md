@@ -21,8 +21,10 @@ A mass cancel of all pairs has no record, and reports these refusals as unknown.
 
 A REST or WebSocket attempt that a gateway reads after the record cannot be told from a deliberate retry. It can execute, and its own answer says so.
 
-The first version sent records through the claims' queue, 1,024 at a time. A model-run test asked whether a backlog then holds up the account's other events at the venue's rate limit.
+The first version sent records through the claims' queue, 1,024 at a time. In a model-run test, a backlog at the venue's rate limit made cancellations in another shard expire.
 Records now have their own queue, with 32 in flight ("a backlog of refusals delays no claim").
+
+The same test ran a mass cancel under a refused ID, which is now a conflict.
 
 **Open.** A rejection for invalid input, an unknown pair or a missing permission has no record. If the pair is listed or the permission granted before a crossing repetition arrives, that executes.
 A key without the permission cannot write a record at all. For the others, a record would use up the ID at every typing error, and was not built.

@@ -10,7 +10,8 @@ ExecIDs keep their values.
 
 **Cost.** After a recovery, a bare index above the surviving ones is ambiguous and is refused, so clients must resume by receipt ID, or accept gaps with `skip_pruned`.
 If the first build of 0.3.0 has already reported updates after a recovery, their IDs stay valid while the cache has them, and gain the suffix in a rebuild; `not_found` then names the new ID.
+Such a cache also accepts that recovery's lost IDs and cursors, so delete it once. An update that has only a tag takes its predecessor's epoch; a model-run test found its ID refused as a cursor.
 
 The SDK's feeds still resume by a bare index. Their updates have sequence numbers, which are never reused.
 
-**Test.** `recovery.test.js`, which failed before. It replaces a test that expected new feed indexes.
+**Test.** `recovery.test.js`, which failed before. `known_issue_recovery_reuses_feed_indexes` shows the remainder.

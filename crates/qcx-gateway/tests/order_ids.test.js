@@ -139,6 +139,28 @@ test("cancellations with IDs execute once while the home shard stalls", async (c
   assertIncludes(await placeAsk(other, "cancel-a", 1), { httpStatus: 409 });
 });
 
+test("a refused cancellation stays refused while the home shard stalls", async (context) => {
+  const venue = await startVenue(context);
+  const standby = await venue.addGateway(context);
+  await waitUntil(async () => (await placeAsk(standby, "first", 0)).order);
+  await standby.gateway.sendSignal("SIGTERM");
+  const assertRefusal = async (target) => {
+    const client = new FixClient(target);
+    await client.assertLogon("141=Y", "35=A");
+    await client.assertExchange("F", "11=cancel|41=ask|55=BTC-USD|54=2", "35=9");
+    return client;
+  };
+  const client = await assertRefusal(venue);
+  await waitUntil(async () => (await placeAsk(venue, "ask", 0)).order);
+  await stallShard(venue, 1, async () => {
+    await standby.startGateway();
+    await standby.sendRequest(SELLER, "GET", `orders?pair=${PAIRS[0]}`);
+    await assertRefusal(standby);
+  });
+  await client.assertExchange("q", "11=cancel|530=7", "35=r|531=0");
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
+});
+
 test("a key without the trade scope withdraws outside the home shard", async (context) => {
   const venue = await Venue.start(context);
   venue.runCommand(`deposit 10 SOL -a ${SELLER}`);

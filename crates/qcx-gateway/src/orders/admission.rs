@@ -38,7 +38,9 @@ impl State {
         let Some(binding) = self.store.get(Key::Request(self.account, id))? else {
             // A mass cancel that has ended gains no part.
             let Command::MassCancelPart { parent_id, .. } = command else { return Ok(None) };
-            if self.find_claim(parent_id)?.is_some() {
+            if self.find_claim(parent_id)?.is_some()
+                || !self.list_final_refusals(parent_id)?.is_empty()
+            {
                 return Err(describe_conflict(parent_id));
             }
             let end = Command::MassCancelEnd { shard: ShardId::default() };

@@ -56,6 +56,10 @@ impl State {
         self.store.get(Key::Claim(self.account, id))
     }
 
+    pub fn has_unread_claim(&mut self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.store.read_bytes(Key::UnreadClaim(self.account, id), |_| ())?.is_some())
+    }
+
     fn get_claim_queues(&mut self, is_refusal: bool) -> &mut BTreeMap<ShardId, ClaimQueue> {
         if is_refusal { &mut self.refusal_records } else { &mut self.claims }
     }
@@ -108,7 +112,16 @@ impl Dispatcher<'_> {
         };
         let min_time = cancellation.received_at + STALL_CHECK_DELAY;
         match self.poll_read(ReadTarget::HomeShardStall(shard), min_time) {
-            Poll::Ready(Ok(())) if cancellation.serial == call.serial => Poll::Ready(Ok(())),
+            Poll::Ready(Ok(())) if cancellation.serial == call.serial => {
+                // A refusal for an unknown target is only in the home shard, before the target's claim.
+                if let Some(target) = call.request.command.get_target_client_order_id()
+                    && self.state.has_unread_claim(&target)?
+                {
+                    let message = "the home shard stalls and may have refused the request; cancel all orders, or omit the ID";
+                    return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
+                }
+                Poll::Ready(Ok(()))
+            }
             Poll::Ready(Ok(())) => Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
                 "the home shard stalls, and the request was delaying a later cancellation",
             ))),

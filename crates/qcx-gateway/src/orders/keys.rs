@@ -39,6 +39,8 @@ pub enum Key<'a> {
     Claim(AccountId, &'a str),
     /// `Vec<RefusalRecord>`, by client order ID: the requests that never execute.
     FinalRefusals(AccountId, &'a str),
+    /// `()`: the client order ID is bound, but the home shard's feed has not shown its claim.
+    UnreadClaim(AccountId, &'a str),
     /// `HomeShard`.
     HomeShard(AccountId),
     /// The same ID.
@@ -111,6 +113,7 @@ impl<'a> Key<'a> {
             Self::FinalRefusals(account, id) => (0x04, account, no_shard, 0, id),
             Self::Recoveries(account, shard) => (0x05, account, shard, 0, ""),
             Self::ImportedOrder(account, id) => (0x06, account, id.shard, id.number.0, ""),
+            Self::UnreadClaim(account, id) => (0x07, account, no_shard, 0, id),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),

@@ -24,6 +24,8 @@ use std::time::Instant;
 
 /// Far below a connection's limit on unanswered calls, so that its cancellations are still read.
 const MAX_OVERLOADED_COUNT: usize = 1024;
+/// A FIX request beyond the limit gets no final report, so this is half of its connection's limit.
+const MAX_FIX_OVERLOADED_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RefusalRecord {
@@ -60,7 +62,7 @@ impl State {
         Ok(())
     }
 
-    fn list_final_refusals(&mut self, id: &str) -> Result<Vec<RefusalRecord>, StoreError> {
+    pub fn list_final_refusals(&mut self, id: &str) -> Result<Vec<RefusalRecord>, StoreError> {
         Ok(self.store.get(Key::FinalRefusals(self.account, id))?.unwrap_or_default())
     }
 
@@ -100,8 +102,11 @@ impl Dispatcher<'_> {
         if call.request.client_order_id.is_none() || error.code == ErrorCode::Unknown {
             return self.finish_call(call, Err(error));
         }
-        let is_overloaded = error.code == ErrorCode::Overloaded;
-        let max_count = if is_overloaded { MAX_OVERLOADED_COUNT } else { MAX_PENDING_COUNT };
+        let max_count = match (error.code, call.source.protocol) {
+            (ErrorCode::Overloaded, Protocol::Fix) => MAX_FIX_OVERLOADED_COUNT,
+            (ErrorCode::Overloaded, _) => MAX_OVERLOADED_COUNT,
+            _ => MAX_PENDING_COUNT,
+        };
         if self.state.queues.refused.len() >= max_count {
             return self.finish_call(call, Err(describe_unknown_outcome(error.message)));
         }

@@ -191,9 +191,12 @@ impl<'a> Tracker<'a> {
     }
 
     fn bind_request(&mut self, id: &str, request: StoredRequest) -> Result<(), StoreError> {
-        let State { account, store, .. } = &mut *self.state;
+        let State { account, store, home, .. } = &mut *self.state;
         if store.read_bytes(Key::Claim(*account, id), |_| ())?.is_some() {
             store.remove(Key::Claim(*account, id));
+        } else if home.is_none_or(|home| home.shard != request.receipt_id.shard) && !is_part_id(id)
+        {
+            store.insert(Key::UnreadClaim(*account, id), &());
         }
         // Release 0.2.0 could execute different requests with one ID in different shards.
         if let Some(Binding::Active(other)) = store.get(Key::Request(*account, id))?
@@ -210,6 +213,11 @@ impl<'a> Tracker<'a> {
         let Some(ImportedEvent { number, order, feed_index }) = label.import else { return Ok(()) };
         let account = self.state.account;
         if self.state.is_bound(&label.client_order_id)? {
+            if label.get_claimed_shard().is_some()
+                && self.state.has_unread_claim(&label.client_order_id)?
+            {
+                self.state.store.remove(Key::UnreadClaim(account, &label.client_order_id));
+            }
             return Ok(());
         }
         if let Some((source, fingerprint)) = label.get_refused_request() {

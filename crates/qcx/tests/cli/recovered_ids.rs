@@ -2,6 +2,7 @@
 
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::harness::*;
+use qcx_protocol::receipt::Receipt;
 use serde_json::Value;
 
 /// Returns the IDs of a trade and of a withdrawal.
@@ -41,4 +42,18 @@ fn recovery_keeps_surviving_ids_and_reuses_no_lost_id() {
         assert_ne!(id, lost_id);
     }
     assert_eq!(trade_and_withdraw(&workspace, 1), surviving_ids);
+}
+
+/// The SDK's feeds resume by a feed index alone.
+#[test]
+#[should_panic(expected = "feed_index is reused")]
+fn known_issue_recovery_reuses_feed_indexes() {
+    let get_next_feed_index = |workspace: &Workspace| {
+        workspace.run_command("order sell 1 BTC-USD -p 100 -a 1 --receipt order.json");
+        let receipt: Receipt = serde_json::from_str(&workspace.read_file("order.json")).unwrap();
+        receipt.update.feed_index.unwrap()
+    };
+    let mut workspace = Workspace::start_funded_cluster();
+    let lost_index = lose_events(&mut workspace, get_next_feed_index);
+    assert_ne!(get_next_feed_index(&workspace), lost_index, "feed_index is reused");
 }
