@@ -188,9 +188,8 @@ fn known_issue_relayed_requests_on_very_slow_links_cause_no_refusal() {
 
 fn check_refusals_after_delay_step(delay: Duration) -> TestResult {
     let network = NetworkConditions::with_delay(Duration::from_millis(30));
-    // The cluster ID covers the version, and the known issue shows only in some runs.
-    let config = SimulationConfig { network, genesis_format_version: 3, ..create_config() };
-    let mut experiment = start_attack(Strategy::InflateBlocks, config)?;
+    let mut experiment =
+        start_attack(Strategy::InflateBlocks, SimulationConfig { network, ..create_config() })?;
     // The commit latency more than doubles, so batches count as late.
     let network = NetworkConditions::with_delay(delay);
     experiment.simulation.inject_fault(Fault::DegradeNetwork(network), Duration::from_secs(60));

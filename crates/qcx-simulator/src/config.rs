@@ -2,7 +2,6 @@
 
 use crate::{NetworkConditions, NodeStages};
 use qcx_protocol::OperatorId;
-use qcx_protocol::genesis::GENESIS_FORMAT_VERSION;
 use qcx_replica::{ReplicaConfig, ReplicaContext};
 use std::time::Duration;
 
@@ -44,7 +43,8 @@ impl SimulationConfig {
             moved_shard: None,
             client_count: 2,
             checkpoint_interval: 1000,
-            genesis_format_version: GENESIS_FORMAT_VERSION,
+            // The cluster ID covers this, so another value changes the run of every seed.
+            genesis_format_version: 3,
             replica,
             active_group_counts: [1; _],
             network: NetworkConditions::with_delay(Duration::from_micros(500)),

@@ -118,8 +118,6 @@ fn controls_amid_faults_keep_the_invariants() {
     // Odd seeds also have API keys, transfers and rule changes.
     let runs = check_seeds((1..32).step_by(2), |seed| {
         let mut scenario = Scenario::generate(seed);
-        // The workload has no conditions, so under version 4 every `SetOwnerKey` is superseded.
-        scenario.config.genesis_format_version = 3;
         let Scenario { steps, heal_time, .. } = &mut scenario;
         steps.extend((0..80).map(|index| (*heal_time * index / 80, Step::ControlOperation)));
         steps.sort_by_key(|&(time, _)| time);
