@@ -157,3 +157,9 @@ fn seeds_whose_venue_operations_found_bugs_pass() {
         run_seed,
     );
 }
+
+#[test]
+#[should_panic(expected = "FairOrder")]
+fn known_issue_timestamps_decrease_after_a_power_loss_with_earlier_clocks() {
+    check_seeds([930009711], |seed| Scenario::generate_shard_move(seed).run(None));
+}
