@@ -9,4 +9,4 @@ Any debit of that group follows the move, and so an honest participant's tip.
 
 **Cost.** None. Without two such disks, or with a group that has lost all its batches, the search must still go back to genesis.
 
-**Test.** The tester's reproduction on real nodes. The suite has none, because the gap must be 60 s old.
+**Test.** `qcx`, `cli`: `approval_reads_no_old_history_for_a_prepared_dedicated_group`. It waits 61 s, because the gap must be that old.

@@ -28,6 +28,7 @@ does not wait for its backfill while its peers have no quorum. The safety rules 
 The first fix also ended the wait by itself, after 10 s without a quorum. That reopened K13: each replaced disk served as soon as the next node
 stopped, so four replacements lost history without any halt. A stopped peer does not say whether it is about to lose its disk, so that rule was removed.
 The group now halts until the backfill ends if a second replica fails during it, unless the operator runs `qcx recover`, whose procedure has both survivors audit their history.
+If the replaced node restarts during that halt, the end of its backfill no longer suffices: its new rejoin needs all three peers, or `qcx recover`.
 
 **Failed attempt.** Skipping a peer after one
 timeout excluded it for a single lost message, which `retired_keys_cannot_forge_a_backfilled_batch` showed.

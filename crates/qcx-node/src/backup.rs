@@ -4,8 +4,8 @@ use crate::abandoned_history::{
     check_segments_agree, discard_abandoned_files, load_recoveries, read_chain_epoch,
 };
 use crate::data_directory::{
-    OWNER_FILE, RESTORE_MARKER, check_group_directory, lock_data_directory, open_archive,
-    open_objects,
+    OWNER_FILE, RESTORE_MARKER, check_group_directory, claim_directory, lock_data_directory,
+    open_archive, open_objects,
 };
 use crate::identity::NodeIdentity;
 use crate::maintenance::check_groups_are_hosted;
@@ -107,6 +107,7 @@ pub fn restore_backup(
         if !list_replica_files(&disk)?.is_empty() && !directory.join(RESTORE_MARKER).try_exists()? {
             return Err(NodeError::RestoreTargetNotEmpty(directory));
         }
+        claim_directory(&directory, &identity)?;
         disks.insert(group, Arc::new(disk));
     }
     disks.values().try_for_each(|disk| disk.open_writer(RESTORE_MARKER).map(drop))?;

@@ -6,6 +6,7 @@ use backup::{restore_backup, save_replica};
 use qcx_archive::*;
 use qcx_storage::index::Direction;
 use qcx_storage::listing::{Listing, ListingKind};
+use qcx_storage::names::FileName;
 use qcx_storage::{CheckpointStore, Disk, HistoryIndex, HistoryStore, MemoryDisk, WriteAheadLog};
 use std::io::ErrorKind;
 use std::num::NonZeroU64;
@@ -274,4 +275,35 @@ fn absent_archive_directory_is_an_outage_and_is_not_created() {
         wait_until(|| failures.try_recv().is_ok());
         assert!(!directory.path().exists() && count_local_segments(&local) == 4);
     }
+}
+
+#[test]
+fn lost_newest_object_does_not_block_uploads() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..41);
+    let _disk = start_disk(&local, &directory, 0);
+    wait_until(|| count_local_segments(&local) == 2);
+    let newest_name = open_objects(&directory).list_files().unwrap().pop_last().unwrap().0;
+    std::fs::remove_file(directory.path().join("group").join(newest_name)).unwrap();
+    // The third segment is selected for an upload once the oldest checkpoint is above it.
+    let [old_name, new_name] =
+        [21, 31].map(|height| FileName::Checkpoint { height, record_count: 1 }.to_string());
+    local.rename_file(&old_name, &new_name).unwrap();
+    wait_until(|| count_local_segments(&local) == 1);
+}
+
+#[test]
+#[should_panic(expected = "height 5 stays missing after the volume is mounted")]
+fn known_issue_empty_mount_point_counts_as_lost_history_until_a_restart() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..21);
+    let history = start_archive(&local, &directory, 0);
+    wait_until(|| count_local_segments(&local) == 1);
+    let [mounted, unmounted] = ["group", "unmounted"].map(|name| directory.path().join(name));
+    std::fs::rename(&mounted, &unmounted).unwrap();
+    wait_until(|| {
+        !history.read_record(5).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    });
+    std::fs::rename(unmounted, mounted).unwrap();
+    assert!(history.contains_height(5), "height 5 stays missing after the volume is mounted");
 }

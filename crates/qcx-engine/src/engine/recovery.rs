@@ -11,9 +11,11 @@ impl ShardEngine {
             return;
         }
         let epoch = self.committees.last().map_or(0, |latest| latest.epoch);
-        // A dedicated group also executes the anchors from before its shard's move.
+        // A dedicated group also executes the anchors from before its shard's move. A range that
+        // ends at a multiple of the step identifies its anchor's epoch, and covers all earlier ones.
         let is_applied = (self.extension.prefix.lost_sequences.iter())
-            .any(|range| *range.end() == u64::from(epoch) * RECOVERY_SEQUENCE_STEP);
+            .filter(|range| range.end().is_multiple_of(RECOVERY_SEQUENCE_STEP))
+            .any(|range| *range.end() >= u64::from(epoch) * RECOVERY_SEQUENCE_STEP);
         if is_applied && self.rules_version() >= RulesVersion::V4 {
             return;
         }

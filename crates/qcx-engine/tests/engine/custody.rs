@@ -458,3 +458,43 @@ fn anchors_that_a_dedicated_group_repeats_skip_no_sequence_number() {
     }
     assert_eq!(shard.engine.sequence(), 6 * qcx_protocol::RECOVERY_SEQUENCE_STEP);
 }
+
+/// The dedicated group repeats `repeated_epochs`. The next recovery loses the move.
+fn assert_move_precedes_next_recovery(
+    genesis: &Genesis,
+    source_epochs: &[usize],
+    repeated_epochs: &[usize],
+) {
+    let compute_sequence = |later_epochs: &[usize]| {
+        let mut shard = TestShard::new(genesis, 0);
+        for &epoch in source_epochs.iter().chain(later_epochs) {
+            set_chain(&mut shard, &vec![0; epoch]);
+            shard.engine.set_committees(shard.committees.clone());
+            shard.engine.skip_lost_sequences();
+        }
+        shard.engine.sequence()
+    };
+    let next_epoch = source_epochs.last().unwrap() + 4;
+    assert!(
+        compute_sequence(repeated_epochs) < compute_sequence(&[next_epoch]),
+        "the next recovery reuses sequence numbers"
+    );
+}
+
+#[test]
+fn move_after_four_recoveries_reuses_no_sequence_number() {
+    assert_move_precedes_next_recovery(&GENESIS, &[4, 8, 12, 16], &[4, 8, 12, 16]);
+}
+
+#[test]
+#[should_panic(expected = "the next recovery reuses sequence numbers")]
+fn known_issue_move_after_four_recoveries_reuses_sequence_numbers_under_rules_version_3() {
+    let genesis = Genesis { format_version: 3, ..GENESIS.clone() };
+    assert_eq!(TestShard::new(&genesis, 0).engine.rules_version(), RulesVersion::V3);
+    assert_move_precedes_next_recovery(&genesis, &[4, 8, 12, 16], &[4, 8, 12, 16]);
+}
+
+#[test]
+fn move_after_four_lost_recoveries_reuses_no_sequence_number() {
+    assert_move_precedes_next_recovery(&GENESIS, &[20], &[4, 8, 12, 16, 20]);
+}

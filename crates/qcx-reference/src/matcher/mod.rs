@@ -120,7 +120,10 @@ impl ReferenceShard {
     pub fn skip_lost_sequences(&mut self) {
         let last_lost = (self.committees.len() as u64 - 1) * qcx_protocol::RECOVERY_SEQUENCE_STEP;
         if self.rules_version >= RulesVersion::V4
-            && self.lost_sequences.iter().any(|range| *range.end() == last_lost)
+            && self.lost_sequences.iter().any(|range| {
+                *range.end() >= last_lost
+                    && range.end().is_multiple_of(qcx_protocol::RECOVERY_SEQUENCE_STEP)
+            })
         {
             return;
         }

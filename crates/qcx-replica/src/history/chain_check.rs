@@ -23,8 +23,9 @@ pub struct ChainCheck {
 fn describe_mismatch(height: Height) -> io::Error {
     io::Error::other(format!(
         "the stored batches leave the group's chain at or before height {height}, so the backup or \
-         archive holds a chain that a disaster recovery has abandoned. Move the group's directory \
-         away, and either copy recoveries.toml from another operator or use an empty archive"
+         archive holds a chain that a disaster recovery has abandoned. If the other nodes are ready, \
+         move the group's directory away, and either copy recoveries.toml from another operator or use \
+         an empty archive. If they report this error too, keep the directory and use an empty archive"
     ))
 }
 

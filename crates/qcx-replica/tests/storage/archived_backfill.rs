@@ -12,10 +12,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 #[derive(Debug)]
-struct BlockingDisk {
-    inner: MemoryDisk,
-    is_blocked: AtomicBool,
-    error_kind: io::ErrorKind,
+pub struct BlockingDisk {
+    pub inner: MemoryDisk,
+    pub is_blocked: AtomicBool,
+    pub error_kind: io::ErrorKind,
 }
 
 impl Disk for BlockingDisk {

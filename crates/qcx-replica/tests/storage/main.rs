@@ -3,6 +3,7 @@
 mod archived_backfill;
 mod audit;
 mod chain;
+mod chain_check;
 mod checkpoints;
 mod disaster_recovery;
 mod driver;

@@ -337,3 +337,19 @@ fn known_issue_group_directory_that_was_replaced_before_the_upgrade_is_adopted()
     let output = workspace.create_command(&format_command(&cluster, "backup backups")).output();
     assert!(!output.unwrap().status.success(), "node 0 accepted the directory of operator 1");
 }
+
+#[test]
+fn restored_group_directory_is_refused_by_another_operator() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.nodes[1].wait_until_ready(TIMEOUT).unwrap();
+    place_orders(&workspace, 1..4, false);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[1..2], "backup backups");
+    cluster.nodes[1].wipe().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[1..2], "restore backups");
+    let [own, other] = [0, 1].map(|index| cluster.nodes[index].data_directory().join("group-0"));
+    std::fs::remove_dir_all(&own).unwrap();
+    std::fs::rename(other, own).unwrap();
+    let command = format_command(&cluster, "disaster-recovery join plan.json");
+    workspace.assert_error(&command, 1, "belongs to operator 1");
+}

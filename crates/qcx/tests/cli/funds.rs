@@ -140,3 +140,22 @@ fn an_api_key_acts_within_its_scopes_until_it_is_revoked_in_every_shard() {
     workspace.assert_result(&format!("api-key revoke {key} -a 2"), both_shards);
     workspace.assert_error(order, 1, "do not authorize");
 }
+
+#[test]
+fn return_before_the_registration_can_be_saved() {
+    let workspace = Workspace::start_funded_cluster();
+    let key_path = workspace.get_path("qcx-local/keys/account-7.key");
+    let public_key = workspace.generate_key("qcx-local/keys/account-7.key");
+    workspace.run_command(&format!("register {public_key} -a 7 --shard 0"));
+    workspace.run_command("deposit 1 USD -a 7 --shard 0");
+    let cluster = workspace.cluster.as_ref().unwrap();
+    let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
+    let account =
+        client.open_account(AccountId(7), KeyFile::load(&key_path).unwrap().to_secret_key());
+    let (asset, amount) = (cluster.genesis.find_asset("USD").unwrap(), Amount::from_integer(1));
+    let action = Action::TransferOut { destination: ShardId(1), asset, amount };
+    account.submit_event(ShardId(0), Event { number: OrderNumber(5), action }).wait().unwrap();
+    workspace.run_command("refund-transfer 5 --from 0 -a 7");
+    workspace.run_command(&format!("register {public_key} -a 7 --shard 1"));
+    workspace.run_command("refund-transfer 5 --from 0 -a 7 --save-return return.json");
+}

@@ -46,7 +46,11 @@ fn restart_node(node: &mut qcx_cluster::Node, min_free_bytes: i64) {
 fn start_cluster_with_replaced_disk() -> (Workspace, qcx_cluster::Cluster) {
     let (workspace, mut cluster) = start_cluster();
     place_orders(&workspace, 1..20, false);
-    let node = &mut cluster.nodes[0];
+    replace_disk(&mut cluster.nodes[0]);
+    (workspace, cluster)
+}
+
+fn replace_disk(node: &mut qcx_cluster::Node) {
     wait_for_status(node, |status| status["checkpoints"]["height"].as_u64() > Some(0));
     node.stop().unwrap();
     // It is the state of a new disk after the installation of a checkpoint.
@@ -56,7 +60,6 @@ fn start_cluster_with_replaced_disk() -> (Workspace, qcx_cluster::Cluster) {
             std::fs::remove_file(path).unwrap();
         }
     }
-    (workspace, cluster)
 }
 
 /// Returns the status of node 0 once it serves after `qcx recover`, with its backfill suspended.
@@ -90,14 +93,25 @@ fn known_issue_replaced_disk_serves_without_history_if_a_quorum_needs_it() {
 
 #[test]
 fn replaced_disk_finishes_its_backfill_first_if_a_peer_stops() {
-    let (workspace, mut cluster) = start_cluster_with_replaced_disk();
-    start_suspended_backfill(&workspace, &mut cluster.nodes[0]);
+    let (workspace, mut cluster) = start_cluster();
+    archive_first_segments(&workspace, &mut cluster);
+    replace_disk(&mut cluster.nodes[0]);
+    // An archive outage suspends the backfill, and ends without a restart, which would need all peers.
+    let [mounted, unmounted] = ["archive", "unmounted"].map(|name| workspace.get_path(name));
+    std::fs::rename(&mounted, &unmounted).unwrap();
+    cluster.nodes[0].start().unwrap();
+    assert_follows_without_voting(&workspace, &cluster.nodes[0]);
     cluster.nodes[3].stop().unwrap();
     let deadline = Instant::now() + std::time::Duration::from_secs(13);
     wait_for_status(&cluster.nodes[0], |status| {
         assert_ne!(status["ordering"]["is_voting"], true);
         Instant::now() > deadline
     });
+    std::fs::rename(unmounted, mounted).unwrap();
+    let status =
+        wait_for_status(&cluster.nodes[0], |status| status["ordering"]["is_voting"] == true);
+    assert_eq!(status["connected_peers"], serde_json::json!([1, 2]));
+    workspace.run_command("deposit 1 BTC -a 1");
 }
 
 #[test]
@@ -124,6 +138,10 @@ fn audit_and_export_name_the_move_that_a_dedicated_group_awaits() {
 fn start_suspended_backfill(workspace: &Workspace, node: &mut qcx_cluster::Node) {
     // A full disk suspends the backfill.
     restart_node(node, i64::MAX);
+    assert_follows_without_voting(workspace, node);
+}
+
+fn assert_follows_without_voting(workspace: &Workspace, node: &qcx_cluster::Node) {
     wait_for_status(node, |status| status["connected_peers"].as_array().map(Vec::len) == Some(3));
     for _ in 0..10 {
         let height = workspace.run_command("deposit 1 BTC -a 1")["height"].as_u64().unwrap();

@@ -9,6 +9,7 @@ use qcx_protocol::codec;
 use qcx_replica::ordering::CertifiedBlock;
 use serde_json::{Value, json};
 use std::fs;
+use std::time::{Duration, Instant};
 
 const TRANSFER: &str = "transfer 100 USD --from 0 --to 1 -a 1";
 const ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
@@ -402,4 +403,23 @@ fn refund_whose_credit_is_lost_completes_exactly_once() {
     workspace.assert_rejection(&second, "transfer_already_credited");
     let balances = json!([{"shard": 0, "available": "900"}, {"shard": 1, "available": "100"}]);
     workspace.assert_result("balance -a 2", json!({"balances": balances}));
+}
+
+#[test]
+fn approval_reads_no_old_history_for_a_prepared_dedicated_group() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    crate::backup::archive_first_segments(&workspace, &mut cluster);
+    workspace.run_command("deposit 1 BTC -a 1");
+    // The search for credits ends at the first batch that precedes the oldest tip by over 60 s.
+    let deadline = Instant::now() + Duration::from_secs(61);
+    start_dedicated_nodes(&workspace, &mut cluster);
+    std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    workspace.run_command("deposit 1 BTC -a 1");
+    cluster.stop().unwrap();
+    let prefix = format!("archive/{}/operator-0/group-0", cluster.genesis.compute_cluster_id());
+    let paths = workspace.get_path(&prefix).read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let segments = paths.filter(|path| path.extension() == Some("history".as_ref()));
+    fs::remove_file(segments.min().unwrap()).unwrap();
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    run_step(&workspace, &cluster.nodes, "approve plan.json");
 }
