@@ -134,7 +134,6 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
     let is_history_complete = history.missing_batch_count == 0
         && !history.is_archive_unverified
         && !history.is_first_scrub_pending
-        && !history.is_chain_unverified
         && !history.is_reindexing
         && history.stored_height >= handle.reports.catch_up_height.load();
     // A connected peer that has lost its disk does not vote.

@@ -127,9 +127,6 @@ pub struct HistoryStatus {
     /// Some local batches have not been read since the start, so they may be damaged.
     #[serde(default)]
     pub is_first_scrub_pending: bool,
-    /// The search for batches that a disaster recovery has abandoned waits for a read.
-    #[serde(default)]
-    pub is_chain_unverified: bool,
     /// The index lacks stored batches, so lookups cannot find them yet.
     #[serde(default)]
     pub is_reindexing: bool,

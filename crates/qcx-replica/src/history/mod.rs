@@ -2,7 +2,6 @@
 
 mod backfill;
 mod batch;
-mod chain_check;
 mod header_chain;
 mod index_maintenance;
 mod interface;

@@ -1,7 +1,6 @@
 //! Appends batches as they arrive. All other work runs in `poll`, in steps of bounded size.
 
 use super::backfill::Backfill;
-use super::chain_check::ChainCheck;
 use super::index_maintenance::IndexMaintenance;
 use super::peer_server::PeerServer;
 use super::replay_reader::ReplayReader;
@@ -18,7 +17,7 @@ use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Epoch, Height, OperatorId, QUORUM, SignedRequest, Timestamp};
+use qcx_protocol::{Epoch, Height, OperatorId, SignedRequest, Timestamp};
 use qcx_storage::Disk;
 use qcx_storage::gap_markers::GapMarkers;
 use std::io;
@@ -27,7 +26,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const CHAIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct HistoryStage {
     context: ReplicaContext,
@@ -42,7 +40,6 @@ pub struct HistoryStage {
     backfilled_height: Height,
     stored_epoch: Epoch,
     scrub: Option<Scrub>,
-    chain_check: ChainCheck,
     /// The highest header from execution or a checkpoint.
     latest_header: Option<Header>,
     backfill: Backfill,
@@ -73,7 +70,6 @@ impl HistoryStage {
         Ok(Self {
             stored_epoch: read_stored_changes(&*disk)?.last().map_or(0, |last| last.change.epoch),
             scrub: config.scrub_step_interval.map(Scrub::new),
-            chain_check: ChainCheck::new(store.records.stored_heights()),
             backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
             peer_server: PeerServer::new(context.group, &config),
             index_maintenance: IndexMaintenance::new(config.min_free_bytes),
@@ -108,7 +104,6 @@ impl HistoryStage {
         self.checkpoint_height = checkpoint_header.map_or(0, |header| header.height);
         self.certified_height = self.certified_height.max(self.checkpoint_height);
         self.latest_header = checkpoint_header;
-        checkpoint_header.into_iter().for_each(|header| self.chain_check.expect_header(header));
     }
 
     /// Halts the node if a write fails. The stage then does nothing, so it confirms no lost write.
@@ -203,7 +198,6 @@ impl HistoryStage {
         if self.latest_header.is_none_or(|latest| latest.height < header.height) {
             self.latest_header = Some(header);
         }
-        self.chain_check.expect_header(header);
         self.schedule_sync(header.height, now);
     }
 
@@ -301,23 +295,13 @@ impl HistoryStage {
         let height = self.checkpoint_height;
         let has_gap =
             || self.store.records.stored_heights().gaps(&(1..height + 1)).next().is_some();
-        if height > self.backfilled_height
-            && !self.status.is_chain_unverified
-            && (self.backfill.is_exhausted() || !has_gap())
-        {
+        if height > self.backfilled_height && (self.backfill.is_exhausted() || !has_gap()) {
             self.store.records.sync_data()?;
             self.backfilled_height = height;
             let input = ReplicaInput::Ordering(OrderingInput::Backfilled { height });
             outbox.push(Effect::Deliver(self.context.group, input));
         }
         Ok(())
-    }
-
-    /// A disaster recovery changes at least `QUORUM` seats, so none precedes that epoch.
-    fn check_chain(&mut self, now: Timestamp) -> io::Result<Option<Timestamp>> {
-        self.status.is_chain_unverified =
-            self.stored_epoch >= QUORUM as Epoch && !self.chain_check.check_batches(&self.store)?;
-        Ok(self.status.is_chain_unverified.then_some(now + CHAIN_CHECK_INTERVAL))
     }
 
     fn run_scrub(&mut self, now: Timestamp) -> io::Result<Option<Timestamp>> {
@@ -446,12 +430,10 @@ impl HistoryStage {
             self.sync_batches(outbox)?;
         }
         self.serve_local_chain(outbox);
-        let chain_check_at = self.check_chain(now)?;
         self.report_backfill_end(outbox)?;
         // Reads precede backfill and indexing, which repair the damage that the reads find.
         let deadlines = [
             self.sync_at,
-            chain_check_at,
             self.replay_reader.can_read_ahead().then_some(now),
             self.peer_server.serve_requests(&mut self.store, now, outbox),
             self.check_space(now, outbox)?,

@@ -3,9 +3,9 @@
 mod archived_backfill;
 mod audit;
 mod chain;
-mod chain_check;
 mod checkpoints;
 mod disaster_recovery;
 mod driver;
 mod history;
 mod history_records;
+mod recovered_history;

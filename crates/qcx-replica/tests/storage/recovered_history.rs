@@ -1,4 +1,4 @@
-//! The limits of the search for abandoned batches at a replica's start.
+//! A replica's start after a disaster recovery does not depend on its old batches.
 
 use crate::archived_backfill::BlockingDisk;
 use crate::chain::{CONTEXTS, Chain};
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 /// Stores one batch per epoch, or leaves a gap for `None`. The hash chain breaks after each batch of
 /// a nonzero epoch, and before it. The checkpoint is at the last height.
-fn run_check(epochs: &[Option<Epoch>], is_archive_unreachable: bool) -> Vec<Effect> {
+fn start_history(epochs: &[Option<Epoch>], is_archive_unreachable: bool) -> Vec<Effect> {
     let (inner, error_kind) = (MemoryDisk::new(), io::ErrorKind::Other);
     let disk = Arc::new(BlockingDisk { inner, is_blocked: false.into(), error_kind });
     let mut store = HistoryStore::open(disk.clone(), 1).unwrap();
@@ -42,7 +42,7 @@ fn run_check(epochs: &[Option<Epoch>], is_archive_unreachable: bool) -> Vec<Effe
 }
 
 fn has_halt(effects: &[Effect]) -> bool {
-    effects.iter().any(|effect| matches!(effect, Effect::Halt(text) if text.contains("abandoned")))
+    effects.iter().any(|effect| matches!(effect, Effect::Halt(_)))
 }
 
 fn has_backfill_end(effects: &[Effect]) -> bool {
@@ -56,29 +56,16 @@ fn has_backfill_end(effects: &[Effect]) -> bool {
 
 /// Release 0.2.0 left such a history on every replica if it recovered beside a newer archive.
 #[test]
-#[should_panic(expected = "a break below the checkpoint halts the replica")]
-fn known_issue_abandoned_batches_of_an_earlier_release_halt_every_replica() {
-    let effects = run_check(&[Some(0), Some(3), Some(3)], false);
+fn abandoned_batches_of_an_earlier_release_halt_no_replica() {
+    let effects = start_history(&[Some(0), Some(3), Some(3)], false);
     assert!(!has_halt(&effects), "a break below the checkpoint halts the replica");
 }
 
 #[test]
-#[should_panic(expected = "the rejoin waits for the archive")]
-fn known_issue_archive_outage_blocks_a_rejoin_from_epoch_3() {
-    assert!(has_backfill_end(&run_check(&[Some(3); 3], false)));
-    assert!(has_backfill_end(&run_check(&[Some(3); 3], true)), "the rejoin waits for the archive");
-}
-
-#[test]
-#[should_panic(expected = "the abandoned batch is accepted")]
-fn known_issue_chain_check_misses_an_abandoned_batch_between_current_ones() {
-    let effects = run_check(&[Some(3), Some(0), Some(3)], false);
-    assert!(has_halt(&effects), "the abandoned batch is accepted");
-}
-
-#[test]
-#[should_panic(expected = "the abandoned batch is accepted")]
-fn known_issue_gap_hides_an_abandoned_batch_until_its_backfill() {
-    let effects = run_check(&[Some(0), None, Some(3)], false);
-    assert!(has_halt(&effects), "the abandoned batch is accepted");
+fn archive_outage_does_not_block_a_rejoin() {
+    assert!(has_backfill_end(&start_history(&[Some(3); 3], false)));
+    assert!(
+        has_backfill_end(&start_history(&[Some(3); 3], true)),
+        "the rejoin waits for the archive"
+    );
 }
