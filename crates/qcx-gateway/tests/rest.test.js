@@ -183,9 +183,14 @@ test("killing the gateway and a node under load duplicates and loses nothing", a
   const countPendingRequests = async () =>
     (await (await fetch(statusUrl)).json()).groups[0].ordering.pending_request_count;
   // A restarted gateway sends no order before it has read the account's feeds.
-  await venue.sendRequest(BUYER, "GET", "balances");
+  answers.set(sentCount, await placeBid(sentCount++));
   await waitUntil(async () => (await countPendingRequests()) === 0);
   venue.signalNode(0, "SIGSTOP");
+  // Until all its threads have stopped, the node can help to commit an order that gets no receipt.
+  const taskDirectory = `/proc/${parseInt(fs.readFileSync(venue.getPath("nodes/node-0/node.pid")))}/task`;
+  const isStopped = (task) =>
+    fs.readFileSync(`${taskDirectory}/${task}/stat`, "utf8").includes(") T ");
+  await waitUntil(() => fs.readdirSync(taskDirectory).every(isStopped));
   const stalledWorker = assert.rejects(sendUntilKilled(), TypeError);
   await waitUntil(async () => (await countPendingRequests()) > 0);
   await venue.gateway.sendSignal("SIGKILL");
