@@ -11,7 +11,8 @@ Reopening the log without those entries also met the bound. It was dropped, beca
 
 **Safety.** No rule for votes, locks or commits changes, and no signed segment does. A late seal is a network delay. The other entries keep their timestamps, so the watermarks still cover every request that has not expired.
 A removed request stays in the pool and the write-ahead log until the horizon passes it, so a block that names it can be served. It can lose its fair order, but it is one that replicas [already refuse to execute](../../docs/consensus-timing.md#after-a-stall).
-One wrong clock removes nothing, because three must agree. Sealing resumes with the first message of a second peer, without which the replica could not form a quorum.
+In a partition, the peers' clocks are estimated from the replica's monotonic clock, so a step of its wall clock removes nothing. A clock that runs fast affects only its own log.
+Sealing resumes with the first message of a second peer, without which the replica could not form a quorum.
 
 **Cost.** Even the peer on the same side gets the live entries only after the partition.
 
