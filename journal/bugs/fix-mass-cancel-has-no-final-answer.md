@@ -12,4 +12,4 @@ A stall that begins between the last part and the event that binds the ID still 
 
 **Cost.** None.
 
-**Test.** "a mass cancel that timed out gets a final answer" in `stalled_calls.test.js`.
+**Tests.** "a mass cancel that timed out gets a final answer" and "known issue: a mass cancel gets a final answer if a stall begins after its last part" in `stalled_calls.test.js`.

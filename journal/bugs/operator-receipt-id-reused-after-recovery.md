@@ -14,4 +14,4 @@ Such a cache also accepts that recovery's lost IDs and cursors, so delete it onc
 
 The SDK's feeds still resume by a bare index. Their updates have sequence numbers, which are never reused.
 
-**Test.** `recovery.test.js`, which failed before. `known_issue_recovery_reuses_feed_indexes` shows the remainder.
+**Test.** `recovery.test.js`, which failed before, including "an update that holds only a tag has the recovery epoch in its cursor". `known_issue_recovery_reuses_feed_indexes` shows the remainder.

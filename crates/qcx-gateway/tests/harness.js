@@ -82,14 +82,16 @@ export class ChildProcess {
 export class Venue {
   directory = fs.mkdtempSync(path.join(tmpdir(), "qcx-gateway-"));
 
-  static async start(context, editConfig = (text) => text) {
+  /** `markets` is the text of a markets.csv file that replaces the default pairs. */
+  static async start(context, editConfig = (text) => text, markets = undefined) {
     const venue = new Venue();
     context.after(async () => {
       await venue.gateway?.sendSignal("SIGKILL");
       venue.runCommand("cluster down");
       fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
     });
-    venue.runCommand("cluster up");
+    if (markets) fs.writeFileSync(path.join(venue.directory, "markets.csv"), markets);
+    venue.runCommand(markets ? "cluster up --markets markets.csv" : "cluster up");
     venue.runCommand(`deposit 100 BTC -a ${SELLER}`);
     venue.runCommand(`deposit 1000000 USD --pair BTC-USD -a ${BUYER}`);
     venue.runCommand(`gateway init -a ${SELLER} -a ${BUYER} ${FREE_PORTS}`);

@@ -36,12 +36,13 @@ class NodeProxy {
     });
   }
 
-  /** `state` is "open", "stalled", "replies-stalled" or "closed". */
+  /** `state` is "open", "stalled", "requests-stalled", "replies-stalled" or "closed". */
   setState(state) {
     this.#state = state;
     for (const [socket, isFromNode] of this.#sockets) {
+      const oneWayStall = isFromNode ? "replies-stalled" : "requests-stalled";
       if (state === "closed") socket.destroy();
-      else if (state === "stalled" || (state === "replies-stalled" && isFromNode)) socket.pause();
+      else if (state === "stalled" || state === oneWayStall) socket.pause();
       else socket.resume();
     }
   }

@@ -2,35 +2,46 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
-import { SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { waitForAnswers } from "./proxy.js";
 
 const NODES = [0, 1, 2, 3].map((index) => `nodes/node-${index}`);
 
+function runOnNodes(venue, command) {
+  NODES.forEach((node) => venue.runCommand(`${command} --config qcx-local/${node}/node.toml`));
+}
+
+function backUpNodes(venue) {
+  venue.runCommand("cluster down");
+  runOnNodes(venue, "backup backups");
+  venue.runCommand("cluster up");
+}
+
+async function recoverVenue(venue) {
+  await venue.gateway.sendSignal("SIGKILL");
+  venue.runCommand("cluster down");
+  for (const directory of [...NODES, "gateway"])
+    fs.rmSync(venue.getPath(`${directory}/data`), { recursive: true });
+  runOnNodes(venue, "restore backups");
+  for (const step of ["join", "approve", "apply"])
+    runOnNodes(venue, `disaster-recovery ${step} plan.json`);
+  venue.runCommand("cluster up");
+  await venue.startGateway();
+}
+
 test("a disaster recovery reuses no ExecID, receipt ID or stream cursor", async (context) => {
   const venue = await Venue.start(context);
-  const runOnNodes = (command) =>
-    NODES.forEach((node) => venue.runCommand(`${command} --config qcx-local/${node}/node.toml`));
   const placeOrder = async (id) => {
     const client = new FixClient(venue);
     await client.assertLogon("141=Y", "35=A");
     const order = `11=${id}|55=BTC-USD|54=2|40=2|44=100|38=1`;
     return (await client.assertExchange("D", order, `35=8|150=0|11=${id}`))[0];
   };
-  venue.runCommand("cluster down");
-  runOnNodes("backup backups");
-  venue.runCommand("cluster up");
+  backUpNodes(venue);
   const lostReport = await placeOrder("lost");
   assert.equal(lostReport[17], `${lostReport[527]}-0`);
 
-  await venue.gateway.sendSignal("SIGKILL");
-  venue.runCommand("cluster down");
-  for (const directory of [...NODES, "gateway"])
-    fs.rmSync(venue.getPath(`${directory}/data`), { recursive: true });
-  runOnNodes("restore backups");
-  for (const step of ["join", "approve", "apply"])
-    runOnNodes(`disaster-recovery ${step} plan.json`);
-  venue.runCommand("cluster up");
-  await venue.startGateway();
+  await recoverVenue(venue);
   const [lostId, lostIndex] = [lostReport[527], Number(lostReport[527].split("-")[1])];
   const resumeStream = async (cursor) => {
     const stream = await venue.openStream(SELLER);
@@ -61,4 +72,30 @@ test("a disaster recovery reuses no ExecID, receipt ID or stream cursor", async 
     const { stream } = await resumeStream(cursor);
     assertIncludes(await waitUntil(() => stream.listMessages("account")[0]), { receipt_id });
   }
+});
+
+test("an update that holds only a tag has the recovery epoch in its cursor", async (context) => {
+  const venue = await Venue.start(context);
+  backUpNodes(venue);
+  await recoverVenue(venue);
+  // The taker's `executed` record exceeds 64 KiB, so its `tagged` record gets a separate update.
+  const fillCount = 20_000;
+  const seller = await venue.openStream(SELLER);
+  const placeAsk = (_, index) =>
+    seller.sendCall("place_order", createOrder(`${index}`, "sell", `${100 + index}`, "0.001"));
+  await waitForAnswers(seller, Array.from({ length: fillCount }, placeAsk));
+  const resumeStream = async (cursor) => {
+    const stream = await venue.openStream(BUYER);
+    const params = { channel: "account", after: { 0: cursor } };
+    assert.equal((await stream.callMethod("subscribe", params)).error, undefined);
+    return waitUntil(() => stream.listMessages("account")[0]);
+  };
+  const firstId = (await venue.placeOrder("first", "buy", "1", "1")).receipt_id;
+  const [, index, suffix] = firstId.match(/^0-(\d+)(-R\d+)$/);
+  const [tagId, orderId] = [1, 2].map((offset) => `0-${Number(index) + offset}${suffix}`);
+  assertIncludes(await venue.placeOrder("taker", "buy", "21000", `${fillCount / 1000}`), {
+    receipt_id: orderId,
+  });
+  assertIncludes(await resumeStream(firstId), { receipt_id: tagId, reports: [] });
+  assertIncludes(await resumeStream(tagId), { receipt_id: orderId });
 });

@@ -370,7 +370,7 @@ impl Worker {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use qcx_protocol::testing::create_test_genesis;
+    use qcx_protocol::testing::{create_test_genesis, derive_test_key};
     use qcx_protocol::topology::{NodeAddress, Topology};
     use qcx_protocol::{GroupId, OperatorId};
     use std::cell::Cell;
@@ -392,6 +392,36 @@ mod tests {
         let (handle, (sender, receiver)) = (WorkerHandle::spawn(core).unwrap(), channel());
         handle.send_command(|_| EXIT_SENDER.set(Some(sender)));
         (handle, receiver)
+    }
+
+    /// On a slow link, the reply to a lookup takes longer than `KEY_ROTATION_INTERVAL`.
+    #[test]
+    fn shared_feed_keeps_its_key_until_it_has_caught_up() {
+        let ((handle, _exit), (sender, receiver)) = (spawn_worker(), channel());
+        handle.send_command(move |worker| {
+            let (shard, account) = (ShardId(0), AccountId(1));
+            let feed = FeedId::Account(shard, account);
+            let [(first, _first_updates), (second, _second_updates)] = [0, 1].map(|index| {
+                let key = worker.core_mut().add_key(derive_test_key("api", index));
+                let (origin, (sender, updates)) =
+                    (Origin { shard, account, key }, mpsc::channel(1));
+                worker.add_subscriber(
+                    feed,
+                    Subscriber { origin: Some(origin), next_index: 1, sender },
+                );
+                (origin, updates)
+            });
+            // No node answers, so the lookup of the feed's history stays pending.
+            worker.rotate_feed_keys();
+            assert_eq!(worker.subscribers[&feed][0].origin, Some(first));
+
+            // Like a subscription that has caught up, this one has no lookup.
+            worker.core_mut().subscribe_account(first, FeedStart::Upcoming(1)).unwrap();
+            worker.rotate_feed_keys();
+            assert_eq!(worker.subscribers[&feed][0].origin, Some(second));
+            sender.send(()).unwrap();
+        });
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(()));
     }
 
     #[test]

@@ -238,6 +238,18 @@ fn known_issue_shards_accept_different_owners_of_one_number() {
 }
 
 #[test]
+#[should_panic(expected = "two pairs have one name")]
+fn known_issue_shards_accept_different_pairs_of_one_name() {
+    let outcomes = [0, 1].map(|shard: u16| {
+        let (pair, name) = (PairId(50 + u32::from(shard)), "NEW-USD".into());
+        let market = Box::new(Market { pair, name, ..GENESIS.markets[usize::from(shard)].clone() });
+        TestShard::new(&GENESIS, shard)
+            .execute_action(A, Action::ListPair { market, rules: Box::default() })
+    });
+    assert_ne!(outcomes, [Outcome::Applied, Outcome::Applied], "two pairs have one name");
+}
+
+#[test]
 fn registration_without_a_time_does_not_supersede_a_key_for_the_existing_account() {
     let mut shard = TestShard::new(&GENESIS, 0);
     shard.register_account(A, &[]);

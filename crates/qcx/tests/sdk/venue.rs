@@ -235,3 +235,28 @@ fn revoked_key_loses_a_feed_that_it_shares_with_the_owner() {
     let order = fixture.place_order(owner, Side::Buy, "5", "1").wait().unwrap();
     while owner_feed.next_update().wait().unwrap().update != order.update().update {}
 }
+
+#[test]
+#[should_panic(expected = "the revoked key received a later order")]
+fn known_issue_revoked_key_receives_updates_of_a_shared_feed() {
+    let fixture = Fixture::start();
+    let shard = fixture.pair.shard;
+    // A key rotation between the revocation and the order hides the bug in that attempt.
+    for attempt in 0..10 {
+        let (client, key) = (connect_client(&fixture.cluster), derive_test_key("api", attempt));
+        let owner = open_test_account(&client, 1);
+        owner.set_api_key(shard, key.public_key(), Scopes::ALL).wait().unwrap();
+        let _owner_feed = owner.subscribe_feed(shard, None).wait().unwrap();
+        let delegate = client.open_account(owner.id(), key.clone());
+        let mut delegate_feed = delegate.subscribe_feed(shard, None).wait().unwrap();
+        let revocation = owner.submit_action(shard, Action::RevokeKey { key: key.public_key() });
+        assert_eq!(wait_for_outcome(revocation), Outcome::Applied);
+        let order = fixture.place_order(&owner, Side::Buy, "5", "1").wait().unwrap();
+        while let Ok(received) = delegate_feed.next_update().wait() {
+            assert!(
+                received.update != order.update().update,
+                "the revoked key received a later order"
+            );
+        }
+    }
+}
