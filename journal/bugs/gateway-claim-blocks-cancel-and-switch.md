@@ -17,4 +17,5 @@ The only additional execution is a cancellation, reduction or switch setting tha
 **Open: orders still wait.** A gateway that cannot reach a shard cannot know whether that shard has executed an ID. So for any ID, at most one of two separated shards may accept it.
 A build that sent all requests without waiting for their claims executed one ID twice in "of two concurrent orders with one ID for two shards, one executes".
 
-**Tests.** In `order_ids.test.js`: "cancellations with IDs execute once while the home shard stalls", which failed before, and "known issue: a stalled home shard delays no order of another shard".
+**Tests.** In `order_ids.test.js`: "cancellations with IDs execute once while the home shard stalls", which failed before,
+"known issue: a cancellation with a used ID does not execute while the home shard stalls" and "known issue: a stalled home shard delays no order of another shard".

@@ -139,6 +139,28 @@ test("cancellations with IDs execute once while the home shard stalls", async (c
   assertIncludes(await placeAsk(other, "cancel-a", 1), { httpStatus: 409 });
 });
 
+test(
+  "known issue: a cancellation with a used ID does not execute while the home shard stalls",
+  { todo: true },
+  async (context) => {
+    const venue = await startVenue(context);
+    const standby = await venue.addGateway(context);
+    await waitUntil(async () => (await placeAsk(standby, "ask", 0)).order);
+    // The standby must not read the home shard's record of the ID "used".
+    await standby.gateway.sendSignal("SIGTERM");
+    await waitUntil(async () => (await placeAsk(venue, "used", 1)).order);
+    await stallShard(venue, 1, async () => {
+      await standby.startGateway();
+      const answer = await standby.sendRequest(
+        SELLER,
+        "DELETE",
+        "orders/client:ask?client_order_id=used",
+      );
+      assert.notEqual(answer.order?.status, "cancelled", "two requests with one ID have executed");
+    });
+  },
+);
+
 test("a refused cancellation stays refused while the home shard stalls", async (context) => {
   const venue = await startVenue(context);
   const standby = await venue.addGateway(context);
