@@ -7,7 +7,7 @@ A cancellation with an ID, which includes every one over FIX, did not execute at
 
 **Fix.** REST requests without an ID have their own queue. When a cancellation has waited 200 ms, the gateway reads its shard, the home shard and its shard again. If only the
 home shard gives no answer within 1 s, the calls that block the cancellation are [refused](gateway-repeat-crosses-refusal.md), which keeps the call order, and it is sent without a claim.
-The same check refuses a call whose unknown target only the home shard could resolve, and releases a mass cancel after a restart. Both blocked all later calls of their queue.
+The same check refuses a call whose unknown target only the home shard could resolve, which blocked all later calls of its queue. A mass cancel after a restart [still waits](gateway-mass-cancel-repeats-in-home-shard-stall.md).
 A model-run test of this fix executed a cancellation whose refusal only the stalled home shard had. That record precedes the target's claim, so the gateway now skips a claim only if it has read the target's.
 
 **Cost.** Its own shard still executes it once. But if the client has also used its ID for a different request in another shard, both can execute, instead of one getting a conflict.

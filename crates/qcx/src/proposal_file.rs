@@ -3,6 +3,7 @@
 use crate::bulk_submission::execute_submissions;
 use crate::decimals::ShardFormatter;
 use crate::describe::{describe_event, describe_origin};
+use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_text_bytes};
 use crate::owner_check::OwnerCheck;
 use crate::proposal::Proposal;
@@ -12,6 +13,7 @@ use crate::submission::Submission;
 use anyhow::{Context, Result, ensure};
 use qcx_client::MarketDirectory;
 use qcx_protocol::event::Action;
+use qcx_protocol::genesis::Authority;
 use qcx_protocol::query::ShardMarkets;
 use qcx_protocol::*;
 use serde_json::json;
@@ -155,18 +157,48 @@ impl ProposalFile {
         Report::new(text, json)
     }
 
-    /// Reads the approvers if no shard answered the proposer.
-    pub fn resolve_authority(&mut self, session: &Session) -> Result<()> {
-        let first = self.get_first();
-        if first.is_authority_unknown {
-            let authority =
-                session.fetch_authority(&self.list_shards(), first.event.action.authorizer())?;
-            for proposal in &mut self.proposals {
-                (proposal.authority, proposal.is_authority_unknown) =
-                    (Some(authority.clone()), false);
-            }
+    /// Reads the approvers if no shard answered the proposer. If they have not approved the file,
+    /// `key` reads whether it executed under their predecessors.
+    pub fn resolve_authority(&mut self, session: &Session, key: &SecretKey) -> Result<()> {
+        if !self.get_first().is_authority_unknown {
+            return Ok(());
+        }
+        let authorizer = self.get_first().event.action.authorizer();
+        let mut authority = session.fetch_authority(&self.list_shards(), authorizer)?;
+        self.set_authority(&authority);
+        let Err(error) = self.get_first().check_thresholds(session.genesis()) else {
+            return Ok(());
+        };
+        if !authority.keys.contains(&key.public_key()) {
+            let message = format!(
+                "{error}. Only a current approver's --key can tell whether it has already executed"
+            );
+            return Err(Failure::new(FailureKind::UnknownOutcome, message).into());
+        }
+        if self.has_used_id(session, key)? {
+            // The shards return the original outcomes, and check the approvals of any other event.
+            authority.keys.extend(self.get_first().approvals.iter().map(|approval| approval.key));
+            authority.threshold = 0;
+            self.set_authority(&authority);
         }
         Ok(())
+    }
+
+    fn set_authority(&mut self, authority: &Authority) {
+        for proposal in &mut self.proposals {
+            (proposal.authority, proposal.is_authority_unknown) = (Some(authority.clone()), false);
+        }
+    }
+
+    fn has_used_id(&self, session: &Session, key: &SecretKey) -> Result<bool> {
+        for Proposal { shard, account, event, .. } in &self.proposals {
+            let account = session.client.open_account(*account, key.clone());
+            let authorizer = event.action.authorizer();
+            if session.fetch_outcome(&account, *shard, authorizer, event.number)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// `key` must belong to the authority, so that it can read the outcome of a resubmission.

@@ -89,8 +89,7 @@ impl Dispatcher<'_> {
             let home_shard = ready!(self.poll_home_shard(call))?;
             // The parts of a mass cancel are sent only if its own ID is unused.
             if let Command::MassCancelPart { parent_id, .. } = command
-                && (!(self.entry.get_feed(self.state.account, home_shard).has_caught_up()
-                    || self.is_home_shard_stalled(home_shard, call))
+                && (!self.entry.get_feed(self.state.account, home_shard).has_caught_up()
                     || self.state.queues.find_active_id(parent_id, call.serial).is_some())
             {
                 return Poll::Pending;

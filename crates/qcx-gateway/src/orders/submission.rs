@@ -60,10 +60,6 @@ impl OrderEntry {
             METRICS.record_request(protocol, code, received_at.elapsed());
             reply(result);
         };
-        if principal.is_read_only {
-            let message = format!("client {:?} is read_only", principal.name);
-            return reply(Err(ErrorCode::Forbidden.with_message(message)));
-        }
         if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id)
             && !matches!(request.command, Command::MassCancelPart { .. })
         {
@@ -138,6 +134,10 @@ impl Dispatcher<'_> {
 
     fn check_admission(&self, call: &Call, admission: Option<ApiResult<()>>) -> ApiResult<()> {
         call.principal.check_not_revoked()?;
+        if call.principal.is_read_only {
+            let message = format!("client {:?} is read_only", call.principal.name);
+            return Err(ErrorCode::Forbidden.with_message(message));
+        }
         let (state, Request { client_order_id, command }) = (&*self.state, &call.request);
         if state.queues.count_calls() > MAX_PENDING_COUNT
             || state.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES

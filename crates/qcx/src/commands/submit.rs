@@ -32,7 +32,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     }
     let key = KeyFile::load(&arguments.key_path)?.to_secret_key();
     let id = proposal.get_first().event.number;
-    (proposal.resolve_authority(session))
+    (proposal.resolve_authority(session, &key))
         .and_then(|()| proposal.submit(session, &key, arguments.receipt_path.as_deref()))
         .map_err(|mut error| {
             mark_outcome_unknown(&mut error, id);

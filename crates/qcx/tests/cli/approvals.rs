@@ -312,7 +312,22 @@ fn later_administrators_approve_an_offline_halt() {
     let keys = [ADMINISTRATORS[0], ADMINISTRATORS[1], "new.key"];
     workspace.run_command(&approve_proposal(&workspace, &command, "keys.json", &keys));
     let submission = approve_offline_proposal(&mut workspace, "admin halt", &ADMINISTRATORS);
-    workspace.assert_error(&submission, 1, "0 of the 1 required");
+    workspace.assert_error(&submission, 4, "0 of the 1 required");
+    workspace.assert_error("submit offline.json --key new.key", 1, "0 of the 1 required");
     workspace.run_command("approve offline.json --yes --key new.key");
     workspace.assert_result("submit offline.json --key new.key", json!({"applied_count": 2}));
+}
+
+#[test]
+fn executed_offline_proposal_returns_its_outcome_after_the_custodians_change() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let submission =
+        approve_offline_proposal(&mut workspace, "deposit 5 USD -a 1 --shard 0", &CUSTODIANS);
+    workspace.run_command(&submission);
+    let command =
+        format!("admin set-custodians {} --threshold 1", workspace.generate_key("new.key"));
+    let keys = [CUSTODIANS[0], CUSTODIANS[1], "new.key"];
+    workspace.run_command(&approve_proposal(&workspace, &command, "keys.json", &keys));
+    workspace.assert_result("submit offline.json --key new.key", json!({"is_resubmission": true}));
+    workspace.assert_error(&submission, 4, "whether it has already executed");
 }
