@@ -260,3 +260,24 @@ fn known_issue_revoked_key_receives_updates_of_a_shared_feed() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "an executed transfer is denied")]
+fn known_issue_repeated_transfer_without_read_scopes_is_denied() {
+    let fixture = Fixture::start();
+    let (source, destination, amount) = (ShardId(0), ShardId(1), Amount::from_integer(100));
+    let (owner, key) = (&fixture.taker, derive_test_key("api", 0));
+    let registration = Action::Register { owner_key: derive_test_key("account", 2).public_key() };
+    fixture.execute_approved(owner.id(), destination, vec![registration]);
+    let transfer_with_scopes = |scopes: Scopes| {
+        for shard in [source, destination] {
+            owner.set_api_key(shard, key.public_key(), scopes).wait().unwrap();
+        }
+        let transfer = Transfer { number: OrderNumber(1), source, destination, asset: USD, amount };
+        fixture.client.open_account(owner.id(), key.clone()).transfer_escrow(transfer).wait().err()
+    };
+    assert!(transfer_with_scopes(Scopes::ALL).is_none());
+    if let Some(error) = transfer_with_scopes(Scopes { withdraw: true, ..Scopes::default() }) {
+        assert!(error.is_outcome_unknown(), "an executed transfer is denied: {error}");
+    }
+}
