@@ -1,9 +1,11 @@
-# A repeated transfer is denied after its key loses the `read` scope in both shards
+# A repeated transfer was denied after its key lost the `read` scope in both shards
 
 **Found** by a model-run test of the Python client. The transfer had executed, and its repetition raised `UnauthorizedError` instead of `UnknownOutcomeError`.
 
-**Cause.** `transfer_escrow` returns the error of `check_destination`, although the key cannot read whether the source has a debit.
+**Cause.** `transfer_escrow` returned the error of `check_destination`, although the key could not read whether the source has a debit.
 
-**Open.** No fix has been attempted. The result should be `OutcomeInaccessible`, which would also apply to a first attempt with such a key.
+**Fix.** It returns `OutcomeInaccessible` without checking the destination.
 
-**Test.** `known_issue_repeated_transfer_without_read_scopes_is_denied`.
+**Cost.** A first attempt with such a key is unknown too.
+
+**Test.** `repeated_transfer_without_read_scopes_is_not_denied`.

@@ -1,7 +1,6 @@
 //! Moves escrow between shards: the receipt of the debit is the proof for the credit.
 
 use super::held_event::HeldEvent;
-use crate::SubmissionFailure::OutcomeInaccessible;
 use crate::{Account, ClientError, Execution};
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::{Outcome, RejectReason};
@@ -53,11 +52,6 @@ impl Account {
                 drop(held_debit);
                 debit.is_resubmission = true;
                 debit
-            }
-            // Such a key could not fetch the debit again to complete an interrupted transfer.
-            Err(error @ ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
-                account.check_destination(&transfer).await?;
-                return Err(error);
             }
             Ok(None) => {
                 account.check_destination(&transfer).await?;

@@ -207,7 +207,7 @@ fn assert_transfer_refused(source_scopes: Scopes, destination_scopes: Option<Sco
     let delegate = fixture.client.open_account(fixture.taker.id(), key);
     let error = delegate.transfer_escrow(transfer).wait().unwrap_err();
     // A key that cannot read the source cannot rule out an earlier debit.
-    assert_eq!(error.is_outcome_unknown(), destination_scopes.is_some(), "{error}");
+    assert_eq!(error.is_outcome_unknown(), !source_scopes.read, "{error}");
     assert_eq!(get_available_usd(&fixture.taker, source), Amount::from_integer(INITIAL_BALANCE));
 }
 
@@ -262,8 +262,7 @@ fn known_issue_revoked_key_receives_updates_of_a_shared_feed() {
 }
 
 #[test]
-#[should_panic(expected = "an executed transfer is denied")]
-fn known_issue_repeated_transfer_without_read_scopes_is_denied() {
+fn repeated_transfer_without_read_scopes_is_not_denied() {
     let fixture = Fixture::start();
     let (source, destination, amount) = (ShardId(0), ShardId(1), Amount::from_integer(100));
     let (owner, key) = (&fixture.taker, derive_test_key("api", 0));
