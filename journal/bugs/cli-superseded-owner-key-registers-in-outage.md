@@ -8,4 +8,6 @@ the account to the old key.
 **Fix.** They are also held back while any shard's answer is missing. Shards that have the account still replace its key
 at once.
 
+**Cost.** While a shard is down, the new key is not registered in shards that lack the account.
+
 **Test.** `owner_key_registers_no_account_while_another_shard_is_unavailable` in `cli/approvals.rs`.

@@ -9,4 +9,6 @@ the order then executed.
 none. An existing test expected "Not found" for an aborted POST, which the page cannot tell from a delayed one; it now
 expects "Unknown".
 
+**Cost.** An order whose request was really lost stays Unknown too.
+
 **Test.** "an order that is still on its way stays unknown" in `console_state.test.js`.

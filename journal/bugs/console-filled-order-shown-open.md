@@ -7,4 +7,6 @@ although it had filled.
 
 **Fix.** While a displayed result describes an open order, the console reads that order twice a second.
 
+**Cost.** Two reads per second for each displayed open order.
+
 **Test.** "the result of an open order follows its fills" in `console_state.test.js`.

@@ -9,4 +9,6 @@ The session saw the fill first, found no client, and moved past it.
 **Fix.** An update with an unlabelled order waits until the gateway has read the shard's feed to the index that it had
 at the start, and is then loaded again with its labels.
 
+**Cost.** After a start with an empty disk, such reports wait for the whole feed.
+
 **Test.** "the unreported fill of a pruned order of release 0.1.0 reaches its client" in `upgrade.test.js`, second half.

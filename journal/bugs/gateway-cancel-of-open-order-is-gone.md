@@ -6,4 +6,6 @@ Found by a model-run test of the gateway. A cancellation got 410 for an order wi
 
 **Fix.** It is confirmed by a read of the feed, like `unknown_order`.
 
+**Cost.** One round trip before that answer.
+
 **Test.** `refusals.test.js`.

@@ -6,4 +6,6 @@ Found by a model-run test of the fix of [K1](k1-id-executes-in-two-shards.md). A
 
 **Fix.** The gateway [reads the registrations](gateway-revoked-key-denies-orders.md). It chooses a home shard only from the times of all of them, or from a tag.
 
+**Cost.** An account's first request with an ID needs an answer from every shard.
+
 **Test.** `order_ids.test.js`.

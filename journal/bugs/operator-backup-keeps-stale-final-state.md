@@ -7,4 +7,6 @@ executed.
 
 **Fix.** Files are compared by hash. See [the design](../verified-backups.md).
 
+**Cost.** Each backup hashes all local files.
+
 **Test.** `qcx-archive`: `restore_omits_the_chain_that_a_recovery_has_abandoned`.

@@ -6,4 +6,6 @@
 
 **Fix.** Execution reports `is_final_state_missing` until that file is verified and stored, and `/ready` fails meanwhile. The node still votes and signs.
 
+**Cost.** Such a node is not ready while its source node is down.
+
 **Test.** `dedicated_node_is_ready_only_with_the_final_state_of_its_idle_source_group`.

@@ -6,4 +6,6 @@ Found by a model-run test of the upgrade procedure. A withdrawal of 0.1.0 was pa
 
 **Fix.** A request whose ID is imported but unbound waits until all feeds have been read.
 
+**Cost.** A repetition of such an ID waits while any shard stalls.
+
 **Test.** `upgrade.test.js`.

@@ -6,4 +6,6 @@ Found by a model-run test of the upgrade procedure. The gateway logged that it h
 
 **Fix.** Publication waits until every shard that has [registered](gateway-revoked-key-denies-orders.md) the account is readable.
 
+**Cost.** The upgrade does not complete until the key can read all of those shards.
+
 **Test.** `upgrade.test.js`.

@@ -6,4 +6,6 @@ Found by a model-run test of storage and archives. It failed with 16 groups and 
 
 **Fix.** They are closed after each read.
 
+**Cost.** Each read opens its segment again.
+
 **Test.** `qcx-replica`, `storage`: `certified_history_keeps_no_sealed_segment_open`.

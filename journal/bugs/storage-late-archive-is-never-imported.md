@@ -8,5 +8,7 @@ Found by a model-run test of the backup fixes. No node became ready, and old ord
 start first moves the abandoned files out of it. A volume that appears under a running node gets no upload until a restart,
 because that could mix two chains.
 
+**Cost.** A node whose volume was mounted late needs a restart.
+
 **Test.** `qcx-archive`: `archive_that_is_mounted_late_is_imported_by_the_next_start`, `volume_that_is_mounted_after_the_start_receives_no_upload`.
 `qcx`, `cli`: `archive_that_is_mounted_after_a_recovery_adds_no_abandoned_batch`.

@@ -12,4 +12,6 @@ during a download. The order of those inputs no longer matters.
 **Remains.** From reading: a replica that catches up by blocks can begin to vote before ordering learns of a download. `/ready` still
 fails while a batch is missing.
 
+**Cost.** The group tolerates no further fault until the backfill ends.
+
 **Test.** `qcx-replica`: `backfill_is_awaited_in_any_order_of_blocks_checkpoint_and_report`.

@@ -7,4 +7,6 @@ Found by a model-run test of storage and archives. After the volume returned, th
 **Fix.** Each request needs the location to exist. Because an empty mount point exists too, an upload also needs the newest
 archived file to be there, until the hourly comparison declares it lost.
 
+**Cost.** Local history grows while the volume is missing.
+
 **Test.** `qcx-archive`: `absent_archive_directory_is_an_outage_and_is_not_created`. The second check has no test.

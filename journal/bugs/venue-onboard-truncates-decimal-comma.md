@@ -7,4 +7,6 @@ digits.
 
 **Fix.** In a row with surplus fields, any integer amount before a field of digits is refused.
 
+**Cost.** A row with a surplus numeric field after an integer amount must be corrected.
+
 **Test.** `errors_name_the_file_line_value_and_cause` in `qcx-workload/tests/reader.rs`.
