@@ -106,9 +106,15 @@ pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeErro
 
 /// Accepted sockets inherit the limit. Without it, the kernel takes 4 MiB for each client that does
 /// not read, and the node computes and encrypts all of it.
-pub(crate) fn bind_client_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+pub(crate) fn bind_client_listener(
+    address: SocketAddr,
+    has_kernel_timestamps: bool,
+) -> Result<TcpListener, NodeError> {
     const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
     let listener = bind_listener(address)?;
+    if has_kernel_timestamps {
+        qcx_transport::enable_timestamps(&listener)?;
+    }
     socket2::SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
     Ok(listener)
 }
@@ -266,11 +272,20 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use nix::sys::socket::{getsockopt, sockopt};
     use std::io::Write;
 
     #[test]
+    fn kernel_timestamps_are_enabled_without_a_connection() {
+        for expected in [false, true] {
+            let listener = bind_client_listener(([127, 0, 0, 1], 0).into(), expected).unwrap();
+            assert_eq!(getsockopt(&listener, sockopt::ReceiveTimestampns), Ok(expected));
+        }
+    }
+
+    #[test]
     fn socket_of_a_client_that_does_not_read_accepts_few_bytes() {
-        let listener = bind_client_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = bind_client_listener(([127, 0, 0, 1], 0).into(), false).unwrap();
         let listener = std::net::TcpListener::from(listener);
         listener.set_nonblocking(false).unwrap();
         let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();

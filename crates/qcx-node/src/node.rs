@@ -72,7 +72,8 @@ impl Node {
         let topology = identity.load_topology(&config.topology_file)?;
         identity.check_group_selection(&config, &topology)?;
         let directory_lock = lock_data_directory(&config, &identity)?;
-        let client_listener = bind_client_listener(config.client_listen_address)?;
+        let client_listener =
+            bind_client_listener(config.client_listen_address, config.network.kernel_timestamps)?;
         let peer_listener = bind_listener(config.peer_listen_address)?;
         let status_listener = bind_listener(config.status_listen_address)?;
 

@@ -14,7 +14,7 @@ use serde::Serialize;
 use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::net::{Shutdown, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 /// The most bytes that one system call transfers.
@@ -36,6 +36,13 @@ pub struct ConnectionLimits {
     pub max_frame_bytes: usize,
     /// Queueing fails while this much is unsent. One frame may cross the limit.
     pub max_unsent_bytes: usize,
+}
+
+/// Makes the kernel timestamp the packets of the sockets that `listener` accepts, for
+/// [`Connection::receive_record`]. Linux starts to timestamp asynchronously and stops when the last
+/// socket with this option closes, so setting it on a connection would miss its first packets.
+pub fn enable_timestamps(listener: &impl AsFd) -> io::Result<()> {
+    Ok(socket::setsockopt(listener, socket::sockopt::ReceiveTimestampns, &true)?)
 }
 
 /// Dropping a connection closes and deregisters its socket.
@@ -207,11 +214,6 @@ impl Connection {
             None,
         )?;
         Ok(sockopt::set_tcp_congestion(&self.socket, &sockopt::tcp_congestion(new_socket)?)?)
-    }
-
-    /// Makes the kernel timestamp incoming packets, for `receive_record`.
-    pub fn enable_timestamps(&self) -> io::Result<()> {
-        Ok(socket::setsockopt(&self.socket, socket::sockopt::ReceiveTimestampns, &true)?)
     }
 
     /// Like `receive`, for one TLS record. Also returns the wall time at which the last byte that it

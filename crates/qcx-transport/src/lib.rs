@@ -22,7 +22,7 @@ mod send_queue;
 mod tls;
 
 pub use clock::Clock;
-pub use connection::{Connection, ConnectionLimits};
+pub use connection::{Connection, ConnectionLimits, enable_timestamps};
 pub use dialer::Dialer;
 pub use error::TransportError;
 pub use pacer::ReadPacer;

@@ -29,6 +29,7 @@ struct Loopback {
 impl Loopback {
     fn new(connector: &TlsConnector, acceptor: &TlsAcceptor) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        enable_timestamps(&listener).unwrap();
         let client = Connection::connect(listener.local_addr().unwrap(), connector, LIMITS);
         let (socket, _) = listener.accept().unwrap();
         socket.set_nonblocking(true).unwrap();
@@ -180,7 +181,6 @@ fn poller_reaches_deadlines_before_and_after_its_armed_timer() {
 #[test]
 fn records_that_are_read_late_have_an_age_and_arrive_intact() {
     let (mut loopback, delay) = (Loopback::new_anonymous(), Duration::from_millis(5));
-    loopback.ends[SERVER].enable_timestamps().unwrap();
     loopback.ends[CLIENT].queue_frame(b"first").unwrap();
     loopback.receive_frame(usize::MAX).unwrap();
     let Loopback { poller, clock, ends: [client, server] } = &mut loopback;

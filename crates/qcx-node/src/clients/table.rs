@@ -111,10 +111,7 @@ impl<'a> ClientTable<'a> {
     ) -> ConnectionId {
         let serial = self.next_serial;
         self.next_serial += 1;
-        let mut registration = connection.register(&self.registry, Token(serial as usize));
-        if self.shared.config.network.kernel_timestamps {
-            registration = registration.and_then(|()| connection.enable_timestamps());
-        }
+        let registration = connection.register(&self.registry, Token(serial as usize));
         let client = Client {
             connection,
             address_permit,

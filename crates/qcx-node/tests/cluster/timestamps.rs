@@ -47,8 +47,6 @@ fn message_that_arrives_during_a_stall_keeps_its_arrival_time() {
     let _node = Node::start_with_wrapper(config.clone(), &mut BlockingFrontend(sender)).unwrap();
     let mut connection = RawConnection::connect(config.client_listen_address, 0, None);
     connection.receive_message();
-    // Linux enables packet timestamps asynchronously if no other socket of the machine uses them.
-    std::thread::sleep(Duration::from_secs(1));
     let ping = codec::encode(&ClientMessage::Ping { call: 0 });
     let receive_timestamp = move || receiver.recv_timeout(Duration::from_secs(60)).unwrap();
     connection.send_frames(&ping, 1).unwrap();
