@@ -4,6 +4,7 @@
 use crate::workload::choose_value;
 use crate::*;
 use qcx_protocol::OPERATOR_COUNT;
+use qcx_protocol::genesis::GENESIS_FORMAT_VERSION;
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage;
 use rand::seq::SliceRandom;
@@ -135,6 +136,12 @@ impl Scenario {
             has_final_power_loss: rng.random(),
             checkpoint_only_node: rng.random_bool(0.25).then_some(damaged_node),
         }
+    }
+
+    /// Uses the genesis of a new venue, which starts with the latest rules version.
+    pub fn with_latest_rules(mut self) -> Self {
+        self.config.genesis_format_version = GENESIS_FORMAT_VERSION;
+        self
     }
 
     /// An adversary is the one fault, so with it no disk is damaged and no node stops for good.

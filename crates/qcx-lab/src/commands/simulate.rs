@@ -10,7 +10,7 @@ pub struct Arguments {
     #[command(flatten)]
     simulator: command::Arguments,
     /// Run each seed with each of these Byzantine operators: `all`, or names from `node --help`
-    #[arg(long, value_name = "NAME,...", conflicts_with_all = ["twins", "move_shard"])]
+    #[arg(long, value_name = "NAME,...", conflicts_with_all = ["twins", "move_shard", "latest_rules"])]
     adversary: Option<StrategySet>,
 }
 
