@@ -3,7 +3,7 @@
 use crate::{Block, BlockId, QuorumCertificate};
 use qcx_protocol::SignedRequest;
 use qcx_sequencer::Cut;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Bounds what a lagging replica buffers beyond a gap. Catch-up fetches evicted blocks again.
@@ -134,6 +134,17 @@ impl BlockTree {
         let stored = self.blocks.get_mut(&id).filter(|stored| stored.wal_sequence.is_none())?;
         stored.wal_sequence = Some(sequence);
         Some(stored.block.clone())
+    }
+
+    /// The blocks in the write-ahead log that have no child in it.
+    pub fn list_written_leaves(&self) -> BTreeSet<BlockId> {
+        let mut leaves = BTreeSet::new();
+        for (&id, stored) in self.blocks.iter().filter(|(_, stored)| stored.wal_sequence.is_some())
+        {
+            leaves.remove(&stored.block.parent);
+            leaves.insert(id);
+        }
+        leaves
     }
 
     /// The oldest write-ahead log record that holds an uncommitted block.

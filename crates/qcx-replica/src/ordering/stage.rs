@@ -472,6 +472,9 @@ impl Ordering {
             self.env.deliver_input(ReplicaInput::Checkpoint(CheckpointInput::RevokeSurvivorTrust));
             self.reporter.record_voting_start(self.chain.height());
             self.store.quarantine_restored_requests(&self.env, self.chain.sequencer());
+            // A block that this replica voted for before its restart can still commit.
+            let clock_floor = self.consensus.compute_written_clock_floor(self.chain.sequencer());
+            self.logs.advance_clock(clock_floor, self.env.now);
             self.reopen_arrival_log();
             self.heartbeats.schedule_round(self.env.now);
             self.recovery.update_readiness(&mut self.env, &self.chain, &self.consensus);
@@ -504,7 +507,7 @@ impl Ordering {
     fn sweep_requests(&mut self) {
         let (now, horizon) = (self.env.now, self.chain.sequencer().horizon());
         self.store.remove_expired_requests(horizon);
-        self.store.rewrite_old_requests();
+        self.store.rewrite_old_requests(horizon);
         self.logs.remove_expired_entries(&self.env, &self.health, self.store.get_peer_clock(now));
         if self.is_accepting() {
             for request in self.store.take_invalid_requests(self.chain.sequencer(), now) {

@@ -6,7 +6,7 @@ use qcx_protocol::message::ClientMessage;
 use qcx_protocol::query::Query;
 use qcx_protocol::{PairId, Price, Quantity, ShardId};
 use qcx_replica::PeerMessage;
-use qcx_replica::ordering::OrderingMessage::{Proposal, Segment};
+use qcx_replica::ordering::OrderingMessage::{Hedged, Proposal, Segment, Vote};
 
 fn advance_clocks(simulation: &mut Simulation) {
     for node in 0..4 {
@@ -140,4 +140,32 @@ fn request_with_committed_timestamps_is_sequenced_after_the_clocks_step_back() -
     assert!(simulation.run_until(LIVENESS_LIMIT, is_confirmed)?);
     simulation.heal_faults();
     simulation.finish().map(drop)
+}
+
+/// The votes are lost and the clocks step back by 60 s. Any peer could still hold the block's QC.
+#[test]
+fn restarted_logs_pass_the_time_of_a_block_without_a_known_qc() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_simulation(seed)?;
+        advance_clocks(&mut simulation);
+        simulation.run_for(3 * SECOND)?;
+        simulation.set_message_filter(|_, _, message| {
+            !matches!(message, PeerMessage::Ordering(Vote(_) | Hedged(..)))
+        });
+        let block_time = simulation.estimate_shard_time(0, ShardId(0));
+        simulation.submit_order(0, OperatorSet::ALL);
+        simulation.run_for(SECOND / 100)?;
+        simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), Duration::ZERO);
+        simulation.set_message_filter(move |_, _, message| {
+            if let PeerMessage::Ordering(Segment(signed)) = message {
+                for entry in signed.segment.entries() {
+                    assert!(entry.timestamp > block_time - SECOND, "{entry:?} in seed {seed}");
+                }
+            }
+            true
+        });
+        commit_orders(&mut simulation, 1)?;
+        simulation.finish()?;
+    }
+    Ok(())
 }

@@ -79,6 +79,19 @@ fn random_scenarios_with_a_wiped_disk_reach_the_checkpoint_paths() {
     CHECKPOINT_PATHS.into_iter().for_each(|name| assert_reached(&runs, name));
 }
 
+/// The default genesis version stays fixed, because the pinned seeds depend on it.
+#[test]
+fn random_scenarios_under_the_latest_rules_keep_the_invariants() {
+    let runs = check_seeds(0..120, |seed| Scenario::generate(seed).with_latest_rules().run(None));
+    ["credited transfers", "fills"].into_iter().for_each(|name| assert_reached(&runs, name));
+}
+
+#[test]
+fn shard_moves_under_the_latest_rules_keep_the_invariants() {
+    let run = |seed| Scenario::generate_shard_move(seed).with_latest_rules().run(None);
+    assert_reached(&check_seeds(0..30, run), "shard moves");
+}
+
 #[test]
 fn twins_scenarios_keep_the_invariants() {
     check_seeds(0..60, run_twins_seed);
@@ -159,7 +172,6 @@ fn seeds_whose_venue_operations_found_bugs_pass() {
 }
 
 #[test]
-#[should_panic(expected = "FairOrder")]
-fn known_issue_timestamps_decrease_after_a_power_loss_with_earlier_clocks() {
+fn timestamps_do_not_decrease_after_a_power_loss_with_earlier_clocks() {
     check_seeds([930009711], |seed| Scenario::generate_shard_move(seed).run(None));
 }

@@ -6,7 +6,8 @@ use crate::ordering::safety_rules::{RecordHeader, Resumption};
 use crate::ordering::{Heartbeat, OrderingMessage};
 use crate::wal_writer::{SyncedSequence, WalRecord};
 use qcx_consensus::{BlockId, Pacemaker};
-use qcx_protocol::OperatorId;
+use qcx_protocol::{OperatorId, Timestamp};
+use qcx_sequencer::Sequencer;
 
 impl Consensus {
     pub fn restore_record(&mut self, env: &Environment, sequence: u64, record: &WalRecord) {
@@ -19,6 +20,13 @@ impl Consensus {
         }
         self.pacemaker = Pacemaker::new(env.group, env.operator, record.certificates.clone());
         self.safety.restore_state(sequence, record.voting);
+    }
+
+    /// The highest clock floor that committing the write-ahead log's blocks can give `sequencer`.
+    pub fn compute_written_clock_floor(&self, sequencer: &Sequencer) -> Timestamp {
+        let leaves = self.tree.list_written_leaves().into_iter();
+        let floors = leaves.map(|id| self.replay_sequencer(sequencer, id).get_clock_floor());
+        floors.max().unwrap_or_default()
     }
 
     /// Writes the voting state and the unwritten requests.

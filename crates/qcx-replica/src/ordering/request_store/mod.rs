@@ -44,6 +44,8 @@ pub(super) struct RequestStore {
     next_wal_sequence: u64,
     /// From the oldest record of the rewritten requests to their new one, until that is durable.
     rewrite: Option<std::ops::Range<u64>>,
+    /// The argument of the latest `rewrite_old_requests`.
+    rewrite_horizon: Timestamp,
     /// No pooled request expires earlier. It spares a backlog the scan of `has_expiry_in`.
     min_expiry: Timestamp,
 }
@@ -317,7 +319,12 @@ impl RequestStore {
 
     /// Moves old requests to the next WAL record. Each would otherwise retain all later records
     /// until its expiry, which can be hours away after the clocks have stepped back.
-    pub fn rewrite_old_requests(&mut self) {
+    ///
+    /// While `horizon` stands still, every request waits, and each rewrite would only enlarge the WAL.
+    pub fn rewrite_old_requests(&mut self, horizon: Timestamp) {
+        if std::mem::replace(&mut self.rewrite_horizon, horizon) == horizon {
+            return;
+        }
         let sequences = self.find_min_wal_sequence()..self.next_wal_sequence;
         if self.rewrite.is_none() && sequences.start + MAX_RETAINED_RECORDS < sequences.end {
             let min_sequence = sequences.end - MAX_RETAINED_RECORDS / 2;

@@ -56,14 +56,24 @@ fn old_request_releases_its_wal_record_once_its_copy_is_durable() {
     let (mut store, requests) = (RequestStore::default(), [create_request(1, 3600 * SECOND)]);
     store.restore_requests(0, &requests);
     for sequence in 1..=MAX_RETAINED_RECORDS {
-        store.rewrite_old_requests();
+        store.rewrite_old_requests(Timestamp(sequence));
         assert!(store.take_unwritten_requests(sequence).is_empty());
     }
     let new_sequence = MAX_RETAINED_RECORDS + 1;
-    store.rewrite_old_requests();
+    store.rewrite_old_requests(Timestamp(new_sequence));
     assert_eq!(store.take_unwritten_requests(new_sequence), requests);
     for (synced_sequence, expected) in [(new_sequence - 1, 0), (new_sequence, new_sequence)] {
         store.record_sync(synced_sequence);
         assert_eq!(store.find_min_wal_sequence(), expected);
+    }
+}
+
+#[test]
+fn request_of_a_long_stall_is_written_once() {
+    let mut store = RequestStore::default();
+    store.restore_requests(0, &[create_request(1, SECOND)]);
+    for sequence in 1..=3 * MAX_RETAINED_RECORDS {
+        store.rewrite_old_requests(START_TIME);
+        assert!(store.take_unwritten_requests(sequence).is_empty(), "record {sequence}");
     }
 }
