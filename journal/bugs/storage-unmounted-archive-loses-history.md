@@ -9,4 +9,4 @@ archived file to be there, until the hourly comparison declares it lost.
 
 **Cost.** Local history grows while the volume is missing.
 
-**Test.** `qcx-archive`: `absent_archive_directory_is_an_outage_and_is_not_created`. The second check has no test.
+**Test.** `qcx-archive`: `absent_archive_directory_is_an_outage_and_is_not_created`, `empty_mount_point_receives_no_upload`.

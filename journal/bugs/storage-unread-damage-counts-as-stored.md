@@ -15,5 +15,9 @@ writes about 3 TB, so readiness would follow a restart by over three hours per a
 29 archive tests passed. But `/ready` and all uploads wait for that listing, at each start and every hour. By calculation, a pass at 256 MiB/s exceeds an hour from 1 TB on.
 A background pass would avoid the wait, but `/ready` would still pass before it reaches the damage.
 
-**Test.** `qcx-replica`, `storage`: `no_status_shows_a_complete_history_before_the_scrub_has_found_the_damage`. `qcx-archive`:
+**No complete fix exists.** Take two runs that differ only in a bit that flips after the node last read it. The node has the same inputs in both, so `/ready`
+gives the same answer. Even a full read for each request leaves the bits that flip during that read. A lookup verifies what it reads, so no client gets a wrong answer.
+
+**Test.** `qcx-replica`, `storage`: `no_status_shows_a_complete_history_before_the_scrub_has_found_the_damage`,
+`known_issue_local_damage_counts_as_stored_until_the_next_scrub`. `qcx-archive`:
 `known_issue_damaged_archived_batch_counts_as_stored_until_it_is_read`.

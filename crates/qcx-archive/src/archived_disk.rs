@@ -4,13 +4,12 @@ use crate::catalog::{Catalog, is_archive_imported, is_marker};
 use crate::mover::Mover;
 use crate::read_cache::{ArchivedFile, ReadCache};
 use crate::{ObjectDirectory, StorageLocation};
-use qcx_storage::disk::{Disk, FileReader, FileWriter};
+use qcx_storage::disk::{Disk, FileReader, FileWriter, SegmentChange};
 use qcx_storage::listing::Listing;
 use qcx_storage::names::FileName;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::num::NonZeroU64;
-use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use tokio_util::sync::CancellationToken;
@@ -73,6 +72,7 @@ impl ArchivedDisk {
             config,
             report_failure: Box::new(report_failure),
             damaged_names: Default::default(),
+            mount_deadline: None,
         };
         let thread =
             thread::Builder::new().name("archive".into()).spawn(|| mover.run_until_stopped())?;
@@ -187,8 +187,8 @@ impl Disk for ArchivedDisk {
         self.local.list_files()
     }
 
-    fn take_lost_segments(&self) -> Option<Vec<Range<u64>>> {
-        self.catalog.take_lost_segments()
+    fn take_segment_changes(&self) -> Option<Vec<SegmentChange>> {
+        self.catalog.take_segment_changes()
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

@@ -5,7 +5,7 @@
 
 use crate::ObjectDirectory;
 use parking_lot::Mutex;
-use qcx_storage::disk::FileReader;
+use qcx_storage::disk::{FileReader, SegmentChange};
 use qcx_storage::listing::{Listing, ListingKind};
 use qcx_storage::names::FileName;
 use qcx_storage::truncation::truncate_history;
@@ -31,7 +31,9 @@ pub struct Catalog {
     sizes: Mutex<FileSizes>,
     listings: Mutex<Vec<Listing>>,
     /// `None` until `verify_files` has checked the markers that existed at the start.
-    lost_segments: Mutex<Option<Vec<Range<u64>>>>,
+    segment_changes: Mutex<Option<Vec<SegmentChange>>>,
+    /// The files that `verify_files` has removed. They return if their volume is mounted again.
+    absent_files: Mutex<FileSizes>,
     /// Whether `import_files` found an empty directory, which may be a mount point.
     was_archive_empty: AtomicBool,
 }
@@ -121,12 +123,13 @@ impl Catalog {
         let names = local.list_files()?;
         let listings = Vec::from_iter(names.iter().filter_map(|name| Listing::parse(name)));
         let sizes = parse_markers(&names);
-        let lost_segments = (sizes.is_empty() && listings.is_empty()).then(Vec::new).into();
+        let segment_changes = (sizes.is_empty() && listings.is_empty()).then(Vec::new).into();
         Ok(Self {
             local,
             sizes: sizes.into(),
             listings: listings.into(),
-            lost_segments,
+            segment_changes,
+            absent_files: Mutex::default(),
             was_archive_empty: false.into(),
         })
     }
@@ -210,8 +213,8 @@ impl Catalog {
         self.local.open_writer(IMPORTED_MARKER).map(drop)
     }
 
-    /// Removes the files that `archive` lacks, as after a move to another machine. The next start lists
-    /// the archive again, in case they were only temporarily missing.
+    /// Removes the files that `archive` lacks, as after a move to another machine, and adds those that
+    /// have returned. The next start lists the archive again, in case the others return later.
     pub fn verify_files(&self, archive: &ObjectDirectory) -> io::Result<()> {
         let actual = archive.list_files()?;
         let is_lost = |(name, size): &(String, u64)| actual.get(name) != Some(size);
@@ -238,9 +241,40 @@ impl Catalog {
             .into_iter()
             .filter(|file| local_names.binary_search(&file.to_string()).is_err());
         let segments = segments.filter_map(|file| ListingKind::Segments.get_heights(file));
-        self.lost_segments.lock().get_or_insert_default().extend(segments);
+        self.segment_changes
+            .lock()
+            .get_or_insert_default()
+            .extend(segments.map(SegmentChange::Lost));
         lost_files.keys().try_for_each(|name| self.remove_file(name))?;
-        wrong_listings.iter().try_for_each(|listing| self.local.remove_file(&listing.to_string()))
+        wrong_listings
+            .iter()
+            .try_for_each(|listing| self.local.remove_file(&listing.to_string()))?;
+        self.absent_files.lock().extend(lost_files);
+        self.restore_files(&actual)
+    }
+
+    /// Adds the absent files that the listing `actual` has with their former sizes.
+    fn restore_files(&self, actual: &FileSizes) -> io::Result<()> {
+        let mut absent_files = self.absent_files.lock();
+        for (name, size) in absent_files.extract_if(.., |name, _| actual.contains_key(name)) {
+            if actual[&name] == size {
+                let heights =
+                    FileName::parse(&name).and_then(|file| ListingKind::Segments.get_heights(file));
+                self.insert_file(name, size)?;
+                self.segment_changes
+                    .lock()
+                    .get_or_insert_default()
+                    .extend(heights.map(SegmentChange::Found));
+            }
+        }
+        Ok(())
+    }
+
+    /// Requests one absent file, which costs less than a listing. `index` selects it.
+    pub fn has_returned_file(&self, archive: &ObjectDirectory, index: usize) -> bool {
+        let absent_files = self.absent_files.lock();
+        let name = absent_files.keys().nth(index % absent_files.len().max(1));
+        name.is_some_and(|name| archive.check_file_exists(name).is_ok())
     }
 
     /// An empty mount point must not receive the only copy of `name`. A volume that was mounted after
@@ -259,8 +293,8 @@ impl Catalog {
         Ok(())
     }
 
-    pub fn take_lost_segments(&self) -> Option<Vec<Range<u64>>> {
-        self.lost_segments.lock().as_mut().map(std::mem::take)
+    pub fn take_segment_changes(&self) -> Option<Vec<SegmentChange>> {
+        self.segment_changes.lock().as_mut().map(std::mem::take)
     }
 
     /// Reads the archive's listing without writing markers.
@@ -285,7 +319,7 @@ impl Catalog {
         self.sizes.lock().keys().cloned().collect()
     }
 
-    fn get_last_name(&self) -> Option<String> {
+    pub fn get_last_name(&self) -> Option<String> {
         self.sizes.lock().keys().next_back().cloned()
     }
 

@@ -24,12 +24,17 @@ pub struct Mover {
     pub report_failure: Box<dyn Fn() + Send>,
     /// These files stay local, so that they never replace an intact copy.
     pub damaged_names: BTreeSet<String>,
+    /// Until then, an empty directory archive may be an unmounted volume, and receives no upload.
+    pub mount_deadline: Option<Instant>,
 }
 
 impl Mover {
     pub fn run_until_stopped(mut self) {
         let mut verify_at = Instant::now();
-        loop {
+        for scan_index in 0.. {
+            if self.catalog.has_returned_file(&self.archive, scan_index) {
+                verify_at = Instant::now();
+            }
             match self.verify_archive(&mut verify_at).and_then(|()| self.move_files()) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => {
                     tracing::warn!(%error, "cannot archive history; it stays on the local disk");
@@ -43,9 +48,11 @@ impl Mover {
         }
     }
 
-    fn verify_archive(&self, due_at: &mut Instant) -> io::Result<()> {
+    fn verify_archive(&mut self, due_at: &mut Instant) -> io::Result<()> {
         if self.cache.is_listing_due.swap(false, Ordering::Relaxed) {
             *due_at = Instant::now();
+            self.mount_deadline =
+                self.archive.is_local_directory().then(|| *due_at + VERIFICATION_INTERVAL);
         }
         if Instant::now() >= *due_at {
             self.catalog.verify_files(&self.archive)?;
@@ -55,6 +62,13 @@ impl Mover {
     }
 
     fn move_files(&mut self) -> io::Result<()> {
+        if self.mount_deadline.is_some_and(|deadline| Instant::now() < deadline)
+            && self.catalog.get_last_name().is_none()
+        {
+            return Err(io::Error::other(
+                "the archive has become empty; mount its volume, or restart the node",
+            ));
+        }
         let mut next_part_at = Instant::now();
         for (file, size) in self.select_files()? {
             let name = file.to_string();

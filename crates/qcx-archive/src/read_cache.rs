@@ -46,7 +46,7 @@ impl Extent {
 pub struct ReadCache {
     pub archive: ObjectDirectory,
     is_blocking: bool,
-    /// A bucket has denied that an object exists. Only a listing shows whether it is lost.
+    /// The archive has denied that an object exists. Only a listing shows whether it is lost.
     pub is_listing_due: AtomicBool,
     /// Least recently used first.
     extents: Mutex<VecDeque<Arc<Extent>>>,
@@ -76,10 +76,7 @@ impl ReadCache {
             let bytes = result.ok_or(io::ErrorKind::WouldBlock)?.as_ref().map_err(|error| {
                 self.extents.lock().retain(|other| !Arc::ptr_eq(other, extent));
                 let mut kind = error.kind();
-                if kind == io::ErrorKind::NotFound
-                    && !self.is_blocking
-                    && !self.archive.is_local_directory()
-                {
+                if kind == io::ErrorKind::NotFound && !self.is_blocking {
                     self.is_listing_due.store(true, Ordering::Relaxed);
                     kind = io::ErrorKind::Other;
                 }

@@ -1,5 +1,6 @@
 //! The location of each history record, which the appending thread shares with the reading ones.
 
+use crate::disk::SegmentChange;
 use crate::listing::{ListingKind, UnreadListings};
 use crate::names::FileName;
 use crate::open_files::OpenFiles;
@@ -136,8 +137,25 @@ impl RecordCatalog {
         copies.min_by_key(|heights| get_read_order(heights)).cloned()
     }
 
+    pub fn apply_change(&mut self, change: &SegmentChange) -> io::Result<()> {
+        match change {
+            SegmentChange::Lost(heights) => self.remove_segment(heights),
+            SegmentChange::Found(heights) => self.restore_segment(heights),
+        }
+    }
+
+    /// Fills the gaps within `heights` from the sealed segment of those heights.
+    fn restore_segment(&mut self, heights: &Range<u64>) -> io::Result<()> {
+        self.load_listing(heights.start)?;
+        for gap in self.stored_heights.gaps(heights) {
+            self.sealed_segments.insert(gap, heights.clone());
+        }
+        self.stored_heights.insert(heights.clone());
+        Ok(())
+    }
+
     /// Makes a gap of the records that are read from the sealed segment of `heights`.
-    pub fn remove_segment(&mut self, heights: &Range<u64>) -> io::Result<()> {
+    fn remove_segment(&mut self, heights: &Range<u64>) -> io::Result<()> {
         self.load_listing(heights.start)?;
         let parts = self.sealed_segments.overlapping(heights);
         for (part, _) in parts.filter(|(_, segment)| *segment == heights) {

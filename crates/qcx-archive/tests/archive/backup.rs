@@ -344,7 +344,7 @@ fn known_issue_damaged_archived_batch_counts_as_stored_until_it_is_read() {
     let local = Arc::new(MemoryDisk::new());
     replace_markers(local.clone(), &open_objects(&directory)).unwrap();
     let disk = start_disk(&local, &directory, 0);
-    wait_until(|| disk.take_lost_segments().is_some());
+    wait_until(|| disk.take_segment_changes().is_some());
     let history = HistoryStore::open(disk, SEGMENT_BYTES).unwrap();
     assert!(!history.contains_height(1), "a damaged batch counts as stored");
 }

@@ -54,6 +54,14 @@ fn assert_readable(history: &mut HistoryStore, heights: Range<u64>) {
     }
 }
 
+/// Closes the files between reads, as the history stage does.
+fn wait_for_gap(history: &mut HistoryStore, height: u64) {
+    wait_until(|| {
+        history.close_files();
+        matches!(history.read_record(height), Ok(None))
+    });
+}
+
 fn open_objects(directory: &TempDir) -> ObjectDirectory {
     ObjectDirectory::open(&StorageLocation::Directory(directory.path().into()), "group").unwrap()
 }
@@ -118,10 +126,10 @@ fn an_unavailable_archive_loses_nothing() {
 fn a_deleted_object_becomes_a_gap() {
     let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
     write_replica(&local, 1..21);
-    let history = start_archive(&local, &directory, 0);
+    let mut history = start_archive(&local, &directory, 0);
     wait_until(|| count_local_segments(&local) == 1);
     std::fs::remove_dir_all(directory.path().join("group")).unwrap();
-    wait_until(|| matches!(history.read_record(5), Ok(None)));
+    wait_for_gap(&mut history, 5);
     assert_eq!(history.stored_heights().first(), Some(&(11..21)));
 }
 
@@ -227,7 +235,7 @@ fn index_searches_a_listed_run() {
     listing.write_entries(&*local, &Vec::from_iter(files)).unwrap();
     local.open_writer("archive.imported").unwrap();
     let disk = start_disk(&local, &directory, 0);
-    wait_until(|| disk.take_lost_segments().is_some());
+    wait_until(|| disk.take_segment_changes().is_some());
     drop(disk);
     let index = HistoryIndex::open(start_disk(&local, &directory, 0), 1, 0).unwrap();
     assert_eq!((index.indexed_heights().first(), index.run_count()), (Some(&(1..4)), 0));
@@ -244,11 +252,11 @@ fn index_searches_a_listed_run() {
 fn objects_that_were_temporarily_missing_are_found_by_the_next_start() {
     let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
     write_replica(&local, 1..21);
-    let history = start_archive(&local, &directory, 0);
+    let mut history = start_archive(&local, &directory, 0);
     wait_until(|| count_local_segments(&local) == 1);
     let [mounted_path, unmounted_path] = ["group", "other"].map(|name| directory.path().join(name));
     std::fs::rename(&mounted_path, &unmounted_path).unwrap();
-    wait_until(|| matches!(history.read_record(5), Ok(None)));
+    wait_for_gap(&mut history, 5);
     drop(history);
     drop(start_archive(&local, &directory, 0));
     std::fs::rename(unmounted_path, mounted_path).unwrap();
@@ -293,17 +301,60 @@ fn lost_newest_object_does_not_block_uploads() {
 }
 
 #[test]
-#[should_panic(expected = "height 5 stays missing after the volume is mounted")]
-fn known_issue_empty_mount_point_counts_as_lost_history_until_a_restart() {
+fn history_returns_when_its_volume_is_mounted_again() {
     let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
     write_replica(&local, 1..21);
-    let history = start_archive(&local, &directory, 0);
+    let disk = start_disk(&local, &directory, 0);
+    let mut history = HistoryStore::open(disk.clone(), SEGMENT_BYTES).unwrap();
     wait_until(|| count_local_segments(&local) == 1);
     let [mounted, unmounted] = ["group", "unmounted"].map(|name| directory.path().join(name));
     std::fs::rename(&mounted, &unmounted).unwrap();
     wait_until(|| {
         !history.read_record(5).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     });
+    assert!(history.contains_height(5), "one failed read has made height 5 a gap");
+    wait_for_gap(&mut history, 5);
     std::fs::rename(unmounted, mounted).unwrap();
-    assert!(history.contains_height(5), "height 5 stays missing after the volume is mounted");
+    wait_until(|| {
+        for change in disk.take_segment_changes().unwrap() {
+            history.catalog().lock().apply_change(&change).unwrap();
+        }
+        history.contains_height(5)
+    });
+    // The cache can still hold the error of a fetch from before the mount.
+    wait_until(|| history.read_record(5).is_ok());
+    assert_readable(&mut history, 1..21);
+}
+
+#[test]
+fn empty_mount_point_receives_no_upload() {
+    for is_listed in [false, true] {
+        let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+        write_replica(&local, 1..41);
+        let location = StorageLocation::Directory(directory.path().into());
+        let config = ArchiveConfig {
+            location,
+            retained_local_bytes: 0,
+            upload_bytes_per_second: NonZeroU64::MAX,
+        };
+        let (sender, failures) = std::sync::mpsc::channel();
+        let disk =
+            ArchivedDisk::start(local.clone(), open_objects(&directory), config, move || {
+                _ = sender.send(())
+            });
+        let mut history = HistoryStore::open(Arc::new(disk.unwrap()), SEGMENT_BYTES).unwrap();
+        wait_until(|| count_local_segments(&local) == 2);
+        let [mounted, unmounted] = ["group", "unmounted"].map(|name| directory.path().join(name));
+        std::fs::rename(&mounted, &unmounted).unwrap();
+        if is_listed {
+            wait_for_gap(&mut history, 5);
+        }
+        let [old_name, new_name] =
+            [21, 31].map(|height| FileName::Checkpoint { height, record_count: 1 }.to_string());
+        local.rename_file(&old_name, &new_name).unwrap();
+        wait_until(|| failures.try_recv().is_ok() || mounted.exists());
+        assert!(!mounted.exists() && count_local_segments(&local) == 2);
+        std::fs::rename(unmounted, mounted).unwrap();
+        wait_until(|| count_local_segments(&local) == 1);
+    }
 }

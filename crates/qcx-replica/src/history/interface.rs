@@ -124,7 +124,7 @@ pub struct HistoryStatus {
     /// The archive has not been listed since the start, so it may lack batches that count as stored.
     #[serde(default)]
     pub is_archive_unverified: bool,
-    /// Some local batches have not been read since the start, so they may be damaged.
+    /// Some local batches have not been read since the start or a failed read, so they may be damaged.
     #[serde(default)]
     pub is_first_scrub_pending: bool,
     /// The index lacks stored batches, so lookups cannot find them yet.

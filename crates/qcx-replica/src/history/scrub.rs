@@ -1,6 +1,6 @@
 //! Reads the local history over and over, so that damage becomes a gap while peers can still fill it.
 
-use super::store::{BatchStore, ignore_read_error};
+use super::store::BatchStore;
 use qcx_protocol::{Height, Timestamp};
 use qcx_storage::Disk;
 use qcx_storage::names::FileName;
@@ -25,6 +25,7 @@ pub struct Scrub {
     next_step_at: Timestamp,
     next_pass_at: Timestamp,
     pub is_archive_verified: bool,
+    /// Since the start, and since the last failed read.
     pub has_finished_pass: bool,
 }
 
@@ -51,14 +52,34 @@ impl Scrub {
         if now < self.next_step_at {
             return Ok(self.next_step_at);
         }
-        let lost_segments = disk.take_lost_segments();
-        self.is_archive_verified = lost_segments.is_some();
-        for heights in lost_segments.into_iter().flatten() {
-            store.records.catalog().lock().remove_segment(&heights)?;
+        let changes = disk.take_segment_changes();
+        self.is_archive_verified = changes.is_some();
+        for change in changes.iter().flatten() {
+            store.records.catalog().lock().apply_change(change)?;
         }
+        let result = self.read_records(store, disk, now);
+        if let Err(error) = &result {
+            tracing::warn!(%error, "the scrub cannot read local history");
+        }
+        let is_idle = result.is_err() || (self.remaining.is_empty() && self.is_archive_verified);
+        self.has_finished_pass =
+            result.is_ok() && (self.has_finished_pass || self.remaining.is_empty());
+        let speedup = if self.has_finished_pass { 1 } else { FIRST_PASS_SPEEDUP };
+        self.next_step_at =
+            now + if is_idle { IDLE_INTERVAL } else { self.step_interval / speedup };
+        Ok(self.next_step_at)
+    }
+
+    /// The heights of a failed read stay in the pass, after all others.
+    fn read_records(
+        &mut self,
+        store: &BatchStore,
+        disk: &dyn Disk,
+        now: Timestamp,
+    ) -> io::Result<()> {
         if self.remaining.is_empty() && now >= self.next_pass_at {
+            self.remaining = list_local_heights(store, disk)?;
             self.next_pass_at = now + MIN_PASS_INTERVAL;
-            self.remaining = ignore_read_error(list_local_heights(store, disk));
         }
         let mut byte_count = 0;
         while byte_count < BYTES_PER_STEP
@@ -72,16 +93,16 @@ impl Scrub {
                 Ok(record) => {
                     byte_count += record.map_or(0, |record| record.len()).max(MIN_CHARGED_BYTES)
                 }
-                // The segment has moved to the archive, or the next pass reads it again.
-                Err(_) => _ = self.remaining.pop(),
+                // The segment has moved to the archive.
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => _ = self.remaining.pop(),
+                Err(error) => {
+                    heights.start = height;
+                    self.remaining.rotate_right(1);
+                    return Err(io::Error::other(format!("height {height}: {error}")));
+                }
             }
         }
-        let is_idle = self.remaining.is_empty() && self.is_archive_verified;
-        self.has_finished_pass |= self.remaining.is_empty();
-        let speedup = if self.has_finished_pass { 1 } else { FIRST_PASS_SPEEDUP };
-        self.next_step_at =
-            now + if is_idle { IDLE_INTERVAL } else { self.step_interval / speedup };
-        Ok(self.next_step_at)
+        Ok(())
     }
 }
 

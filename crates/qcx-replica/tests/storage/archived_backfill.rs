@@ -97,3 +97,31 @@ fn check_responses(error_kind: io::ErrorKind, cases: &[(u32, &[usize])]) {
         }
     }
 }
+
+#[test]
+fn scrub_is_pending_while_a_local_segment_is_unreadable() {
+    let (inner, error_kind) = (MemoryDisk::new(), io::ErrorKind::Other);
+    let disk = Arc::new(BlockingDisk { inner, is_blocked: false.into(), error_kind });
+    let mut store = qcx_storage::HistoryStore::open(disk.clone(), 1).unwrap();
+    for (height, batch) in (1..).zip(&Chain::new(5).batches) {
+        store.append_record(height, &encode_batch(batch)).unwrap();
+    }
+    let config = HistoryConfig {
+        scrub_step_interval: Some(TICK),
+        min_free_bytes: 0,
+        ..HistoryConfig::default()
+    };
+    let mut history =
+        Driver::new(HistoryStage::open(CONTEXTS[0].clone(), config, disk.clone()).unwrap());
+    for is_blocked in [true, false, true, false] {
+        disk.is_blocked.store(is_blocked, Ordering::Relaxed);
+        let mut effects = history.advance_time(70_000 * TICK).into_iter().rev();
+        let is_pending = effects.find_map(|effect| match effect {
+            Effect::Report(_, qcx_replica::stage::StageReport::History(status)) => {
+                Some(status.is_first_scrub_pending)
+            }
+            _ => None,
+        });
+        assert_eq!(is_pending, Some(is_blocked));
+    }
+}

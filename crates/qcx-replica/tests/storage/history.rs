@@ -697,3 +697,17 @@ fn large_batch_of_one_peer_is_stored_if_another_lacks_it() {
     }
     panic!("the batch was not stored within 30 s");
 }
+
+#[test]
+#[should_panic(expected = "a damaged batch counts as stored")]
+fn known_issue_local_damage_counts_as_stored_until_the_next_scrub() {
+    let disk = MemoryDisk::new();
+    let mut history = open_history_with_scrub(&disk, CONTEXTS[0].clone(), Some(TICK));
+    append_batches(&mut history, &BATCHES);
+    disk.corrupt_byte(&list_segments(&disk)[0], 100);
+    let has_gap = history.advance_time(10 * SECOND).iter().any(|effect| {
+        matches!(effect, Effect::Report(_, qcx_replica::stage::StageReport::History(status))
+            if status.missing_batch_count > 0)
+    });
+    assert!(has_gap, "a damaged batch counts as stored");
+}

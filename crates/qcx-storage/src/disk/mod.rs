@@ -17,6 +17,13 @@ use std::ops::Range;
 /// The unit and the alignment of every write.
 pub const PAGE_SIZE: usize = 4096;
 
+/// The heights of an archived segment that has disappeared or returned.
+#[derive(Debug, PartialEq, Eq)]
+pub enum SegmentChange {
+    Lost(Range<u64>),
+    Found(Range<u64>),
+}
+
 /// One replica's directory. Creating, renaming and removing a file are atomic, and durable on
 /// return. File contents are durable only after `FileWriter::sync_data`.
 pub trait Disk: Send + Sync + std::fmt::Debug {
@@ -57,9 +64,9 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
         self.list_files()
     }
 
-    /// Returns the heights of each segment that the archive was found to lack since the last call,
-    /// or `None` until the archive has been compared with the files that it should hold.
-    fn take_lost_segments(&self) -> Option<Vec<Range<u64>>> {
+    /// Returns the changes that listings of the archive have found since the last call, in order, or
+    /// `None` until the archive has been compared with the files that it should hold.
+    fn take_segment_changes(&self) -> Option<Vec<SegmentChange>> {
         Some(Vec::new())
     }
 
