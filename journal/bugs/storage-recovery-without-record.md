@@ -1,4 +1,4 @@
-# A node serves an abandoned chain if its recovery has no record (open)
+# A node served an abandoned chain if its recovery had no record
 
 Found by a model-run review of the backup fixes. Without `recoveries.toml`, a node restores the abandoned batches, installs a peer's
 checkpoint above them, and becomes ready with two chains. An offline `restore`, `audit` or `export` accepts them too. 0.2.0 did not write that file,
@@ -16,8 +16,19 @@ the node at one. A rejoin and `/ready` waited for it. It was removed after a mod
 
 **Failed attempt: a check in `restore`.** It refused a backup if the committee was three or more epochs ahead of its last batch and of every recorded recovery. That refused the
 abandoned backup, but also an intact one after three key rotations on real nodes. After a loss of all disks, that may be the only copy of the history.
-Requiring three different seats would still refuse a rotation of all operators' keys. A fix needs the signed committee change to name the surviving heights,
-which changes the format and cannot cover earlier recoveries.
 
-**Test.** `qcx`, `cli`: `known_issue_node_without_the_recovery_record_accepts_an_abandoned_backup`,
-`known_issue_recovery_without_a_record_does_not_truncate_a_backup`. `qcx-replica`, `storage`: `recovered_history` covers both regressions.
+**Fix.** That check lacked a remedy, and any record of ordinary rotations. `recoveries.toml` now lists both kinds of change. Three consecutive changes
+that keep their names and ascend by seat, as every recovery's do, need an entry. Without one, a restore and a start refuse a backup, a directory or an archive that
+ends before them, before they copy or import anything. The operator copies the file or appends the entry, so an only copy stays usable.
+
+A directory's epoch is that of its `.committee` file, and an archive that the disk already lists is not checked. So an upgrade stops no node that has run since the changes.
+An unreachable archive is neither checked nor imported. A backup without a manifest now also takes its epoch from its `.committee` file;
+otherwise an entry for a recovery by 0.2.0 would truncate the later backups of that release.
+
+**Cost.** One manual entry if an earlier release rotated three seats in order and an older backup or archive is then used. Earlier builds cannot read a file with `[[rotations]]`.
+
+**Not covered.** Two chains that 0.2.0 has already mixed on one disk stay there, and the audit reports them. The check needs a current `committee.toml`.
+
+**Test.** `qcx`, `cli`: `node_without_the_recovery_record_refuses_an_abandoned_directory_backup_or_archive`, `restore_needs_the_record_of_a_later_recovery`,
+`backup_restores_after_rotations_that_resemble_a_recovery`, `record_does_not_truncate_a_later_backup_without_a_manifest`. `qcx-replica`, `storage`:
+`recovered_history` covers both regressions.

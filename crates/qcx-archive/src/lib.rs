@@ -12,5 +12,7 @@ mod read_cache;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
 pub use backup::{Backup, CopySummary, Recoveries, create_backup};
-pub use catalog::{is_archive_imported, move_abandoned_files, replace_markers};
+pub use catalog::{
+    is_archive_imported, list_archived_heights, move_abandoned_files, replace_markers,
+};
 pub use object_directory::{ObjectDirectory, StorageLocation};

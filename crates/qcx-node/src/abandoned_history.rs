@@ -2,9 +2,11 @@
 //!
 //! The list of recoveries is outside the data directory, because it must outlive a lost disk.
 
+use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, ObjectDirectory, Recoveries};
-use qcx_protocol::{Digest, Epoch, GroupId, Height};
+use qcx_protocol::committee::CommitteeChange;
+use qcx_protocol::{CommitteeChain, Digest, Epoch, GroupId, Height, PublicKey, QUORUM};
 use qcx_replica::history::decode_batch;
 use qcx_storage::names::FileName;
 use qcx_storage::truncation::truncate_history;
@@ -13,13 +15,23 @@ use qcx_storage::{Disk, HistoryStore, MemoryDisk, RecordReader};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RecoveryFile {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     recoveries: Vec<Recovery>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rotations: Vec<Rotation>,
+}
+
+/// A committee change that is not a part of a recovery.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Rotation {
+    signing_key: PublicKey,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,12 +51,12 @@ struct SurvivingHeight {
     height: Height,
 }
 
-fn get_recovery_path(config: &NodeConfig) -> PathBuf {
-    config.genesis_file.with_file_name("recoveries.toml")
+fn get_recovery_path(genesis_path: &Path) -> PathBuf {
+    genesis_path.with_file_name("recoveries.toml")
 }
 
-fn load_recovery_file(config: &NodeConfig) -> Result<RecoveryFile, NodeError> {
-    let path = get_recovery_path(config);
+fn load_recovery_file(genesis_path: &Path) -> Result<RecoveryFile, NodeError> {
+    let path = get_recovery_path(genesis_path);
     Ok(if path.try_exists()? { qcx_config::load_toml(&path)? } else { RecoveryFile::default() })
 }
 
@@ -56,10 +68,103 @@ pub(crate) fn save_recovery(
 ) -> Result<(), NodeError> {
     let surviving_heights =
         heights.iter().map(|(&group, &height)| SurvivingHeight { group, height }).collect();
-    let mut file = load_recovery_file(config)?;
+    let mut file = load_recovery_file(&config.genesis_file)?;
     file.recoveries.retain(|other| (other.cluster_id, other.epoch) != (cluster_id, epoch));
     file.recoveries.push(Recovery { cluster_id, epoch, surviving_heights });
-    Ok(qcx_config::save_toml(&get_recovery_path(config), &file)?)
+    Ok(qcx_config::save_toml(&get_recovery_path(&config.genesis_file), &file)?)
+}
+
+/// Records beside `genesis_path` that the certified `changes` abandon no batch.
+pub fn save_rotations(genesis_path: &Path, changes: &[CommitteeChange]) -> Result<(), NodeError> {
+    let mut file = load_recovery_file(genesis_path)?;
+    for change in changes {
+        let rotation = Rotation { signing_key: change.operator.signing_key };
+        file.rotations.retain(|other| *other != rotation);
+        file.rotations.push(rotation);
+    }
+    Ok(qcx_config::save_toml(&get_recovery_path(genesis_path), &file)?)
+}
+
+impl RecoveryFile {
+    /// A recovery changes the keys, but not the names, of at least `QUORUM` seats in ascending order.
+    /// Returns the first such changes after `epoch` that the file does not list.
+    fn find_unrecorded_changes<'a>(
+        &self,
+        chain: &'a CommitteeChain,
+        epoch: u64,
+    ) -> Option<[&'a CommitteeChange; QUORUM]> {
+        let is_unrecorded = |&&CommitteeChange { epoch, seat, ref operator }: &&CommitteeChange| {
+            let includes_change = |recovery: &Recovery| {
+                recovery.cluster_id == chain.latest().cluster_id
+                    && (epoch..epoch + QUORUM as Epoch).contains(&recovery.epoch)
+            };
+            let previous = chain.get_committee(epoch - 1);
+            previous.is_ok_and(|previous| previous.operators[seat.index()].name == operator.name)
+                && !self.rotations.contains(&Rotation { signing_key: operator.signing_key })
+                && !self.recoveries.iter().any(includes_change)
+        };
+        let windows = chain.changes().windows(QUORUM).skip(epoch as usize);
+        windows.map(|window| std::array::from_fn(|index| &window[index].change)).find(|changes| {
+            changes.is_sorted_by(|first, second| first.seat < second.seat)
+                && changes.iter().all(is_unrecorded)
+        })
+    }
+}
+
+/// Refuses `source`, which ends in `epoch`, if a recovery without a record may have followed it.
+pub(crate) fn check_recoveries_are_recorded(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+    source: &str,
+    epoch: u64,
+) -> Result<(), NodeError> {
+    let (file, chain) =
+        (load_recovery_file(&config.genesis_file)?, identity.committees.get_chain());
+    let Some([first, middle, last]) = file.find_unrecorded_changes(&chain, epoch) else {
+        return Ok(());
+    };
+    let cause = format!(
+        "{source} may hold abandoned batches, because this file does not say whether the key changes of \
+         epochs {} to {} were a disaster recovery. Copy the file from another operator. If none lists them, \
+         append this for ordinary rotations:\n[[rotations]]\nsigning_key = \"{}\"\nFor a recovery of cluster {}, \
+         see \"After a disaster recovery\" in docs/storage.md",
+        first.epoch, last.epoch, middle.operator.signing_key, identity.cluster_id
+    );
+    Err(qcx_config::ConfigError::new_invalid(&get_recovery_path(&config.genesis_file), cause)
+        .into())
+}
+
+/// Applies `check_recoveries_are_recorded` to the local `disk`, and to an `archive` that is new to it.
+pub(crate) fn check_stored_epochs(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+    group: GroupId,
+    disk: &dyn Disk,
+    archive: Option<&ObjectDirectory>,
+) -> Result<(), NodeError> {
+    let check_epoch = |kind, epoch| {
+        check_recoveries_are_recorded(
+            config,
+            identity,
+            &format!("the {kind} of group {group}"),
+            epoch,
+        )
+    };
+    if check_epoch("directory", 0).is_ok() {
+        return Ok(());
+    }
+    let files = FileName::list_files(disk)?;
+    if files.iter().any(|file| !file.is_below(1)) {
+        check_epoch("directory", FileName::find_committee_epoch(&files))?;
+    }
+    if let Some(archive) = archive.filter(|archive| is_import_due(disk, archive)) {
+        let objects = open_archived_files(archive)?;
+        let height = HistoryStore::open_read_only(objects.clone())?.get_last_height();
+        if height > 0 && !qcx_archive::list_archived_heights(disk)?.contains(&height) {
+            check_epoch("archive", read_last_epoch(objects)?)?;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn load_recoveries(
@@ -67,7 +172,7 @@ pub(crate) fn load_recoveries(
     cluster_id: Digest,
     group: GroupId,
 ) -> Result<Recoveries, NodeError> {
-    let recoveries = load_recovery_file(config)?.recoveries.into_iter();
+    let recoveries = load_recovery_file(&config.genesis_file)?.recoveries.into_iter();
     let entries = recoveries.filter(|recovery| recovery.cluster_id == cluster_id).map(|recovery| {
         let surviving = recovery.surviving_heights.iter().find(|entry| entry.group == group);
         (recovery.epoch.into(), surviving.map_or(0, |entry| entry.height).saturating_add(1))
@@ -158,29 +263,34 @@ fn rename_abandoned_file(disk: &dyn Disk, name: &str, epoch: u64) -> io::Result<
     }
 }
 
+fn open_archived_files(archive: &ObjectDirectory) -> io::Result<Arc<dyn Disk>> {
+    Ok(Arc::new(ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?))
+}
+
+/// An unreachable archive is not imported, and does not prevent a start.
+fn is_import_due(disk: &dyn Disk, archive: &ObjectDirectory) -> bool {
+    !qcx_archive::is_archive_imported(disk)
+        && archive.check_responsive().and_then(|()| archive.list_files()).is_ok()
+}
+
 fn discard_abandoned_objects(
     archive: &ObjectDirectory,
     epoch: u64,
     end_height: u64,
 ) -> io::Result<()> {
-    let files = ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?;
-    if read_last_epoch(Arc::new(files))? < epoch {
+    if read_last_epoch(open_archived_files(archive)?)? < epoch {
         qcx_archive::move_abandoned_files(archive, epoch, end_height)?;
     }
     Ok(())
 }
 
-/// An archive that `disk` has not imported may have been unmounted during `recoveries`. An
-/// unreachable one is not imported, and does not prevent a start.
+/// An archive that `disk` has not imported may have been unmounted during `recoveries`.
 pub(crate) fn prepare_archive_import(
     disk: &dyn Disk,
     archive: &ObjectDirectory,
     recoveries: &Recoveries,
 ) -> io::Result<()> {
-    if recoveries.is_empty()
-        || qcx_archive::is_archive_imported(disk)
-        || archive.check_responsive().and_then(|()| archive.list_files()).is_err()
-    {
+    if recoveries.is_empty() || !is_import_due(disk, archive) {
         return Ok(());
     }
     recoveries

@@ -1,7 +1,8 @@
 //! Backs up and restores all groups of a node.
 
 use crate::abandoned_history::{
-    check_segments_agree, discard_abandoned_files, load_recoveries, read_chain_epoch,
+    check_recoveries_are_recorded, check_segments_agree, check_stored_epochs,
+    discard_abandoned_files, load_recoveries, read_chain_epoch,
 };
 use crate::data_directory::{
     OWNER_FILE, RESTORE_MARKER, check_group_directory, claim_directory, lock_data_directory,
@@ -17,7 +18,7 @@ use qcx_replica::disaster_recovery::clear_saved_voting_state;
 use qcx_replica::wal_writer::WalRecord;
 use qcx_storage::names::FileName;
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
-use qcx_storage::{DirectoryDisk, Disk, WriteAheadLog};
+use qcx_storage::{DirectoryDisk, Disk, MemoryDisk, WriteAheadLog};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -97,6 +98,8 @@ pub fn restore_backup(
         let backup = Backup::open(open_objects(location, &identity, group)?)
             .map_err(describe_failure(group))?
             .ok_or_else(|| NodeError::MissingBackup { location: location.clone(), group })?;
+        let source = format!("the backup of group {group}");
+        check_recoveries_are_recorded(config, &identity, &source, backup.get_committee_epoch())?;
         backups.insert(group, backup);
     }
     let _lock = lock_data_directory(config, &identity)?;
@@ -116,6 +119,7 @@ pub fn restore_backup(
         list_replica_files(&**disk)?.iter().try_for_each(|name| disk.remove_file(name))?;
         let recoveries = load_recoveries(config, identity.cluster_id, group)?;
         let archive = open_archive(config, &identity, group)?;
+        check_stored_epochs(config, &identity, group, &MemoryDisk::new(), archive.as_ref())?;
         let restore_group = || {
             let archive = archive.as_ref();
             discard_abandoned_files(disk, archive, &recoveries)?;

@@ -1,7 +1,8 @@
 //! The data directory: a lock, an owner file, and one subdirectory per group.
 
 use crate::abandoned_history::{
-    check_log_is_current, discard_abandoned_files, load_recoveries, prepare_archive_import,
+    check_log_is_current, check_stored_epochs, discard_abandoned_files, load_recoveries,
+    prepare_archive_import,
 };
 use crate::identity::NodeIdentity;
 use crate::monitoring::metrics::Metrics;
@@ -282,6 +283,7 @@ fn open_replica(
     claim_directory(&directory, identity)?;
     let objects = open_archive(config, identity, group)?;
     let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+    check_stored_epochs(config, identity, group, &*disk, objects.as_ref())?;
     check_log_is_current(&disk, group, &recoveries)?;
     discard_abandoned_files(&disk, objects.as_ref(), &recoveries)?;
     let lost_peer = take_lost_peer(&directory, &*disk)?;

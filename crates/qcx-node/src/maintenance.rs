@@ -1,5 +1,6 @@
 //! Backup, restore, recovery and read-only access to a node's data directory.
 
+pub use crate::abandoned_history::save_rotations;
 pub use crate::backup::{create_backup, restore_backup};
 
 use crate::abandoned_history::{
@@ -117,6 +118,11 @@ impl StoppedNode {
     ) -> Result<qcx_archive::Recoveries, NodeError> {
         let recoveries = load_recoveries(config, self.identity.cluster_id, group)?;
         Ok(list_pending_recoveries(&*self.stores[&group].0, &recoveries)?)
+    }
+
+    /// Returns the first epoch of each recovery of `recoveries.toml`, in ascending order.
+    pub fn list_recovery_epochs(&self, config: &NodeConfig) -> Result<Vec<u64>, NodeError> {
+        Ok(load_recoveries(config, self.identity.cluster_id, GroupId(0))?.into_keys().collect())
     }
 
     /// Records the disaster recovery that begins `epoch`, and takes everything above

@@ -92,6 +92,15 @@ impl FileName {
         segments.filter_map(Self::get_heights).cloned().collect()
     }
 
+    /// Returns the epoch of the latest committee file among `files`, or 0.
+    pub fn find_committee_epoch(files: &[Self]) -> u64 {
+        let epochs = files.iter().filter_map(|file| match file {
+            Self::CommitteeChain { epoch } => Some(*epoch),
+            _ => None,
+        });
+        epochs.max().unwrap_or(0)
+    }
+
     /// Whether the name shows that the file holds nothing from `end_height` on.
     pub fn is_below(&self, end_height: u64) -> bool {
         match self {

@@ -40,6 +40,12 @@ impl Backup {
             .is_none_or(|manifest| manifest.subdirectory != self.location.subdirectory)
     }
 
+    /// Returns the latest epoch that the backup's replica knew.
+    pub fn get_committee_epoch(&self) -> u64 {
+        let files = self.list_files().into_iter().filter_map(|(name, _)| FileName::parse(name));
+        FileName::find_committee_epoch(&Vec::from_iter(files))
+    }
+
     /// Returns each file's name and hash.
     fn list_files(&self) -> Vec<(&String, Option<&String>)> {
         match &self.manifest {
@@ -63,7 +69,8 @@ impl Backup {
         recoveries: &Recoveries,
         end_height: Option<u64>,
     ) -> io::Result<CopySummary> {
-        let epoch = self.manifest.as_ref().map_or(0, |manifest| manifest.epoch);
+        let epoch =
+            self.manifest.as_ref().map_or(self.get_committee_epoch(), |manifest| manifest.epoch);
         let limits = end_height.into_iter().chain(find_abandoned_height(recoveries, epoch));
         let mut restore = Restore {
             disk,

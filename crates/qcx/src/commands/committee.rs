@@ -231,7 +231,8 @@ fn submit_change(
     }
     let (report, Proposal { change, signatures, .. }) = (proposal.describe(&chain)?, proposal);
     let (epoch, path) = (change.epoch, context.get_committee_path());
-    chain.apply_changes(&[CertifiedCommitteeChange { change, signatures }])?;
+    chain.apply_changes(&[CertifiedCommitteeChange { change: change.clone(), signatures }])?;
+    qcx_node::maintenance::save_rotations(&path.with_file_name("genesis.toml"), &[change])?;
     qcx_config::save_committees(&path, &chain)?;
     let saved = format!("Saved {}", path.display());
     for address in status_addresses {

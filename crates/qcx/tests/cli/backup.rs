@@ -178,7 +178,7 @@ fn restore_refuses_a_backup_of_an_earlier_release_with_two_chains() {
         cluster.stop().unwrap();
         for entry in cluster.nodes[0].data_directory().join("group-0").read_dir().unwrap() {
             let path = entry.unwrap().path();
-            if path.extension().is_some_and(|extension| extension == "history") {
+            if path.extension().is_some_and(|name| name == "history" || name == "committee") {
                 std::fs::copy(&path, mixed.join(path.file_name().unwrap())).unwrap();
             }
         }
@@ -238,8 +238,7 @@ fn archive_that_is_mounted_after_a_recovery_adds_no_abandoned_batch() {
 }
 
 #[test]
-#[should_panic(expected = "node 0 accepted the abandoned chain")]
-fn known_issue_node_without_the_recovery_record_accepts_an_abandoned_backup() {
+fn node_without_the_recovery_record_refuses_an_abandoned_directory_backup_or_archive() {
     let (workspace, mut cluster) = start_cluster();
     let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
     archive_first_segments(&workspace, &mut cluster);
@@ -253,25 +252,109 @@ fn known_issue_node_without_the_recovery_record_accepts_an_abandoned_backup() {
         assert!(command.arg("-a").args([source, destination]).status().unwrap().success());
     };
     copy_directory(&archive, &old_archive);
+    let (directory, old_directory) = (cluster.nodes[0].data_directory(), workspace.get_path("old"));
+    copy_directory(&directory, &old_directory);
     abandon_chain(&workspace, &mut cluster, lost_height);
     cluster.start().unwrap();
     while workspace.run_command("deposit 1 BTC -a 1")["height"].as_u64() < old_height {}
     place_orders(&workspace, 101..120, false);
 
+    // Nodes that hold the current chain need no record, as in an upgrade from 0.2.0.
+    cluster.stop().unwrap();
+    let record = workspace.read_file("qcx-local/recoveries.toml");
     std::fs::remove_file(workspace.get_path("qcx-local/recoveries.toml")).unwrap();
+    cluster.start().unwrap();
+
     cluster.nodes[0].wipe().unwrap();
     let setting = format!("archive.location = {old_archive:?}");
     cluster.nodes[0].override_config(&setting.parse().unwrap()).unwrap();
+    let format_cause = |source| format!("the {source} of group 0 may hold abandoned batches");
+    workspace.assert_error(
+        &format_command(&cluster, "restore backups"),
+        1,
+        &format_cause("backup"),
+    );
+    let node = &mut cluster.nodes[0];
+    std::fs::rename(&old_directory, &directory).unwrap();
+    for source in ["directory", "archive"] {
+        node.start().unwrap();
+        let error = node.wait_until_ready(TIMEOUT).unwrap_err().to_string();
+        assert!(error.contains(&format_cause(source)), "{error}");
+        node.wipe().unwrap();
+    }
+
+    workspace.write_file("qcx-local/recoveries.toml", record);
     run_on_nodes(&workspace, &cluster.nodes[..1], "restore backups");
-    cluster.nodes[0].start().unwrap();
-    let result = cluster.nodes[0].wait_until_ready(TIMEOUT);
-    let is_refused = result.as_ref().is_err_and(|error| error.to_string().contains("abandoned"));
-    assert!(is_refused, "node 0 accepted the abandoned chain: {result:?}");
+    cluster.start().unwrap();
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
+}
+
+/// Writes the entry of docs/storage.md for a first recovery by all four operators.
+fn write_recovery_record(workspace: &Workspace, cluster: &Cluster, height: u64) {
+    let record = format!(
+        "[[recoveries]]\ncluster_id = \"{}\"\nepoch = 4\nsurviving_heights = [{{ group = 0, height = {height} }}]",
+        cluster.genesis.compute_cluster_id()
+    );
+    workspace.write_file("qcx-local/recoveries.toml", record);
 }
 
 #[test]
-#[should_panic(expected = "the restored history has an abandoned batch")]
-fn known_issue_recovery_without_a_record_does_not_truncate_a_backup() {
+fn record_does_not_truncate_a_later_backup_without_a_manifest() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    let height = recover_venue(&workspace, &cluster.nodes)["groups"][0]["surviving_height"].take();
+    write_recovery_record(&workspace, &cluster, height.as_u64().unwrap());
+    cluster.start().unwrap();
+    place_orders(&workspace, 1..4, false);
+    cluster.stop().unwrap();
+    let read_height = |cluster: &Cluster| {
+        run_on_nodes(&workspace, &cluster.nodes[..1], "audit")["groups"][0]["height"].take()
+    };
+    let (expected, cluster_id) = (read_height(&cluster), cluster.genesis.compute_cluster_id());
+    let backup = workspace.get_path(&format!("backups/{cluster_id}/operator-0/group-0"));
+    std::fs::create_dir_all(&backup).unwrap();
+    std::fs::rename(cluster.nodes[0].data_directory().join("group-0"), backup).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..1], "restore backups");
+    assert_eq!(read_height(&cluster), expected);
+}
+
+#[test]
+fn backup_restores_after_rotations_that_resemble_a_recovery() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    let nodes = &mut cluster.nodes[3..];
+    run_on_nodes(&workspace, nodes, "backup backups");
+    let get_key_path = |seat| format!("qcx-local/keys/operator-{seat}-signing.key");
+    for (seat, operator) in cluster.genesis.operators[..3].iter().enumerate() {
+        let name = &operator.name;
+        workspace.run_command(&format!("operator --name {name} --node localhost:1 -o {name}"));
+        workspace.run_command(&format!(
+            "committee propose {name}.json --seat {seat} --operator {name}/operator.toml"
+        ));
+        for path in (0..3).map(get_key_path) {
+            workspace.run_command(&format!("committee sign {name}.json --key {path}"));
+        }
+        workspace.run_command(&format!("committee submit {name}.json"));
+        let new_path = workspace.get_path(&format!("{name}/signing.key"));
+        std::fs::rename(new_path, workspace.get_path(&get_key_path(seat))).unwrap();
+    }
+    nodes[0].wipe().unwrap();
+    run_on_nodes(&workspace, nodes, "restore backups");
+
+    // Earlier releases recorded no rotation.
+    nodes[0].wipe().unwrap();
+    std::fs::remove_file(workspace.get_path("qcx-local/recoveries.toml")).unwrap();
+    let command = format!("restore backups --config {}", nodes[0].config_path().display());
+    let message = workspace.create_command(&command).output().unwrap().stderr;
+    let entry = Vec::from_iter(str::from_utf8(&message).unwrap().lines().skip(1).take(2));
+    assert_eq!(entry[0], "[[rotations]]");
+    workspace.write_file("qcx-local/recoveries.toml", entry.join("\n"));
+    workspace.run_command(&command);
+}
+
+#[test]
+fn restore_needs_the_record_of_a_later_recovery() {
     let (workspace, mut cluster) = start_cluster();
     let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
     cluster.stop().unwrap();
@@ -281,6 +364,9 @@ fn known_issue_recovery_without_a_record_does_not_truncate_a_backup() {
     run_on_nodes(&workspace, &cluster.nodes, "backup backups");
     abandon_chain(&workspace, &mut cluster, lost_height);
     std::fs::remove_file(workspace.get_path("qcx-local/recoveries.toml")).unwrap();
+    cluster.nodes[0].wipe().unwrap();
+    workspace.assert_error(&format_command(&cluster, "restore backups"), 1, "epochs 1 to 3");
+    write_recovery_record(&workspace, &cluster, lost_height - 1);
     for nodes in cluster.nodes.chunks_mut(1) {
         nodes[0].wipe().unwrap();
         run_on_nodes(&workspace, nodes, "restore backups");

@@ -423,3 +423,46 @@ fn approval_reads_no_old_history_for_a_prepared_dedicated_group() {
     run_step(&workspace, &cluster.nodes, "join plan.json");
     run_step(&workspace, &cluster.nodes, "approve plan.json");
 }
+
+/// The venue of 0.2.0 has rules version 2, under which a moved shard repeats each earlier anchor.
+#[test]
+fn recovery_that_loses_a_late_move_reuses_no_sequence_number() {
+    let fixture = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.2.0");
+    let (workspace, mut cluster) = crate::compatibility::unpack_fixture(&fixture);
+    let run_steps = |cluster: &qcx_cluster::Cluster, plan_index: usize, steps: &[&str]| {
+        for step in steps {
+            let command = format!("disaster-recovery {step} {plan_index}.json");
+            run_on_nodes(&workspace, &cluster.nodes, &command);
+        }
+    };
+    let start_nodes = |cluster: &mut qcx_cluster::Cluster| {
+        cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+        cluster.nodes[..4].iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
+    };
+    let create_sequence =
+        || workspace.run_command("deposit 1 BTC -a 1 --shard 0")["sequence"].as_u64().unwrap();
+    cluster.start().unwrap();
+    crate::shard_move::start_dedicated_nodes(&workspace, &mut cluster);
+    for plan_index in 0..4 {
+        cluster.stop().unwrap();
+        run_steps(&cluster, plan_index, &["join", "approve", "apply"]);
+        start_nodes(&mut cluster);
+        create_sequence();
+    }
+    run_on_nodes(&workspace, &cluster.nodes[..4], "backup backups");
+    workspace.run_command("admin move-shard 0");
+    cluster.start().unwrap();
+    let lost_sequence = create_sequence();
+
+    cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    run_on_nodes(&workspace, &cluster.nodes[..4], "restore backups");
+    run_steps(&cluster, 4, &["join"]);
+    let config_path = cluster.nodes[0].config_path();
+    let command = format!("disaster-recovery approve 4.json --config {}", config_path.display());
+    assert_eq!(qcx_protocol::compute_recovery_epoch(lost_sequence), 20);
+    workspace.assert_error(&command, 1, "all epochs up to 20");
+    run_steps(&cluster, 4, &["abandon", "abandon"]);
+    run_steps(&cluster, 5, &["join", "approve", "apply"]);
+    start_nodes(&mut cluster);
+    assert!(create_sequence() > lost_sequence + qcx_protocol::RECOVERY_SEQUENCE_STEP);
+}

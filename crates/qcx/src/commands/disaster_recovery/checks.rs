@@ -58,6 +58,27 @@ impl Recovery {
         Ok(())
     }
 
+    /// Before rules version 4, a moved shard skips sequence numbers again at each earlier recovery's
+    /// anchor, and so uses those of later epochs. The new epoch must be above all of them.
+    pub(super) fn check_new_epoch(&self, recovery_epochs: &[u64]) -> Result<()> {
+        let groups = self.plan.list_groups(&self.genesis, &self.topology);
+        if self.genesis.format_version >= 4
+            || groups.iter().all(|group| group.get_dedicated_shard().is_none())
+        {
+            return Ok(());
+        }
+        let previous_epoch = u64::from(self.plan.previous_epoch);
+        let epochs = recovery_epochs.iter().filter(|&&epoch| epoch <= previous_epoch);
+        let used_epoch = epochs.clone().max().unwrap_or(&0) + epochs.count() as u64;
+        let new_epoch = u64::from(self.plan.get_new_epoch());
+        ensure!(
+            new_epoch > used_epoch,
+            "the plan begins epoch {new_epoch}, but a moved shard may have used the sequence numbers of \
+             all epochs up to {used_epoch}. Abandon this plan, which raises the epoch, and start a new one"
+        );
+        Ok(())
+    }
+
     /// Whether `group` is a dedicated one whose shard had not moved at its source group's tip. Two
     /// participants must report that, because one may lie.
     fn awaits_move(&self, group: GroupId, tips: &SurvivingTips) -> bool {

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, ensure};
 use plan::{AnchorSignatures, Participant, Plan, SurvivingTips, create_key_claim};
 use qcx_config::KeyFile;
 use qcx_node::NodeConfig;
-use qcx_node::maintenance::StoppedNode;
+use qcx_node::maintenance::{StoppedNode, save_rotations};
 use qcx_protocol::committee::Operator;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{Committee, CommitteeChain, Genesis, GroupId, OperatorId, QUORUM};
@@ -208,6 +208,7 @@ impl Recovery {
         let chains = self.read_chains(node)?;
         self.check_own_tips(&chains)?;
         self.check_dependencies(&chains)?;
+        self.check_new_epoch(&node.list_recovery_epochs(&self.config)?)?;
         self.export_blocks(&chains)?;
         let new_key = self.load_new_key(node)?.context("this operator has not joined the plan")?;
         let tips = self.select_surviving_tips()?.into_iter();
@@ -282,7 +283,8 @@ impl Recovery {
         let is_abandoned = signature_count >= QUORUM;
         let text = if is_abandoned {
             self.chain.apply_changes(&self.plan.list_signed_changes())?;
-            self.install_keys(|| Ok(()))?;
+            let changes = self.plan.list_changes();
+            self.install_keys(|| Ok(save_rotations(&self.config.genesis_file, &changes)?))?;
             "This node has abandoned the plan. When all have, start a new plan. Start no node before it is applied".to_owned()
         } else {
             format!(

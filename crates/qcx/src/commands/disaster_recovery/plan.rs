@@ -158,6 +158,11 @@ impl Plan {
         let committee = chain.get_committee(self.previous_epoch)?;
         for (&seat, Participant { operator, key_signature, .. }) in &self.participants {
             committee.verify_signature(seat, &create_key_claim(seat, operator), key_signature)?;
+            let expected_name = &committee.operators[seat.index()].name;
+            ensure!(
+                operator.name == *expected_name,
+                "operator {seat} is not named {expected_name:?}"
+            );
         }
         let mut later = chain.changes()[self.previous_epoch as usize..].iter();
         let mut changes = self.list_changes().into_iter();
