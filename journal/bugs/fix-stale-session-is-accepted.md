@@ -11,10 +11,17 @@ recorded in the venue, so it holds on every gateway.
 **Still open.** A accepts the Logon once its MsgSeqNum is high enough. It never asks for a request with a lower number that the client could not
 send to B. That request neither executes nor gets an answer until the client repeats it, as it must after any change of gateway.
 
-**Attempt.** The session was discarded after a Logon whose number was too low, so that only a reset could follow. That failed
-`refused_logon_names_its_cause_and_resets_nothing`: an engine that corrects its number from the Logout could no longer resume. It also misses a client whose
-first number is high enough. A complete fix must record each reset in the venue and read that record at each Logon. It was not built, because no client could
-then log on to cancel while the shard with the record stalls.
+**Attempts.** Each was built and run.
+
+| rule | result |
+| --- | --- |
+| After a Logon whose number is too low, accept only a reset | An engine that corrects its number from the Logout could no longer resume (`refused_logon_names_its_cause_and_resets_nothing`). |
+| The same after two such Logons | With 5 expected, the numbers 3, 4, 5 were refused, which is the case in the test. But 4, 5 and a first number of 5 were still accepted, and a manual correction (2, 2, 5) was locked out. |
+| After two such Logons, accept the next and request all messages again | An order that had got a Reject for its future EffectiveTime was resent, and executed. |
+
+No rule on A alone can be complete. If the client only logs on to B, A receives the same bytes and the same feeds as from a client that never left, whose session must continue.
+B would have to record the reset in the venue before it answers, and A read that record before each Logon. No client could then log on to cancel while that shard stalls,
+and a `read_only` client or a key that cannot write could never reset.
 
 **Cost.** None beyond those of the two fixes.
 

@@ -26,9 +26,7 @@ Records now have their own queue, with 32 in flight ("a backlog of refusals dela
 
 The same test ran a mass cancel under a refused ID, which is now a conflict.
 
-**Open.** A rejection for invalid input, an unknown pair or a missing permission has no record. If the pair is listed or the permission granted before a crossing repetition arrives, that executes.
-A key without the permission cannot write a record at all. For the others, a record would use up the ID at every typing error, and was not built.
-The test is "known issue: a FIX order for an unknown pair stays rejected".
+FIX rejections for invalid input, an unknown pair or a missing permission have [their own entry](fix-rejected-order-executes-on-repeat.md).
 
 **Cost.** Such a refusal takes one more round trip and one event. A FIX client needs a new ClOrdID after it, and the gateway keeps that ID forever.
 If the shard accepts no record, a FIX request stays Pending.

@@ -1,12 +1,15 @@
 /** A FIX order above the rate limit gets a final report. */
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
-import { TIMEOUT_MS, Venue, waitUntil } from "./harness.js";
+import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
-async function assertFinalReports(context, orderCount) {
+/** Returns the venue, the client and a function that counts the final reports. */
+async function sendOrders(context, orderCount) {
   const settings = (config) => config.replace("= 50000", "= 1").replace(`${TIMEOUT_MS}`, "10000");
-  const client = new FixClient(await Venue.start(context, settings));
+  const venue = await Venue.start(context, settings);
+  const client = new FixClient(venue);
   await client.assertLogon("141=Y", "35=A");
   let [partialMessage, finalCount] = ["", 0];
   client.socket.on("data", (data) => {
@@ -16,15 +19,42 @@ async function assertFinalReports(context, orderCount) {
   });
   for (let index = 0; index < orderCount; index++)
     client.sendMessage("D", `11=${index}|55=BTC-USD|54=2|40=2|44=100|38=0.01`);
-  await waitUntil(
-    () => finalCount >= orderCount,
-    () => `${finalCount} final reports`,
-  );
+  return { venue, client, countReports: () => finalCount };
+}
+
+async function assertFinalReports(context, orderCount) {
+  const { client, countReports } = await sendOrders(context, orderCount);
+  for (let count = 500; count <= orderCount; count += 500) {
+    await waitUntil(
+      () => countReports() >= count,
+      () => `${countReports()} final reports`,
+    );
+    client.sendMessage("0", "112=alive");
+  }
 }
 
 test("every FIX order of a burst gets a final report", (context) =>
   assertFinalReports(context, 1500));
 
-test("known issue: every FIX order of a flood gets a final report", { todo: true }, (context) =>
-  assertFinalReports(context, 17_000),
-);
+// The count exceeds the limit on a connection's unanswered requests.
+test("every FIX order of a flood gets a final report", (context) =>
+  assertFinalReports(context, 34_000));
+
+test("the refusals of a FIX flood delay no WebSocket refusal", async (context) => {
+  const orderCount = 16_000;
+  const { venue, client, countReports } = await sendOrders(context, orderCount);
+  let hasHeartbeat = false;
+  client.socket.on("data", (data) => (hasHeartbeat ||= data.includes("112=queued")));
+  client.sendMessage("1", "112=queued");
+  await waitUntil(() => hasHeartbeat || countReports() > 500);
+  const stream = await venue.openStream(SELLER);
+  let index = 0;
+  const placeAsk = () =>
+    stream.callMethod("place_order", createOrder(`ask-${index++}`, "sell", "100", "0.01"));
+  const overload = waitUntil(async () => (await placeAsk()).error);
+  await waitUntil(() => countReports() > 2000);
+  const answer = await stream.callMethod("cancel_order", { client_order_id: "c" }, "client:absent");
+  assertIncludes(answer, { error: { code: "unknown_order" } });
+  assert(countReports() < orderCount / 2, `${countReports()} final reports came first`);
+  assertIncludes(await overload, { code: "overloaded" });
+});

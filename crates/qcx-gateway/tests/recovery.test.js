@@ -17,7 +17,7 @@ function backUpNodes(venue) {
   venue.runCommand("cluster up");
 }
 
-async function recoverVenue(venue) {
+async function recoverVenue(venue, restoreGatewayFiles = () => {}) {
   await venue.gateway.sendSignal("SIGKILL");
   venue.runCommand("cluster down");
   for (const directory of [...NODES, "gateway"])
@@ -26,8 +26,36 @@ async function recoverVenue(venue) {
   for (const step of ["join", "approve", "apply"])
     runOnNodes(venue, `disaster-recovery ${step} plan.json`);
   venue.runCommand("cluster up");
+  restoreGatewayFiles();
   await venue.startGateway();
 }
+
+test("stored trades and candles that a disaster recovery lost are not served", async (context) => {
+  const venue = await Venue.start(context);
+  const executeTrade = (price) => {
+    venue.runCommand(`order sell 1 BTC-USD --price ${price} -a ${SELLER}`);
+    venue.runCommand(`order buy 1 BTC-USD --price ${price} -a ${BUYER}`);
+  };
+  const readMarket = (target) => venue.sendRequest(BUYER, "GET", `markets/BTC-USD/${target}`);
+  await venue.gateway.sendSignal("SIGKILL");
+  backUpNodes(venue);
+  executeTrade(100);
+  const directory = venue.getPath("gateway/data/trades");
+  const filePath = `${directory}/shard-0`;
+  fs.rmSync(directory, { recursive: true });
+  await venue.startGateway();
+  assertIncludes(await readMarket("trades"), { trades: [{ price: "100" }] });
+  // A file without a trade has about 45 bytes.
+  await waitUntil(() => fs.statSync(filePath, { throwIfNoEntry: false })?.size > 64);
+  const content = fs.readFileSync(filePath);
+  await recoverVenue(venue, () => {
+    executeTrade(90);
+    fs.mkdirSync(directory, { recursive: true });
+    fs.writeFileSync(filePath, content);
+  });
+  assertIncludes(await readMarket("trades"), { trades: [{ price: "90" }] });
+  assertIncludes(await readMarket("candles?interval_seconds=1"), { candles: [{ high: "90" }] });
+});
 
 test("a disaster recovery reuses no ExecID, receipt ID or stream cursor", async (context) => {
   const venue = await Venue.start(context);

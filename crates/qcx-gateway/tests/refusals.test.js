@@ -321,19 +321,6 @@ test("an order that FIX reports as Expired executes on no gateway", async (conte
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
 });
 
-test(
-  "known issue: a FIX order for an unknown pair stays rejected",
-  { todo: true },
-  async (context) => {
-    const venue = await Venue.start(context);
-    const [client, order] = [new FixClient(venue), "11=ask|55=BTC-ETH|54=2|40=2|44=100|38=1"];
-    await client.assertLogon("141=Y", "35=A");
-    await client.assertExchange("D", order, "150=8");
-    venue.runCommand("admin list-pair BTC ETH --shard 0 --tick-size 0.01 --lot-size 0.01");
-    await client.assertExchange("D", order, "150=8");
-  },
-);
-
 test("a backlog of refusals delays no claim", async (context) => {
   const venue = await Venue.start(context, applySettings({ request_timeout_ms: 20_000 }));
   venue.runCommand(`deposit 10 SOL -a ${SELLER}`);

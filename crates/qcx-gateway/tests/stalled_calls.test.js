@@ -94,38 +94,34 @@ test("a mass cancel that timed out gets a final answer", async (context) => {
   await client.assertExchange("q", "11=second|530=7", "35=r|531=7|533=0");
 });
 
-test(
-  "known issue: a mass cancel gets a final answer if a stall begins after its last part",
-  { todo: true },
-  async (context) => {
-    // With one pair, the gateway sends all parts before it needs a reply.
-    const markets = "pair,base,quote,tick_size,lot_size,shard\nBTC-USD,BTC,USD,1,1,0\n";
-    const direct = await Venue.start(context, undefined, markets);
-    const venue = await addProxiedGateway(context, direct, (config) =>
-      config.replace(`${TIMEOUT_MS}`, "8000"),
-    );
-    await waitUntil(async () => (await venue.placeOrder("ask", "sell", "100", "1")).order);
-    const streams = [await direct.openStream(SELLER), await venue.openStream(SELLER)];
-    for (const stream of streams) await stream.callMethod("subscribe", { channel: "account" });
-    const waitForCancellation = (stream) =>
-      waitUntil(() => JSON.stringify(stream.listMessages("account")).includes('"cancelled"'));
-    const client = new FixClient(venue);
-    await client.assertExchange("A", `141=Y|98=0|108=300|554=${client.token}`, "35=A");
-    let received = "";
-    client.socket.on("data", (data) => (received += data));
+test("a mass cancel gets a final answer if a stall begins after its last part", async (context) => {
+  // With one pair, the gateway sends all parts before it needs a reply.
+  const markets = "pair,base,quote,tick_size,lot_size,shard\nBTC-USD,BTC,USD,1,1,0\n";
+  const direct = await Venue.start(context, undefined, markets);
+  const venue = await addProxiedGateway(context, direct, (config) =>
+    config.replace(`${TIMEOUT_MS}`, "8000"),
+  );
+  await waitUntil(async () => (await venue.placeOrder("ask", "sell", "100", "1")).order);
+  const streams = [await direct.openStream(SELLER), await venue.openStream(SELLER)];
+  for (const stream of streams) await stream.callMethod("subscribe", { channel: "account" });
+  const waitForCancellation = (stream) =>
+    waitUntil(() => JSON.stringify(stream.listMessages("account")).includes('"cancelled"'));
+  const client = new FixClient(venue);
+  await client.assertExchange("A", `141=Y|98=0|108=300|554=${client.token}`, "35=A");
+  let received = "";
+  client.socket.on("data", (data) => (received += data));
 
-    // The part's result reaches the gateway only after its requests have stalled.
-    venue.proxy.setState("replies-stalled");
-    client.sendMessage("q", "11=all|530=7");
-    await waitForCancellation(streams[0]);
-    venue.proxy.setState("requests-stalled");
-    await waitForCancellation(streams[1]);
-    const [reject] = await client.assertAnswers("35=j|380=4");
-    assert.doesNotMatch(reject[58], /BTC-USD/);
-    venue.proxy.setState("open");
+  // The part's result reaches the gateway only after its requests have stalled.
+  venue.proxy.setState("replies-stalled");
+  client.sendMessage("q", "11=all|530=7");
+  await waitForCancellation(streams[0]);
+  venue.proxy.setState("requests-stalled");
+  await waitForCancellation(streams[1]);
+  const [reject] = await client.assertAnswers("35=j|380=4");
+  assert.doesNotMatch(reject[58], /BTC-USD/);
+  venue.proxy.setState("open");
 
-    await waitUntil(async () => (await venue.placeOrder("later", "sell", "100", "1")).order);
-    await sleep(2000);
-    assert(received.includes("531=7"), "no OrderMassCancelReport followed the stall");
-  },
-);
+  await waitUntil(async () => (await venue.placeOrder("later", "sell", "100", "1")).order);
+  await waitUntil(() => received.includes("531=7"));
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:later"), { status: "open" });
+});

@@ -8,6 +8,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
+import { FixClient } from "./fix_client.js";
 import { BUYER, EXECUTABLE, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 import { Initiator, setSessionStartTime } from "./initiator.js";
 
@@ -131,6 +132,16 @@ async function prepareImport(context) {
   const exchanges = JSON.parse(fs.readFileSync(`${venue.directory}/exchanges.json`));
   return [venue, exchanges.find(({ request }) => request[2] === "withdrawals")];
 }
+
+test("deleting a cache of release 0.2.0 restores no FIX session of 0.1.0", async (context) => {
+  const [venue] = await prepareImport(context);
+  // Release 0.2.0 leaves the same entries, except for this one.
+  fs.rmSync(venue.getPath("gateway/data/orders.imported"));
+  await venue.startGateway();
+  const [logout] = await new FixClient(venue).assertLogon("34=1000", "35=5");
+  assert.match(logout[58], /log on with ResetSeqNumFlag/);
+  await assertOriginalOutcomes(venue);
+});
 
 test("imported IDs are kept while their feed is unreadable", async (context) => {
   const [venue, { request, response }] = await prepareImport(context);

@@ -6,7 +6,7 @@ use super::feed_reader::FeedReader;
 use super::trades::{MAX_TRADE_COUNT, PairView, Trade, TradeHistory};
 use parking_lot::Mutex;
 use qcx_client::{ClientError, Pair};
-use qcx_protocol::ShardId;
+use qcx_protocol::{ShardId, compute_recovery_epoch};
 use std::io::ErrorKind;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -62,7 +62,8 @@ impl ShardHistory {
         };
         let first_index = depth.value.feed_index + 1;
         *self.trades.lock() = TradeHistory::new(first_index, depth.time);
-        tokio::spawn(self.clone().maintain_history(first_index));
+        let recovery_epoch = compute_recovery_epoch(depth.sequence);
+        tokio::spawn(self.clone().maintain_history(first_index, recovery_epoch));
         let mut feed = self.reader.live_sdk.subscribe_market(pair.shard, first_index);
         loop {
             self.feed_index.send_replace(Some(feed.next_index() - 1));
@@ -72,9 +73,13 @@ impl ShardHistory {
         }
     }
 
-    async fn maintain_history(self: Arc<Self>, first_live_index: u64) -> Result<(), JoinError> {
+    async fn maintain_history(
+        self: Arc<Self>,
+        first_live_index: u64,
+        recovery_epoch: u64,
+    ) -> Result<(), JoinError> {
         let (reader, shard) = (self.reader.clone(), self.shard);
-        match spawn_blocking(move || reader.files.load_history(shard)).await? {
+        match spawn_blocking(move || reader.files.load_history(shard, recovery_epoch)).await? {
             Ok(stored) if stored.indexes.end <= first_live_index => {
                 self.read_earlier_updates(stored.indexes.end).await;
                 self.trades.lock().prepend_range(stored);
@@ -91,17 +96,21 @@ impl ShardHistory {
                 .await;
             self.is_backfilled.send_replace(true);
         };
-        tokio::join!(self.save_changes(), backfill).0
+        tokio::join!(self.save_changes(recovery_epoch), backfill).0
     }
 
-    async fn save_changes(&self) -> Result<(), JoinError> {
+    async fn save_changes(&self, recovery_epoch: u64) -> Result<(), JoinError> {
         let (mut backfill, mut saved_indexes) = (self.is_backfilled.subscribe(), None);
         loop {
             if saved_indexes.as_ref() != Some(&self.trades.lock().indexes) {
                 let (reader, shard, trades) =
                     (self.reader.clone(), self.shard, self.trades.lock().clone());
-                let save =
-                    move || reader.files.save_history(shard, &trades).map(|()| trades.indexes);
+                let save = move || {
+                    reader
+                        .files
+                        .save_history(shard, recovery_epoch, &trades)
+                        .map(|()| trades.indexes)
+                };
                 match spawn_blocking(save).await? {
                     Ok(indexes) => saved_indexes = Some(indexes),
                     Err(error) => tracing::warn!(%shard, %error, "cannot store trades and candles"),

@@ -29,8 +29,13 @@ impl HistoryFiles {
         CHECKSUM_DOMAIN.hash_value(&(self.cluster_id, shard, CHECKSUM_DOMAIN.hash_bytes(content))).0
     }
 
-    pub fn save_history(&self, shard: ShardId, history: &TradeHistory) -> io::Result<()> {
-        let (path, content) = (self.get_path(shard), codec::encode(history));
+    pub fn save_history(
+        &self,
+        shard: ShardId,
+        recovery_epoch: u64,
+        history: &TradeHistory,
+    ) -> io::Result<()> {
+        let (path, content) = (self.get_path(shard), codec::encode(&(history, recovery_epoch)));
         let temporary_path = path.with_extension("tmp");
         fs::write(
             &temporary_path,
@@ -40,10 +45,18 @@ impl HistoryFiles {
         fs::rename(temporary_path, path)
     }
 
-    pub fn load_history(&self, shard: ShardId) -> io::Result<TradeHistory> {
+    /// A file of release 0.2.0 has no recovery epoch, and counts as current.
+    pub fn load_history(&self, shard: ShardId, recovery_epoch: u64) -> io::Result<TradeHistory> {
         match fs::read(self.get_path(shard))?.split_first_chunk() {
             Some((checksum, content)) if *checksum == self.compute_checksum(shard, content) => {
-                postcard::from_bytes(content).map_err(io::Error::other)
+                let (history, suffix) =
+                    postcard::take_from_bytes(content).map_err(io::Error::other)?;
+                if !suffix.is_empty() && suffix != codec::encode(&recovery_epoch) {
+                    return Err(io::Error::other(
+                        "a disaster recovery may have lost the file's trades",
+                    ));
+                }
+                Ok(history)
             }
             _ => Err(io::Error::other("the file is damaged or belongs to another venue")),
         }
@@ -60,12 +73,22 @@ mod tests {
         let (directory, shard) = (tempfile::tempdir().unwrap(), ShardId(1));
         let [files, foreign_files] =
             [1, 2].map(|byte| HistoryFiles::open(directory.path(), Digest([byte; 32])).unwrap());
-        files.save_history(shard, &TradeHistory::new(7, Timestamp::ZERO)).unwrap();
-        assert_eq!(files.load_history(shard).unwrap().indexes, 7..7);
-        assert!(foreign_files.load_history(shard).is_err());
+        files.save_history(shard, 0, &TradeHistory::new(7, Timestamp::ZERO)).unwrap();
+        assert_eq!(files.load_history(shard, 0).unwrap().indexes, 7..7);
+        assert!(foreign_files.load_history(shard, 0).is_err());
         let mut bytes = fs::read(files.get_path(shard)).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(files.get_path(shard), bytes).unwrap();
-        assert!(files.load_history(shard).is_err());
+        assert!(files.load_history(shard, 0).is_err());
+    }
+
+    #[test]
+    fn file_without_a_recovery_epoch_loads() {
+        let (directory, shard) = (tempfile::tempdir().unwrap(), ShardId(1));
+        let files = HistoryFiles::open(directory.path(), Digest::ZERO).unwrap();
+        let content = codec::encode(&TradeHistory::new(7, Timestamp::ZERO));
+        let bytes = [&files.compute_checksum(shard, &content)[..], &content].concat();
+        fs::write(files.get_path(shard), bytes).unwrap();
+        assert_eq!(files.load_history(shard, 1).unwrap().indexes, 7..7);
     }
 }

@@ -8,6 +8,7 @@ use super::entry::OrderEntry;
 use super::keys::Key;
 use super::label::{Label, create_carrier, is_part_id};
 use super::queue::{Call, PendingRecord};
+use super::refusals::has_final_refusals;
 use super::state::{State, describe_conflict, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
@@ -164,13 +165,20 @@ impl Dispatcher<'_> {
         authorizer: Authorizer,
     ) -> PendingRecord {
         let record = PendingRecord { shard, requested_at: Instant::now(), failure: Arc::default() };
-        self.state.refusal_records.entry(shard).or_default().waiting.push_back(Claim {
-            label,
-            authorizer: Authorizer::Account,
-            fallback_authorizer: authorizer,
-            deadline: record.requested_at + self.entry.timeout,
-            failure: record.failure.clone(),
-        });
+        let waiting = &mut self.state.refusal_records.entry(shard).or_default().waiting;
+        // Only a FIX request gets its final answer however late its record is.
+        let is_fix = |label: &Label| label.source.as_ref().is_some_and(has_final_refusals);
+        let index = waiting.partition_point(|other| is_fix(&label) || !is_fix(&other.label));
+        waiting.insert(
+            index,
+            Claim {
+                label,
+                authorizer: Authorizer::Account,
+                fallback_authorizer: authorizer,
+                deadline: record.requested_at + self.entry.timeout,
+                failure: record.failure.clone(),
+            },
+        );
         record
     }
 

@@ -39,6 +39,10 @@ pub enum Key<'a> {
     Claim(AccountId, &'a str),
     /// `Vec<RefusalRecord>`, by client order ID: the requests that never execute.
     FinalRefusals(AccountId, &'a str),
+    /// Like `FinalRefusals`, but each record covers only its fingerprint.
+    Rejections(AccountId, &'a str),
+    /// Whether the pair was unknown, and the message, by "{client order ID} {client}" and fingerprint.
+    FixRejection(AccountId, &'a str, u64),
     /// `()`: the client order ID is bound, but the home shard's feed has not shown its claim.
     UnreadClaim(AccountId, &'a str),
     /// `HomeShard`.
@@ -114,6 +118,8 @@ impl<'a> Key<'a> {
             Self::Recoveries(account, shard) => (0x05, account, shard, 0, ""),
             Self::ImportedOrder(account, id) => (0x06, account, id.shard, id.number.0, ""),
             Self::UnreadClaim(account, id) => (0x07, account, no_shard, 0, id),
+            Self::FixRejection(account, text, hash) => (0x08, account, no_shard, hash, text),
+            Self::Rejections(account, id) => (0x09, account, no_shard, 0, id),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),

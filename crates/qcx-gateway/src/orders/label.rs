@@ -92,6 +92,16 @@ impl Label {
         Self { source, fingerprint, ..Self::new_claim(client_order_id, ShardId::default()) }
     }
 
+    /// A refusal that covers only identical requests has an empty target.
+    pub fn new_rejection(client_order_id: Arc<str>, source: Source, command: &Command) -> Self {
+        let target_client_order_id = Some("".into());
+        Self { target_client_order_id, ..Self::new_refusal(client_order_id, source, command) }
+    }
+
+    pub fn is_rejection(&self) -> bool {
+        self.target_client_order_id.as_deref() == Some("")
+    }
+
     pub fn get_refused_request(&self) -> Option<(&Source, u64)> {
         self.import.filter(|import| import.feed_index == 0)?;
         self.source.as_ref().zip(self.fingerprint)

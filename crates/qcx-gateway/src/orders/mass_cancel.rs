@@ -20,26 +20,38 @@ use qcx_protocol::{AccountId, PairId, ShardId};
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
+
+/// Has the fingerprint of every mass cancel.
+const END_COMMAND: Command = Command::MassCancelEnd { shard: ShardId(0) };
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Keeps other requests from using a client order ID until the mass cancel has bound it.
 struct IdReservation {
     entry: Arc<OrderEntry>,
     account: AccountId,
     id: Arc<str>,
+    attempt_number: u64,
 }
 
 impl IdReservation {
     fn new(entry: Arc<OrderEntry>, account: AccountId, id: Arc<str>) -> Self {
-        *entry.lock_state(account).mass_cancel_counts.entry(id.clone()).or_default() += 1;
-        Self { entry, account, id }
+        let mut state = entry.lock_state(account);
+        let counts = state.mass_cancel_counts.entry(id.clone()).or_default();
+        *counts = (counts.0 + 1, counts.1 + 1);
+        Self { entry: entry.clone(), account, id, attempt_number: counts.1 }
+    }
+
+    fn has_repetition(&self) -> bool {
+        self.entry.lock_state(self.account).mass_cancel_counts[&self.id].1 > self.attempt_number
     }
 }
 
 impl Drop for IdReservation {
     fn drop(&mut self) {
         match self.entry.lock_state(self.account).mass_cancel_counts.entry(self.id.clone()) {
-            Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
+            Entry::Occupied(mut count) if count.get().0 > 1 => count.get_mut().0 -= 1,
             Entry::Occupied(count) => _ = count.remove(),
             Entry::Vacant(_) => {}
         }
@@ -48,7 +60,7 @@ impl Drop for IdReservation {
 
 impl OrderEntry {
     /// Submits all parts before it returns, so they keep their order among the client's requests.
-    /// `reply` receives the number of cancelled orders. If a part times out, it receives `Unknown`,
+    /// `reply` receives the number of cancelled orders. If a step times out, it receives `Unknown`,
     /// and then the final result unless a repetition has taken over.
     pub fn cancel_all_pairs(
         self: &Arc<Self>,
@@ -64,6 +76,10 @@ impl OrderEntry {
         let reservation = IdReservation::new(self.clone(), principal.account, id.clone());
         // The request counts once against the rate limit, however many pairs the venue has.
         let admission = principal.admit_command(true);
+        let admission = self
+            .lock_state(principal.account)
+            .check_no_fix_rejection(&principal.name, &id, &END_COMMAND)
+            .and(admission);
         let submit_part = |pair: &Pair| {
             let request = Request {
                 client_order_id: Some(derive_part_id(&id, &pair.name)),
@@ -93,7 +109,8 @@ impl OrderEntry {
                 }
                 results.push((pair, result));
             }
-            if !late_results.is_empty() {
+            let mut has_replied = !late_results.is_empty();
+            if has_replied {
                 reply(
                     entry
                         .finish_mass_cancel(&principal, protocol, id.clone(), results.clone())
@@ -104,12 +121,26 @@ impl OrderEntry {
                 let Ok(result) = late_result.await else { return };
                 results[index].1 = result.map(get_count);
             }
-            reply(
-                match entry.complete_expired_parts(principal.account, last_serial, &mut results) {
-                    Ok(()) => entry.finish_mass_cancel(&principal, protocol, id, results).await,
-                    Err(error) => Err(error),
-                },
-            );
+            if let Err(error) =
+                entry.complete_expired_parts(principal.account, last_serial, &mut results)
+            {
+                return reply(Err(error));
+            }
+            while !(has_replied && reservation.has_repetition()) {
+                match entry
+                    .finish_mass_cancel(&principal, protocol, id.clone(), results.clone())
+                    .await
+                {
+                    Err(error) if error.code == ErrorCode::Unavailable => {
+                        if !std::mem::replace(&mut has_replied, true) {
+                            reply(Err(describe_unknown_outcome(error.message)));
+                        }
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                    }
+                    _ if has_replied && reservation.has_repetition() => return,
+                    result => return reply(result),
+                }
+            }
         });
     }
 
@@ -141,6 +172,7 @@ impl OrderEntry {
         names.is_empty().then_some(()).ok_or(ErrorCode::Unknown.with_message(message))
     }
 
+    /// Fails with `Unavailable` if a shard stalls after the parts.
     async fn finish_mass_cancel(
         self: &Arc<Self>,
         principal: &Arc<Principal>,
@@ -175,14 +207,23 @@ impl OrderEntry {
             }
             has_executed = true;
         }
+        let reject = |error: ApiError| {
+            self.lock_state(principal.account).save_fix_rejection(
+                &principal.name,
+                &id,
+                &END_COMMAND,
+                &error,
+            );
+            Err(error)
+        };
         if !has_executed
             && let Some(refusal) = refusal.take_if(|error| !is_transient_refusal(error.code))
         {
-            return Err(refusal);
+            return reject(refusal);
         }
         // A refusal would deny the parts that have executed, or that a repetition executes.
         let describe_incomplete = |error: ApiError| match error.code {
-            ErrorCode::Expired => error,
+            ErrorCode::Expired | ErrorCode::Unavailable | ErrorCode::Unknown => error,
             _ => describe_unknown_outcome(error.message),
         };
         refusal.map_or(Ok(()), Err).map_err(describe_incomplete)?;
@@ -193,13 +234,20 @@ impl OrderEntry {
         }
         let home = self.lock_state(principal.account).home;
         let Some(HomeShard { shard, .. }) = home.filter(|_| has_executed) else {
-            return missing_registration.map_or(Ok(0), Err);
+            return missing_registration.map_or(Ok(0), reject);
         };
-        let request =
-            Request { client_order_id: Some(id), command: Command::MassCancelEnd { shard } };
+        let request = Request {
+            client_order_id: Some(id.clone()),
+            command: Command::MassCancelEnd { shard },
+        };
         let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
-        let end = self.execute_request(principal, protocol, request, options);
-        end.await.map_err(describe_incomplete)?;
+        let deadline = Instant::now() + self.timeout;
+        if let Err(mut error) = self.execute_request(principal, protocol, request, options).await {
+            if Instant::now() >= deadline || error.message == describe_timeout().message {
+                error = ErrorCode::Unavailable.with_message("the home shard has not answered");
+            }
+            return Err(describe_incomplete(error));
+        }
         // A pair's part executes once, so it never reaches the listing after a tick change.
         let is_relisted = |order: &OrderState| delisted_names.contains(&*order.pair);
         if let Some(order) = self.list_open_orders(principal.account, None, 1, is_relisted).pop() {
@@ -221,7 +269,7 @@ impl OrderEntry {
             |order: &OrderState| !pairs.contains(&(order.order_id.shard, order.pair_id));
         self.list_open_orders(account, None, 1, is_omitted).first().map_or(Ok(()), |order| {
             let message = format!("{}: the gateway had not read the pair's listing", order.pair);
-            Err(ErrorCode::Unavailable.with_message(message))
+            Err(describe_unknown_outcome(message))
         })
     }
 }

@@ -20,6 +20,8 @@ use std::sync::Arc;
 const DATABASE_NAME: &str = "orders";
 /// This file exists once a cache has continued the store's FIX sessions.
 const IMPORT_MARKER_NAME: &str = "orders.imported";
+/// Release 0.2.0 has no marker, but creates this directory after its import. 0.1.0 never does.
+const TRADES_DIRECTORY_NAME: &str = "trades";
 const MAX_BATCH_BYTES: usize = 16 << 20;
 /// The first bytes of the keys of FIX sessions, whose format is unchanged.
 const FIX_KEY_TAGS: [u8; 4] = [0x18, 0x19, 0x1a, 0x21];
@@ -89,7 +91,8 @@ fn import_store(
 ) -> Result<(), StoreError> {
     let database = Database::open_existing(path, (1, cluster_id))?;
     let mut store = Store::new(cache, AccountId::default());
-    let is_rebuild = path.with_file_name(IMPORT_MARKER_NAME).try_exists()?;
+    let is_rebuild = path.with_file_name(IMPORT_MARKER_NAME).try_exists()?
+        || path.with_file_name(TRADES_DIRECTORY_NAME).try_exists()?;
     let import_entry = |store: &mut Store, key: &[u8], value: &[u8]| {
         if is_rebuild && FIX_KEY_TAGS.contains(&key[0]) {
             Ok(())

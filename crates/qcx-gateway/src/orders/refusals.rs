@@ -4,12 +4,15 @@
 //! If the cause need not apply to another attempt, the refusal is first recorded in the request's
 //! shard, as a tag with the same ID. The shard then skips the events that were built without that
 //! record, and a gateway that has read it sends none for the attempts that it covers.
+//!
+//! A FIX rejection covers only identical requests, so a corrected one may have the same ID. It is
+//! also kept in the store, because one for a missing permission can have no record.
 
 use super::command::{Command, Source};
 use super::dispatch::Dispatcher;
 use super::keys::Key;
 use super::label::Label;
-use super::queue::{Call, RefusedCall};
+use super::queue::{Call, Queues, RefusedCall};
 use super::report::Completion;
 use super::state::{State, describe_unknown_outcome};
 use super::submission::MAX_PENDING_COUNT;
@@ -24,7 +27,7 @@ use std::time::Instant;
 
 /// Far below a connection's limit on unanswered calls, so that its cancellations are still read.
 const MAX_OVERLOADED_COUNT: usize = 1024;
-/// A FIX request beyond the limit gets no final report, so this is half of its connection's limit.
+/// Further refusals do not wait for their deadlines, because their connection soon stops being read.
 const MAX_FIX_OVERLOADED_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,7 +37,7 @@ pub struct RefusalRecord {
 }
 
 /// A FIX report names an ID and not an attempt, so its refusal covers every later use of that ID.
-fn has_final_refusals(source: &Source) -> bool {
+pub fn has_final_refusals(source: &Source) -> bool {
     source.protocol == Protocol::Fix
 }
 
@@ -44,17 +47,76 @@ pub fn is_transient_refusal(code: ErrorCode) -> bool {
     matches!(code, Overloaded | NotExecuted | UnknownOrder | Unauthenticated)
 }
 
+/// Whether the cause lasts until a listing, a registration or a permission changes. A target's
+/// pair, side and tick size never change.
+fn is_rejection(command: &Command, code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::UnknownPair | ErrorCode::Forbidden)
+        || (code == ErrorCode::InvalidRequest && command.get_target().is_none())
+}
+
+/// Whether the call's result is not reported itself, but as part of a mass cancel's.
+fn is_mass_cancel_step(call: &Call) -> bool {
+    matches!(call.request.command, Command::MassCancelPart { .. } | Command::MassCancelEnd { .. })
+}
+
+/// Whether the call counts towards its FIX connection's limit on unanswered requests.
+fn is_fix_request(call: &Call) -> bool {
+    has_final_refusals(&call.source) && !is_mass_cancel_step(call)
+}
+
 impl State {
+    /// Makes `error` the answer to the repetitions of a FIX request, if it is a rejection.
+    pub fn save_fix_rejection(
+        &mut self,
+        client: &str,
+        id: &str,
+        command: &Command,
+        error: &ApiError,
+    ) {
+        if is_rejection(command, error.code)
+            && self.check_no_fix_rejection(client, id, command).is_ok()
+        {
+            let key = Key::FixRejection(
+                self.account,
+                &format!("{id} {client}"),
+                command.compute_fingerprint(),
+            );
+            self.store.insert(key, &(error.code == ErrorCode::UnknownPair, &error.message));
+        }
+    }
+
+    pub fn check_no_fix_rejection(
+        &mut self,
+        client: &str,
+        id: &str,
+        command: &Command,
+    ) -> ApiResult<()> {
+        let key = Key::FixRejection(
+            self.account,
+            &format!("{id} {client}"),
+            command.compute_fingerprint(),
+        );
+        let value: Option<(bool, String)> = self.store.get(key)?;
+        let Some((is_unknown_pair, cause)) = value else { return Ok(()) };
+        let code = if is_unknown_pair { ErrorCode::UnknownPair } else { ErrorCode::InvalidRequest };
+        Err(code
+            .with_message(format!("use a new ClOrdID, because the request was rejected: {cause}")))
+    }
+
     pub fn apply_refusal(
         &mut self,
-        id: &Arc<str>,
+        label: &Label,
         source: &Source,
         record: RefusalRecord,
     ) -> Result<(), StoreError> {
+        let id = &label.client_order_id;
         if has_final_refusals(source) {
-            let mut records = self.list_final_refusals(id)?;
+            let create_key =
+                if label.is_rejection() { Key::Rejections } else { Key::FinalRefusals };
+            let key = create_key(self.account, id);
+            let mut records: Vec<_> = self.store.get(key)?.unwrap_or_default();
             records.push(record);
-            self.store.insert(Key::FinalRefusals(self.account, id), &records);
+            self.store.insert(key, &records);
         } else {
             let records = self.queues.recent_refusals.entry(id.clone()).or_default();
             records.push((Instant::now(), record));
@@ -74,17 +136,22 @@ impl State {
     ) -> Result<Vec<ShardId>, StoreError> {
         let Some(id) = &call.request.client_order_id else { return Ok(Vec::new()) };
         let mut records = self.list_final_refusals(id)?;
+        let rejections: Vec<RefusalRecord> =
+            self.store.get(Key::Rejections(self.account, id))?.unwrap_or_default();
         let recent = self.queues.recent_refusals.get(id).into_iter().flatten();
         let recent = recent.filter(|(time, _)| min_time.is_some_and(|min_time| *time >= min_time));
-        let recent = recent.map(|(_, record)| record);
+        let others = recent.map(|(_, record)| record).chain(&rejections);
         records.extend(
-            recent.filter(|record| call.request.command.has_fingerprint(record.fingerprint)),
+            others.filter(|record| call.request.command.has_fingerprint(record.fingerprint)),
         );
         Ok(records.iter().map(|record| record.shard).collect())
     }
 
     /// Fails if a recorded refusal covers `call`. Hold the account's lock until its event is built.
     pub fn check_not_refused(&mut self, call: &Call) -> ApiResult<()> {
+        if let Some(id) = call.request.client_order_id.as_ref().filter(|_| is_fix_request(call)) {
+            self.check_no_fix_rejection(&call.source.client, id, &call.request.command)?;
+        }
         if self.list_refusal_shards(call, Some(call.received_at))?.is_empty() {
             return Ok(());
         }
@@ -98,16 +165,18 @@ impl State {
 }
 
 impl Dispatcher<'_> {
-    pub fn refuse_call(&mut self, call: Call, error: ApiError) {
+    pub fn refuse_call(&mut self, mut call: Call, error: ApiError) {
         if call.request.client_order_id.is_none() || error.code == ErrorCode::Unknown {
             return self.finish_call(call, Err(error));
         }
-        let max_count = match (error.code, call.source.protocol) {
-            (ErrorCode::Overloaded, Protocol::Fix) => MAX_FIX_OVERLOADED_COUNT,
-            (ErrorCode::Overloaded, _) => MAX_OVERLOADED_COUNT,
-            _ => MAX_PENDING_COUNT,
-        };
-        if self.state.queues.refused.len() >= max_count {
+        let Queues { refused, fix_refusal_count, .. } = &self.state.queues;
+        let is_overloaded = error.code == ErrorCode::Overloaded;
+        let max_count = if is_overloaded { MAX_OVERLOADED_COUNT } else { MAX_PENDING_COUNT };
+        if is_fix_request(&call) {
+            if is_overloaded && *fix_refusal_count >= MAX_FIX_OVERLOADED_COUNT {
+                call.deadline = call.received_at;
+            }
+        } else if refused.len() - fix_refusal_count >= max_count {
             return self.finish_call(call, Err(describe_unknown_outcome(error.message)));
         }
         self.state.queues.unregister_call(&call);
@@ -115,6 +184,7 @@ impl Dispatcher<'_> {
     }
 
     pub fn confirm_refusals(&mut self) {
+        self.state.queues.fix_refusal_count = 0;
         for refused in std::mem::take(&mut self.state.queues.refused) {
             self.confirm_refusal(refused);
         }
@@ -126,7 +196,10 @@ impl Dispatcher<'_> {
         }
         match self.poll_refusal(&mut refused) {
             Poll::Ready(result) => self.answer_call(refused.call, result),
-            Poll::Pending => self.state.queues.refused.push(refused),
+            Poll::Pending => {
+                self.state.queues.fix_refusal_count += usize::from(is_fix_request(&refused.call));
+                self.state.queues.refused.push(refused);
+            }
         }
     }
 
@@ -150,25 +223,47 @@ impl Dispatcher<'_> {
                 id.map(|id| self.state.find_claim(id)).transpose()?.flatten().unwrap_or(home_shard)
             }
         };
+        let fix_id = id.filter(|_| is_fix_request(call)).cloned();
         // A mass cancel reports such a refusal as unknown, because a repetition completes it.
-        let needs_record = is_transient_refusal(error.code)
-            && !matches!(
-                call.request.command,
-                Command::MassCancelPart { .. } | Command::MassCancelEnd { .. }
-            );
+        let needs_record = is_transient_refusal(error.code) && !is_mass_cancel_step(call);
+        // A `read_only` client must not reserve the IDs of the account's other clients.
+        let attempts_record = needs_record
+            || (fix_id.is_some()
+                && is_rejection(&call.request.command, error.code)
+                && !call.principal.is_read_only);
         if self.entry.sdk.genesis().get_group(shard).is_some() {
             ready!(self.poll_read(ReadTarget::Feed(shard), min_time)).map_err(to_unknown)?;
-            if needs_record && self.entry.is_registered(self.state.account, shard) {
-                ready!(self.poll_record(shard, refused)).map_err(to_unknown)?;
+            if attempts_record && let Some(shard) = self.find_record_shard(shard, &fix_id)? {
+                let result = ready!(self.poll_record(shard, refused));
+                if needs_record {
+                    result.map_err(to_unknown)?;
+                }
             }
         }
+        if let Some(id) = fix_id {
+            let Call { source, request, .. } = &refused.call;
+            self.state.save_fix_rejection(&source.client, &id, &request.command, &refused.error);
+        }
         Poll::Ready(Err(refused.error.clone()))
+    }
+
+    /// If the account is not registered in `shard`, a later attempt there needs a claim first.
+    fn find_record_shard(
+        &mut self,
+        shard: ShardId,
+        fix_id: &Option<Arc<str>>,
+    ) -> Result<Option<ShardId>, StoreError> {
+        if self.entry.is_registered(self.state.account, shard) {
+            return Ok(Some(shard));
+        }
+        let Some(id) = fix_id else { return Ok(None) };
+        Ok(self.state.find_claim(id)?.or(self.state.home.map(|home| home.shard)))
     }
 
     /// Is ready once `shard` has a record that covers the other attempts. The caller has read the
     /// feed since the call arrived, so a record that is applied from now on follows that arrival.
     fn poll_record(&mut self, shard: ShardId, refused: &mut RefusedCall) -> Poll<ApiResult<()>> {
-        let RefusedCall { call, record, .. } = refused;
+        let RefusedCall { call, error, record } = refused;
         let Some(id) = &call.request.client_order_id else { return Poll::Ready(Ok(())) };
         record.take_if(|record| record.shard != shard);
         let is_final = has_final_refusals(&call.source);
@@ -191,7 +286,12 @@ impl Dispatcher<'_> {
             }
             _ => {
                 let command = &call.request.command;
-                let label = Label::new_refusal(id.clone(), call.source.clone(), command);
+                let create_label = if is_rejection(command, error.code) {
+                    Label::new_rejection
+                } else {
+                    Label::new_refusal
+                };
+                let label = create_label(id.clone(), call.source.clone(), command);
                 *record = Some(self.queue_refusal_record(shard, label, command.get_authorizer()));
                 Poll::Pending
             }

@@ -108,8 +108,8 @@ pub struct State {
     pub draft_ids: foldhash::HashMap<Arc<str>, OrderId>,
     /// The bot of each feed's next event, which can be in a later update than its `Record::Bot`.
     pub next_event_bots: BTreeMap<ShardId, u8>,
-    /// The number of mass cancels in progress, by client order ID.
-    pub mass_cancel_counts: foldhash::HashMap<Arc<str>, usize>,
+    /// The number of mass cancels in progress and the latest one's attempt number, by client order ID.
+    pub mass_cancel_counts: foldhash::HashMap<Arc<str>, (usize, u64)>,
     /// Whether each imported request is either bound or can no longer execute.
     pub are_imports_final: bool,
     /// An update was applied partly, so nothing may be committed any more.

@@ -139,7 +139,7 @@ impl Dispatcher<'_> {
             return Err(ErrorCode::Forbidden.with_message(message));
         }
         let (state, Request { client_order_id, command }) = (&*self.state, &call.request);
-        if state.queues.count_calls() > MAX_PENDING_COUNT
+        if state.queues.count_calls() - state.queues.fix_refusal_count > MAX_PENDING_COUNT
             || state.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
         {
             let message =

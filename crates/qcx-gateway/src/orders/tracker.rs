@@ -222,7 +222,7 @@ impl<'a> Tracker<'a> {
         }
         if let Some((source, fingerprint)) = label.get_refused_request() {
             let record = RefusalRecord { shard: self.update.receipt_id.shard, fingerprint };
-            return self.state.apply_refusal(&label.client_order_id, source, record);
+            return self.state.apply_refusal(&label, source, record);
         }
         if let Some(shard) = label.get_claimed_shard() {
             self.state.store.insert(Key::Claim(account, &label.client_order_id), &shard);
