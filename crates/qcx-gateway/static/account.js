@@ -4,7 +4,7 @@ import { createOrderRow } from "./activity.js";
 import { fetchJson, toApiError } from "./api.js";
 import { createButton, createRow, getElement, getTypedElement, setContent } from "./dom.js";
 import { describeOrder, formatDecimal } from "./format.js";
-import { cancelOrders } from "./requests.js";
+import { cancelOrder, cancelOrders } from "./requests.js";
 
 const PAGE_SIZE = 100;
 const MAX_API_PAGE_SIZE = 10_000;
@@ -77,7 +77,7 @@ export class AccountView {
     this.#selectPage([]);
     setContent("escrow-label", `Shard ${shard} escrow`);
     const label = `Cancel all ${pair}`;
-    const onclick = () => cancelOrders(label, "orders", { pair });
+    const onclick = () => cancelOrders(label, pair);
     Object.assign(getElement("cancel-all"), { onclick, disabled: false, textContent: label });
   }
 
@@ -125,8 +125,7 @@ export class AccountView {
     if (this.#cancelledIds.has(order.order_id)) return;
     this.#cancelledIds.add(order.order_id);
     const label = `Cancel: ${describeOrder(order).join(" ")}`;
-    if (!(await cancelOrders(label, `orders/${order.order_id}`)))
-      this.#cancelledIds.delete(order.order_id);
+    if (!(await cancelOrder(label, order.order_id))) this.#cancelledIds.delete(order.order_id);
   }
 
   #areRowsLocked() {

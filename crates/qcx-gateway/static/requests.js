@@ -58,7 +58,7 @@ function showNotice(request, status) {
   const notice = notices.get(request.id) ?? createElement("div", "notice");
   if (!notices.has(request.id)) getElement("notices").append(notice);
   notices.set(request.id, notice);
-  // The retry has the same client_order_id, so the request cannot execute twice.
+  // The retry has the same client_order_id or target, so the request cannot execute twice.
   const retryButton = createButton("Retry", () => executeRequest(request));
   retryButton.hidden = !unresolvedRequests.has(request.id);
   replaceContent(
@@ -141,13 +141,16 @@ async function executeRequest(request) {
     if (error instanceof ApiError) request.unansweredCount--;
     saveRequests();
     const { code, message, receiptId } = toApiError(error);
+    // Without an ID, the venue rejects the retry of a cancellation that has executed.
+    const isOutcome = receiptId && !(isRetry && request.targetId);
     // The account feed may have delivered the outcome already.
-    if (!receiptId && !unresolvedRequests.has(request.id)) return false;
+    if (!isOutcome && !unresolvedRequests.has(request.id)) return false;
     displayedId = request.id;
     if (receiptId) showReceipt(receiptId);
     // The refusal of a retry says nothing about the earlier attempt.
-    const isDisproved = code === "not_executed" && request.unansweredCount === 0;
-    if (code === "unknown" || (isRetry && !receiptId && !isDisproved)) {
+    const isDisproved =
+      code === "not_executed" && !request.targetId && request.unansweredCount === 0;
+    if (code === "unknown" || (isRetry && !isOutcome && !isDisproved)) {
       const cause = code === "unknown" ? "" : ` The retry failed: ${message}.`;
       const status = createSpan("degraded", `Unknown: it may have executed.${cause}`);
       showNotice(request, status);
@@ -168,23 +171,30 @@ export function placeOrder(label, order) {
   return executeRequest({ id, label, method: "POST", path: "orders", body, unansweredCount: 0 });
 }
 
-/** @type {(label: string, path: string, filter?: {pair: string}) => Promise<boolean>} */
-export function cancelOrders(label, path, filter) {
+/** @type {(label: string, pair: string) => Promise<boolean>} */
+export function cancelOrders(label, pair) {
   const id = createRequestId();
-  const query = new URLSearchParams({ ...filter, client_order_id: id });
-  return executeRequest({
-    id,
-    label,
-    method: "DELETE",
-    path: `${path}?${query}`,
-    unansweredCount: 0,
-  });
+  const path = `orders?${new URLSearchParams({ pair, client_order_id: id })}`;
+  return executeRequest({ id, label, method: "DELETE", path, unansweredCount: 0 });
+}
+
+/**
+ * An order is cancelled at most once, so this sends no ID, which would wait for the home shard.
+ * @type {(label: string, targetId: string) => Promise<boolean>}
+ */
+export function cancelOrder(label, targetId) {
+  const [id, path] = [createRequestId(), `orders/${targetId}`];
+  return executeRequest({ id, label, method: "DELETE", path, targetId, unansweredCount: 0 });
 }
 
 /** @param {OrderReport[]} reports The reports of one update of the account feed. */
 export function resolveFromReports(reports) {
   for (const request of unresolvedRequests.values()) {
-    const own = reports.filter((report) => report.request?.client_order_id === request.id);
+    const own = reports.filter((report) =>
+      request.targetId
+        ? report.kind === "cancelled" && report.order?.order_id === request.targetId
+        : report.request?.client_order_id === request.id,
+    );
     const outcome = own.find((report) => report.kind === "cancelled_all") ?? own.at(-1);
     if (outcome) showOutcome(request, outcome);
   }
@@ -195,7 +205,8 @@ export async function refreshUnknownOrders() {
   for (const request of unresolvedRequests.values()) {
     const displayed = notices.get(request.id)?.firstChild;
     if (!displayed) continue;
-    const answer = await fetchJson(`orders/client:${request.id}`).catch(toApiError);
+    const reference = request.targetId ?? `client:${request.id}`;
+    const answer = await fetchJson(`orders/${reference}`).catch(toApiError);
     // A retry or the account feed may have changed the notice during the read.
     if (!displayed.isConnected) continue;
     // An attempt that the gateway has not answered can still be on its way.
@@ -203,7 +214,12 @@ export async function refreshUnknownOrders() {
       request.unansweredCount === 0
         ? createSpan("error", "Not executed: the venue has no such request.")
         : createSpan("degraded", "Unknown: the venue has no such request yet, but it may arrive.");
-    if (!answer.code && request.method === "POST") showOutcome(request, { order: answer });
+    const openStatus = createSpan("degraded", "The order is still open.");
+    if (request.targetId) {
+      if (answer.open_quantity === "0") showOutcome(request, { order: answer });
+      else if (!answer.code && !displayed.lastChild?.isEqualNode(openStatus))
+        showStatus(request, openStatus);
+    } else if (!answer.code && request.method === "POST") showOutcome(request, { order: answer });
     else if (answer.receiptId)
       resolveRequest(request, createSpan("", `Its outcome is in receipt ${answer.receiptId}.`));
     else if (answer.code === "unknown_order" && !displayed.lastChild?.isEqualNode(absence))

@@ -61,6 +61,8 @@ interface TradingRequest {
   method: "POST" | "DELETE";
   path: string;
   body?: object;
+  /** The `order_id` of a cancellation that is sent without `id`. */
+  targetId?: string;
   /** The number of attempts that the gateway has not answered. */
   unansweredCount: number;
 }

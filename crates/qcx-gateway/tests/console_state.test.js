@@ -60,6 +60,26 @@ test("the console's orders and activity", async (context) => {
     assert.equal(requests.length, 1);
   });
 
+  await context.test(
+    "Cancel sends no ID, and shows its target after a lost request",
+    async (context) => {
+      await venue.placeOrder("target", "sell", "300", "1");
+      const { page, waitForText } = await openConsole(context, venue);
+      const urls = [];
+      await page.route("**/v1/orders/*", (route) =>
+        route.request().method() === "DELETE" && urls.push(route.request().url()) === 1
+          ? route.abort()
+          : route.continue(),
+      );
+      await page.click("#open-orders button");
+      await waitUntil(() => urls.length > 0);
+      assert.doesNotMatch(urls[0], /client_order_id/);
+      await waitForText("#notices", "The order is still open");
+      await page.getByRole("button", { name: "Retry" }).click();
+      await waitForText("#notices", /Cancelled.*Final/);
+    },
+  );
+
   await context.test("an update during a click on Next does not lose it", async (context) => {
     await repeatCall(venue, 101, "place_order", (index) =>
       createOrder(`page-${index}`, "sell", "400", "0.01"),
