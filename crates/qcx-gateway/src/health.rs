@@ -75,6 +75,8 @@ pub struct Probe {
     health: ShardHealth,
     /// `None` unless the last probe has succeeded.
     pub listings: Option<Vec<ListedMarket>>,
+    /// Whether any probe has succeeded. `None` until the first one has ended.
+    has_succeeded: Option<bool>,
 }
 
 pub struct HealthMonitor {
@@ -91,7 +93,9 @@ impl HealthMonitor {
         let monitor = Arc::new(Self {
             sdk: sdk.with_timeout(PROBE_TIMEOUT),
             probes: shards
-                .map(|health| watch::Sender::new(Probe { health, listings: None }))
+                .map(|health| {
+                    watch::Sender::new(Probe { health, listings: None, has_succeeded: None })
+                })
                 .collect(),
             unavailable_shards: Default::default(),
         });
@@ -105,6 +109,24 @@ impl HealthMonitor {
         &self.probes[usize::from(shard.0)]
     }
 
+    /// Returns whether the directory has had the shard's listings, once its first probe has ended.
+    pub async fn wait_for_listings(&self, shard: ShardId) -> bool {
+        let mut probe = self.get_probe(shard).subscribe();
+        let probe = probe.wait_for(|probe| probe.has_succeeded.is_some()).await;
+        probe.is_ok_and(|probe| probe.has_succeeded == Some(true))
+    }
+
+    /// Returns the shards for which `wait_for_listings` is false.
+    pub async fn list_unread_shards(&self) -> Vec<ShardId> {
+        let mut shards = Vec::new();
+        for shard in iter_shards(&self.sdk) {
+            if !self.wait_for_listings(shard).await {
+                shards.push(shard);
+            }
+        }
+        shards
+    }
+
     async fn probe_shard(self: Arc<Self>, shard: ShardId) -> Result<(), GatewayError> {
         loop {
             let started_at = Instant::now();
@@ -113,7 +135,8 @@ impl HealthMonitor {
                 Ok(_) => shards.remove(&shard),
                 Err(_) => shards.insert(shard),
             });
-            self.get_probe(shard).send_modify(|Probe { health, listings }| {
+            self.get_probe(shard).send_modify(|Probe { health, listings, has_succeeded }| {
+                *has_succeeded.get_or_insert_default() |= result.is_ok();
                 (health.status, *listings) = (Status::Unavailable, None);
                 if let Ok(answer) = result {
                     (health.status, *listings) = (Status::Healthy, Some(answer.value));

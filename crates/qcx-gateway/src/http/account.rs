@@ -4,6 +4,7 @@ use super::bodies::*;
 use super::extractors::*;
 use crate::clients::{Principal, Protocol};
 use crate::error::ApiResult;
+use crate::market_data::Freshness;
 use crate::orders::{Completion, OrderReference, OrderState, Request};
 use crate::services::Services;
 use crate::values::{OrderId, ReceiptId, Time, iter_shards};
@@ -101,9 +102,13 @@ pub struct PairFilter {
 }
 
 impl PairFilter {
-    pub fn list_shards(&self, services: &Services) -> ApiResult<Vec<ShardId>> {
+    pub async fn list_shards(
+        &self,
+        services: &Services,
+        freshness: Freshness,
+    ) -> ApiResult<Vec<ShardId>> {
         Ok(match &self.pair {
-            Some(name) => vec![services.sdk.get_directory().find_pair(name)?.shard],
+            Some(name) => vec![services.market_data.find_pair(name, freshness).await?.shard],
             None => iter_shards(&services.sdk).collect(),
         })
     }
@@ -121,7 +126,8 @@ impl PairFilter {
             let summary = services.orders.synchronize_shard(account, shard).await?;
             ApiResult::Ok(summary.map(|summary| (shard, summary)))
         };
-        let summaries = try_join_all(self.list_shards(services)?.into_iter().map(read_summary));
+        let shards = self.list_shards(services, Freshness::Current).await?;
+        let summaries = try_join_all(shards.into_iter().map(read_summary));
         Ok(summaries.await?.into_iter().flatten().collect())
     }
 }

@@ -4,6 +4,7 @@ use super::account::{PairFilter, check_page_size};
 use super::bodies::convert_time;
 use super::extractors::*;
 use crate::error::{ApiResult, ErrorCode};
+use crate::market_data::Freshness;
 use crate::orders::*;
 use crate::values::{OrderId, ReceiptId, Time};
 use axum::body::Bytes;
@@ -114,14 +115,13 @@ pub async fn list_history(
     {
         return Err(to_invalid_request(format!("{field} cannot be filtered by pair")));
     }
-    let directory = services.sdk.get_directory();
+    let pair = match &parameters.pair {
+        Some(name) => Some(services.market_data.find_pair(name, Freshness::Current).await?),
+        None => None,
+    };
     let query = HistoryQuery {
         kind,
-        pair: parameters
-            .pair
-            .as_ref()
-            .map(|name| directory.find_pair(name).cloned())
-            .transpose()?,
+        pair,
         positions: parameters.to_positions()?,
         max_count: check_page_size(parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE))?,
     };

@@ -41,7 +41,8 @@ pub async fn list_markets(
         };
         (shard, listings)
     };
-    let results = join_all(filter.list_shards(services)?.into_iter().map(read_shard)).await;
+    let shards = filter.list_shards(services, freshness).await?;
+    let results = join_all(shards.into_iter().map(read_shard)).await;
     let create_list = move || {
         let (listings, unavailable_shards) = partition_results(results);
         let markets: Vec<_> =
@@ -56,7 +57,10 @@ pub async fn list_tickers(
     reader: Reader,
     Query(filter): Query<PairFilter>,
 ) -> ApiResult<Response> {
-    filter.list_shards(&services)?;
+    let unread_shards = match filter.pair {
+        Some(_) => filter.list_shards(&services, Freshness::from(&reader)).await.map(|_| vec![])?,
+        None => services.health.list_unread_shards().await,
+    };
     let (directory, market_data) = (services.sdk.get_directory(), &services.market_data);
     let mut reads = Vec::new();
     for pair in directory.iter_pairs().filter(|pair| filter.matches_name(&pair.name)) {
@@ -68,7 +72,8 @@ pub async fn list_tickers(
             (pair.shard, market)
         });
     }
-    let (markets, unavailable_shards) = partition_results(join_all(reads).await);
+    let (markets, mut unavailable_shards) = partition_results(join_all(reads).await);
+    unavailable_shards.extend(unread_shards);
     let create_list = move || {
         let tickers: Vec<_> = markets.iter().map(|market| market.get_ticker()).collect();
         json!({"tickers": tickers, "unavailable_shards": unavailable_shards})

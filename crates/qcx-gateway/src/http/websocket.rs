@@ -19,6 +19,8 @@ use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
+use qcx_client::ClientError;
+use qcx_protocol::event::MAX_TEXT_BYTES;
 use qcx_protocol::{AccountId, ShardId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -277,6 +279,10 @@ impl Connection {
                 );
             }
             Ok(Step::SubscribeMarket(subscriber, channel, pair)) => {
+                // Failed subscriptions to unknown pairs would otherwise accumulate.
+                if self.services.sdk.get_directory().find_pair(&pair).is_err() {
+                    self.subscriptions.retain(|_, task| task.try_join_next().is_none());
+                }
                 let key = (channel, Some(pair.clone()));
                 self.start_subscription(
                     key,
@@ -394,7 +400,10 @@ impl Connection {
             return Err(to_invalid_request(format!("after: shard {shard} does not exist")));
         }
         if let Some(name) = &mut subscription.pair {
-            *name = sdk.get_directory().find_pair(name)?.name.clone();
+            if name.len() > MAX_TEXT_BYTES {
+                return Err(ClientError::UnknownPair(std::mem::take(name)).into());
+            }
+            name.make_ascii_uppercase();
         }
         Ok(subscription)
     }

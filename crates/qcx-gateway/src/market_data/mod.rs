@@ -14,7 +14,7 @@ pub use feed_reader::FeedReader;
 pub use market::Market;
 
 use crate::clients::Reader;
-use crate::error::{ApiResult, ErrorCode};
+use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::health::HealthMonitor;
 use history::ShardHistory;
 use parking_lot::Mutex;
@@ -39,6 +39,10 @@ impl From<&Reader> for Freshness {
     fn from(reader: &Reader) -> Self {
         if reader.is_anonymous { Self::Cached } else { Self::Current }
     }
+}
+
+fn describe_outage(shard: ShardId) -> ApiError {
+    ErrorCode::Unavailable.with_message(format!("shard {shard} does not answer"))
 }
 
 pub struct MarketData {
@@ -82,17 +86,28 @@ impl MarketData {
     async fn find_min_index(&self, pair: &Pair, freshness: Freshness) -> ApiResult<u64> {
         if let Freshness::Cached = freshness {
             if self.health.unavailable_shards.borrow().contains(&pair.shard) {
-                let message = format!("shard {} does not answer", pair.shard);
-                return Err(ErrorCode::Unavailable.with_message(message));
+                return Err(describe_outage(pair.shard));
             }
             return Ok(0);
         }
         Ok(self.reader.sdk.get_depth(pair, 1).await?.value.feed_index)
     }
 
+    /// Fails with `UnknownPair` only if every shard has answered.
+    pub async fn find_pair(&self, name: &str, freshness: Freshness) -> ApiResult<Pair> {
+        let find_listing = || self.reader.sdk.get_directory().find_pair(name).cloned();
+        match (find_listing(), freshness) {
+            (Ok(pair), _) => Ok(pair),
+            (_, Freshness::Current) => Ok(self.reader.sdk.find_pair(name).await?),
+            (_, Freshness::Cached) => {
+                let unread_shard = self.health.list_unread_shards().await.pop();
+                find_listing().map_err(|error| unread_shard.map_or(error.into(), describe_outage))
+            }
+        }
+    }
+
     pub async fn get_market(&self, name: &str, freshness: Freshness) -> ApiResult<Arc<Market>> {
-        let directory = self.reader.sdk.get_directory();
-        let pair = directory.find_pair(name)?;
+        let pair = &self.find_pair(name, freshness).await?;
         let market = self.follow_pair(pair);
         let min_index = self.find_min_index(pair, freshness).await?;
         let mut position = market.position.subscribe();

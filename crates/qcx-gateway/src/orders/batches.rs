@@ -142,6 +142,10 @@ impl Dispatcher<'_> {
         }
         call.principal.check_not_revoked()?;
         self.state.check_not_refused(call)?;
+        // Until then, the directory may have only the genesis listings.
+        if feed.start_index.get().is_none() {
+            return Poll::Pending;
+        }
         if feed.get_index() == 0 {
             ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
             return Poll::Ready(Err(describe_unauthorized_key(account, shard)));

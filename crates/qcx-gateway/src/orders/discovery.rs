@@ -7,7 +7,7 @@ use super::entry::{Activation, OrderEntry};
 use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::values::iter_shards;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use qcx_client::Client;
 use qcx_protocol::message::FeedReader;
 use qcx_protocol::{AccountId, ShardId};
@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OnceCell, mpsc, oneshot};
 
 const MAX_BATCH_SIZE: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,13 +34,15 @@ pub async fn serve_index_requests(
     shard: ShardId,
     mut requests: mpsc::UnboundedReceiver<IndexRequest>,
 ) -> Result<(), GatewayError> {
-    let mut batch = Vec::new();
+    let (mut batch, listings_read) = (Vec::new(), OnceCell::new());
     while !batch.is_empty() || requests.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
         let readers: Vec<_> = batch.iter().map(|(reader, _)| *reader).collect();
         let accounts: Vec<_> = readers.iter().map(|reader| reader.account).collect();
         let indexes = sdk.get_feed_indexes(shard, &readers);
-        match tokio::try_join!(indexes, sdk.get_registrations(shard, &accounts)) {
-            Ok((indexes, flags)) => {
+        // The directory starts with the genesis listings, and requests wait for the first answer.
+        let listings = listings_read.get_or_try_init(|| sdk.get_markets(shard).map_ok(drop));
+        match tokio::try_join!(indexes, sdk.get_registrations(shard, &accounts), listings) {
+            Ok((indexes, flags, ())) => {
                 for (((_, reply), index), is_registered) in batch.drain(..).zip(indexes).zip(flags)
                 {
                     // A caller may have timed out.

@@ -46,7 +46,9 @@ impl OrderEntry {
         account: AccountId,
         shard: ShardId,
     ) -> ApiResult<Option<AccountSummary>> {
-        if !self.is_registered(account, shard)
+        // The first read of the status also reads the listings.
+        let is_starting = self.get_feed(account, shard).start_index.get().is_none();
+        if (is_starting || !self.is_registered(account, shard))
             && !self.read_feed_status(account, shard).await?.is_registered
         {
             return Ok(None);

@@ -1,0 +1,43 @@
+/** A gateway that has just started does not rely on the listings of the genesis file. */
+
+import { test } from "node:test";
+import { SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
+import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
+
+test("a restarted gateway waits for the current listings", async (context) => {
+  const direct = await Venue.start(context);
+  direct.runCommand("admin set-tick-size BTC-USD 0.001");
+  direct.runCommand("admin list-pair BTC ETH --shard 0 --tick-size 0.01 --lot-size 0.01");
+  const addPublicListener = (config) => `${config}\n[public]\nlisten_address = "127.0.0.1:0"\n`;
+  const venue = await addProxiedGateway(context, direct, addPublicListener);
+  await venue.sendRequest(SELLER, "GET", "markets");
+  await venue.placeOrder("earlier", "sell", "100", "1");
+  // This request commits the store.
+  await venue.sendRequest(SELLER, "GET", "fills");
+  await venue.gateway.sendSignal("SIGKILL");
+  venue.proxy.setState("stalled");
+  await venue.startGateway();
+
+  const targets = ["fills", "orders", "tickers", "markets"].map((name) => `${name}?pair=BTC-ETH`);
+  const reads = [...targets, "markets/BTC-ETH/book"].map((target) =>
+    venue.sendRequest(SELLER, "GET", target),
+  );
+  const stream = await venue.openStream(SELLER);
+  const ids = [
+    stream.sendCall("cancel_all_orders", { pair: "BTC-USD" }),
+    stream.sendCall("place_order", createOrder("ask", "sell", "100.001", "1")),
+    stream.sendCall("subscribe", { channel: "depth", pair: "btc-eth" }),
+  ];
+  await waitUntilQueued(stream);
+  const readPublicBook = async (pair) =>
+    (await fetch(`http://${venue.addresses.public_address}/v1/markets/${pair}/book`)).json();
+  const publicAnswer = await readPublicBook("BTC-ETH");
+  venue.proxy.setState("open");
+  assertIncludes(await waitForAnswers(stream, ids), [
+    { result: { cancelled_count: 1 } },
+    { result: { order: { status: "open" } } },
+    { type: "result" },
+  ]);
+  for (const read of reads) assertIncludes(await read, { httpStatus: 200 });
+  assertIncludes(publicAnswer, { error: { code: "unavailable" } });
+});
