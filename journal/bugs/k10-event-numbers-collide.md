@@ -8,6 +8,9 @@
 - With shared numbers, any key that may trade can use any of them. Random numbers would make that harmless, but a shard stores used numbers as ranges, and would need memory for every event ever executed.
 - A floor per program has the same cost, because a shard cannot tell programs apart.
 
+**Why no shard can fix it.** Take two runs in which key A and then key B send one event under one number. In the first, B repeats A's call after a key rotation, and must not execute.
+In the second, B belongs to another program, and should execute. The shard receives the same bytes in both.
+
 The same key can cancel all of the account's orders, so it gains no power over the account. Revoking it ends the collisions.
 
 **Test.** `known_issue_trade_key_can_use_a_number_that_another_client_will_allocate`.

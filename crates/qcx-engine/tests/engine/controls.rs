@@ -270,3 +270,15 @@ fn activation_of_rules_version_4_protects_earlier_registrations_without_a_time()
     shard.assert_applied(B, Action::ActivateRules { version: RulesVersion::V4 });
     shard.assert_rejected(B, stale, Superseded);
 }
+
+#[test]
+#[should_panic(expected = "the replacement applies in only one shard")]
+fn known_issue_owner_key_from_the_second_release_applies_only_where_the_account_is_new() {
+    let mut shards = [0, 1].map(|shard| TestShard::new(&GENESIS, shard));
+    shards[0].register_account(A, &[]);
+    let [first, second] = shards.map(|mut shard| {
+        let proposed_at = Timestamp(shard.time.0 + 1);
+        shard.execute_action(A, Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at })
+    });
+    assert_eq!(first, second, "the replacement applies in only one shard");
+}

@@ -124,3 +124,29 @@ fn checkpoint_of_a_lagging_shard_does_not_depend_on_a_skipped_one() {
     });
     assert!(first == second);
 }
+
+#[test]
+#[should_panic(expected = "the fill's header is later than the order's expiry")]
+fn known_issue_receipt_time_of_a_fill_exceeds_the_expiry_of_its_order() {
+    let (venue, height) = (TestVenue::new(2, 1), CANCEL_HEIGHT as Height + 1);
+    let expiry = compute_block_time(height + 1);
+    let time_in_force = event::TimeInForce::GoodTillTime(expiry);
+    let mut requests = vec![venue.sign_registration(0, 2), venue.sign_registration(0, 3)];
+    requests.extend([(2, Side::Sell), (3, Side::Buy)].map(|(account, side)| {
+        let action = Action::Place(event::Order { time_in_force, ..create_order(0, side, 5) });
+        venue.sign_request(create_request(0, account, 1, [action]), &derive_account_key(account))
+    }));
+    let mut blocks = generate_blocks(&venue);
+    blocks[CANCEL_HEIGHT] = create_block(height, requests);
+    let has_fill = |batch: &ExecutedBatch| {
+        batch.leaves.iter().any(|leaf| match codec::decode(leaf).unwrap() {
+            outcome::Leaf::Account(update) => update
+                .records
+                .iter()
+                .any(|record| matches!(record, outcome::Record::MakerFill { .. })),
+            outcome::Leaf::Market(_) => false,
+        })
+    };
+    let batch = execute_serially(&venue, &blocks).1.into_iter().find(has_fill).unwrap();
+    assert!(batch.header.time < expiry, "the fill's header is later than the order's expiry");
+}
