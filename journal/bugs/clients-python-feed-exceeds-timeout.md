@@ -4,4 +4,6 @@
 
 **Fix.** The later read gets the rest of the call's timeout.
 
-**Test.** `test_listing_read_and_opening_of_a_feed_share_one_timeout`. The repeated call has no test.
+**Cost.** None.
+
+**Tests.** `test_listing_read_and_opening_of_a_feed_share_one_timeout` and `test_repeated_call_and_its_listing_read_share_one_timeout`.

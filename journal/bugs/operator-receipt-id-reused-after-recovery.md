@@ -12,6 +12,6 @@ ExecIDs keep their values.
 If the first build of 0.3.0 has already reported updates after a recovery, their IDs stay valid while the cache has them, and gain the suffix in a rebuild; `not_found` then names the new ID.
 Such a cache also accepts that recovery's lost IDs and cursors, so delete it once. An update that has only a tag takes its predecessor's epoch; a model-run test found its ID refused as a cursor.
 
-The SDK's feeds still resume by a bare index. Their updates have sequence numbers, which are never reused.
+The SDK's feeds had [the same bug](clients-feed-skips-updates-after-recovery.md).
 
-**Test.** `recovery.test.js`, which failed before, including "an update that holds only a tag has the recovery epoch in its cursor". `known_issue_recovery_reuses_feed_indexes` shows the remainder.
+**Test.** `recovery.test.js`, which failed before, including "an update that holds only a tag has the recovery epoch in its cursor".

@@ -131,3 +131,12 @@ async def test_listing_read_and_opening_of_a_feed_share_one_timeout(cluster, cli
                 pass
     finally:
         cluster.signal_nodes(SIGCONT, 0, 1, 2, 3)
+
+
+async def test_repeated_call_and_its_listing_read_share_one_timeout(client, maker):
+    await maker.place_order(PAIR, "buy", 1, price=1, number=1)
+    client._session.start_timeout = lambda: iter([60, 0]).__next__  # The event uses the timeout.
+    client._session.catalog.load_shard = lambda _: asyncio.Event().wait()
+    with pytest.raises(qcx.UnavailableError):
+        async with asyncio.timeout(30):
+            await maker.place_order(PAIR, "buy", 1, price=2, number=1)

@@ -4,6 +4,8 @@ import asyncio
 import random
 from signal import SIGKILL
 
+import pytest
+
 import qcx
 
 PAIR = "BTC-USD"
@@ -49,3 +51,25 @@ async def test_book_from_a_paged_snapshot_under_load_matches_the_venue(
         assert book.get_depth() == await client.get_depth(PAIR)
         asks = sorted(await maker.get_open_orders(PAIR), key=lambda order: order.price)
         assert [order.price for order in book.get_orders("sell")] == [ask.price for ask in asks]
+
+
+async def test_feed_position_from_before_a_disaster_recovery_is_checked(cluster, tmp_path):
+    cluster.run_command("deposit 1 BTC --account 1")
+    cluster.run_command("cluster down")
+    for step in ["join", "approve", "apply"]:
+        for config in sorted(cluster.directory.rglob("node.toml")):
+            cluster.run_command(f"disaster-recovery {step} --config", config, tmp_path / "plan")
+    cluster.start_nodes()
+    async with qcx.Client.from_directory(cluster.directory, timeout=60) as client:
+        account = cluster.open_account(client, 1)
+        for open_feed in [account.open_feed, client.open_market_feed]:
+            async with open_feed(PAIR) as feed:
+                await account.place_order(PAIR, "sell", "0.1", price=100)
+                await anext(feed)
+            await account.place_order(PAIR, "sell", "0.1", price=100)
+            index, epoch = feed.next_index, feed.recovery_epoch
+            async with open_feed(PAIR, first_index=index) as feed:
+                with pytest.raises(qcx.StaleFeedCursorError):
+                    await anext(feed)
+            async with open_feed(PAIR, first_index=index, recovery_epoch=epoch) as feed:
+                assert (await anext(feed)).feed_index == index

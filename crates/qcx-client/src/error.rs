@@ -38,12 +38,20 @@ pub enum ClientError {
     TransferIncomplete { number: OrderNumber, cause: Box<ClientError> },
     #[error("the key lacks the withdraw scope in shard {0}, so it could not credit the transfer")]
     MissingWithdrawScope(ShardId),
+    #[error("the account has another owner key in shard {0}, so the transfer was not sent")]
+    DifferentOwner(ShardId),
     #[error("the receipt is not that of a successful TransferOut of this account")]
     InvalidTransferReceipt,
     #[error("market update {0} is inconsistent with the local book")]
     InconsistentBook(u64),
     #[error("feed update {0} has a record that this release cannot decode; upgrade the client")]
     UnsupportedUpdate(u64),
+    #[error(
+        "a disaster recovery may have replaced updates before feed index {next_index}; resynchronize \
+         from index 1 or from the current state. An index that was obtained after that recovery \
+         needs the recovery epoch {recovery_epoch}"
+    )]
+    StaleFeedCursor { next_index: u64, recovery_epoch: u64 },
     #[error("fewer than 3 operators are reachable: {}", .0.join("; "))]
     Unreachable(Vec<String>),
     #[error(transparent)]

@@ -9,8 +9,8 @@ use futures_util::FutureExt;
 use pyo3::exceptions::PyKeyError;
 use pyo3::prelude::*;
 use qcx_client::{
-    Account, ClientConfig, ClientError, Execution, LocalBook, Pair, SubmissionFailure, Transfer,
-    Wait,
+    Account, ClientConfig, ClientError, Execution, FeedCursor, LocalBook, Pair, SubmissionFailure,
+    Transfer, Wait,
 };
 use qcx_protocol::codec::encode;
 use qcx_protocol::event::{Action, Authorizer, Event};
@@ -96,6 +96,10 @@ async fn has_other_bot(
         (execution.event().number, SubmissionFailure::Unknown { last_refusal: None });
     Ok(account.get_bot(execution).await.or(Err(ClientError::Submission { number, failure }))?
         != bot)
+}
+
+fn create_cursor(first_index: Option<u64>, recovery_epoch: u64) -> Option<FeedCursor> {
+    Some(FeedCursor { next_index: first_index?, recovery_epoch: Some(recovery_epoch) })
 }
 
 async fn find_listing(
@@ -374,22 +378,35 @@ impl Client {
         account_index: usize,
         shard: u16,
         first_index: Option<u64>,
+        recovery_epoch: u64,
     ) -> PyResult<Token> {
         self.start_operation(|state| {
             let account = state.accounts[account_index].clone();
             let opening = async move {
-                account.subscribe_feed(ShardId(shard), first_index).await.map(Feed::Account)
+                Ok(Feed::Account(match create_cursor(first_index, recovery_epoch) {
+                    Some(cursor) => account.resume_feed(ShardId(shard), cursor).await?,
+                    None => account.subscribe_feed(ShardId(shard), None).await?,
+                }))
             };
             Operation::OpeningFeed(opening.boxed())
         })
     }
 
-    fn start_market_feed(&self, shard: u16, pair: u32, first_index: u64) -> PyResult<Token> {
+    fn start_market_feed(
+        &self,
+        shard: u16,
+        pair: u32,
+        first_index: Option<u64>,
+        recovery_epoch: u64,
+    ) -> PyResult<Token> {
         self.start_operation(|state| {
             let client = state.client.clone();
             let opening = async move {
                 let pair = find_listing(&client, shard, pair).await?;
-                Ok(Feed::Market(client.subscribe_pair(&pair, first_index)))
+                let depth = client.get_depth(&pair, 0).await?;
+                let current = FeedCursor::from_state(depth.value.feed_index, depth.sequence);
+                let cursor = create_cursor(first_index, recovery_epoch).unwrap_or(current);
+                Ok(Feed::Market(client.subscribe_pair(&pair, cursor)))
             };
             Operation::OpeningFeed(opening.boxed())
         })
@@ -405,6 +422,13 @@ impl Client {
                     .map(Feed::Book)
             };
             Operation::OpeningFeed(opening.boxed())
+        })
+    }
+
+    fn get_recovery_epoch(&self, token: Token) -> PyResult<u64> {
+        self.with_state(|state| match state.operations.get(&token) {
+            Some((Operation::Feed(feed), _)) => Ok(feed.get_cursor().recovery_epoch.unwrap_or(0)),
+            _ => Err(PyKeyError::new_err(token)),
         })
     }
 

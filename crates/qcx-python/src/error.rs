@@ -23,6 +23,7 @@ pub fn convert_error(error: ClientError) -> PyErr {
             return PyValueError::new_err(error.to_string());
         }
         ClientError::PairReplaced(_) => "pair_replaced",
+        ClientError::StaleFeedCursor { .. } => "stale_cursor",
         _ => "other",
     };
     NativeError::new_err((kind, describe_cause(&error)))

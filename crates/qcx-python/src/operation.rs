@@ -3,7 +3,7 @@
 use crate::values::Output;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use qcx_client::{AccountFeed, BookFeed, ClientError, PairFeed};
+use qcx_client::{AccountFeed, BookFeed, ClientError, FeedCursor, PairFeed};
 use qcx_protocol::codec::encode;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
@@ -35,7 +35,7 @@ impl Operation {
             Self::Call(call) => call.poll_unpin(context),
             Self::OpeningFeed(opening) => {
                 let feed = ready!(opening.poll_unpin(context))?;
-                let next_index = feed.get_next_index();
+                let next_index = feed.get_cursor().next_index;
                 *self = Self::Feed(Box::new(feed));
                 Poll::Ready(Ok(Output::FeedOpened(next_index)))
             }
@@ -46,11 +46,11 @@ impl Operation {
 }
 
 impl Feed {
-    fn get_next_index(&self) -> u64 {
+    pub fn get_cursor(&self) -> FeedCursor {
         match self {
-            Self::Account(feed) => feed.next_index(),
-            Self::Market(feed) => feed.next_index(),
-            Self::Book(feed) => feed.book().feed_index() + 1,
+            Self::Account(feed) => feed.cursor(),
+            Self::Market(feed) => feed.cursor(),
+            Self::Book(feed) => feed.cursor(),
         }
     }
 
@@ -62,6 +62,6 @@ impl Feed {
             Self::Market(feed) => (feed.next_update().await?, feed.time()),
             Self::Book(feed) => (feed.next_update_with_trade_ids().await?, feed.time()),
         };
-        Ok(Output::MarketUpdate((self.get_next_index() - 1, time.0, encode(&changes))))
+        Ok(Output::MarketUpdate((self.get_cursor().next_index - 1, time.0, encode(&changes))))
     }
 }

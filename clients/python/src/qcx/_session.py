@@ -20,6 +20,7 @@ from .errors import (
     NumberBelowFloorError,
     PairReplacedError,
     QcxError,
+    StaleFeedCursorError,
     UnauthorizedError,
     UnavailableError,
     UnknownOutcomeError,
@@ -116,6 +117,7 @@ class Session:
         error_types: dict[str, type[QcxError]] = {
             "below_floor": NumberBelowFloorError,
             "pair_replaced": PairReplacedError,
+            "stale_cursor": StaleFeedCursorError,
             "unauthorized": UnauthorizedError,
             "unavailable": UnavailableError,
         }

@@ -298,13 +298,13 @@ class Account:
 
     @asynccontextmanager
     async def open_feed(
-        self, pair: str, *, first_index: int | None = None
+        self, pair: str, *, first_index: int | None = None, recovery_epoch: int = 0
     ) -> AsyncIterator[AccountFeed]:
         """Follows the account in the shard of `pair` from `first_index`, by default from now."""
         get_timeout, shard = self._session.start_timeout(), await self._session.find_shard(pair)
-        check_first_index(first_index)
+        check_first_index(first_index, recovery_epoch)
         token = self._session.bridge.client.start_account_feed(
-            self._account_index, shard, first_index
+            self._account_index, shard, first_index, recovery_epoch
         )
         with closing(AccountFeed(self._session, token, self._describe_shard(shard))) as feed:
             await feed.wait_until_open(pair, get_timeout())

@@ -87,16 +87,15 @@ class Client:
 
     @asynccontextmanager
     async def open_market_feed(
-        self, pair: str, *, first_index: int | None = None
+        self, pair: str, *, first_index: int | None = None, recovery_epoch: int = 0
     ) -> AsyncIterator[MarketFeed]:
         """Follows the trades and book changes of `pair` from `first_index`, by default from now."""
-        check_first_index(first_index)
+        check_first_index(first_index, recovery_epoch)
         get_timeout = self._session.start_timeout()
         async with self._session.limit_reads(pair):
             market = await self._session.run_with_market(pair, lambda market: market)
-            latest_index = (await self._read_depth(market, 0)).feed_index
         token = self._session.bridge.client.start_market_feed(
-            market.shard, market.pair_id, first_index or latest_index + 1
+            market.shard, market.pair_id, first_index, recovery_epoch
         )
         with closing(MarketFeed(self._session, token, market)) as feed:
             await feed.wait_until_open(pair, get_timeout())

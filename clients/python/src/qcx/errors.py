@@ -47,6 +47,10 @@ class PairReplacedError(QcxError):
     """A change of the tick size has replaced the listing that a book follows. Open it again."""
 
 
+class StaleFeedCursorError(QcxError):
+    """A disaster recovery may have lost updates before the feed's position. Resynchronize."""
+
+
 class NumberBelowFloorError(QcxError):
     """The event's number is unused and below the deduplication floor, so it never executes."""
 

@@ -20,7 +20,9 @@ _MAX_UPDATES_PER_ITERATION = 32
 _Update = TypeVar("_Update")
 
 
-def check_first_index(first_index: int | None) -> None:
+def check_first_index(first_index: int | None, recovery_epoch: int) -> None:
+    if not 0 <= recovery_epoch < 2**64:
+        raise ValueError(f"recovery_epoch is {recovery_epoch}, but epochs are 0 to 2^64 - 1")
     if first_index is not None and not 1 <= first_index < 2**64:
         raise ValueError(f"first_index is {first_index}, but feed indexes are 1 to 2^64 - 1")
 
@@ -38,6 +40,7 @@ class Feed(Generic[_Update]):
         self._token = token
         self._subject = subject
         self._next_index = 0
+        self._recovery_epoch = 0
         self._output_count = 0
         self._is_closed = False
         self._is_ready = asyncio.Event()
@@ -47,6 +50,11 @@ class Feed(Generic[_Update]):
     def next_index(self) -> int:
         """The `first_index` with which a new feed resumes this one."""
         return self._next_index
+
+    @property
+    def recovery_epoch(self) -> int:
+        """The `recovery_epoch` that belongs to `next_index`. It is 0 until a disaster recovery."""
+        return self._recovery_epoch
 
     def close(self) -> None:
         self._is_closed = True
@@ -83,6 +91,7 @@ class Feed(Generic[_Update]):
         while not self._is_closed:
             try:
                 if (output := self._client.poll_operation(self._token)) is not None:
+                    self._recovery_epoch = self._client.get_recovery_epoch(self._token)
                     return output
             except NativeError as error:
                 raise await self._session.convert_error(error, self._subject) from None

@@ -1,6 +1,7 @@
 //! The thread-safe handle for applications.
 
 mod account;
+mod feed_source;
 mod held_event;
 mod numbers;
 mod pair_feed;
@@ -10,6 +11,7 @@ mod transfer;
 mod worker;
 
 pub use account::{Account, PendingEvent};
+pub use feed_source::FeedCursor;
 pub use pair_feed::PairFeed;
 pub use subscription::{AccountFeed, BookFeed, MarketFeed};
 pub use transfer::Transfer;

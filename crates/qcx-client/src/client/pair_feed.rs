@@ -1,6 +1,6 @@
 //! Follows a pair's name, which a change of the tick size gives to a new listing.
 
-use super::{Client, MarketFeed};
+use super::{Client, FeedCursor, MarketFeed};
 use crate::{ClientError, Pair};
 use qcx_protocol::market_data::{BookChange, MarketUpdate};
 use qcx_protocol::trade::TradeId;
@@ -23,9 +23,9 @@ pub struct PairFeed {
 }
 
 impl Client {
-    /// Subscribes from `first_index` of the shard's market feed.
-    pub fn subscribe_pair(&self, pair: &Pair, first_index: u64) -> PairFeed {
-        let market_feed = self.subscribe_market(pair.shard, first_index);
+    /// Subscribes from `start` in the shard's market feed.
+    pub fn subscribe_pair(&self, pair: &Pair, start: impl Into<FeedCursor>) -> PairFeed {
+        let market_feed = self.subscribe_market(pair.shard, start);
         PairFeed {
             market_feed,
             client: self.clone(),
@@ -48,7 +48,11 @@ impl PairFeed {
         }
     }
 
-    /// The `first_index` with which a later subscription resumes this one.
+    /// See `MarketFeed::cursor`.
+    pub fn cursor(&self) -> FeedCursor {
+        FeedCursor { next_index: self.next_index(), ..self.market_feed.cursor() }
+    }
+
     pub fn next_index(&self) -> u64 {
         self.market_feed.next_index() - u64::from(self.deferred.is_some())
     }

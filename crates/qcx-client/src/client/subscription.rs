@@ -3,78 +3,132 @@
 //! A slow consumer costs bounded memory and loses nothing: when its queue overflows, it continues
 //! from history. Every `next_update` future may be dropped without losing an update.
 
-use super::worker::Subscriber;
-use super::{Account, Client, PairFeed, Verified, extract_result};
-use crate::{CertifiedUpdate, ClientError, ClientEvent, FeedId, LocalBook, Pair};
+use super::feed_source::{EventReceiver, FeedCursor, FeedSource};
+use super::{Account, Client, DEFAULT_TIMEOUT, PairFeed, Verified, extract_result};
+use crate::{CertifiedUpdate, ClientError, ClientEvent, LocalBook, Pair};
 use futures_channel::mpsc;
 use futures_util::{Stream, StreamExt};
-use qcx_protocol::event::Side;
+use qcx_protocol::event::{Action, ApiKey, Side};
 use qcx_protocol::market_data::{BookChange, BookOrders, MarketUpdate};
+use qcx_protocol::outcome::{Outcome, Record};
 use qcx_protocol::query::{MAX_QUERY_ROWS, Query, QueryResult};
 use qcx_protocol::trade::TradeId;
-use qcx_protocol::{ShardId, Timestamp};
+use qcx_protocol::{Epoch, Sequence, ShardId, Timestamp};
+use std::pin::Pin;
 use std::sync::Arc;
 
 const WATCHER_QUEUE_CAPACITY: usize = 64;
 
-type EventReceiver = mpsc::Receiver<Result<ClientEvent, ClientError>>;
-
-enum FeedSource {
-    Account(Account, ShardId),
-    Market(Client, ShardId),
-}
-
-impl FeedSource {
-    fn open_queue(&self, next_index: u64) -> EventReceiver {
-        let (Self::Account(Account { client, .. }, _) | Self::Market(client, _)) = self;
-        let (sender, receiver) = mpsc::channel(client.shared.subscription_queue_capacity);
-        match *self {
-            Self::Account(ref account, shard) => {
-                account.send_command(shard, move |worker, origin, _| {
-                    let subscriber = Subscriber { origin: Some(origin), next_index, sender };
-                    worker.add_subscriber(FeedId::Account(shard, origin.account), subscriber);
-                })
-            }
-            Self::Market(ref client, shard) => client.shared.worker.send_command(move |worker| {
-                let subscriber = Subscriber { origin: None, next_index, sender };
-                worker.add_subscriber(FeedId::Market(shard), subscriber);
-            }),
-        }
-        receiver
-    }
-}
+type Check = Pin<Box<dyn Future<Output = Result<FeedCursor, ClientError>> + Send + Sync>>;
 
 struct Subscription {
     source: FeedSource,
     receiver: EventReceiver,
     /// The index at which `receiver` was opened.
     first_index: u64,
-    next_index: u64,
+    cursor: FeedCursor,
+    /// The committee epoch up to which `cursor` is valid. A disaster recovery begins a new one.
+    validated_epoch: Epoch,
+    /// The key could read the account after this update.
+    authorized_index: u64,
+    /// An event that waits for its check. Both are stored, so that a dropped future loses neither.
+    deferred: Option<ClientEvent>,
+    check: Option<Check>,
 }
 
 impl Subscription {
-    fn new(source: FeedSource, first_index: u64) -> Self {
-        let first_index = first_index.max(1);
+    fn new(source: FeedSource, cursor: FeedCursor, authorized_index: u64) -> Self {
+        let first_index = cursor.next_index.max(1);
         Self {
             receiver: source.open_queue(first_index),
             source,
             first_index,
-            next_index: first_index,
+            cursor: FeedCursor { next_index: first_index, ..cursor },
+            validated_epoch: 0,
+            authorized_index,
+            deferred: None,
+            check: None,
         }
     }
 
     async fn receive_event(&mut self) -> Result<ClientEvent, ClientError> {
         loop {
+            let Some(event) = self.receive_checked_event().await? else { continue };
+            if let ClientEvent::CommitteeChanged(epoch) = event {
+                self.validated_epoch = epoch;
+            } else {
+                self.cursor.next_index += 1;
+                return Ok(event);
+            }
+        }
+    }
+
+    /// Returns `None` if the check has timed out, because a feed outlasts an outage.
+    async fn receive_checked_event(&mut self) -> Result<Option<ClientEvent>, ClientError> {
+        if self.deferred.is_none() {
+            self.deferred = Some(self.read_queue().await?);
+        }
+        if self.check.is_none() {
+            self.check = self.create_check();
+        }
+        if let Some(check) = &mut self.check {
+            let result = check.await;
+            self.check = None;
+            match result {
+                Err(ClientError::ReadTimeout(_)) => return Ok(None),
+                result => self.cursor = result?,
+            }
+        }
+        Ok(self.deferred.take())
+    }
+
+    fn create_check(&self) -> Option<Check> {
+        let cursor = self.cursor;
+        match (self.deferred.as_ref()?, &self.source) {
+            (&ClientEvent::CommitteeChanged(epoch), source) if epoch > self.validated_epoch => {
+                Some(Box::pin(source.clone().validate_cursor(cursor)))
+            }
+            // The update may have arrived only for another key of the client.
+            (ClientEvent::AccountUpdate(certified), &FeedSource::Account(ref account, shard))
+                if cursor.next_index > self.authorized_index
+                    && certified
+                        .update
+                        .records
+                        .iter()
+                        .any(|record| can_revoke(record, account)) =>
+            {
+                let account = account.with_timeout(DEFAULT_TIMEOUT);
+                Some(Box::pin(async move { account.get_settings(shard).await.map(|_| cursor) }))
+            }
+            _ => None,
+        }
+    }
+
+    async fn read_queue(&mut self) -> Result<ClientEvent, ClientError> {
+        let next_index = self.cursor.next_index;
+        loop {
             match self.receiver.next().await {
-                Some(result) => return result.inspect(|_| self.next_index += 1),
+                Some(result) => return result,
                 // A queue that closes without any update has not overflowed.
-                None if self.first_index == self.next_index => return Err(ClientError::Stopped),
+                None if self.first_index == next_index => return Err(ClientError::Stopped),
                 None => {
-                    self.first_index = self.next_index;
-                    self.receiver = self.source.open_queue(self.next_index);
+                    self.first_index = next_index;
+                    self.receiver = self.source.open_queue(next_index);
                 }
             }
         }
+    }
+}
+
+/// Whether `record` can take the read scope from the key of `account`.
+fn can_revoke(record: &Record, account: &Account) -> bool {
+    let Record::Executed { event, outcome: Outcome::Applied, .. } = record else { return false };
+    match event.action {
+        Action::RevokeKey { key } | Action::SetKey(ApiKey { key, .. }) => {
+            key == account.key.public_key()
+        }
+        Action::SetOwnerKey { .. } => true,
+        _ => false,
     }
 }
 
@@ -89,9 +143,13 @@ impl AccountFeed {
         }
     }
 
-    /// The `first_index` with which a later subscription resumes this one.
     pub fn next_index(&self) -> u64 {
-        self.0.next_index
+        self.0.cursor.next_index
+    }
+
+    /// The position from which `Account::resume_feed` continues this feed.
+    pub fn cursor(&self) -> FeedCursor {
+        self.0.cursor
     }
 }
 
@@ -112,9 +170,13 @@ impl MarketFeed {
         }
     }
 
-    /// The `first_index` with which a later subscription resumes this one.
     pub fn next_index(&self) -> u64 {
-        self.subscription.next_index
+        self.subscription.cursor.next_index
+    }
+
+    /// The position from which a later subscription continues this one.
+    pub fn cursor(&self) -> FeedCursor {
+        self.subscription.cursor
     }
 
     /// The consensus time of the latest update, or `Timestamp::ZERO` before the first.
@@ -138,6 +200,11 @@ impl BookFeed {
     /// The feed's next update is the next one for `LocalBook::apply_update`.
     pub fn into_parts(self) -> (LocalBook, MarketFeed) {
         (self.book, self.feed.market_feed)
+    }
+
+    /// See `MarketFeed::cursor`.
+    pub fn cursor(&self) -> FeedCursor {
+        self.feed.cursor()
     }
 
     /// See `MarketFeed::time`.
@@ -184,32 +251,56 @@ impl Account {
     }
 
     /// Subscribes from `first_index`, which starts at 1, or with `None` from the current state.
+    /// An index from after a disaster recovery needs `resume_feed`.
     pub async fn subscribe_feed(
         &self,
         shard: ShardId,
         first_index: Option<u64>,
     ) -> Result<AccountFeed, ClientError> {
+        self.open_feed(shard, first_index.map(FeedCursor::from)).await
+    }
+
+    /// The feed fails with `StaleFeedCursor` if a disaster recovery may have lost an earlier update.
+    pub async fn resume_feed(
+        &self,
+        shard: ShardId,
+        cursor: FeedCursor,
+    ) -> Result<AccountFeed, ClientError> {
+        self.open_feed(shard, Some(cursor)).await
+    }
+
+    async fn open_feed(
+        &self,
+        shard: ShardId,
+        cursor: Option<FeedCursor>,
+    ) -> Result<AccountFeed, ClientError> {
         // This also checks the key, which must not see updates that arrive for the client's others.
-        let latest_index = self.get_summary(shard).await?.value.feed_index;
+        let Verified { value: summary, sequence, .. } = self.get_summary(shard).await?;
+        let cursor = cursor.unwrap_or(FeedCursor::from_state(summary.feed_index, sequence));
         let source = FeedSource::Account(self.clone(), shard);
-        Ok(AccountFeed(Subscription::new(source, first_index.unwrap_or(latest_index + 1))))
+        Ok(AccountFeed(Subscription::new(source, cursor, summary.feed_index)))
     }
 }
 
 impl Client {
-    /// Subscribes from `first_index`. To continue from a `Depth`, pass its `feed_index + 1`.
-    pub fn subscribe_market(&self, shard: ShardId, first_index: u64) -> MarketFeed {
-        let subscription = Subscription::new(FeedSource::Market(self.clone(), shard), first_index);
-        MarketFeed { subscription, time: Timestamp::ZERO }
+    /// Subscribes from a cursor or an index. To continue from a `Depth`, use `FeedCursor::from_state`.
+    /// The feed fails with `StaleFeedCursor` if a disaster recovery may have lost an earlier update.
+    pub fn subscribe_market(&self, shard: ShardId, start: impl Into<FeedCursor>) -> MarketFeed {
+        let source = FeedSource::Market(self.clone(), shard);
+        MarketFeed {
+            subscription: Subscription::new(source, start.into(), 0),
+            time: Timestamp::ZERO,
+        }
     }
 
     /// Reads the pair's whole book and follows it from there.
     pub async fn subscribe_book(&self, pair: &Pair) -> Result<BookFeed, ClientError> {
         let client = self.start_timeout();
-        let bid_pages = client.read_book_pages(pair, Side::Buy).await?;
-        let ask_pages = client.read_book_pages(pair, Side::Sell).await?;
+        let (bid_pages, sequence) = client.read_book_pages(pair, Side::Buy).await?;
+        let (ask_pages, _) = client.read_book_pages(pair, Side::Sell).await?;
         let mut book = LocalBook::from_pages(pair.pair, &bid_pages, &ask_pages);
-        let mut feed = self.subscribe_pair(pair, book.feed_index() + 1);
+        let mut feed =
+            self.subscribe_pair(pair, FeedCursor::from_state(book.feed_index(), sequence));
         while !book.is_consistent() {
             book.apply_update(&*feed.market_feed.next_update().await?)?;
         }
@@ -238,21 +329,23 @@ impl Client {
         }
     }
 
+    /// Also returns the sequence number of the first page.
     async fn read_book_pages(
         &self,
         pair: &Pair,
         side: Side,
-    ) -> Result<Vec<BookOrders>, ClientError> {
-        let (mut pages, mut after) = (Vec::new(), None);
+    ) -> Result<(Vec<BookOrders>, Sequence), ClientError> {
+        let (mut pages, mut after, mut first_sequence) = (Vec::new(), None, Sequence::MAX);
         while pages.is_empty() || after.is_some() {
             let query =
                 Query::BookOrders { pair: pair.pair, side, after, max_count: MAX_QUERY_ROWS };
-            let page =
-                extract_result!(self.read_state(pair.shard, query).await?, BookOrders)?.value;
+            let Verified { value: page, sequence, .. } =
+                extract_result!(self.read_state(pair.shard, query).await?, BookOrders)?;
+            first_sequence = first_sequence.min(sequence);
             let last_order = page.orders.get(MAX_QUERY_ROWS as usize - 1);
             after = last_order.map(|order| (order.price, order.order_sequence));
             pages.push(page);
         }
-        Ok(pages)
+        Ok((pages, first_sequence))
     }
 }

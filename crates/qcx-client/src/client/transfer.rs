@@ -2,6 +2,7 @@
 
 use super::held_event::HeldEvent;
 use crate::{Account, ClientError, Execution};
+use futures_util::future::join;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::receipt::Receipt;
@@ -47,17 +48,13 @@ impl Account {
         let account = self.start_timeout();
         let event = Event { number, action: Action::TransferOut { destination, asset, amount } };
         let held_debit = HeldEvent::new(&account, source, event.clone());
-        let debit = match account.get_outcome(source, Authorizer::AccountManagement, number).await {
-            Ok(Some(mut debit)) => {
+        let debit = match account.prepare_transfer(&transfer).await? {
+            Some(mut debit) => {
                 drop(held_debit);
                 debit.is_resubmission = true;
                 debit
             }
-            Ok(None) => {
-                account.check_destination(&transfer).await?;
-                held_debit.send_event().await?
-            }
-            Err(error) => return Err(error),
+            None => held_debit.send_event().await?,
         };
         if *debit.event() != event {
             return Err(ClientError::NumberConflict(number));
@@ -70,11 +67,29 @@ impl Account {
         Ok((debit, Some(credit.map_err(to_error)?)))
     }
 
+    /// Returns the execution of the transfer's number. If it has none, `check_destination` must pass.
+    pub async fn prepare_transfer(
+        &self,
+        transfer: &Transfer,
+    ) -> Result<Option<Execution>, ClientError> {
+        let debit = self
+            .get_outcome(transfer.source, Authorizer::AccountManagement, transfer.number)
+            .await?;
+        if debit.is_none() {
+            self.check_destination(transfer).await?;
+        }
+        Ok(debit)
+    }
+
     /// Fails if this key could not credit `transfer`: the destination must have the account, the
-    /// key with the withdraw scope, and the asset.
+    /// key with the withdraw scope, and the asset. Its owner key must be that of the source.
     pub async fn check_destination(&self, transfer: &Transfer) -> Result<(), ClientError> {
         let shard = transfer.destination;
-        self.check_withdraw_scope(shard).await?;
+        let (owner_key, source) =
+            join(self.check_withdraw_scope(shard), self.get_settings(transfer.source)).await;
+        if owner_key? != source?.value.owner_key {
+            return Err(ClientError::DifferentOwner(shard));
+        }
         // Every shard lists the genesis assets.
         if transfer.asset.0 as usize >= self.client.genesis().assets.len() {
             let assets = self.client.get_markets(transfer.source).await?.value.assets;
@@ -85,13 +100,17 @@ impl Account {
         Ok(())
     }
 
-    pub(super) async fn check_withdraw_scope(&self, shard: ShardId) -> Result<(), ClientError> {
+    /// Returns the owner key.
+    pub(super) async fn check_withdraw_scope(
+        &self,
+        shard: ShardId,
+    ) -> Result<PublicKey, ClientError> {
         let (key, settings) = (self.key.public_key(), self.get_settings(shard).await?.value);
         let mut api_keys = settings.api_keys.iter();
         if settings.owner_key != key && !api_keys.any(|api| api.key == key && api.scopes.withdraw) {
             return Err(ClientError::MissingWithdrawScope(shard));
         }
-        Ok(())
+        Ok(settings.owner_key)
     }
 
     /// Credits the `TransferOut` that `receipt` certifies. If it was credited before, this still

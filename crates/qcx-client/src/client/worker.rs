@@ -6,7 +6,7 @@ use futures_channel::{mpsc, oneshot};
 use qcx_protocol::event::Event;
 use qcx_protocol::query::{Query, QueryError, ReadAnswer};
 use qcx_protocol::request::Approval;
-use qcx_protocol::{AccountId, OrderNumber, ShardId, Timestamp};
+use qcx_protocol::{AccountId, Epoch, OrderNumber, ShardId, Timestamp};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -98,6 +98,13 @@ pub(super) struct Subscriber {
     pub origin: Option<Origin>,
     pub next_index: u64,
     pub sender: mpsc::Sender<Result<ClientEvent, ClientError>>,
+}
+
+impl Subscriber {
+    fn announce_epoch(&self, epoch: Epoch) {
+        // Each clone of a sender has a slot of its own, so a full queue accepts this too.
+        let _ = self.sender.clone().try_send(Ok(ClientEvent::CommitteeChanged(epoch)));
+    }
 }
 
 pub(super) struct Worker {
@@ -212,6 +219,18 @@ impl Worker {
         }
     }
 
+    pub fn start_chain_read(
+        &mut self,
+        shard: ShardId,
+        query: Query,
+        reply: Reply<Box<ReadAnswer>>,
+    ) {
+        match self.core_mut().start_chain_read(shard, query) {
+            Ok(id) => drop(self.reads.insert(id, reply)),
+            Err(error) => send_reply(reply, Err(error)),
+        }
+    }
+
     pub fn look_up_update(
         &mut self,
         origin: Origin,
@@ -260,6 +279,7 @@ impl Worker {
     }
 
     pub fn add_subscriber(&mut self, feed: FeedId, subscriber: Subscriber) {
+        subscriber.announce_epoch(self.driver.core(self.core_index).committee().epoch);
         self.subscribers.entry(feed).or_default().push(subscriber);
         self.update_subscription(feed);
     }
@@ -344,7 +364,11 @@ impl Worker {
             ClientEvent::Refused { operator, cause, .. } => {
                 tracing::debug!(%operator, %cause, "an operator refused a request");
             }
-            ClientEvent::CommitteeChanged(epoch) => tracing::info!(epoch, "the committee changed"),
+            ClientEvent::CommitteeChanged(epoch) => {
+                tracing::info!(epoch, "the committee changed");
+                let subscribers = self.subscribers.values().flatten();
+                subscribers.for_each(|subscriber| subscriber.announce_epoch(epoch));
+            }
             ClientEvent::NodeFault(node, fault) => tracing::warn!(node, %fault, "node fault"),
         }
     }

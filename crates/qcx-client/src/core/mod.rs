@@ -287,6 +287,25 @@ impl ClientCore {
         query: Query,
         deadline: Option<Timestamp>,
     ) -> Result<ReadId, InputError> {
+        self.queue_read(shard, query, deadline, ReadPurpose::Caller)
+    }
+
+    /// Like `start_read` without a deadline, but also if the chain has lost a verified height.
+    pub(crate) fn start_chain_read(
+        &mut self,
+        shard: ShardId,
+        query: Query,
+    ) -> Result<ReadId, InputError> {
+        self.queue_read(shard, query, None, ReadPurpose::ChainCheck)
+    }
+
+    fn queue_read(
+        &mut self,
+        shard: ShardId,
+        query: Query,
+        deadline: Option<Timestamp>,
+        create_purpose: fn(ReadId) -> ReadPurpose,
+    ) -> Result<ReadId, InputError> {
         let Context { sessions, config, .. } = &mut self.context;
         let group = sessions.mark_shard_used(shard)?;
         if self.reads.count_group_reads(group) >= config.max_pending_count {
@@ -298,7 +317,7 @@ impl ClientCore {
         let call = sessions.allocate_call();
         let read = Read { shard, min_height: 0, min_time: Timestamp::ZERO, query };
         let deadline = deadline.unwrap_or(Timestamp::MAX);
-        self.reads.start_read(group, call, ReadPurpose::Caller(ReadId(call)), read, deadline);
+        self.reads.start_read(group, call, create_purpose(ReadId(call)), read, deadline);
         Ok(ReadId(call))
     }
 

@@ -21,6 +21,8 @@ const MAX_LEAD_TIME: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub(super) enum ReadPurpose {
     Caller(ReadId),
+    /// Like `Caller`, but without a `min_height`, which a disaster recovery can have lost.
+    ChainCheck(ReadId),
     ExpiryCheck(EventId, SubmissionId),
 }
 
@@ -110,7 +112,10 @@ impl Reads {
                 pending.read.min_time > pending.required_time.max(time + MAX_LEAD_TIME);
             if has_disagreement || has_clock_stepped_back || pending.attempt_count == 0 {
                 pending.read.min_time = pending.required_time.max(time + pending.lead_time);
-                pending.read.min_height = sessions.get_verified_height(shard);
+                pending.read.min_height = match pending.purpose {
+                    ReadPurpose::ChainCheck(_) => 0,
+                    _ => sessions.get_verified_height(shard),
+                };
             }
             pending.responders = pending.answers.iter().map(|(operator, _)| *operator).collect();
             let message = ClientMessage::Read { call, read: pending.read.clone() };

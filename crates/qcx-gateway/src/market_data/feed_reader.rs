@@ -54,7 +54,9 @@ impl FeedReader {
     pub async fn read_range(&self, shard: ShardId, indexes: Range<u64>) -> ApiResult<TradeHistory> {
         let _permit = self.range_permits.acquire().await;
         let started_at = Instant::now();
-        let mut feed = self.backfill_sdk.subscribe_market(shard, indexes.start);
+        let mut feed = self
+            .backfill_sdk
+            .subscribe_market(shard, qcx_client::FeedCursor::new_unchecked(indexes.start));
         let mut history = None;
         while feed.next_index() < indexes.end {
             let update = timeout(self.timeout, feed.next_update()).await.map_err(|_| {

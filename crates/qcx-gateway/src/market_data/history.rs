@@ -64,7 +64,8 @@ impl ShardHistory {
         *self.trades.lock() = TradeHistory::new(first_index, depth.time);
         let recovery_epoch = compute_recovery_epoch(depth.sequence);
         tokio::spawn(self.clone().maintain_history(first_index, recovery_epoch));
-        let mut feed = self.reader.live_sdk.subscribe_market(pair.shard, first_index);
+        let cursor = qcx_client::FeedCursor::new_unchecked(first_index);
+        let mut feed = self.reader.live_sdk.subscribe_market(pair.shard, cursor);
         loop {
             self.feed_index.send_replace(Some(feed.next_index() - 1));
             tokio::task::coop::consume_budget().await;

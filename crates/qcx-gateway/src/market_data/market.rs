@@ -68,7 +68,10 @@ impl Market {
     ) -> Result<Infallible, ClientError> {
         let (sdk, mut directory) = (&reader.live_sdk, reader.sdk.get_directory());
         let orders = sdk.subscribe_book(pair).await?.book().clone();
-        let mut feed = sdk.subscribe_market(pair.shard, orders.feed_index() + 1);
+        let mut feed = sdk.subscribe_market(
+            pair.shard,
+            qcx_client::FeedCursor::new_unchecked(orders.feed_index() + 1),
+        );
         *self.book.lock() = Some(Book::new(pair.clone(), orders));
         // Sending fails only if the market has no subscriber.
         let _ = self.updates.send(None);

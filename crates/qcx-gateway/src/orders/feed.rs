@@ -78,7 +78,8 @@ impl OrderEntry {
         let (account, feed) = (self.get_account(id), self.get_feed(id, shard));
         self.record_unrecovered_shard(id, shard).await?;
         let first_index = feed.get_index() + 1;
-        let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
+        let mut subscription =
+            account.resume_feed(shard, qcx_client::FeedCursor::new_unchecked(first_index)).await?;
         self.accounts[&id].forbidden_shards.send_if_modified(|shards| shards.remove(&shard));
         loop {
             let certified = subscription.next_update().await?;

@@ -37,7 +37,9 @@ impl Receipts {
             let sdk = Client::new(orders.sdk.genesis(), &topology, self.sdk_config.clone())?;
             let key = orders.get_key(account);
             let account = sdk.with_timeout(self.timeout).open_account(account, key);
-            let mut feed = account.subscribe_feed(id.shard, Some(id.feed_index)).await?;
+            let mut feed = account
+                .resume_feed(id.shard, qcx_client::FeedCursor::new_unchecked(id.feed_index))
+                .await?;
             Ok(feed.next_update().await?.to_receipt())
         };
         tokio::time::timeout(self.timeout, fetch_receipt).await.unwrap_or_else(|_| {

@@ -6,8 +6,8 @@ use crate::report::print_notice;
 use crate::session::Session;
 use crate::submission::{SenderArguments, describe_receipt};
 use anyhow::{Result, bail, ensure};
-use qcx_client::{Account, ClientError, Execution, Transfer, Wait};
-use qcx_protocol::event::{Action, Authorizer};
+use qcx_client::{Account, ClientError, Execution, SubmissionFailure, Transfer, Wait};
+use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::{Amount, ShardId};
@@ -45,11 +45,6 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         "--from and --to both select shard {source}, whose pairs share escrow"
     );
     let asset = session.resolve_asset(source, &asset_name)?;
-    let is_new = !sender.is_repetition(session, source, Authorizer::AccountManagement)?;
-    ensure!(
-        !is_new || session.resolve_asset(destination, &asset_name)? == asset,
-        "shards {source} and {destination} list {asset_name} under different asset IDs"
-    );
     if session.context.is_local_cluster() && sender.account.key_path.is_none() {
         register_local_account(session, destination, sender.account.account)?;
     }
@@ -61,19 +56,14 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     )?;
     let id = debit.event.number;
     let transfer = Transfer { number: id, source, destination, asset, amount };
-    if is_new {
-        session.read_shard(destination, || debit.account.check_destination(&transfer))?;
-        let can_read_source = session.read_shard(source, async || {
-            match debit.account.get_settings(source).await {
-                Err(qcx_client::ClientError::Query(_)) => Ok(false),
-                result => result.map(|_| true),
-            }
-        })?;
-        let kind = sender.event.id.map_or(FailureKind::Error, |_| FailureKind::UnknownOutcome);
-        let message = format!(
-            "this run sent nothing: the key needs the read scope in shard {source} to resume a transfer"
-        );
-        ensure!(can_read_source, Failure::new(kind, message));
+    session.connect_shard(source)?;
+    match debit.account.prepare_transfer(&transfer).wait() {
+        Ok(Some(_)) => {}
+        Ok(None) => ensure!(
+            session.resolve_asset(destination, &asset_name)? == asset,
+            "shards {source} and {destination} list {asset_name} under different asset IDs"
+        ),
+        Err(error) => bail!(convert_check_error(error, &transfer, sender.event.id.is_some())),
     }
     print_notice(format_args!("If this command is interrupted, repeat it with --id {id}"));
     let (report, receipt) = debit.execute(session, sender.event.receipt_path.as_deref())?;
@@ -100,6 +90,32 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         },
     })?;
     Ok(report.merge("\n", Report::new(credit.text, json!({"credit": credit.json}))))
+}
+
+fn convert_check_error(error: ClientError, transfer: &Transfer, may_be_repeated: bool) -> Failure {
+    let Transfer { source, destination, .. } = transfer;
+    match error {
+        ClientError::Submission { failure: SubmissionFailure::OutcomeInaccessible, .. } => {
+            Failure::new(
+                if may_be_repeated { FailureKind::UnknownOutcome } else { FailureKind::Error },
+                format!(
+                    "this run sent nothing: the key needs the read scope in shard {source} to resume a transfer"
+                ),
+            )
+        }
+        ClientError::ReadTimeout(cause) => Failure::new(
+            FailureKind::Unavailable,
+            format!("cannot read shard {destination} or shard {source}: {cause}"),
+        ),
+        _ if error.is_outcome_unknown() => Failure::new(
+            FailureKind::Unavailable,
+            format!("shard {source} did not answer the lookup of the transfer's ID"),
+        ),
+        _ => Failure::new(
+            FailureKind::Error,
+            format!("cannot transfer to shard {destination}: {error}"),
+        ),
+    }
 }
 
 pub(super) fn resolve_shard(session: &Session, text: &str) -> Result<ShardId> {

@@ -6,7 +6,7 @@ use crate::report::Report;
 use crate::report::print_notice;
 use crate::session::Session;
 use anyhow::{Context as _, Result};
-use qcx_client::{MarketDirectory, Pair, Wait};
+use qcx_client::{FeedCursor, MarketDirectory, Pair, Wait};
 use qcx_protocol::ShardId;
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::trade::TradeId;
@@ -67,6 +67,24 @@ struct StartArguments {
     #[arg(long = "from", value_name = "INDEX")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     first_index: Option<u64>,
+    /// The recovery_epoch that was printed with that index, if the venue has had a disaster recovery
+    #[arg(long, value_name = "EPOCH", default_value_t = 0, requires = "first_index")]
+    recovery_epoch: u64,
+}
+
+impl StartArguments {
+    fn to_cursor(&self) -> Option<FeedCursor> {
+        Some(FeedCursor {
+            next_index: self.first_index?,
+            recovery_epoch: Some(self.recovery_epoch),
+        })
+    }
+}
+
+fn add_recovery_epoch(report: Report, cursor: FeedCursor) -> Report {
+    let Some(epoch @ 1..) = cursor.recovery_epoch else { return report };
+    let text = format!("(recovery_epoch {epoch})");
+    report.merge(" ", Report::new(text, json!({"recovery_epoch": epoch})))
 }
 
 /// Blocks until the stream's next update.
@@ -130,11 +148,12 @@ fn watch_market(
     kind: Option<BookChangeKind>,
 ) -> Result<UpdateSource> {
     let market = session.resolve_market(&arguments.pair)?;
-    let depth = session.read_shard(market.shard, || session.client.get_depth(&market, 1))?.value;
-    let first_index = arguments.start.first_index.unwrap_or(depth.feed_index + 1);
-    let mut feed = session.client.subscribe_market(market.shard, first_index);
+    let depth = session.read_shard(market.shard, || session.client.get_depth(&market, 1))?;
+    let current = FeedCursor::from_state(depth.value.feed_index, depth.sequence);
+    let cursor = arguments.start.to_cursor().unwrap_or(current);
+    let mut feed = session.client.subscribe_market(market.shard, cursor);
     spawn_connection_monitor(session, market.shard);
-    print_notice(format_args!("Watching from feed index {first_index}"));
+    print_notice(format_args!("Watching from feed index {}", cursor.next_index));
     Ok(Box::new(move |session| {
         loop {
             let update = feed.next_update().wait()?;
@@ -169,7 +188,8 @@ fn watch_market(
                 update.iter_changes().filter(is_selected).map(describe_change).collect();
             if !changes.is_empty() {
                 let fields = json!({"pair": pair, "feed_index": feed_index, "time": time});
-                return Ok(Report::new("", fields).merge("", Report::join("changes", changes)));
+                let report = Report::new("", fields).merge("", Report::join("changes", changes));
+                return Ok(add_recovery_epoch(report, feed.cursor()));
             }
         }
     }))
@@ -211,14 +231,17 @@ fn watch_account(
     start: StartArguments,
 ) -> Result<UpdateSource> {
     let (shard, account) = (shard.resolve_shard(session)?, account.open_account(session)?);
-    let mut feed =
-        session.read_shard(shard, || account.subscribe_feed(shard, start.first_index))?;
+    let mut feed = session.read_shard(shard, async || match start.to_cursor() {
+        Some(cursor) => account.resume_feed(shard, cursor).await,
+        None => account.subscribe_feed(shard, None).await,
+    })?;
     spawn_connection_monitor(session, shard);
     print_notice(format_args!("Watching from feed index {}", feed.next_index()));
     Ok(Box::new(move |session| {
         let receipt = feed.next_update().wait()?.to_receipt();
         let report = session
             .format_values(shard, |formatter| describe_update(formatter, &receipt.update))?;
-        Ok(report.merge("\n", describe_certificate(session.genesis(), &receipt)))
+        let report = report.merge("\n", describe_certificate(session.genesis(), &receipt));
+        Ok(add_recovery_epoch(report, feed.cursor()))
     }))
 }

@@ -2,8 +2,9 @@
 
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::harness::*;
-use qcx_protocol::receipt::Receipt;
-use serde_json::Value;
+use qcx_client::{Client, ClientConfig, ClientError, Wait};
+use qcx_protocol::ShardId;
+use serde_json::{Value, json};
 
 /// Returns the IDs of a trade and of a withdrawal.
 fn trade_and_withdraw(workspace: &Workspace, event_id: u32) -> [Value; 2] {
@@ -44,16 +45,39 @@ fn recovery_keeps_surviving_ids_and_reuses_no_lost_id() {
     assert_eq!(trade_and_withdraw(&workspace, 1), surviving_ids);
 }
 
-/// The SDK's feeds resume by a feed index alone.
 #[test]
-#[should_panic(expected = "feed_index is reused")]
-fn known_issue_recovery_reuses_feed_indexes() {
-    let get_next_feed_index = |workspace: &Workspace| {
-        workspace.run_command("order sell 1 BTC-USD -p 100 -a 1 --receipt order.json");
-        let receipt: Receipt = serde_json::from_str(&workspace.read_file("order.json")).unwrap();
-        receipt.update.feed_index.unwrap()
-    };
+fn feed_resumes_after_a_recovery_only_from_a_surviving_position() {
     let mut workspace = Workspace::start_funded_cluster();
-    let lost_index = lose_events(&mut workspace, get_next_feed_index);
-    assert_ne!(get_next_feed_index(&workspace), lost_index, "feed_index is reused");
+    let place_order =
+        |workspace: &Workspace| workspace.run_command("order sell 0.1 BTC-USD -p 100 -a 1");
+    place_order(&workspace);
+    let cluster = workspace.cluster.as_ref().unwrap();
+    let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default()).unwrap();
+    let mut running_feed = lose_events(&mut workspace, |workspace| {
+        place_order(workspace);
+        let mut feed = client.subscribe_market(ShardId(0), 2);
+        feed.next_update().wait().unwrap();
+        // Each read commits a block, so the client verifies a height that the recovery loses.
+        (0..20).for_each(|_| drop(client.get_markets(ShardId(0)).wait()));
+        feed
+    });
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(running_feed.next_update().wait()));
+    let error = receiver.recv_timeout(TIMEOUT).unwrap().unwrap_err();
+    let ClientError::StaleFeedCursor { next_index: 3, recovery_epoch } = error else {
+        panic!("{error}");
+    };
+    place_order(&workspace);
+    place_order(&workspace);
+    // The account's feed also has the registration and the deposit.
+    for (stream, lost_index) in [("changes BTC-USD", 2), ("account -a 1 --shard 0", 4)] {
+        let watch = |index| format!("watch {stream} -n 1 --from {index}");
+        workspace.assert_result(&watch(lost_index), json!({"recovery_epoch": recovery_epoch}));
+        workspace.run_command(&watch(1));
+        for index in [lost_index + 1, 100] {
+            workspace.assert_error(&watch(index), 1, "resynchronize");
+        }
+        workspace
+            .run_command(&format!("{} --recovery-epoch {recovery_epoch}", watch(lost_index + 1)));
+    }
 }

@@ -237,8 +237,7 @@ fn revoked_key_loses_a_feed_that_it_shares_with_the_owner() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked key received a later order")]
-fn known_issue_revoked_key_receives_updates_of_a_shared_feed() {
+fn revoked_key_receives_no_update_of_a_shared_feed() {
     let fixture = Fixture::start();
     let shard = fixture.pair.shard;
     // A key rotation between the revocation and the order hides the bug in that attempt.
