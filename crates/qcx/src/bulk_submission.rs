@@ -2,6 +2,7 @@
 
 use crate::describe::{describe_event, describe_origin, get_variant_name};
 use crate::failure::{Failure, FailureKind};
+use crate::id_overlap::{check_range_order, check_range_start};
 use crate::owner_check::{OwnerCheck, fetch_registration};
 use crate::report::Report;
 use crate::session::Session;
@@ -110,7 +111,7 @@ async fn execute_sequence(
     owners: &OwnerCheck,
     receipt_directory: Option<&Path>,
 ) -> Vec<Report> {
-    let mut reports: Vec<Report> = Vec::new();
+    let (mut reports, mut previous) = (Vec::<Report>::new(), None);
     for submission in sequence {
         let result = match reports.last().and_then(|report| report.failure) {
             Some(kind) => {
@@ -118,7 +119,10 @@ async fn execute_sequence(
             }
             None => {
                 async {
-                    owners.check_submission(submission)?;
+                    owners.check_submission(submission).await?;
+                    if previous.is_none() {
+                        check_range_start(submission).await?;
+                    }
                     submission.send_event().await.map_err(|failure| match failure {
                         // Without the shard's proof, an earlier run may have executed the event.
                         Failure { kind: FailureKind::Unavailable, id: None, .. } => {
@@ -131,10 +135,16 @@ async fn execute_sequence(
             }
         };
         let result = result.and_then(|execution| {
+            let report = submission.describe_result(session, &execution);
+            if let Some(previous) = previous.replace(execution.clone())
+                && report.failure.is_none()
+            {
+                check_range_order(&previous, &execution)?;
+            }
             receipt_directory
                 .map(|path| write_receipt(path, submission, &execution))
                 .transpose()?;
-            Ok(submission.describe_result(session, &execution))
+            Ok(report)
         });
         reports
             .push(result.unwrap_or_else(|failure| describe_failure(session, submission, failure)));

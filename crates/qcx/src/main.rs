@@ -7,6 +7,7 @@ mod context;
 mod decimals;
 mod describe;
 mod failure;
+mod id_overlap;
 mod json_file;
 mod listing_names;
 mod owner_check;

@@ -75,6 +75,8 @@ pub struct ProposalArguments {
     pub lifetime: Duration,
     #[command(flatten)]
     pub event: EventArguments,
+    #[arg(skip)]
+    pub is_onboarding: bool,
 }
 
 impl ProposalArguments {
@@ -124,6 +126,28 @@ impl ProposalArguments {
         Ok(description.merge("\n", Report::new(text, json!({"proposal_file": path}))))
     }
 
+    /// Returns the executed action of `--id`, if the command submits with a local cluster's keys.
+    pub fn fetch_administrator_action(
+        &self,
+        session: &Session,
+        shard: ShardId,
+        account: AccountId,
+    ) -> Result<Option<Action>> {
+        let (Some(id), None) = (self.event.id, &self.proposal_path) else { return Ok(None) };
+        let directory = &session.context.cluster_directory;
+        let paths = list_authority_key_paths(directory, AuthorityRole::Administrator);
+        for path in paths.into_iter().filter(|path| path.exists()) {
+            let account =
+                session.client.open_account(account, KeyFile::load(&path)?.to_secret_key());
+            if let Some(execution) =
+                session.fetch_outcome(&account, shard, Authorizer::Administrators, id)?
+            {
+                return Ok(Some(execution.event().action.clone()));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the approvers, unless they are those of the genesis, and the consensus time. Writing
     /// a file proceeds without both if the cluster does not answer.
     fn fetch_venue_state(
@@ -156,6 +180,8 @@ impl ProposalArguments {
         let expires_at = local_time + self.lifetime;
         let genesis_directory = MarketDirectory::from_genesis(session.genesis());
         let (directory, mut unused_ids) = (session.client.get_directory(), BTreeMap::new());
+        let is_array = actions.len() > 1
+            || self.is_onboarding && matches!(actions[0].2, Action::Deposit { .. });
         let proposals = actions.into_iter().map(|(shard, account, action)| {
             let action = set_proposal_time(action, time, local_time, expires_at)?;
             let ids = unused_ids.entry((shard, account)).or_insert(first_id.0..=u64::MAX);
@@ -173,7 +199,7 @@ impl ProposalArguments {
                 is_authority_unknown: authority.is_none() && time.is_none(),
             })
         });
-        Ok(ProposalFile { proposals: proposals.collect::<Result<_>>()? })
+        Ok(ProposalFile { proposals: proposals.collect::<Result<_>>()?, is_array })
     }
 
     fn submit_locally(&self, session: &Session, mut file: ProposalFile) -> Result<Report> {

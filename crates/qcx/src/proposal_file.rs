@@ -4,6 +4,7 @@ use crate::bulk_submission::execute_submissions;
 use crate::decimals::ShardFormatter;
 use crate::describe::{describe_event, describe_origin};
 use crate::failure::{Failure, FailureKind};
+use crate::id_overlap::check_range_start;
 use crate::json_file::{PendingFile, read_text_bytes};
 use crate::owner_check::OwnerCheck;
 use crate::proposal::Proposal;
@@ -11,7 +12,7 @@ use crate::report::{Report, join_values};
 use crate::session::Session;
 use crate::submission::Submission;
 use anyhow::{Context, Result, ensure};
-use qcx_client::MarketDirectory;
+use qcx_client::{MarketDirectory, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::query::ShardMarkets;
@@ -24,10 +25,11 @@ use std::sync::Arc;
 /// Covers 100,000 events that each have the keys and the approvals of 64 custodians.
 const MAX_PROPOSAL_BYTES: u64 = 3 << 30;
 
-/// One proposal is stored as an object, and several as an array.
 pub struct ProposalFile {
     /// Not empty.
     pub proposals: Vec<Proposal>,
+    /// Set for several proposals and for an onboarding's only deposit. Otherwise the file is an object.
+    pub is_array: bool,
 }
 
 impl ProposalFile {
@@ -35,12 +37,13 @@ impl ProposalFile {
     pub fn load(path: &Path, genesis: &Genesis) -> Result<Self> {
         let describe_error = || format!("{} is not a valid proposal", path.display());
         let bytes = read_text_bytes(path, MAX_PROPOSAL_BYTES)?;
-        let proposals = if bytes.trim_ascii_start().starts_with(b"[") {
+        let is_array = bytes.trim_ascii_start().starts_with(b"[");
+        let proposals = if is_array {
             serde_json::from_slice(&bytes)
         } else {
             serde_json::from_slice(&bytes).map(|proposal| vec![proposal])
         };
-        let mut file = Self { proposals: proposals.with_context(describe_error)? };
+        let mut file = Self { proposals: proposals.with_context(describe_error)?, is_array };
         file.validate(genesis).with_context(describe_error)?;
         Ok(file)
     }
@@ -73,7 +76,7 @@ impl ProposalFile {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         match &self.proposals[..] {
-            [proposal] => PendingFile::create(path)?.write_json(proposal),
+            [proposal] if !self.is_array => PendingFile::create(path)?.write_json(proposal),
             proposals => PendingFile::create(path)?.write_json(&proposals),
         }
     }
@@ -233,7 +236,10 @@ impl ProposalFile {
         match &submissions[..] {
             [submission] if !receipt_path.is_some_and(is_directory) => {
                 session.fetch_listings(&Vec::from_iter(named_shards))?;
-                owners.check_submission(submission)?;
+                owners.check_submission(submission).wait()?;
+                if self.is_array {
+                    check_range_start(submission).wait()?;
+                }
                 Ok(submission.execute(session, receipt_path)?.0)
             }
             _ => execute_submissions(session, &submissions, &owners, &named_shards, receipt_path),

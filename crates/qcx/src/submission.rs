@@ -12,6 +12,7 @@ use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::Outcome;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::request::Approval;
+use qcx_protocol::rules::MarketRules;
 use qcx_protocol::*;
 use serde_json::json;
 use std::num::NonZeroU8;
@@ -186,6 +187,15 @@ fn is_same_pair_change(
             SetRules { pair: first_pair, rules: first, expected_rules: Some(first_base) },
             SetRules { pair, rules: second, expected_rules: Some(second_base) },
         ) => {
+            // One price has another number of ticks in each listing.
+            let convert_band = |pair: PairId, rules: &MarketRules| {
+                let tick_size = session.client.get_directory().get_pair(shard, pair)?.tick_size;
+                let band = rules.price_band?;
+                Some([band.min, band.max].map(|price| tick_size.0.checked_mul(price.0.into())))
+            };
+            let has_same_band = convert_band(*first_pair, first) == convert_band(*pair, second)
+                || (first.price_band, second.price_band)
+                    == (first_base.price_band, second_base.price_band);
             // A command copies the rules that it does not set.
             macro_rules! compare_fields {
                 ($($field:ident),*) => {
@@ -195,11 +205,11 @@ fn is_same_pair_change(
                 };
             }
             is_same_name(*first_pair, *pair)
+                && has_same_band
                 && compare_fields!(
                     status,
                     maker_fee_ppm,
                     taker_fee_ppm,
-                    price_band,
                     min_notional,
                     max_open_orders
                 )

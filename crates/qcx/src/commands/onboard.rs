@@ -1,3 +1,4 @@
+use super::deposit::create_deposit;
 use super::register::create_registration;
 use crate::arguments::ShardArguments;
 use crate::context::Context;
@@ -5,8 +6,6 @@ use crate::proposal_arguments::{ProposalArguments, ProposedAction};
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Result, ensure};
-use qcx_protocol::condition::Condition;
-use qcx_protocol::event::Action;
 use qcx_protocol::{AccountId, Amount, AssetId, PublicKey, ShardId};
 use qcx_workload::{Field, parse_shard, read_table};
 use std::collections::BTreeMap;
@@ -21,7 +20,8 @@ const COLUMNS: [&str; 6] = ["account", "owner_key", "asset", "amount", "shard", 
 /// An account with an owner_key is registered in every shard that its rows name. If that is
 /// rejected, it gets no deposit there. Leave owner_key empty to fund a registered account.
 ///
-/// An account's events in a shard take consecutive IDs, starting at --id.
+/// An account's events in a shard take consecutive IDs, starting at --id. A deposit whose ID could
+/// continue those of another file is refused, so leave room between the values of --id.
 #[derive(clap::Args)]
 #[command(after_help = "The file, in which a `pair` column can replace `shard`:
   account,owner_key,shard,asset,amount
@@ -105,13 +105,8 @@ fn read_actions(session: &Session, arguments: &Arguments) -> Result<Vec<Proposed
                 "{path}: account {account} has no owner_key, and no deposit in shard {shard}"
             );
             let registration = owner_key.map(create_registration);
-            let deposits = amounts.into_iter().map(|(asset, amount)| {
-                let deposit = Action::Deposit { asset, amount };
-                match owner_key {
-                    Some(key) => deposit.with_condition(Condition::OwnerKey(key)),
-                    None => deposit,
-                }
-            });
+            let deposits =
+                amounts.into_iter().map(|(asset, amount)| create_deposit(asset, amount, owner_key));
             actions.extend(
                 registration.into_iter().chain(deposits).map(|action| (shard, account, action)),
             );
@@ -121,7 +116,8 @@ fn read_actions(session: &Session, arguments: &Arguments) -> Result<Vec<Proposed
     Ok(actions)
 }
 
-pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+pub fn run(context: &Context, mut arguments: Arguments) -> Result<Report> {
+    arguments.proposal.is_onboarding = true;
     let session = &Session::open(context)?;
     arguments.proposal.propose_actions(session, read_actions(session, &arguments)?)
 }

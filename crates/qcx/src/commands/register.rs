@@ -60,6 +60,7 @@ pub fn register_local_account(session: &Session, shard: ShardId, account: Accoun
         lifetime: std::time::Duration::from_hours(1),
         proposal_path: None,
         event,
+        is_onboarding: false,
     };
     let report =
         proposal.propose_action(session, shard, account, create_registration(owner_key))?;

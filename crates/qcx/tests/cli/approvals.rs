@@ -96,24 +96,82 @@ fn summary_separates_earlier_executions() {
     let key = workspace.generate_key("owner.key");
     write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,USD,5"));
     workspace.run_command("onboard accounts.csv --id 1");
-    write_table(&workspace, "1,,0,USD,5\n2,,0,USD,5");
     let halt = approve_proposal(&workspace, "admin halt", "halt.json", &ADMINISTRATORS);
     assert!(workspace.capture_output(&halt, 0).contains("Applied 2 of 2 events"));
-    for command in ["onboard accounts.csv --id 2", &halt] {
+    for (command, count) in [("onboard accounts.csv --id 1", 4), (&halt, 2)] {
         let text = workspace.capture_output(command, 0);
-        assert!(text.contains("Applied 0 of 2 events\n2 had executed before"), "{text}");
+        assert!(
+            text.contains(&format!("Applied 0 of {count} events\n{count} had executed before")),
+            "{text}"
+        );
     }
 }
 
 #[test]
+fn onboarding_does_not_continue_the_ids_of_another() {
+    let workspace = Workspace::start_cluster();
+    let key = workspace.generate_key("owner.key");
+    write_table(&workspace, "1,,0,USD,5");
+    let second_command = "onboard accounts.csv --id 2";
+    let single_row = approve_proposal(&workspace, second_command, "file.json", &CUSTODIANS);
+    write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,,"));
+    workspace.run_command("onboard accounts.csv --id 1");
+    workspace.assert_error(&single_row, 7, "the onboarding that used ID 1");
+
+    // The onboarding of account 2 looks interrupted, and can still complete afterwards.
+    write_table(&workspace, "1,,0,USD,5\n2,,0,USD,5");
+    let errors = ["id_conflict", "error"].map(|kind| json!({"error": {"kind": kind}}));
+    assert_includes(&workspace.run_expecting(second_command, 7), json!({"results": errors}));
+    write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,USD,5"));
+    let counts = json!({"applied_count": 4, "resubmission_count": 3});
+    workspace.assert_result("onboard accounts.csv --id 1", counts);
+}
+
+#[test]
+fn onboarding_does_not_count_the_deposit_of_a_file_with_a_higher_id() {
+    let workspace = Workspace::start_funded_cluster();
+    let assets = &workspace.cluster.as_ref().unwrap().genesis.assets;
+    let [first_row, second_row] = [0, 1].map(|index| format!("1,,0,{},5", assets[index]));
+    write_table(&workspace, &second_row);
+    workspace.run_command("onboard accounts.csv --id 11");
+    write_table(&workspace, &format!("{first_row}\n{second_row}"));
+    for _ in 0..2 {
+        assert_eq!(workspace.run_expecting("onboard accounts.csv --id 10", 7)["applied_count"], 1);
+    }
+    write_table(&workspace, &second_row);
+    workspace.assert_result("onboard accounts.csv --id 11", json!({"is_resubmission": true}));
+}
+
+#[test]
 #[should_panic(expected = "the second deposit was taken for a repeat")]
-fn known_issue_onboardings_with_adjacent_ids_overlap() {
+fn known_issue_deposit_under_an_id_of_an_onboarding_counts_as_its_repeat() {
     let workspace = Workspace::start_cluster();
     write_table(&workspace, &format!("1,{},0,USD,5", workspace.generate_key("owner.key")));
     workspace.run_command("onboard accounts.csv --id 1");
-    write_table(&workspace, "1,,0,USD,5");
-    let result = workspace.run_command("onboard accounts.csv --id 2");
+    let result = workspace.run_command("deposit 5 USD -a 1 --shard 0 --id 2");
     assert_eq!(result["is_resubmission"], false, "the second deposit was taken for a repeat");
+}
+
+#[test]
+fn number_with_two_owners_gets_no_transfer_and_no_deposit_without_a_key() {
+    let workspace = Workspace::start_cluster();
+    let [other_owner, api_key] = ["other.key", "api.key"].map(|name| workspace.generate_key(name));
+    let earlier_deposit = "deposit 5 USD -a 1 --shard 0 --id 5";
+    workspace.run_command(earlier_deposit);
+    workspace.run_command(&format!("account set-owner-key {other_owner} -a 1 --shard 1"));
+    for options in ["--shard 0", "--shard 1 --key other.key"] {
+        workspace
+            .run_command(&format!("api-key add {api_key} --scopes read,withdraw -a 1 {options}"));
+    }
+    let transfer = "transfer 5 USD --from 0 --to 1 -a 1 --key api.key";
+    workspace.assert_error(transfer, 1, "another owner key in shard 1");
+
+    let deposit = "deposit 5 USD -a 1 --timeout 20min";
+    workspace.assert_error(&format!("{deposit} --shard 1"), 1, "name the recipient");
+    let named_deposit = format!("{deposit} --owner-key {other_owner}");
+    workspace.assert_rejection(&format!("{named_deposit} --shard 0"), "already_registered");
+    workspace.run_command(&format!("{named_deposit} --shard 1"));
+    workspace.assert_result(earlier_deposit, json!({"is_resubmission": true}));
 }
 
 #[test]

@@ -161,14 +161,20 @@ fn executed_control_is_not_denied_while_a_shard_is_unavailable() {
 }
 
 #[test]
-#[should_panic(expected = "the repetition is a conflict")]
-fn known_issue_price_band_conflicts_with_itself_after_a_tick_change() {
+fn repeated_price_band_is_compared_in_prices_after_a_tick_change() {
     let workspace = Workspace::start_cluster();
     let command = "admin set-rules BTC-USD --price-band 10 20 --id 1";
-    workspace.run_command(command);
-    workspace.run_command("admin set-tick-size BTC-USD 2");
-    let output = workspace.create_command(command).output().unwrap();
-    assert_ne!(output.status.code(), Some(7), "the repetition is a conflict");
+    // The second grid lacks both prices.
+    for tick_size in [2, 3] {
+        assert_same_outcome(&workspace, command, || {
+            workspace.run_command(&format!("admin set-tick-size BTC-USD {tick_size}"));
+        });
+    }
+    // The first band has the original's numbers of ticks.
+    for band in ["3000 6000", "10 22"] {
+        workspace.run_expecting(&format!("admin set-rules BTC-USD --price-band {band} --id 1"), 7);
+    }
+    workspace.run_expecting("admin set-rules BTC-USD --price-band 10 20 --id 2", 1);
 }
 
 #[test]
@@ -182,5 +188,19 @@ fn transfer_with_a_key_that_cannot_read_the_source_is_not_sent() {
     for (option, exit_code) in [("", 1), (" --id 1", 4)] {
         let command = format!("transfer 5 USD --from 0 --to 1 -a 1 --key api.key{option}");
         workspace.assert_error(&command, exit_code, "read scope in shard 0");
+    }
+}
+
+#[test]
+fn executed_transfer_is_not_denied_after_the_key_loses_the_read_scope() {
+    let workspace = Workspace::start_cluster();
+    let add_key = format!("api-key add {} -a 1 --scopes", workspace.generate_key("api.key"));
+    for shard in 0..2 {
+        workspace.run_command(&format!("deposit 5 USD -a 1 --shard {shard}"));
+    }
+    for (scopes, exit_code) in [("read,withdraw", 0), ("withdraw", 4)] {
+        workspace.run_command(&format!("{add_key} {scopes}"));
+        workspace
+            .run_expecting("transfer 5 USD --from 0 --to 1 -a 1 --key api.key --id 1", exit_code);
     }
 }

@@ -94,11 +94,21 @@ pub fn propose_rules(
         found.with_context(|| format!("shard {} does not list {pair}", market.shard))?;
     // The listing's status includes a halt of the venue.
     let current_rules = MarketRules { status: controls.status, ..listing.rules };
-    let action = Action::SetRules {
-        pair: market.pair,
-        rules: rules.apply_changes(&market, current_rules)?,
-        expected_rules: Some(Box::new(current_rules)),
+    let create_action = |market: &Market, base: MarketRules| -> Result<_> {
+        let rules = rules.apply_changes(market, base)?;
+        Ok(Action::SetRules { pair: market.pair, rules, expected_rules: Some(Box::new(base)) })
     };
+    // The prices of a repeated command need only fit the listing for which it has executed.
+    let action = create_action(&market, current_rules).or_else(|error| {
+        if let Some(Action::SetRules { pair, expected_rules: Some(base), .. }) =
+            proposal.fetch_administrator_action(session, market.shard, VENUE_ACCOUNT)?
+            && let Some(listing) = listings.iter().find(|listing| listing.market.pair == pair)
+            && listing.market.name == market.name
+        {
+            return create_action(&listing.market, *base);
+        }
+        Err(error)
+    })?;
     let action = action.with_condition(Condition::ProposedAt(Timestamp::ZERO));
     proposal.propose_action(session, market.shard, VENUE_ACCOUNT, action)
 }
