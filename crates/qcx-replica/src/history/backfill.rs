@@ -54,6 +54,10 @@ pub struct Backfill {
     /// The requests that have timed out, newest first. A batch is one message of any size, so their
     /// responses are still accepted.
     overdue: VecDeque<PendingRequest>,
+    /// The first height after a gap of that peer, which the next request asks it for.
+    gap_end: Option<(OperatorId, Height)>,
+    /// The peer of the latest request, unless `gap_end` chose it. So no peer keeps the requests to itself.
+    selected_peer: Option<OperatorId>,
     /// By peer, since the last success.
     empty_response_counts: [usize; OPERATOR_COUNT],
     consecutive_failure_count: usize,
@@ -72,6 +76,8 @@ impl Backfill {
             suspension: None,
             declared_sizes: Default::default(),
             pending: None,
+            gap_end: None,
+            selected_peer: None,
             overdue: Default::default(),
             empty_response_counts: Default::default(),
             consecutive_failure_count: 0,
@@ -107,7 +113,15 @@ impl Backfill {
             self.overdue.push_front(expired);
         }
         self.overdue.retain(|request| gaps.iter().any(|gap| gap.contains(&request.heights.start)));
+        if let Some((peer, height)) = self.gap_end.take()
+            && self.is_absent_elsewhere(peer)
+            && let Some(gap) = gaps.iter().find(|gap| gap.contains(&height))
+        {
+            self.selected_peer = None;
+            return Some(self.request_batches(peer, height..gap.end, now));
+        }
         let peer = self.select_peer(now)?;
+        self.selected_peer = Some(peer);
         // A gap that no peer can fill must not block the other gaps.
         let gap = &gaps[self.consecutive_failure_count / self.peers.len() % gaps.len()];
         let target_height = self.header_chain.target_height;
@@ -120,11 +134,41 @@ impl Backfill {
                 Some(PendingRequest { peer, heights: first_height..first_height, sent_at: now });
             return Some((peer, HistoryMessage::HeaderRequest { first_height, last_height }));
         }
+        Some(self.request_batches(peer, gap.clone(), now))
+    }
+
+    fn request_batches(
+        &mut self,
+        peer: OperatorId,
+        gap: Range<Height>,
+        now: Timestamp,
+    ) -> (OperatorId, HistoryMessage) {
         let (first_height, end_height) =
             (gap.start, gap.end.min(gap.start + MAX_BATCHES_PER_REQUEST));
         self.pending =
             Some(PendingRequest { peer, heights: first_height..end_height, sent_at: now });
-        Some((peer, HistoryMessage::BatchRequest { first_height, end_height }))
+        (peer, HistoryMessage::BatchRequest { first_height, end_height })
+    }
+
+    /// Whether a peer other than `peer` has sent an empty response since the last success.
+    fn is_absent_elsewhere(&self, peer: OperatorId) -> bool {
+        self.peers
+            .iter()
+            .any(|&other| other != peer && self.empty_response_counts[other.index()] > 0)
+    }
+
+    pub fn record_gap_end(&mut self, peer: OperatorId, height: Height) {
+        if self.selected_peer == Some(peer) {
+            self.gap_end = Some((peer, height));
+        }
+    }
+
+    /// Headers arrive in descending order, so the peer's gap ends where the chain has stopped.
+    pub fn record_absent_header(&mut self, peer: OperatorId, now: Timestamp) {
+        if let Some(height) = self.header_chain.find_nearest_height() {
+            self.record_gap_end(peer, height + 1);
+        }
+        self.record_empty_response(peer, now);
     }
 
     /// Skips the suspended peer, unless the requests to the other peers fail too.
@@ -169,9 +213,7 @@ impl Backfill {
         record: &Bytes,
     ) -> Result<Option<CertifiedBatch>, BatchError> {
         let size = record::get_declared_size(record);
-        let is_absent_elsewhere = (self.peers.iter())
-            .any(|&other| other != peer && self.empty_response_counts[other.index()] > 0);
-        let expansion = if is_absent_elsewhere { MAX_UNCONFIRMED_EXPANSION } else { 0 };
+        let expansion = if self.is_absent_elsewhere(peer) { MAX_UNCONFIRMED_EXPANSION } else { 0 };
         let max_bytes = MAX_UNCONFIRMED_BATCH_BYTES.max(expansion * record.len());
         if size <= max_bytes {
             match record::decode_batch_with_limit(record, max_bytes) {

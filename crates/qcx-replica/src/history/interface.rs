@@ -63,7 +63,8 @@ pub enum HistoryMessage {
     Batches { first_height: Height, records: Vec<Bytes> },
     /// Asks for the headers from `last_height` down to `first_height`.
     HeaderRequest { first_height: Height, last_height: Height },
-    /// A prefix of the requested headers, in descending order.
+    /// A prefix of the requested headers, in descending order. An empty one also precedes an empty
+    /// `Batches` if the sender has later batches. Its `first_height` is then the lowest of those.
     Headers { first_height: Height, headers: Vec<Header> },
 }
 

@@ -168,6 +168,14 @@ impl PeerServer {
         });
         let read_records = |heights| store.read_records(heights);
         self.batch_requests.serve_requests(now, read_records, |peer, first_height, records| {
+            if records.is_empty()
+                && let Some(next) =
+                    store.records.stored_heights().iter().find(|next| next.start > first_height)
+            {
+                let message =
+                    HistoryMessage::Headers { first_height: next.start, headers: Vec::new() };
+                outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
+            }
             let byte_count = records.iter().map(Bytes::len).sum();
             let message = HistoryMessage::Batches { first_height, records };
             outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));

@@ -185,8 +185,9 @@ impl HistoryStage {
                     Some(_) if self.backfill.header_chain.follow_parents(&headers) => {
                         self.backfill.record_success(0, now)
                     }
-                    Some(_) if headers.is_empty() => self.backfill.record_empty_response(peer, now),
+                    Some(_) if headers.is_empty() => self.backfill.record_absent_header(peer, now),
                     Some(_) => self.backfill.record_failure(peer, now),
+                    None if headers.is_empty() => self.backfill.record_gap_end(peer, first_height),
                     None => {}
                 }
             }

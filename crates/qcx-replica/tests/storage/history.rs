@@ -12,6 +12,7 @@ use qcx_replica::{
     ConnectionId, Effect, PeerMessage, ReplicaContext, ReplicaInput, SharedCommittees,
 };
 use qcx_storage::{Disk, MemoryDisk};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -710,4 +711,52 @@ fn known_issue_local_damage_counts_as_stored_until_the_next_scrub() {
             if status.missing_batch_count > 0)
     });
     assert!(has_gap, "a damaged batch counts as stored");
+}
+
+/// Returns the heights that an empty disk lacks at the end of its backfill, if all peers lack `gaps`.
+fn list_gaps_after_backfill(context: ReplicaContext, gaps: &[Range<Height>]) -> Vec<Range<Height>> {
+    let mut batches = BATCHES.clone();
+    batches.retain(|batch| !gaps.iter().any(|gap| gap.contains(&batch.certificate.header.height)));
+    let (disk, mut server) = (MemoryDisk::new(), open_history(&MemoryDisk::new()));
+    append_batches(&mut server, &batches);
+    let mut history = open_history_with_context(&disk, context);
+    history.send_input(create_installation(HEIGHT));
+    for _ in 0..30_000 {
+        for effect in history.advance_time(20 * TICK) {
+            match effect {
+                Effect::SendToPeer(_, peer, PeerMessage::History(request)) => {
+                    server.send_input(HistoryInput::Peer(peer, request));
+                }
+                Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Backfilled { .. })) => {
+                    return qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap();
+                }
+                _ => {}
+            }
+        }
+        for effect in server.advance_time(20 * TICK) {
+            if let Effect::SendToPeer(_, peer, PeerMessage::History(reply)) = effect
+                && matches!(reply, HistoryMessage::Batches { .. } | HistoryMessage::Headers { .. })
+            {
+                history.send_input(HistoryInput::Peer(peer, reply));
+            }
+        }
+    }
+    panic!("the backfill did not end within 600 s");
+}
+
+#[test]
+fn backfill_fetches_the_batches_above_a_gap_that_every_peer_has() {
+    for gaps in [[1..2, 100..110], [20..150, 170..298], [50..51, 52..53]] {
+        assert_eq!(list_gaps_after_backfill(CONTEXTS[0].clone(), &gaps), gaps);
+    }
+}
+
+/// No chain of headers leads to the batches below the gap.
+#[test]
+fn backfill_fetches_the_batches_of_a_retired_committee_above_a_gap() {
+    for gap in [1..2, 10..20, 200..290] {
+        let context = create_context_after_two_seat_changes();
+        let expected = 1..gap.end;
+        assert_eq!(list_gaps_after_backfill(context, &[gap]), [expected]);
+    }
 }
