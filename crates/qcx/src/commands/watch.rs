@@ -2,6 +2,7 @@ use super::book::{self, describe_depth};
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
 use crate::describe::{describe_certificate, describe_update, format_time, get_variant_name};
+use crate::failure::{Failure, FailureKind};
 use crate::report::Report;
 use crate::report::print_notice;
 use crate::session::Session;
@@ -9,6 +10,7 @@ use anyhow::{Context as _, Result};
 use qcx_client::{FeedCursor, MarketDirectory, Pair, Wait};
 use qcx_protocol::ShardId;
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
+use qcx_protocol::outcome::{Outcome, Record, RejectReason};
 use qcx_protocol::trade::TradeId;
 use serde_json::json;
 use std::io::ErrorKind;
@@ -133,11 +135,32 @@ fn spawn_connection_monitor(session: &Session, shard: ShardId) {
     });
 }
 
+/// Repeats `read` while its shard is unavailable, because a running stream outlasts an outage.
+fn retry_read<T>(read: impl Fn() -> Result<T>) -> Result<T> {
+    loop {
+        let result = read();
+        let failure = result.as_ref().err().and_then(|error| error.downcast_ref::<Failure>());
+        if failure.is_none_or(|failure| failure.kind != FailureKind::Unavailable) {
+            return result;
+        }
+        std::thread::sleep(MONITOR_INTERVAL);
+    }
+}
+
+/// Whether `record` names an ID that was not listed, so that reading the listings is pointless.
+fn has_unlisted_id(record: &Record) -> bool {
+    use RejectReason::{UnknownAsset, UnknownPair};
+    matches!(
+        record,
+        Record::Executed { outcome: Outcome::Rejected(UnknownPair | UnknownAsset), .. }
+    )
+}
+
 /// Returns a directory with every pair of `update`. A name gets another ID with each tick size.
 fn resolve_listings(session: &Session, update: &MarketUpdate) -> Result<Arc<MarketDirectory>> {
     let directory = session.client.get_directory();
     if update.changes.iter().any(|change| directory.get_pair(update.shard, change.pair).is_none()) {
-        session.fetch_listings(&[update.shard])?;
+        retry_read(|| session.fetch_listings(&[update.shard]))?;
     }
     Ok(session.client.get_directory())
 }
@@ -218,7 +241,7 @@ fn watch_book(session: &Session, arguments: book::Arguments) -> Result<UpdateSou
             let directory = resolve_listings(session, &update)?;
             let current = directory.find_pair(&market.name)?;
             if current.pair != market.pair {
-                (market, (book, feed)) = subscribe_book(session, current)?;
+                (market, (book, feed)) = retry_read(|| subscribe_book(session, current))?;
             }
         }
     }))
@@ -239,8 +262,12 @@ fn watch_account(
     print_notice(format_args!("Watching from feed index {}", feed.next_index()));
     Ok(Box::new(move |session| {
         let receipt = feed.next_update().wait()?.to_receipt();
-        let report = session
-            .format_values(shard, |formatter| describe_update(formatter, &receipt.update))?;
+        let mut listed_update = receipt.update.clone();
+        listed_update.records.retain(|record| !has_unlisted_id(record));
+        retry_read(|| {
+            session.format_values(shard, |formatter| describe_update(formatter, &listed_update))
+        })?;
+        let report = describe_update(&session.get_formatter(shard), &receipt.update);
         let report = report.merge("\n", describe_certificate(session.genesis(), &receipt));
         Ok(add_recovery_epoch(report, feed.cursor()))
     }))

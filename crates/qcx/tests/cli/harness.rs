@@ -141,6 +141,11 @@ pub struct Stream {
 }
 
 impl Stream {
+    pub fn send_signal(&self, name: &str) {
+        let command = format!("kill -s {name} {}", self._process.0.id());
+        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+    }
+
     #[track_caller]
     pub fn read_next(&self) -> Value {
         self.lines.recv_timeout(TIMEOUT).unwrap().parse().unwrap()

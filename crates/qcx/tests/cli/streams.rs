@@ -52,3 +52,29 @@ fn the_account_feed_reports_fills_expiry_and_the_dead_man_switch() {
     assert_record(json!({"timeout_ms": 1000}));
     assert_record(json!({"id": 1, "cause": "dead_man_switch"}));
 }
+
+#[test]
+fn stream_that_needs_a_new_listing_outlasts_an_outage() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("order sell 1 BTC-USD -p 100 -a 1");
+    let streams = ["account -a 2 --shard 0 --from 2", "changes BTC-USD --from 1"].map(|name| {
+        let stream = workspace.start_stream(&format!("watch {name} --timeout 5s"));
+        stream.read_next();
+        stream
+    });
+    // The streams receive the following updates only during the outage.
+    streams.iter().for_each(|stream| stream.send_signal("STOP"));
+    workspace.run_command("admin set-tick-size BTC-USD 2");
+    workspace.run_command("order buy 1 BTC-USD -p 50 -a 2");
+    workspace.run_command("balance -a 2 --shard 0");
+    cluster.nodes.iter_mut().for_each(|node| node.pause().unwrap());
+    streams.iter().for_each(|stream| stream.send_signal("CONT"));
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    cluster.nodes.iter_mut().for_each(|node| node.resume().unwrap());
+
+    streams[0].assert_next(json!({"records": [{"price": "50"}]}));
+    for price in ["100", "50"] {
+        streams[1].assert_next(json!({"changes": [{"price": price}]}));
+    }
+}
