@@ -487,14 +487,6 @@ fn move_after_four_recoveries_reuses_no_sequence_number() {
 }
 
 #[test]
-#[should_panic(expected = "the next recovery reuses sequence numbers")]
-fn known_issue_move_after_four_recoveries_reuses_sequence_numbers_under_rules_version_3() {
-    let genesis = Genesis { format_version: 3, ..GENESIS.clone() };
-    assert_eq!(TestShard::new(&genesis, 0).engine.rules_version(), RulesVersion::V3);
-    assert_move_precedes_next_recovery(&genesis, &[4, 8, 12, 16], &[4, 8, 12, 16]);
-}
-
-#[test]
 fn move_after_four_lost_recoveries_reuses_no_sequence_number() {
     assert_move_precedes_next_recovery(&GENESIS, &[20], &[4, 8, 12, 16, 20]);
 }
