@@ -13,9 +13,11 @@ use crate::waiting::{WaitingSlots, get_predecessor};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::query::Balance;
 use qcx_protocol::rules::{MAX_FEE_PPM, RulesVersion};
+use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
 use qcx_protocol::{AccountId, Amount, AssetId, Sequence, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use triomphe::Arc;
 
 const SNAPSHOT_FORMAT_VERSION: u32 = 3;
@@ -98,6 +100,23 @@ impl ShardSnapshot {
         let credits =
             channels().map(|channel| channel.credited_indexes.count_numbers(1..=u64::MAX));
         (channels().map(|channel| channel.sent_count).sum(), credits.sum())
+    }
+
+    /// Returns the indexes of the transfers and refunds that the shard has sent, with their destinations.
+    pub fn iter_sent_indexes(&self) -> impl Iterator<Item = (ShardId, RangeInclusive<u64>)> {
+        let transfers =
+            self.0.transfers.iter().map(|(&peer, channel)| (peer, 1..=channel.sent_count));
+        let refunds = self.0.extension.prefix.returned_debits.iter().map(|&(peer, sequence)| {
+            (peer, REFUND_INDEX_OFFSET + sequence..=REFUND_INDEX_OFFSET + sequence)
+        });
+        transfers.filter(|(_, indexes)| !indexes.is_empty()).chain(refunds)
+    }
+
+    /// Returns the indexes of the transfers and refunds that the shard has credited, with their sources.
+    pub fn iter_credited_indexes(&self) -> impl Iterator<Item = (ShardId, RangeInclusive<u64>)> {
+        self.0.transfers.iter().flat_map(|(&peer, channel)| {
+            channel.credited_indexes.iter_ranges().map(move |indexes| (peer, indexes))
+        })
     }
 
     /// Replicas that executed the same batches return equal bytes, with or without a restore.
