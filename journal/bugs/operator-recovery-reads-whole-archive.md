@@ -4,9 +4,8 @@ Found by a model-run test of the operator's tools. `approve` failed at an old ga
 
 **Cause.** The search for unbacked credits goes back to the oldest tip's time, which is zero for a group without a batch.
 
-**Fix.** The search omits a dedicated group without a shard if no source disk holds the move and two of them end within 5 s of the source's tip.
-Any debit of that group follows the move, and so an honest participant's tip.
+**Fix.** The first fix omitted such a group's time. The search now [compares transfer indexes instead of times](operator-skewed-recovery-creates-money.md), which needs no such exception.
 
-**Cost.** None. Without two such disks, or with a group that has lost all its batches, the search must still go back to genesis.
+**Cost.** None.
 
-**Test.** `qcx`, `cli`: `approval_reads_no_old_history_for_a_prepared_dedicated_group`. It waits 61 s, because the gap must be that old.
+**Test.** `qcx`, `cli`: `approval_reads_no_old_history_for_a_prepared_dedicated_group`.

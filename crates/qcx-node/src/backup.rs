@@ -130,6 +130,8 @@ pub fn restore_backup(
             if backups[&group].is_foreign() {
                 clear_saved_voting_state(disk).map_err(io::Error::other)?;
             }
+            // The archive can add batches of later epochs than the backup knows.
+            identity.committees.store_changes(&**disk)?;
             check_segments_agree(&**disk).map(|()| summary)
         };
         summaries.push((group, restore_group().map_err(describe_failure(group))?));

@@ -51,6 +51,12 @@ impl SharedCommittees {
         self.read_state().chain.has_seat_changed(seat, epoch)
     }
 
+    /// Gives a stopped replica's `disk` the changes that it lacks.
+    pub fn store_changes(&self, disk: &dyn Disk) -> io::Result<()> {
+        let mut stored_epoch = read_stored_changes(disk)?.len() as Epoch;
+        store_new_changes(disk, "restore-committee.tmp", self, &mut stored_epoch)
+    }
+
     /// Verifies and appends `changes` up to the first invalid one. Known epochs are skipped.
     pub fn apply_changes(
         &self,

@@ -5,8 +5,10 @@
 //! that holds the anchor's QC refuses every certificate of the lost part of the chain.
 
 mod dependencies;
+mod transfer_set;
 
 pub use dependencies::{SurvivingChain, UnbackedCredit};
+pub use transfer_set::{TransferRange, TransferSet};
 
 use crate::ReplicaError;
 use crate::checkpoints::{Snapshot, read_checkpoint};
@@ -35,6 +37,8 @@ use std::sync::Arc;
 
 /// More views than a chain has between two recoveries: 34 years at 1,000 views per second.
 const RECOVERY_VIEW_STEP: View = 1 << 40;
+/// For all shards together. It bounds the size of a plan.
+const MAX_DEBIT_RANGE_COUNT: usize = 1 << 16;
 
 /// The timeout that each operator signs together with its vote for `anchor`. It ends every view of
 /// the lost chain, so an operator that keeps its key never signs twice for one view.
@@ -90,6 +94,37 @@ pub struct StoredChain {
     /// The blocks from there to the tip.
     log_blocks: Vec<Arc<CertifiedBlock>>,
     records: Vec<WalRecord>,
+    pub transfers: CheckpointTransfers,
+}
+
+/// The transfers up to the newest intact checkpoint.
+#[derive(Default)]
+pub struct CheckpointTransfers {
+    pub height: Height,
+    /// It omits the newest refunds of a shard that has very many.
+    pub debits: Vec<TransferRange>,
+    credits: TransferSet,
+}
+
+impl CheckpointTransfers {
+    fn new(genesis: &Genesis, state: &GroupState, height: Height) -> Self {
+        let mut transfers = Self { height, ..Self::default() };
+        for snapshot in state.iter_engines().map(|engine| engine.create_snapshot()) {
+            let (shard, limit) =
+                (snapshot.shard(), MAX_DEBIT_RANGE_COUNT / genesis.shard_groups.len());
+            for (destination, indexes) in snapshot.iter_sent_indexes().take(limit) {
+                transfers.debits.push(TransferRange { source: shard, destination, indexes });
+            }
+            for (source, indexes) in snapshot.iter_credited_indexes() {
+                transfers.credits.insert_range(TransferRange {
+                    source,
+                    destination: shard,
+                    indexes,
+                });
+            }
+        }
+        transfers
+    }
 }
 
 impl StoredChain {
@@ -110,9 +145,9 @@ impl StoredChain {
             moved_shards: BTreeSet::new(),
             checkpoints: BTreeSet::new(),
         };
-        let sequencer = tip.load_checkpoints(genesis, disk)?;
+        let (sequencer, transfers) = tip.load_checkpoints(genesis, disk)?;
         let (log_blocks, records) = (Vec::new(), read_wal_records(&**disk)?);
-        let mut chain = Self { tip, store, sequencer, log_blocks, records };
+        let mut chain = Self { tip, store, sequencer, log_blocks, records, transfers };
         chain.replay_history()?;
         chain.extend_from_log();
         // A power loss can tear the last batch, whose block is then still in the log.
@@ -227,14 +262,14 @@ impl ChainTip {
         Ok(StoredChain::read(genesis, group, disk)?.tip)
     }
 
-    /// Advances to the newest intact checkpoint, as a node's start does, and returns its sequencer.
+    /// Advances to the newest intact checkpoint, as a node's start does, and returns its state.
     fn load_checkpoints(
         &mut self,
         genesis: &Genesis,
         disk: &Arc<dyn Disk>,
-    ) -> io::Result<Sequencer> {
+    ) -> io::Result<(Sequencer, CheckpointTransfers)> {
         let (store, mut sequencer) = (CheckpointStore::open(disk.clone())?, Sequencer::default());
-        let group = self.certificate.statement.group;
+        let (group, mut transfers) = (self.certificate.statement.group, Default::default());
         for height in store.list_heights() {
             let file = store.open_checkpoint(height);
             let Snapshot { ordering, execution } =
@@ -245,16 +280,16 @@ impl ChainTip {
             self.checkpoints.insert((height, ordering.epoch));
             if height > self.height {
                 (self.height, sequencer) = (height, ordering.sequencer);
+                let state = GroupState::restore(genesis, execution).map_err(io::Error::other)?;
+                transfers = CheckpointTransfers::new(genesis, &state, height);
                 if group.get_dedicated_shard().is_none() {
-                    let state =
-                        GroupState::restore(genesis, execution).map_err(io::Error::other)?;
                     let shards = genesis.list_shards(group).into_iter();
                     self.moved_shards =
                         shards.filter(|&shard| state.is_shard_frozen(shard)).collect();
                 }
             }
         }
-        Ok(sequencer)
+        Ok((sequencer, transfers))
     }
 
     /// The height of `last_header`.
@@ -368,7 +403,7 @@ fn list_applied_actions(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId
     updates.flat_map(|update| {
         update.records.into_iter().filter_map(move |record| match record {
             Record::Executed { event, outcome: Outcome::Applied, .. } => {
-                Some((update.shard, event.action))
+                Some((update.shard, event.action.get_untagged().clone()))
             }
             _ => None,
         })

@@ -92,11 +92,11 @@ impl NumberSet {
         true
     }
 
-    /// Lists the intersections of the stored ranges with `bounds`.
     pub fn iter_ranges(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
         self.list_ranges(1..=u64::MAX).map(|range| range.first..=range.last)
     }
 
+    /// Lists the intersections of the stored ranges with `bounds`.
     fn list_ranges(&self, bounds: RangeInclusive<u64>) -> impl Iterator<Item = Range> {
         let (first, last) = bounds.into_inner();
         let chunks = self.lower.iter().flat_map(move |lower| {

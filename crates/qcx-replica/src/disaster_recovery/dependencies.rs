@@ -1,6 +1,6 @@
 //! Finds what ties a group's surviving chain to other groups: credited transfers and shard moves.
 
-use super::{ChainTip, StoredChain, list_applied_actions, read_batch};
+use super::{ChainTip, StoredChain, TransferRange, TransferSet, list_applied_actions, read_batch};
 use crate::execution::MAX_LAG;
 use crate::ordering::CertifiedBlock;
 use qcx_consensus::BlockId;
@@ -10,10 +10,6 @@ use qcx_sequencer::RequestKey;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
-
-/// How far the consensus times of two groups may differ.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// A credited transfer whose debit the tip of its source group does not include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,12 +90,14 @@ impl SurvivingChain<'_> {
     }
 
     /// Returns the first credit whose debit `tips` do not include. An absent group includes none.
+    /// `reported_debits` has the surviving debits according to each operator. One of them may lie.
     pub fn find_unbacked_credit(
         &self,
         tips: &BTreeMap<GroupId, &ChainTip>,
+        reported_debits: &[TransferSet],
         committees: &CommitteeChain,
     ) -> io::Result<Option<UnbackedCredit>> {
-        let StoredChain { tip, store, .. } = self.stored;
+        let StoredChain { tip, store, transfers, .. } = self.stored;
         let find_credit = |action: &Action, height| {
             let (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof)) = action else {
                 return None;
@@ -115,16 +113,29 @@ impl SurvivingChain<'_> {
         let mut credits = Vec::from_iter(
             requested.filter_map(|(height, _, action)| find_credit(action, *height)),
         );
-        // A lost debit follows its group's tip. That of an absent dedicated group follows the lost
-        // move, and so the tip of the source group.
-        let min_time = tips.values().map(|tip| tip.get_time()).min().unwrap_or_default();
+        let mut unchecked = transfers.credits.clone();
+        unchecked.remove_common(reported_debits);
         for height in (1..=tip.get_stored_height()).rev() {
-            let batch = read_batch(store, height)?;
-            if batch.certificate.header.time + MAX_CLOCK_SKEW < min_time {
+            if height <= transfers.height && unchecked.is_empty() {
                 break;
             }
-            let actions = list_applied_actions(&batch);
-            credits.extend(actions.filter_map(|(_, action)| find_credit(&action, height)).take(1));
+            for (destination, action) in list_applied_actions(&read_batch(store, height)?) {
+                let (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof)) = &action
+                else {
+                    continue;
+                };
+                let credit = find_credit(&action, height);
+                // The earlier debits of a surviving one survive too. Refunds have no such order.
+                let first_index =
+                    if credit.is_some() || proof.is_refund() { proof.transfer_index } else { 1 };
+                let indexes = first_index..=proof.transfer_index;
+                unchecked.remove_range(TransferRange {
+                    source: proof.source,
+                    destination,
+                    indexes,
+                });
+                credits.extend(credit);
+            }
         }
         Ok(credits.into_iter().min_by_key(|credit| credit.height))
     }

@@ -3,19 +3,13 @@ use qcx_consensus::QuorumCertificate;
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleProof;
+use qcx_protocol::outcome::{AccountUpdate, Leaf, Outcome, Record};
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use qcx_replica::disaster_recovery::{ChainTip, StoredChain};
 
-#[test]
-fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
-    let (mut chain, source) = (Chain::new(1), GroupId(1));
-    let orders = Vec::from_iter((1..=50_000).map(|number| create_order(number, Side::Buy)));
-    chain.append_block(
-        orders.chunks(250).map(|events| chain.sign_request(1, events.to_vec())).collect(),
-    );
-    let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
-    let action = Action::TransferIn(Box::new(TransferProof {
+fn create_credit(header: Header) -> Action {
+    Action::TransferIn(Box::new(TransferProof {
         source: ShardId(1),
         transfer_index: 1,
         asset: AssetId(0),
@@ -27,7 +21,48 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
         proof: MerkleProof { leaf_index: 0, siblings: Vec::new() },
         certificate: SignedHeader { header, signatures: sign_by_quorum(&header) },
         signer_epoch: 0,
-    }));
+    }))
+}
+
+#[test]
+fn unbacked_credit_is_found_if_the_source_clock_is_ahead() {
+    assert_old_credit_is_found(|action| action);
+}
+
+#[test]
+fn unbacked_credit_is_found_if_custodians_approved_it() {
+    assert_old_credit_is_found(|action| {
+        let Action::TransferIn(proof) = action else { unreachable!() };
+        Action::ApprovedTransferIn(proof).with_condition(condition::Condition::RecoveryEpoch(0))
+    });
+}
+
+/// The credit precedes the source group's tip by an hour of consensus time.
+fn assert_old_credit_is_found(convert_action: fn(Action) -> Action) {
+    let (mut chain, source) = (Chain::new(3), GroupId(1));
+    let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
+    let event = Event { number: OrderNumber(9), action: convert_action(create_credit(header)) };
+    let records = vec![Record::Executed { sequence: 1, event, outcome: Outcome::Applied }];
+    let update =
+        AccountUpdate { shard: ShardId(0), account: AccountId(1), feed_index: None, records };
+    chain.batches[1].leaves = vec![codec::encode(&Leaf::Account(update)).into()];
+    chain.batches[2].certificate.header.time = header.time + std::time::Duration::from_secs(3600);
+    let stored = StoredChain::read(&CONTEXTS[0].genesis, GROUP, &chain.write_history()).unwrap();
+    let surviving = stored.extend_to_tip(&stored.tip, &[]).unwrap().unwrap();
+    let tips = [(GROUP, &stored.tip), (source, &stored.tip)].into();
+    let credit = surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
+    assert_eq!(credit.unwrap().map(|credit| credit.height), Some(2));
+}
+
+#[test]
+fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
+    let (mut chain, source) = (Chain::new(1), GroupId(1));
+    let orders = Vec::from_iter((1..=50_000).map(|number| create_order(number, Side::Buy)));
+    chain.append_block(
+        orders.chunks(250).map(|events| chain.sign_request(1, events.to_vec())).collect(),
+    );
+    let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
+    let action = create_credit(header);
     chain.append_block(vec![chain.sign_request(2, vec![Event { number: OrderNumber(9), action }])]);
     assert!(chain.batches[2].leaves.is_empty());
 
@@ -43,7 +78,8 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
         certificate.statement.block.digest = block;
         let source_tip = ChainTip { height, log_blocks: vec![certificate], ..tip.clone() };
         let tips = [(GROUP, &tip), (source, &source_tip)].into();
-        let credit = surviving.find_unbacked_credit(&tips, &CONTEXTS[0].committees.get_chain());
+        let credit =
+            surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
         assert_eq!(credit.unwrap().map(|credit| credit.height), expected);
     }
 }

@@ -6,10 +6,11 @@ use crate::harness::*;
 use crate::shard_move::start_dedicated_nodes;
 use qcx_cluster::{Cluster, Node};
 use qcx_protocol::codec;
+use qcx_replica::execution::MAX_LAG;
 use qcx_replica::ordering::CertifiedBlock;
 use serde_json::{Value, json};
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 const TRANSFER: &str = "transfer 100 USD --from 0 --to 1 -a 1";
 const ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
@@ -410,10 +411,8 @@ fn approval_reads_no_old_history_for_a_prepared_dedicated_group() {
     let (workspace, mut cluster) = crate::backup::start_cluster();
     crate::backup::archive_first_segments(&workspace, &mut cluster);
     workspace.run_command("deposit 1 BTC -a 1");
-    // The search for credits ends at the first batch that precedes the oldest tip by over 60 s.
-    let deadline = Instant::now() + Duration::from_secs(61);
     start_dedicated_nodes(&workspace, &mut cluster);
-    std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    std::thread::sleep(MAX_LAG);
     workspace.run_command("deposit 1 BTC -a 1");
     cluster.stop().unwrap();
     let prefix = format!("archive/{}/operator-0/group-0", cluster.genesis.compute_cluster_id());
@@ -465,4 +464,89 @@ fn recovery_that_loses_a_late_move_reuses_no_sequence_number() {
     run_steps(&cluster, 5, &["join", "approve", "apply"]);
     start_nodes(&mut cluster);
     assert!(create_sequence() > lost_sequence + qcx_protocol::RECOVERY_SEQUENCE_STEP);
+}
+
+/// Deposits in both shards until every replica has a checkpoint above its current height.
+fn wait_for_checkpoints(workspace: &Workspace, cluster: &Cluster) {
+    for shard in 0..2 {
+        let deposit = format!("deposit 1 USD -a 2 --shard {shard}");
+        let (height, start_time) =
+            (workspace.run_command(&deposit)["height"].as_u64(), Instant::now());
+        let has_checkpoint = |node: &Node| {
+            let text =
+                qcx_cluster::fetch_endpoint(&node.info.status_address.to_string(), "/status");
+            text.unwrap().parse::<Value>().unwrap()["groups"][shard]["checkpoints"]["height"]
+                .as_u64()
+                > height
+        };
+        while !cluster.nodes.iter().all(has_checkpoint) {
+            assert!(start_time.elapsed() < TIMEOUT, "group {shard} has no new checkpoint");
+            workspace.run_command(&deposit);
+        }
+    }
+}
+
+#[test]
+fn search_for_credits_ends_only_where_two_signed_reports_cover_the_checkpoint() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.group_count, spec.checkpoint_interval) = (2, 200);
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 300 USD --shard 0 -a 1");
+    let [_, first_lost_height, _] = ["older", "middle", "newer"].map(|location| {
+        cluster.start().unwrap();
+        let height = workspace.run_command(TRANSFER)["credit"]["height"].as_u64().unwrap();
+        // A restart seals the credit's segment. An approval reads the batches of the last `MAX_LAG`.
+        cluster.stop().unwrap();
+        cluster.start().unwrap();
+        wait_for_checkpoints(&workspace, &cluster);
+        std::thread::sleep(MAX_LAG);
+        wait_for_checkpoints(&workspace, &cluster);
+        back_up_stopped_nodes(&workspace, &mut cluster, location);
+        height
+    });
+    let join_plan = |cluster: &mut Cluster, location| {
+        restore_groups(&workspace, &mut cluster.nodes, &[location, "newer"]);
+        run_step(&workspace, &cluster.nodes, &format!("join {location}.json"));
+        workspace.read_file(&format!("{location}.json")).parse::<Value>().unwrap()
+    };
+    let [newer, older] = ["newer", "older"].map(|location| join_plan(&mut cluster, location));
+    let expected = format!("--below-height {first_lost_height},");
+    for copied_fields in [&[][..], &["ranges"], &["ranges", "height", "signature"]] {
+        let mut plan = older.clone();
+        for (seat, field) in copied_fields.iter().flat_map(|field| [(2, field), (3, field)]) {
+            let pointer = format!("/participants/{seat}/debits/0/{field}");
+            *plan.pointer_mut(&pointer).unwrap() = newer.pointer(&pointer).unwrap().clone();
+        }
+        workspace.write_file("plan.json", plan.to_string());
+        assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", &expected);
+    }
+    let mut plan = join_plan(&mut cluster, "newer");
+    for entry in cluster.nodes[0].data_directory().join("group-1").read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension() == Some("history".as_ref()) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    for seat in ["1", "2", "3"] {
+        workspace.write_file("two.json", plan.to_string());
+        plan["participants"][seat]["debits"] = json!({});
+    }
+    workspace.write_file("one.json", plan.to_string());
+    assert_refusal(&workspace, &cluster.nodes[0], "approve one.json", "history lacks the batch");
+    run_step(&workspace, &cluster.nodes[1..], "approve one.json");
+    run_step(&workspace, &cluster.nodes, "approve two.json");
+}
+
+#[test]
+fn audit_passes_after_a_restore_with_archived_batches_of_a_later_epoch() {
+    let (mut workspace, cluster) = crate::backup::start_cluster();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    workspace.cluster = Some(cluster);
+    rotate_keys(&mut workspace, "successor", 0);
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 1 BTC -a 1");
+    crate::backup::archive_first_segments(&workspace, &mut cluster);
+    restore_groups(&workspace, &mut cluster.nodes, &["backups"]);
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
 }

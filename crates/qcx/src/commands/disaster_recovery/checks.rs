@@ -1,17 +1,15 @@
 //! Compares a plan with the chains on this node's disks, and supplies the blocks that other nodes
 //! need for the same comparison.
 
-use super::plan::{EncodedBlocks, SurvivingTips, describe_lost_move};
+use super::debit_report::list_reported_debits;
+use super::plan::{EncodedBlocks, describe_lost_move};
 use super::{Recovery, StoredChains};
 use anyhow::{Context as _, Result, bail, ensure};
-use qcx_protocol::{GroupId, WEAK_QUORUM, codec};
+use qcx_protocol::codec;
 use qcx_replica::disaster_recovery::{ChainTip, UnbackedCredit};
-use std::time::Duration;
 
 /// For all groups together. The hexadecimal form must fit in a JSON file.
 const MAX_BLOCK_BYTES: usize = 96 << 20;
-/// A small part of the margin by which the search for credits precedes the oldest tip.
-const MAX_TIP_LAG: Duration = Duration::from_secs(5);
 
 impl Recovery {
     /// The only group of a venue depends on no other.
@@ -79,29 +77,14 @@ impl Recovery {
         Ok(())
     }
 
-    /// Whether `group` is a dedicated one whose shard had not moved at its source group's tip. Two
-    /// participants must report that, because one may lie.
-    fn awaits_move(&self, group: GroupId, tips: &SurvivingTips) -> bool {
-        let Some(shard) = group.get_dedicated_shard() else { return false };
-        let source = self.genesis.shard_groups[usize::from(shard.0)];
-        let recent_tips = self
-            .plan
-            .list_tips(source)
-            .filter(|tip| tip.get_time() + MAX_TIP_LAG >= tips[&source].get_time());
-        !self.plan.has_shard_state(group)
-            && self.plan.list_tips(source).all(|tip| !tip.moved_shards.contains(&shard))
-            && recent_tips.count() >= WEAK_QUORUM
-    }
-
     /// Checks each hosted group up to its surviving tip, whoever holds that tip.
     pub(super) fn check_dependencies(&self, chains: &StoredChains) -> Result<()> {
         if !self.has_several_groups() {
             return Ok(());
         }
         let tips = self.select_surviving_tips()?;
-        // The tip of such a group has no time, and would extend the search for credits to genesis.
-        let mut debit_tips = tips.clone();
-        debit_tips.retain(|&group, _| !self.awaits_move(group, &tips));
+        let committee = self.chain.get_committee(self.plan.previous_epoch)?;
+        let reported_debits = list_reported_debits(&self.plan, committee);
         for (&group, chain) in chains {
             let (tip, blocks) = (tips[&group], self.plan.blocks.get(&group));
             let blocks: Option<Vec<_>> = blocks.and_then(|blocks| codec::decode(&blocks.0).ok());
@@ -125,7 +108,7 @@ impl Recovery {
                 }
             }
             if let Some(UnbackedCredit { height, source, source_height }) = surviving
-                .find_unbacked_credit(&debit_tips, &self.chain)
+                .find_unbacked_credit(&tips, &reported_debits, &self.chain)
                 .with_context(describe_group)?
             {
                 bail!(

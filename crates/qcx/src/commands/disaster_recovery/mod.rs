@@ -1,4 +1,5 @@
 mod checks;
+mod debit_report;
 mod plan;
 
 use crate::context::Context;
@@ -6,6 +7,7 @@ use crate::json_file::{PendingFile, read_json};
 use crate::report::Report;
 use crate::signing_record::Signer;
 use anyhow::{Context as _, Result, ensure};
+use debit_report::DebitReport;
 use plan::{AnchorSignatures, Participant, Plan, SurvivingTips, create_key_claim};
 use qcx_config::KeyFile;
 use qcx_node::NodeConfig;
@@ -198,8 +200,16 @@ impl Recovery {
         let former_key = KeyFile::load(&self.config.signing_key_file)?.to_secret_key();
         let key_signature =
             former_key.sign(&self.plan.cluster_id, &create_key_claim(node.operator, &operator));
+        let committee = self.chain.get_committee(self.plan.previous_epoch)?;
+        let mut debits = previous.map(|previous| previous.debits.clone()).unwrap_or_default();
+        for (&group, chain) in chains {
+            debits.insert(
+                group,
+                DebitReport::new(committee, node.operator, &former_key, group, chain),
+            );
+        }
         let participant =
-            Participant { operator, key_signature, tips, anchor_votes: BTreeMap::new() };
+            Participant { operator, key_signature, tips, debits, anchor_votes: BTreeMap::new() };
         self.plan.participants.insert(node.operator, participant);
         Ok(())
     }

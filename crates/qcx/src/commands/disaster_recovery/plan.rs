@@ -1,5 +1,6 @@
 //! The file that the operators pass to each other during a disaster recovery.
 
+use super::debit_report::DebitReport;
 use crate::describe::format_time;
 use crate::json_file::read_json;
 use crate::report::{Report, join_values};
@@ -54,6 +55,8 @@ pub struct Participant {
     /// The former key's signature of `create_key_claim`, so that nobody else can choose the keys.
     pub key_signature: Signature,
     pub tips: BTreeMap<GroupId, ChainTip>,
+    #[serde(default)]
+    pub debits: BTreeMap<GroupId, DebitReport>,
     pub anchor_votes: BTreeMap<GroupId, AnchorSignatures>,
 }
 
