@@ -550,3 +550,28 @@ fn audit_passes_after_a_restore_with_archived_batches_of_a_later_epoch() {
     restore_groups(&workspace, &mut cluster.nodes, &["backups"]);
     run_on_nodes(&workspace, &cluster.nodes, "audit");
 }
+
+#[test]
+fn lost_move_leaves_no_final_state_although_earlier_blocks_survive() {
+    let (workspace, mut cluster) = start_two_groups();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    cluster.stop().unwrap();
+    // The anchor is a block of the dedicated group from before the move.
+    for step in ["join", "approve", "apply"] {
+        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
+    }
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
+    cluster.nodes[..4].iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
+    workspace.run_command("admin move-shard 0");
+    cluster.start().unwrap();
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "restore older");
+    assert_eq!(recover_venue(&workspace, &cluster.nodes)["groups"][2]["surviving_height"], 1);
+
+    cluster.nodes[7].wipe().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[7..], "restore newer");
+    let path = cluster.nodes[7].data_directory().join("group-10000/00000000000000.state");
+    assert!(!path.exists(), "the abandoned final state is restored");
+}

@@ -52,6 +52,10 @@ impl Recovery {
                 chain.tip.height,
                 tip.height
             );
+            ensure!(
+                chain.tip.last_header.is_none() || self.plan.keeps_batches(*group),
+                "this node holds batches of group {group}, but the plan has none. Start a new plan that this node joins"
+            );
         }
         Ok(())
     }

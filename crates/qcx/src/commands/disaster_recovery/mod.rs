@@ -323,7 +323,9 @@ impl Recovery {
         chains.retain(|group, _| own.is_some_and(|own| own.anchor_votes.contains_key(group)));
         self.check_dependencies(&chains)?;
         self.install_keys(|| {
-            let heights = tips.iter().map(|(&group, tip)| (group, tip.height)).collect();
+            let tips_with_batches =
+                tips.iter().filter(|(group, _)| self.plan.keeps_batches(**group));
+            let heights = tips_with_batches.map(|(&group, tip)| (group, tip.height)).collect();
             node.discard_abandoned_history(&self.config, self.plan.get_new_epoch(), &heights)?;
             for (group, disk) in &node.disks {
                 let (qc, tc) = self.plan.create_anchor_certificates(*group, tips[group]);

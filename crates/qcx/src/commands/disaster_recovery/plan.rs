@@ -315,6 +315,11 @@ impl Plan {
         self.list_tips(group).any(|tip| tip.source_height.is_some() || tip.last_header.is_some())
     }
 
+    /// A dedicated group's blocks can precede its shard's move, but their batches depend on it.
+    pub fn keeps_batches(&self, group: GroupId) -> bool {
+        group.get_dedicated_shard().is_none() || self.has_shard_state(group)
+    }
+
     /// A shard whose move is lost would trade in two groups.
     fn check_moves(&self, genesis: &Genesis, tips: &BTreeMap<GroupId, &ChainTip>) -> Result<()> {
         for (&group, tip) in tips {
