@@ -3,7 +3,10 @@
 use super::worker::{Reply, Worker};
 use super::{Client, Verified, extract_result};
 use crate::core::find_bot;
-use crate::{ClientError, Execution, OperatorSet, Origin, Pair, SubmissionFailure, SubmitOptions};
+use crate::{
+    CertifiedUpdate, ClientError, Execution, OperatorSet, Origin, Pair, SubmissionFailure,
+    SubmitOptions,
+};
 use futures_channel::oneshot;
 use qcx_protocol::controls::AccountControls;
 use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Order, Scopes};
@@ -390,15 +393,24 @@ impl Account {
         while bot.is_none()
             && let Some(index) = execution.find_previous_update(&certified)
         {
-            let (reply, receiver) = oneshot::channel();
-            account.send_command(certified.update.shard, move |worker, origin, options| {
-                let deadline = options.deadline.unwrap_or(Timestamp::MAX);
-                worker.look_up_update(origin, index, deadline, reply);
-            });
-            certified = receiver.await.unwrap_or(Err(ClientError::Stopped))?;
+            certified = account.get_update(certified.update.shard, index).await?;
             bot = find_bot(&certified.update.records);
         }
         Ok(bot.flatten())
+    }
+
+    /// Fetches update `index` of the account's feed from history, or fails with `ReadTimeout`.
+    pub async fn get_update(
+        &self,
+        shard: ShardId,
+        index: u64,
+    ) -> Result<Arc<CertifiedUpdate>, ClientError> {
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(shard, move |worker, origin, options| {
+            let deadline = options.deadline.unwrap_or(Timestamp::MAX);
+            worker.look_up_update(origin, index, deadline, reply);
+        });
+        receiver.await.unwrap_or(Err(ClientError::Stopped))
     }
 
     /// Reads all open orders in number order. Each page of 10,000 is a separate read; the height,

@@ -6,12 +6,15 @@ use crate::json_file::PendingFile;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Context as _, Result, bail, ensure};
+use futures_util::stream::{self, StreamExt};
 use qcx_client::{Account, ClientError, SubmissionFailure, Wait};
 use qcx_protocol::OrderNumber;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
 use std::path::PathBuf;
+
+const MAX_PENDING_LOOKUPS: usize = 16;
 
 /// Undo a transfer that its destination has not credited
 ///
@@ -75,15 +78,22 @@ pub fn run(
 }
 
 /// Searches the destination's feed, because a debit with retired signers cannot be returned again.
+/// It begins at the latest update, so that a recent return needs no old history.
 fn find_return(account: &Account, debit: &Receipt) -> Result<Receipt> {
     let (shard, debit) =
         TransferProof::from_receipt(debit).ok_or(ClientError::InvalidTransferReceipt)?;
     let summary = account.get_summary(shard).wait().with_context(|| {
         format!("cannot read the account in shard {shard}, in which it must be registered")
     })?;
-    let mut feed = account.subscribe_feed(shard, Some(1)).wait()?;
-    for _ in 0..summary.value.feed_index {
-        let receipt = feed.next_update().wait()?.to_receipt();
+    let indexes = (1..=summary.value.feed_index).rev();
+    let mut updates = stream::iter(indexes)
+        .map(|index| account.get_update(shard, index))
+        .buffered(MAX_PENDING_LOOKUPS);
+    while let Some(update) = updates.next().wait() {
+        let receipt = update.map(|update| update.to_receipt()).map_err(|error| {
+            let message = format!("cannot read the account's history in shard {shard}: {error}");
+            Failure::new(FailureKind::Unavailable, message)
+        })?;
         if TransferProof::from_receipt(&receipt).is_some_and(|(source, proof)| {
             source == debit.source && proof.transfer_index == REFUND_INDEX_OFFSET + debit.sequence
         }) {

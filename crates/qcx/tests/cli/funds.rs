@@ -159,3 +159,20 @@ fn return_before_the_registration_can_be_saved() {
     workspace.run_command(&format!("register {public_key} -a 7 --shard 1"));
     workspace.run_command("refund-transfer 5 --from 0 -a 7 --save-return return.json");
 }
+
+#[test]
+fn search_for_a_return_ends_if_the_archive_is_unavailable() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    crate::backup::archive_first_segments(&workspace, &mut cluster);
+    workspace.run_command("deposit 5 USD -a 1 --shard 1");
+    workspace.run_command("transfer 5 USD --from 1 --to 0 -a 1 --id 7");
+    std::fs::rename(workspace.get_path("archive"), workspace.get_path("unmounted")).unwrap();
+    let command = "refund-transfer 7 --from 1 -a 1 --save-return return.json --timeout 3s";
+    let mut process = ChildGuard(workspace.create_command(command).spawn().unwrap());
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while process.0.try_wait().unwrap().is_none() {
+        assert!(std::time::Instant::now() < deadline, "the command ignores --timeout");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    assert_eq!(process.0.wait().unwrap().code(), Some(6));
+}
