@@ -1,6 +1,8 @@
 /** A gateway that has just started does not rely on the listings of the genesis file. */
 
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { FixClient } from "./fix_client.js";
 import { SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
 
@@ -40,4 +42,26 @@ test("a restarted gateway waits for the current listings", async (context) => {
   ]);
   for (const read of reads) assertIncludes(await read, { httpStatus: 200 });
   assertIncludes(publicAnswer, { error: { code: "unavailable" } });
+});
+
+test("a FIX order whose listing cannot be read gets a final report", async (context) => {
+  const direct = await Venue.start(context);
+  const venue = await addProxiedGateway(context, direct);
+  await venue.placeOrder("earlier", "sell", "100", "1");
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  venue.proxy.setState("stalled");
+  direct.runCommand("admin list-pair BTC ETH --shard 1 --tick-size 0.01 --lot-size 0.01");
+  direct.runCommand(`deposit 2 BTC --shard 1 -a ${SELLER}`);
+  await direct.placeOrder("executed", "sell", "100", "1", { pair: "BTC-ETH" });
+  for (const id of ["executed", "unsent"])
+    client.sendMessage("D", `11=${id}|55=BTC-ETH|54=2|40=2|44=100|38=1`);
+  await client.assertExchange("1", "112=queued", "35=0");
+  // Each read of the listings times out after 1.5 s.
+  await sleep(4000);
+  venue.proxy.setState("open");
+  const reports = await client.assertAnswers("35=8", "35=8");
+  const getStatus = (id) => reports.find((report) => report[11] === id)[39];
+  const { status } = await direct.sendRequest(SELLER, "GET", "orders/client:unsent");
+  assertIncludes(["executed", "unsent"].map(getStatus), ["0", status ? "0" : "C"]);
 });

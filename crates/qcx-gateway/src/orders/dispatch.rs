@@ -5,7 +5,7 @@ use super::command::{Command, OrderReference};
 use super::entry::OrderEntry;
 use super::queue::{Call, ClientQueue, Reply};
 use super::report::Completion;
-use super::state::{State, describe_unknown_order, describe_unknown_outcome};
+use super::state::{State, describe_unknown_order};
 use super::synchronization::ReadTarget;
 use crate::error::{ApiResult, ErrorCode};
 use qcx_protocol::{AccountId, ShardId};
@@ -114,9 +114,12 @@ impl Dispatcher<'_> {
             self.state.resolve_reference(&OrderReference::ClientOrderId(id.clone()))?;
             return Poll::Ready(Err(describe_unknown_order(format_args!("client:{id}"))));
         }
-        ready!(self.poll_read(ReadTarget::Listings, call.received_at))
-            .map_err(|error| describe_unknown_outcome(error.message))?;
+        let read = ready!(self.poll_read(ReadTarget::Listings, call.received_at));
         let name = command.get_pair().unwrap_or_default();
+        read.map_err(|error| {
+            let message = format!("the listing of {name:?} cannot be read: {}", error.message);
+            ErrorCode::NotExecuted.with_message(message)
+        })?;
         Poll::Ready(Ok(sdk.get_directory().find_pair(name)?.shard))
     }
 }
