@@ -6,8 +6,10 @@ use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::orders::{Command, Completion, Request, RequestOptions, check_client_order_id};
 use crate::services::Services;
 use crate::values::ReceiptId;
+use qcx_client::ClientError;
 use qcx_protocol::outcome::Outcome;
-use qcx_protocol::{AccountId, Amount, ShardId};
+use qcx_protocol::query::QueryError;
+use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -84,10 +86,12 @@ pub async fn transfer_escrow(
     principal.check_withdrawal_permission()?;
     let account = principal.account;
     let check_shards = async {
-        for shard in [source, destination] {
-            services.sdk.find_asset(shard, &asset).await?;
-        }
-        check_withdraw_scope(&services, account, destination).await
+        services.sdk.find_asset(destination, &asset).await?;
+        let asset = services.sdk.find_asset(source, &asset).await?;
+        let transfer =
+            qcx_client::Transfer { number: OrderNumber(0), source, destination, asset, amount };
+        let result = services.orders.get_account(account).check_destination(&transfer).await;
+        result.map_err(|error| describe_refusal(account, &transfer, error))
     };
     let (_, answer_deadline) = services.orders.compute_deadlines(Instant::now());
     // The credit continues after the deadline.
@@ -122,33 +126,23 @@ pub async fn transfer_escrow(
     })))
 }
 
-/// Refuses a transfer whose credit would be unauthorized, before its debit.
-async fn check_withdraw_scope(
-    services: &Services,
+/// Describes the failure of a transfer's checks, which precede its debit.
+fn describe_refusal(
     account: AccountId,
-    shard: ShardId,
-) -> ApiResult<()> {
-    let key = services.orders.get_key(account).public_key();
-    let is_authorized = match services
-        .orders
-        .get_account(account)
-        .get_settings(shard)
-        .await
-        .map_err(ApiError::from)
-    {
-        Ok(qcx_client::Verified { value: settings, .. }) => {
-            settings.owner_key == key
-                || settings.api_keys.iter().any(|entry| entry.key == key && entry.scopes.withdraw)
+    transfer: &qcx_client::Transfer,
+    error: ClientError,
+) -> ApiError {
+    let qcx_client::Transfer { source, destination, .. } = transfer;
+    match error {
+        ClientError::DifferentOwner(_) | ClientError::MissingWithdrawScope(_) => {
+            ErrorCode::Forbidden.with_message(error)
         }
-        Err(error) if error.code == ErrorCode::Forbidden => false,
-        Err(error) => return Err(error),
-    };
-    is_authorized.then_some(()).ok_or_else(|| {
-        ErrorCode::Forbidden.with_message(format!(
-            "account {account} is not registered in shard {shard}, or its key lacks the read and \
-             withdraw scopes there"
-        ))
-    })
+        ClientError::Query(QueryError::Unauthorized) => ErrorCode::Forbidden.with_message(format!(
+            "account {account} is not registered in shard {destination} or {source}, or its key \
+             lacks the read scope there"
+        )),
+        error => error.into(),
+    }
 }
 
 /// Returns the credit's receipt ID, or `None` if an earlier attempt has credited the transfer.
