@@ -9,6 +9,10 @@
 **Left.** Beyond that, a mixed request is refused with `DiskFull`. One signature covers all its events, so a node must store all or none. If it stored all, adding a cancellation to each request
 would keep trading open until the disk had no room for any cancellation.
 
+**Failed attempt.** We gave mixed requests the budget of pure cancellations. All 1,000 requests of the test then passed, and so did their 1,000 orders, which fails `full_disk_limits_the_orders_beside_cancellations`.
+The two tests send the same requests, so no rule passes both. A larger budget only moves the refusal: each order can be cancelled beside a further one, so mixed requests never end, and the reserve is finite.
+Pure cancellations end with the book. A client that is refused can send its cancellation alone, which the test shows to pass.
+
 **Cost.** Those orders execute, and use the disk's reserve.
 
 **Tests.** `full_disk_admits_a_cancellation_beside_an_order`, `full_disk_limits_the_orders_beside_cancellations` and `known_issue_full_disk_admits_every_cancellation_beside_an_order`.

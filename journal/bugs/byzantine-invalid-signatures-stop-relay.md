@@ -10,6 +10,21 @@ We also replaced the pause by a charge of 156 units for each forgery, which is t
 But a forger's log was fetched without interruption, which failed `relay_stops_fetching_a_forging_peers_log` and `postdated_forgeries_do_not_cancel_the_forgery_deficit`.
 The wait would also still grow with the number of cheating accounts, so this was dropped. Only `max_deferred_requests = 0` removes the cause, for [2.8 times the verification work](../deferred-verification.md).
 
+We then made the honest node limit the forgeries that it logs. Each account sent it 100 valid and 100 invalid requests. The table has the wait of a later valid request.
+The node was [skipped as leader](k19-honest-leader-skipped.md) in exactly the cases with a long wait.
+
+| rule of the frontend | 2 accounts | 8 | 8, 50 ms apart | 32 |
+| --- | --- | --- | --- | --- |
+| unchanged | 1.8 s | 1.8 s | over 5 s | 1.8 s |
+| verify one request in 16 at intake | 1.8 s | 1.8 s | 1.5 s | 1.8 s |
+| defer nothing after any account's forgery | 1.8 s | 9 ms | 10 ms | 1.8 s |
+| defer at most 128 requests in total | 11 ms | 1.8 s | 1.4 s | 9 ms |
+| both of the last two | 10 ms | 9 ms | 10 ms | 8 ms |
+| defer nothing | 10 ms | 10 ms | 8 ms | 8 ms |
+
+Only the last two work, because any unverified request can be forged. Both give up deferred verification under load, and the first lets one account end it for all.
+That would slow every trader, to protect requests that reach only one node, which the 2 s bound does not cover. Neither was kept.
+
 **Cost.** A forger can make each replica verify a few hundred more signatures every 2 s.
 
 **Left.** A request that only that node admits waits up to 2 s, and expires if its lifetime is shorter. Each further account can renew the pause once for each frontend thread, until the node restarts.

@@ -24,4 +24,17 @@ We also ran the test's lag of 6 s (12,000 orders, links of 300 kB/s) with more f
 
 So a small venue on slow links can meet the bound with a low interval. That is no default: the test's state is tiny, and at peak the same interval asks for 60 checkpoints of 2,000,000 orders per second.
 
+We also let a voting replica fetch blocks without the requests that its pool holds:
+
+| lag, s | longest wait, s | without those requests |
+| --- | --- | --- |
+| 1 | 1.15 | 1.15 |
+| 2 | 2.89 | 2.89 |
+| 3 | 3.39 | 3.39 |
+| 6 | 8.94 | 8.37 |
+
+It was dropped, because the blocks alone exceed the bound. Three log entries of 48 bytes for each of 12,000 orders are 1.7 MB, which the two live peers' links carry in 2.9 s.
+
+**Cost.** None, because nothing was kept.
+
 **Test.** `known_issue_orders_wait_for_a_long_catch_up_that_the_quorum_needs`. The simulator charges no time for computation, and without a checkpoint the links' rate alone exceeds the bound after a lag of 6 s. A lag of 1 s meets it.

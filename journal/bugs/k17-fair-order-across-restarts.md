@@ -18,6 +18,8 @@
 ## Left
 
 - **Requests of the last 10 ms and one fsync before all four lose power.** No disk holds them, so no algorithm can know their order.
+  Two runs in which the same two signed requests arrive in opposite orders leave equal disks, and the clients can retry in the same order. Both runs then execute them alike, so one is unfair.
+  A request's own expiry cannot decide, because its sender chooses it. We also wrote each request at once instead of after 10 ms. The test's orders still executed in random order, because the power fails before any write ends.
 - **A restart beside a lying operator** is two faults.
 - **A shard's move.** The source skips the requests behind the move, and their clients sign them again for the new group. We made the SDK resend each request a fixed delay after its first send, which restores the spacing.
   With a move of 250 ms, a delay of 500 ms kept the order of the eight requests, and one of 100 ms did not. It was dropped: a request that is first sent after the announcement would overtake all the delayed ones,

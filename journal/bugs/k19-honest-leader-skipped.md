@@ -11,6 +11,10 @@ The first needs the peers' logs in admission, and was not tried. The second is `
 We removed the complaint and ran the adversaries. `inflate-blocks` then stayed a leader, and pushed 697,600 events through its proposals in 3 s, where the quotas allow 480,000. Two other defence tests failed too.
 That harms every trader, so the complaint stays.
 
+We also tried [five limits on deferred verification](byzantine-invalid-signatures-stop-relay.md). The two that kept the operator in the rotation give up deferral under load, and neither stops a flood of valid requests.
+
+**Cost.** None, because nothing was kept.
+
 A skipped operator still votes, logs and signs. The complaint gives way to one about a dead or slow operator, so it keeps no faulty leader in the rotation.
 
 **Test.** `known_issue_clients_cannot_put_an_honest_peer_over_its_quota`.

@@ -24,6 +24,15 @@ Take the message that makes a block final at some replica, and delay it. If the 
 be cut off, while three get theirs late. They cannot tell that from a crash before the commit. To agree with it, they must commit late; to wait for it would let one crash stop the group.
 A further round of messages only moves the argument to that round.
 
+We tried it: a replica dropped each vote for a block whose time was over 1 s old. All nodes then paused for 2 s, in 20 seeds for each of two moments.
+
+| the pause begins | late executions | with late votes dropped |
+| --- | --- | --- |
+| after three replicas have sent their votes | 19 | 0 |
+| after the first order vote | 19 | 19 |
+
+That would pass the known issue's test, and leave the bug one message later, where a replica holds the QC and may not forget it. It was dropped.
+
 Such a block's content and time were fixed before the expiry. Its requests execute against the book of that time, before every later request, and a later read shows them.
 So the sender, who was told that the outcome is unknown, sees what a delayed receipt would have shown.
 

@@ -19,5 +19,9 @@ Sealing resumes with the first message of a second peer, without which the repli
 **Left.** The events that clients queue during a partition take time in proportion to its length, so no fix covers every length.
 The command's first partition, of 58 s, still missed the bound at a load average of 140: 2.2, 2.7 and 1.6 s in the test profile, against 2.9, 3.4 and 2.3 s for a release build without the fix. No idle machine was available.
 
+The test's 2,000 orders drain within 2 s on links of 200 kB/s, in 2.1 s at 150 kB/s, and in 3.8 s at 100 kB/s. In the last run, each replica sends each peer 107 to 117 kB of log entries at the heal, which takes 1.1 s.
+Most of those requests expire before they commit, and their new copies need the links again.
+The bound cannot hold for every queue: a replica must learn the order in which the other side received n requests, which is log2(n!) bits, and the partition's length sets no limit on n.
+
 **Test.** `orders_drain_within_two_seconds_of_a_long_partition`: 2,000 orders in a partition of 75 s, on links of 300 kB/s. Without the fix, they had not drained after 20 s.
 `known_issue_large_queue_drains_within_two_seconds_of_a_long_partition` shows the remainder.

@@ -177,19 +177,25 @@ fn proposals_do_not_bypass_the_relay_quota() -> TestResult {
 
 #[test]
 fn relayed_requests_on_slow_links_cause_no_refusal() -> TestResult {
-    check_refusals_after_delay_step(Duration::from_millis(100))
+    check_refusals_after_delay_step(Duration::from_millis(100), true)
+}
+
+#[test]
+fn relayed_requests_on_very_slow_links_cause_no_refusal() -> TestResult {
+    check_refusals_after_delay_step(Duration::from_millis(150), true)
 }
 
 #[test]
 #[should_panic(expected = "refused requests")]
-fn known_issue_relayed_requests_on_very_slow_links_cause_no_refusal() {
-    check_refusals_after_delay_step(Duration::from_millis(150)).unwrap();
+fn known_issue_large_delay_step_counts_as_an_overload() {
+    check_refusals_after_delay_step(Duration::from_millis(200), false).unwrap();
 }
 
-fn check_refusals_after_delay_step(delay: Duration) -> TestResult {
+fn check_refusals_after_delay_step(delay: Duration, is_attacked: bool) -> TestResult {
     let network = NetworkConditions::with_delay(Duration::from_millis(30));
     let mut experiment =
         start_attack(Strategy::InflateBlocks, SimulationConfig { network, ..create_config() })?;
+    experiment.adversary.set_active(is_attacked);
     // The commit latency more than doubles, so batches count as late.
     let network = NetworkConditions::with_delay(delay);
     experiment.simulation.inject_fault(Fault::DegradeNetwork(network), Duration::from_secs(60));

@@ -79,7 +79,7 @@ struct GroupAdmission {
 }
 
 impl GroupAdmission {
-    /// A refusal cannot reduce the relayed part of the backlog, so the delay limit ignores it.
+    /// A refusal cannot reduce a faulty peer's part of the backlog, so the delay limit ignores it.
     fn count_own_backlog(&self) -> u64 {
         self.load.backlog_event_count.saturating_sub(self.load.relayed_event_count)
     }

@@ -57,7 +57,7 @@ pub struct OrderingLoad {
     pub is_accepting: bool,
     /// Events that this replica holds and has not yet certified.
     pub backlog_event_count: u64,
-    /// The estimated part of `backlog_event_count` that came from peers, and from no own frontend.
+    /// The estimated part of `backlog_event_count` that the heaviest peer's log introduced.
     pub relayed_event_count: u64,
     /// How many times the limits on the backlog are halved, because the replica has just restarted.
     pub limit_halving_count: u32,

@@ -14,7 +14,7 @@ use crate::frontend::rate::RateEstimator;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
 use qcx_consensus::{View, count_complaints};
-use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
+use qcx_protocol::{Digest, Height, OPERATOR_COUNT, OperatorId, Timestamp};
 use std::time::Duration;
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);
@@ -71,7 +71,9 @@ pub(super) fn report_dropped_requests(env: &mut Environment, requests: Vec<(Dige
 pub(super) struct Reporter {
     has_admitted: bool,
     total_event_rate: RateEstimator,
-    relayed_event_rate: RateEstimator,
+    /// Indexed by the operator whose log introduced the events.
+    relayed_event_rates: [RateEstimator; OPERATOR_COUNT],
+    /// The largest share of one operator. Only one can be faulty, and the others shed their own load.
     relayed_share: f64,
     /// The committed height at which the replica began to vote.
     start_height: Height,
@@ -89,10 +91,19 @@ impl Reporter {
         self.has_admitted = true;
     }
 
-    pub fn record_events(&mut self, admitted_count: usize, relayed_count: usize, now: Timestamp) {
-        let total_count = (admitted_count + relayed_count) as u64;
-        self.relayed_share = self.relayed_event_rate.record_events(relayed_count as u64, now)
-            / self.total_event_rate.record_events(total_count, now).max(1.0);
+    /// `author` is the operator whose log introduced the events, or `None` for an own frontend.
+    pub fn record_events(
+        &mut self,
+        author: Option<OperatorId>,
+        event_count: usize,
+        now: Timestamp,
+    ) {
+        if let Some(author) = author {
+            self.relayed_event_rates[author.index()].record_events(event_count as u64, now);
+        }
+        let rates = self.relayed_event_rates.iter().map(|estimator| estimator.get_rate(now));
+        self.relayed_share = rates.fold(0.0, f64::max)
+            / self.total_event_rate.record_events(event_count as u64, now).max(1.0);
     }
 
     pub fn record_voting_start(&mut self, height: Height) {
@@ -185,6 +196,19 @@ impl Reporter {
 mod tests {
     use super::*;
     use crate::frontend::FrontendConfig;
+    use crate::ordering::fixture::{PEERS, START_TIME};
+
+    #[test]
+    fn relayed_share_covers_only_the_heaviest_peer() {
+        for (relayed_counts, expected) in [([100, 100, 100], 0.25), ([0, 300, 0], 0.75)] {
+            let mut reporter = Reporter::default();
+            reporter.record_events(None, 100, START_TIME);
+            for (peer, event_count) in PEERS.into_iter().zip(relayed_counts) {
+                reporter.record_events(Some(peer), event_count, START_TIME);
+            }
+            assert_eq!(reporter.relayed_share, expected);
+        }
+    }
 
     #[test]
     fn lagging_history_causes_shedding_before_it_reaches_the_memory_bound() {

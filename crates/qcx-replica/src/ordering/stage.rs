@@ -140,7 +140,7 @@ impl Ordering {
         requests.iter().for_each(|admitted| admitted.request.prefetch());
         let event_count = requests.iter().map(|admitted| admitted.request.event_count()).sum();
         self.fetcher.credit_admission(event_count);
-        self.reporter.record_events(event_count, 0, self.env.now);
+        self.reporter.record_events(None, event_count, self.env.now);
         self.route_events();
         let Self { env, health, chain, store, logs, consensus, .. } = self;
         let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
@@ -172,11 +172,11 @@ impl Ordering {
 
     fn apply_verdicts(&mut self, requests: Vec<(RelayedRequest, bool)>) {
         // The log may have published the intake watermark, so each timestamp must exceed it.
-        for (index, relayed) in (1..).zip(requests) {
+        for (index, relayed @ (RelayedRequest { author, .. }, _)) in (1..).zip(requests) {
             let received_at = self.env.intake_watermark + Duration::from_nanos(index);
             match self.store.apply_verdict(relayed, self.env.now) {
                 Ok(request) => {
-                    self.reporter.record_events(0, request.event_count(), self.env.now);
+                    self.reporter.record_events(Some(author), request.event_count(), self.env.now);
                     self.log_request(request, received_at, true);
                 }
                 Err(author) => {
