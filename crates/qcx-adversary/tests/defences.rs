@@ -191,14 +191,35 @@ fn known_issue_large_delay_step_counts_as_an_overload() {
     check_refusals_after_delay_step(Duration::from_millis(200), false).unwrap();
 }
 
-fn check_refusals_after_delay_step(delay: Duration, is_attacked: bool) -> TestResult {
+/// The faulty operator answers a different third of each peer's fetches.
+#[test]
+#[should_panic(expected = "an order took")]
+fn known_issue_selective_relaying_on_slow_links_exceeds_the_liveness_limit() {
+    let mut experiment = start_delay_step(Duration::from_millis(100)).unwrap();
+    let mut reply_counts = [0; OPERATOR_COUNT];
+    experiment.simulation.set_message_filter(move |sender, recipient, message| {
+        let is_reply =
+            sender == 3 && matches!(message, PeerMessage::Ordering(OrderingMessage::Requests(_)));
+        reply_counts[recipient] += usize::from(is_reply);
+        !is_reply || reply_counts[recipient] % 3 == recipient
+    });
+    let latency = experiment.send_pairs(create_load(6000)).unwrap().max;
+    assert!(latency <= LIVENESS_LIMIT, "an order took {latency:?}");
+}
+
+fn start_delay_step(delay: Duration) -> TestResult<Experiment> {
     let network = NetworkConditions::with_delay(Duration::from_millis(30));
     let mut experiment =
         start_attack(Strategy::InflateBlocks, SimulationConfig { network, ..create_config() })?;
-    experiment.adversary.set_active(is_attacked);
     // The commit latency more than doubles, so batches count as late.
     let network = NetworkConditions::with_delay(delay);
     experiment.simulation.inject_fault(Fault::DegradeNetwork(network), Duration::from_secs(60));
+    Ok(experiment)
+}
+
+fn check_refusals_after_delay_step(delay: Duration, is_attacked: bool) -> TestResult {
+    let mut experiment = start_delay_step(delay)?;
+    experiment.adversary.set_active(is_attacked);
     let result = experiment.send_pairs(create_load(6000));
     for node in 0..3 {
         let status = &experiment.simulation.get_status(node).unwrap().frontend;
