@@ -17,4 +17,4 @@ and the estimate of the latency without a queue grows by only 20 ms per second. 
 We raised that estimate to three times the sustained round trip between the nodes. Up to 223 and 36 refusals remained, because that measurement needs two windows of 1 s to tell a slower network from a queue. It was dropped.
 
 **Tests.** `relayed_requests_on_slow_links_cause_no_refusal` raises the delay to 100 ms. Without the fix, node 0 refuses 3,176 requests and the longest wait is 4.3 s. With it, none and 1.4 s.
-`known_issue_large_delay_step_counts_as_an_overload` shows the rest.
+`known_issue_large_delay_step_counts_as_an_overload` shows the rest with a step to 230 ms, at which 8 of 8 seeds have refusals.

@@ -15,5 +15,6 @@
 **Failed attempt.** With nothing ignored, `inflate-blocks` again had about 3,000 requests refused at each node.
 
 **Cost.** A faulty operator could spread its requests over the honest logs, so that more of them count. We let it answer each peer's fetches in turn. In 16 simulated runs, the refusals were equal with and without the fix.
+A step of the one-way delay to 230 ms, which already caused refusals, causes about a quarter more.
 
 **Test.** `relayed_share_covers_only_the_heaviest_peer`.

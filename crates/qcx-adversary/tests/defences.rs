@@ -188,7 +188,7 @@ fn relayed_requests_on_very_slow_links_cause_no_refusal() -> TestResult {
 #[test]
 #[should_panic(expected = "refused requests")]
 fn known_issue_large_delay_step_counts_as_an_overload() {
-    check_refusals_after_delay_step(Duration::from_millis(200), false).unwrap();
+    check_refusals_after_delay_step(Duration::from_millis(230), false).unwrap();
 }
 
 /// The faulty operator answers a different third of each peer's fetches.
