@@ -6,6 +6,6 @@
 
 **Fix.** It returns `OutcomeInaccessible` without checking the destination.
 
-**Cost.** A first attempt with such a key is unknown too.
+**Cost.** A first attempt with such a key is unknown too, unless the client has just allocated its number. A model-run test found that exception missing.
 
-**Test.** `repeated_transfer_without_read_scopes_is_not_denied`.
+**Tests.** `repeated_transfer_without_read_scopes_is_not_denied` and `first_transfer_with_an_allocated_number_and_a_wrong_key_is_unauthorized`.

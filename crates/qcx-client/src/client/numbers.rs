@@ -24,6 +24,10 @@ impl NumberAllocator {
         OrderNumber(self.last_number)
     }
 
+    pub fn is_unsubmitted(&self, number: OrderNumber) -> bool {
+        self.unsubmitted.contains(&number)
+    }
+
     /// Returns whether this is the first submission of a number from `allocate_number`.
     pub fn record_submission(&mut self, number: OrderNumber) -> bool {
         self.unsubmitted.remove(&number)

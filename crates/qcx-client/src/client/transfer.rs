@@ -1,7 +1,7 @@
 //! Moves escrow between shards: the receipt of the debit is the proof for the credit.
 
 use super::held_event::HeldEvent;
-use crate::{Account, ClientError, Execution};
+use crate::{Account, ClientError, Execution, SubmissionFailure};
 use futures_util::future::join;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::{Outcome, RejectReason};
@@ -47,8 +47,17 @@ impl Account {
         let Transfer { number, source, destination, asset, amount } = transfer;
         let account = self.start_timeout();
         let event = Event { number, action: Action::TransferOut { destination, asset, amount } };
+        let is_number_new = self.client.lock_numbers().is_unsubmitted(number);
         let held_debit = HeldEvent::new(&account, source, event.clone());
-        let debit = match account.prepare_transfer(&transfer).await? {
+        let original =
+            account.prepare_transfer(&transfer).await.map_err(|error| match error {
+                // No earlier call can have debited under this number.
+                ClientError::Submission {
+                    failure: SubmissionFailure::OutcomeInaccessible, ..
+                } if is_number_new => query::QueryError::Unauthorized.into(),
+                error => error,
+            })?;
+        let debit = match original {
             Some(mut debit) => {
                 drop(held_debit);
                 debit.is_resubmission = true;

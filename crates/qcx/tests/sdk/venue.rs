@@ -279,3 +279,14 @@ fn repeated_transfer_without_read_scopes_is_not_denied() {
         assert!(error.is_outcome_unknown(), "an executed transfer is denied: {error}");
     }
 }
+
+#[test]
+fn first_transfer_with_an_allocated_number_and_a_wrong_key_is_unauthorized() {
+    let fixture = Fixture::start();
+    let account = fixture.client.open_account(fixture.maker.id(), derive_test_key("api", 0));
+    let (number, amount) = (fixture.client.allocate_number(), Amount::from_integer(1));
+    let transfer =
+        Transfer { number, source: ShardId(0), destination: ShardId(1), asset: USD, amount };
+    let error = account.transfer_escrow(transfer).wait().unwrap_err();
+    assert!(matches!(error, ClientError::Query(QueryError::Unauthorized)), "{error}");
+}
