@@ -75,8 +75,9 @@ pub struct Probe {
     health: ShardHealth,
     /// `None` unless the last probe has succeeded.
     pub listings: Option<Vec<ListedMarket>>,
-    /// Whether any probe has succeeded. `None` until the first one has ended.
-    has_succeeded: Option<bool>,
+    has_ended: bool,
+    /// When the last successful probe started.
+    listings_read_at: Option<Instant>,
 }
 
 pub struct HealthMonitor {
@@ -94,7 +95,12 @@ impl HealthMonitor {
             sdk: sdk.with_timeout(PROBE_TIMEOUT),
             probes: shards
                 .map(|health| {
-                    watch::Sender::new(Probe { health, listings: None, has_succeeded: None })
+                    watch::Sender::new(Probe {
+                        health,
+                        listings: None,
+                        has_ended: false,
+                        listings_read_at: None,
+                    })
                 })
                 .collect(),
             unavailable_shards: Default::default(),
@@ -109,22 +115,19 @@ impl HealthMonitor {
         &self.probes[usize::from(shard.0)]
     }
 
-    /// Returns whether the directory has had the shard's listings, once its first probe has ended.
-    pub async fn wait_for_listings(&self, shard: ShardId) -> bool {
-        let mut probe = self.get_probe(shard).subscribe();
-        let probe = probe.wait_for(|probe| probe.has_succeeded.is_some()).await;
-        probe.is_ok_and(|probe| probe.has_succeeded == Some(true))
+    /// Yields the shards that have answered no probe that started after `min_time`, or none at all.
+    pub fn iter_unread_shards(&self, min_time: Option<Instant>) -> impl Iterator<Item = ShardId> {
+        iter_shards(&self.sdk)
+            .filter(move |&shard| self.get_probe(shard).borrow().listings_read_at <= min_time)
     }
 
-    /// Returns the shards for which `wait_for_listings` is false.
+    /// Returns the shards that have never answered, once the first probes have ended.
     pub async fn list_unread_shards(&self) -> Vec<ShardId> {
-        let mut shards = Vec::new();
-        for shard in iter_shards(&self.sdk) {
-            if !self.wait_for_listings(shard).await {
-                shards.push(shard);
-            }
+        for probe in &self.probes {
+            // The sender is in `self`, so the channel cannot close.
+            let _ = probe.subscribe().wait_for(|probe| probe.has_ended).await;
         }
-        shards
+        self.iter_unread_shards(None).collect()
     }
 
     async fn probe_shard(self: Arc<Self>, shard: ShardId) -> Result<(), GatewayError> {
@@ -135,16 +138,19 @@ impl HealthMonitor {
                 Ok(_) => shards.remove(&shard),
                 Err(_) => shards.insert(shard),
             });
-            self.get_probe(shard).send_modify(|Probe { health, listings, has_succeeded }| {
-                *has_succeeded.get_or_insert_default() |= result.is_ok();
-                (health.status, *listings) = (Status::Unavailable, None);
-                if let Ok(answer) = result {
-                    (health.status, *listings) = (Status::Healthy, Some(answer.value));
-                    (health.height, health.sequence) = (answer.height, answer.sequence);
-                    health.time = Time(answer.time);
-                    health.read_latency_us = started_at.elapsed().as_micros();
-                }
-            });
+            self.get_probe(shard).send_modify(
+                |Probe { health, listings, has_ended, listings_read_at }| {
+                    *has_ended = true;
+                    (health.status, *listings) = (Status::Unavailable, None);
+                    if let Ok(answer) = result {
+                        (health.status, *listings) = (Status::Healthy, Some(answer.value));
+                        (health.height, health.sequence) = (answer.height, answer.sequence);
+                        *listings_read_at = Some(started_at);
+                        health.time = Time(answer.time);
+                        health.read_latency_us = started_at.elapsed().as_micros();
+                    }
+                },
+            );
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
     }

@@ -1,5 +1,6 @@
 /** A gateway that has just started does not rely on the listings of the genesis file. */
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
@@ -64,4 +65,19 @@ test("a FIX order whose listing cannot be read gets a final report", async (cont
   const getStatus = (id) => reports.find((report) => report[11] === id)[39];
   const { status } = await direct.sendRequest(SELLER, "GET", "orders/client:unsent");
   assertIncludes(["executed", "unsent"].map(getStatus), ["0", status ? "0" : "C"]);
+});
+
+test("reads of unknown pairs cause no read at the venue", async (context) => {
+  const venue = await addProxiedGateway(context, await Venue.start(context));
+  await venue.sendRequest(SELLER, "GET", "orders");
+  const [stream, callCount] = [await venue.openStream(SELLER), 4000];
+  const startByteCount = venue.proxy.replyByteCount;
+  const ids = Array.from({ length: callCount }, (_, index) =>
+    stream.sendCall("subscribe", { channel: "bbo", pair: `X-${index}` }),
+  );
+  const answers = await waitForAnswers(stream, ids);
+  const byteCount = venue.proxy.replyByteCount - startByteCount;
+  context.diagnostic(`the nodes sent ${byteCount} bytes`);
+  assert(byteCount < callCount * 100);
+  assert(answers.every(({ error }) => error.code === "unknown_pair"));
 });

@@ -280,8 +280,9 @@ impl Connection {
             }
             Ok(Step::SubscribeMarket(subscriber, channel, pair)) => {
                 // Failed subscriptions to unknown pairs would otherwise accumulate.
-                if self.services.sdk.get_directory().find_pair(&pair).is_err() {
+                if self.subscriptions.len() == self.subscriptions.capacity() {
                     self.subscriptions.retain(|_, task| task.try_join_next().is_none());
+                    self.subscriptions.reserve(self.subscriptions.len());
                 }
                 let key = (channel, Some(pair.clone()));
                 self.start_subscription(

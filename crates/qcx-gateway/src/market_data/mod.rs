@@ -22,10 +22,12 @@ use qcx_client::Pair;
 use qcx_protocol::ShardId;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 /// Pairs that are followed from the start, so that their candles do not depend on the backfill.
 const PRELOADED_PAIR_COUNT: usize = 16;
+const LISTING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub enum Freshness {
@@ -93,12 +95,24 @@ impl MarketData {
         Ok(self.reader.sdk.get_depth(pair, 1).await?.value.feed_index)
     }
 
-    /// Fails with `UnknownPair` only if every shard has answered.
+    /// Fails with `UnknownPair` only if every shard has answered. It relies on the health probes,
+    /// because a read of all shards for each request would delay the other clients.
     pub async fn find_pair(&self, name: &str, freshness: Freshness) -> ApiResult<Pair> {
         let find_listing = || self.reader.sdk.get_directory().find_pair(name).cloned();
         match (find_listing(), freshness) {
             (Ok(pair), _) => Ok(pair),
-            (_, Freshness::Current) => Ok(self.reader.sdk.find_pair(name).await?),
+            (_, Freshness::Current) => {
+                let received_at = Instant::now();
+                loop {
+                    tokio::time::sleep(LISTING_POLL_INTERVAL).await;
+                    let unread_shard = self.health.iter_unread_shards(Some(received_at)).next();
+                    match (find_listing(), unread_shard) {
+                        (Err(_), Some(_)) if received_at.elapsed() < self.reader.timeout => {}
+                        (Err(_), Some(shard)) => return Err(describe_outage(shard)),
+                        (result, _) => return Ok(result?),
+                    }
+                }
+            }
             (_, Freshness::Cached) => {
                 let unread_shard = self.health.list_unread_shards().await.pop();
                 find_listing().map_err(|error| unread_shard.map_or(error.into(), describe_outage))
