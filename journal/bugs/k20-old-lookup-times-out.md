@@ -6,8 +6,13 @@
 
 **Fix.** Each completed step of a search for an outcome restarts its timeout. Connections still take turns, and a search that makes no progress still ends. Feeds keep the fixed limit, because they return what they have found.
 
-**Still open.** The time grows with the history, so the client needs a timeout that is long enough. Merging the largest files would bound it, at the cost of rewriting archived data; that was not built.
+**Still open.** The time grows with the history, so the client needs a timeout that is long enough. It ends in missed timeouts, not in a lack of
+descriptors or memory: an index keeps at most 64 files open, and only the heights and name of each other one. A search of 5,000 one-page files took 0.17 s locally, with at most 78 descriptors in the
+process, and 1.4 s in a directory archive (one run of a test build). By calculation, a bucket with a round trip of 30 ms needs 150 s. At 250,000 events/s, that many files accumulate in about a week.
 
-It would also break the rule that a node deletes nothing in the archive. A filter for each file would only lower the slope.
+**Failed attempt.** Merging without a size limit. The first merge of archived files failed with `WouldBlock`, which halts a node. Waiting instead would need local space for the output, which grows
+without a bound, and the inputs would stay in the archive, where a node deletes nothing. A filter for each file, or parallel reads, would only lower the slope.
+
+**Cost.** None.
 
 **Tests.** `search_for_an_outcome_times_out_only_without_progress` and `known_issue_index_file_count_grows_with_the_history`.

@@ -30,6 +30,11 @@ stopped, so four replacements lost history without any halt. A stopped peer does
 The group now halts until the backfill ends if a second replica fails during it, unless the operator runs `qcx recover`, whose procedure has both survivors audit their history.
 If the replaced node restarts during that halt, the end of its backfill no longer suffices: its new rejoin needs all three peers, or `qcx recover`.
 
+The same holds if two peers lack a batch and the third does not answer for it. The replica cannot tell a faulty peer from the holder of the last copy, so it waits
+(`backfill_ends_with_a_gap_only_if_every_peer_lacks_it`). The operators repair or replace that peer, or run `qcx recover` once it is stopped.
+
+No rule removes the remaining issue: with two disks lost, the quorum needs this replica, so either it serves without its history or the group halts. Both were built, as above.
+
 **Failed attempt.** Skipping a peer after one
 timeout excluded it for a single lost message, which `retired_keys_cannot_forge_a_backfilled_batch` showed.
 

@@ -1,6 +1,7 @@
 //! Seeded sequences of trading and operator procedures, each ended by a disaster recovery.
 //!
 //! `QCX_RECOVERY_SEEDS="3 4 5"` selects other seeds. A seed fixes the steps, not their timing.
+//! Only an even seed has checkpoints, without which no file moves to an archive.
 
 use crate::disaster_recovery::run_on_nodes;
 use crate::harness::*;
@@ -61,7 +62,13 @@ fn find_number(message: &str, prefix: &str) -> Option<u64> {
 impl Scenario {
     fn start(seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let mut workspace = Workspace::start_custom_cluster(|spec| spec.group_count = 2);
+        let has_checkpoints = seed.is_multiple_of(2);
+        let mut workspace = Workspace::start_custom_cluster(|spec| {
+            spec.group_count = 2;
+            if has_checkpoints {
+                spec.checkpoint_interval = 200;
+            }
+        });
         let mut cluster = workspace.cluster.take().unwrap();
         for (shard, base_asset) in BASE_ASSETS.into_iter().enumerate() {
             for (account, asset) in [(1, base_asset), (2, "USD")] {
@@ -74,7 +81,7 @@ impl Scenario {
         let location = workspace.get_path("archive").display().to_string();
         fs::create_dir(&location).unwrap();
         let overrides = toml::toml! { archive = { location = location, retained_local_bytes = 0 } };
-        let has_archive: bool = rng.random();
+        let has_archive = rng.random::<bool>() || has_checkpoints;
         for node in cluster.nodes.iter().filter(|_| has_archive) {
             node.override_config(&overrides).unwrap();
         }
@@ -367,7 +374,7 @@ impl Scenario {
 #[test]
 fn random_procedures_conserve_assets_and_surviving_outcomes() {
     use Step::*;
-    for seed in std::env::var("QCX_RECOVERY_SEEDS").as_deref().unwrap_or("1").split_whitespace() {
+    for seed in std::env::var("QCX_RECOVERY_SEEDS").as_deref().unwrap_or("1 2").split_whitespace() {
         println!("seed {seed}");
         let mut scenario = Scenario::start(seed.parse().unwrap());
         for _ in 0..RECOVERY_COUNT {
