@@ -37,13 +37,17 @@ impl<'a> DecodedBatch<'a> {
             let (shard, account) = (update.shard, update.account);
             for record in update.records {
                 let (sequence, rank, tag) = match record {
-                    Record::Executed { sequence, .. } => (sequence, 0, next_tag.take()),
+                    Record::Executed { sequence, ref event, .. } => {
+                        let event_id = (shard, account, event.number);
+                        let tag = next_tag.take().filter(|(tagged_id, _)| *tagged_id == event_id);
+                        (sequence, 0, tag.map(|(_, id)| id))
+                    }
                     Record::MakerFill { sequence, fill_index, .. } => {
                         (sequence, 1 + u64::from(fill_index), None)
                     }
                     Record::OrderRemoved { sequence, .. } => (sequence, u64::MAX, None),
-                    Record::Tagged { event_tag, .. } => {
-                        next_tag = Some(event_tag.id.to_string());
+                    Record::Tagged { number, event_tag, .. } => {
+                        next_tag = Some(((shard, account, number), event_tag.id));
                         continue;
                     }
                     Record::Skipped { .. } | Record::Bot { .. } => continue,

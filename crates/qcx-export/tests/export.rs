@@ -102,6 +102,16 @@ fn a_client_order_id_stays_text_in_a_spreadsheet() {
 }
 
 #[test]
+fn a_standalone_tag_is_not_the_client_order_id_of_the_next_order() {
+    let mut chain = Chain::new(1);
+    let (tag, action) = (Tag { id: "claim".into(), metadata: "".into() }, Action::NoOperation);
+    let action = Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action }));
+    let events = vec![Event { number: OrderNumber(20_000), action }, create_order(1, Side::Buy)];
+    chain.append_block(vec![chain.sign_request(1, events)]);
+    assert_eq!(export_column(&chain, Table::Orders, 1..=2, "client_order_id"), [""]);
+}
+
+#[test]
 fn a_balance_of_39_digits_is_exact_in_csv_and_parquet() {
     let mut chain = Chain::new(1);
     let total = Amount(2 * 10u128.pow(38) + 1);

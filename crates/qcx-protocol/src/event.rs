@@ -190,6 +190,9 @@ pub enum Action {
         asset: AssetId,
         amount: Amount,
     },
+    /// Inside a `Tagged`, records only the tag. It uses neither its number nor a sequence number,
+    /// and has no `Record::Executed`. The key needs the trade or the withdraw scope.
+    NoOperation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -239,6 +242,7 @@ impl Action {
             | Self::ConditionalReplace { .. }
             | Self::CancelAll { .. }
             | Self::Bot { .. }
+            | Self::NoOperation
             | Self::SetDeadManSwitch { .. } => Authorizer::Account,
             Self::Withdraw { .. }
             | Self::TransferOut { .. }
@@ -278,11 +282,12 @@ impl Action {
         )
     }
 
-    /// Whether the action only lowers exposure. Admission control refuses these last.
+    /// Whether the action only lowers exposure, or records a tag that such an action may need first.
+    /// Admission control refuses these last.
     pub fn is_cancellation(&self) -> bool {
         matches!(
             self.get_untagged(),
-            Self::Cancel { .. } | Self::Reduce { .. } | Self::CancelAll { .. }
+            Self::Cancel { .. } | Self::Reduce { .. } | Self::CancelAll { .. } | Self::NoOperation
         )
     }
 }

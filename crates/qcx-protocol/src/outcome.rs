@@ -51,8 +51,9 @@ pub enum Record {
     /// The event changed nothing and did not use its number. This is not an outcome.
     /// `request` is the digest of its request: another request with the same event may execute.
     Skipped { request: Digest, event: Event, cause: SkipCause },
-    /// The tag of the feed's next `Executed` record, which can be in the next update. `tag_count`
-    /// is the number of tags that the account has used in the shard, including this one.
+    /// The tag of the feed's next `Executed` record, which can be in the batch's next update, if that
+    /// has `number`. The tag of an `Action::NoOperation` has no such record. `tag_count` is the
+    /// number of tags that the account has used in the shard, including this one.
     Tagged { number: OrderNumber, event_tag: Tag, tag_count: u64 },
     /// The bot that sent the event `number`, whose `Executed` record follows.
     Bot { number: OrderNumber, bot: u8 },

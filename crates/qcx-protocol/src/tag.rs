@@ -69,7 +69,7 @@ impl TaggedAction {
     pub fn is_valid(&self) -> bool {
         (1..=MAX_TAG_ID_BYTES).contains(&self.tag.id.len())
             && self.tag.metadata.len() <= MAX_TAG_METADATA_BYTES
-            && self.action.can_be_tagged()
+            && (self.action.can_be_tagged() || self.action == Action::NoOperation)
     }
 }
 
@@ -87,6 +87,15 @@ impl Action {
         match if let Self::Tagged(tagged) = action { &tagged.action } else { action } {
             Self::Bot { action, .. } | Self::Conditional { action, .. } => action,
             action => action,
+        }
+    }
+
+    /// Returns the tag of an action that records only that tag.
+    #[inline]
+    pub fn get_standalone_tag(&self) -> Option<&TaggedAction> {
+        match self.strip_dependency() {
+            Self::Tagged(tagged) if matches!(tagged.action, Self::NoOperation) => Some(tagged),
+            _ => None,
         }
     }
 

@@ -191,6 +191,7 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             describe!("return a transfer of {amount} to shard {source}", amount, source)
         }
         Action::Tagged(ref tagged) => describe_action(formatter, &tagged.action),
+        Action::NoOperation => Report::new("record a tag".to_owned(), json!({})),
         Action::CollectFees { asset } => {
             let asset = formatter.format_asset(asset);
             describe!("collect the fees in {asset}", asset)

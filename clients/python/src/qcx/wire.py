@@ -602,6 +602,11 @@ class ActionTransferBack:
     amount: Amount
 
 
+@dataclass(frozen=True, slots=True)
+class ActionNoOperation:
+    tag: ClassVar[str] = "no_operation"
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -639,6 +644,7 @@ Action: TypeAlias = (
     | ActionConditional
     | ActionReturnTransfer
     | ActionTransferBack
+    | ActionNoOperation
 )
 
 

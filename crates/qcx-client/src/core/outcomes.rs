@@ -112,6 +112,7 @@ impl ClientCore {
         for (record_index, record) in certified.update.records.iter().enumerate() {
             let Record::Executed { event, .. } = record else {
                 let time = certified.header().time;
+                self.on_tagged_record(&certified.update, record);
                 self.on_skipped_record(&certified.update, record, time, DetachCause::Duplicate);
                 continue;
             };
@@ -189,6 +190,22 @@ impl ClientCore {
                     DetachCause::StalledDuplicate,
                 ),
             }
+        }
+    }
+
+    /// Completes the submission of a standalone tag, which has no other record.
+    fn on_tagged_record(&mut self, update: &AccountUpdate, record: &Record) {
+        let &AccountUpdate { shard, account, feed_index, .. } = update;
+        let space = NumberSpace { shard, account, authorizer: Authorizer::Account };
+        if let Record::Tagged { number, ref event_tag, .. } = *record
+            && let Some(feed_index) = feed_index
+            && let Some(digest) =
+                self.submissions.find_standalone_tag(EventId { space, number }, event_tag)
+            && let Some(sent) =
+                self.submissions.take_denied(&self.context, EventId { space, number }, digest)
+        {
+            let result = Err(SubmissionFailure::TagRecorded { feed_index });
+            self.context.complete_submission(shard, sent.submission.id, result);
         }
     }
 

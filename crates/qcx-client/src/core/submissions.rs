@@ -10,6 +10,7 @@ use super::types::*;
 use foldhash::HashMap;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::RefusalCause;
+use qcx_protocol::tag::Tag;
 use qcx_protocol::*;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -216,6 +217,11 @@ impl Submissions {
     /// Removes the oldest sent submission of a number that is used.
     pub fn take_used(&mut self, context: &Context, event: EventId) -> Option<SentSubmission> {
         self.take_submission(context, event, None)
+    }
+
+    /// Returns the digest of the sent request in which `event` records only `tag`.
+    pub fn find_standalone_tag(&mut self, event: EventId, tag: &Tag) -> Option<Digest> {
+        self.pipelines.get_mut(&event.space)?.find_standalone_tag(event, tag)
     }
 
     /// Removes a submission that the latest version of its request, `digest`, may not execute.

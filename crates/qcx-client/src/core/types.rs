@@ -302,6 +302,10 @@ pub enum SubmissionFailure {
          expire, if approvals are added or the authority changes; use no other number for it"
     )]
     InsufficientApprovals { expires_at: Timestamp },
+    /// The success of an `Action::NoOperation`. After any other result, only the feed shows whether
+    /// its tag was recorded.
+    #[error("the tag was recorded at feed index {feed_index}, and has no event to execute")]
+    TagRecorded { feed_index: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

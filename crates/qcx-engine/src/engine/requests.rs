@@ -120,12 +120,14 @@ impl ShardEngine {
         let account = context.account.map(|index| &self.accounts[index]);
         let is_permitted = match (action.authorizer(), action) {
             (_, Action::ReturnTransfer(proof)) => self.may_return_transfer(request, proof),
-            (_, Action::TransferBack { .. }) => false,
+            (_, Action::TransferBack { .. } | Action::NoOperation) => false,
             (_, Action::Conditional { condition, action }) if !condition.applies_to(action) => {
                 false
             }
             (Authorizer::Account, _) => {
-                account.is_some_and(|account| account.get_scopes(&request.key).trade)
+                account.map(|account| account.get_scopes(&request.key)).is_some_and(|scopes| {
+                    scopes.trade || (scopes.withdraw && action.get_standalone_tag().is_some())
+                })
             }
             (Authorizer::AccountManagement, _) => {
                 account.is_some_and(|account| match action.get_untagged() {
@@ -217,7 +219,11 @@ impl ShardEngine {
     fn defer_request(&mut self, mut context: RequestContext, space: NumberSpace) {
         let request = context.request;
         // The first event selects the number space, so it must be authorized to use that quota.
-        if !self.is_authorized(&mut context, &request.events[0].action) {
+        // A standalone tag does not need the scope of its number space.
+        let first_action = &request.events[0].action;
+        if !self.is_authorized(&mut context, first_action)
+            || first_action.get_standalone_tag().is_some()
+        {
             self.skip_events(context, SkipCause::PredecessorMissing);
         } else if !self.waiting.try_insert(space, request, self.time) {
             self.skip_events(context, SkipCause::TooManyWaiting);
@@ -256,9 +262,14 @@ impl ShardEngine {
                 self.output.push_skipped(request, event, cause);
                 continue;
             }
-            last_executed = Some(event.number);
             let account =
                 *context.account.get_or_insert_with(|| self.create_account(request.account));
+            if let Some(tagged) = event.action.get_standalone_tag() {
+                self.record_tag(account, event.number, tagged);
+                self.root = None;
+                continue;
+            }
+            last_executed = Some(event.number);
             let authorizer = event.action.authorizer();
             let is_unused = self.accounts[account].use_number(
                 authorizer,
@@ -419,7 +430,9 @@ impl ShardEngine {
             Action::ActivateRules { version } => self.activate_rules(version),
             Action::MoveShard => self.move_shard(),
             Action::ReturnTransfer(ref proof) => self.return_transfer(proof),
-            Action::TransferBack { .. } => unreachable!("is_authorized refuses a TransferBack"),
+            Action::TransferBack { .. } | Action::NoOperation => {
+                unreachable!("is_authorized refuses the action")
+            }
             Action::Dependent { .. } | Action::Tagged(_) | Action::Bot { .. } => {
                 unreachable!("the wrappers were removed")
             }

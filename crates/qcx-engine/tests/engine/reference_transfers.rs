@@ -116,6 +116,7 @@ impl Scenario {
             1 => Action::Withdraw { asset: QUOTE, amount, address: "x".into() },
             2 => Action::Bot { bot: 1, action: Action::CancelAll { pair }.into() },
             3..5 => Action::CancelAll { pair },
+            7 => Action::NoOperation,
             5..7 => Action::Place(Order { pair, ..create_buy(1, 9) }).with_bot(NonZeroU8::MIN),
             _ => Action::TransferOut { destination: other_shard, asset: QUOTE, amount },
         };

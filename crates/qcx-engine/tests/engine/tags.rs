@@ -64,3 +64,32 @@ fn invalid_or_unauthorized_tag_is_skipped() {
     assert_eq!(shard.execute_with_key(A, key, tagged.clone()), Err(Unauthorized));
     shard.assert_applied(A, tagged);
 }
+
+#[test]
+fn standalone_tag_reserves_its_id_without_an_event() {
+    let mut shard = TestShard::with_escrow(100);
+    let mut keys = (77..).map(|byte| PublicKey([byte; 32]));
+    let [reader, trader, withdrawer] =
+        [(false, false), (true, false), (false, true)].map(|(trade, withdraw)| {
+            let (key, scopes) = (keys.next().unwrap(), Scopes { read: true, trade, withdraw });
+            shard.assert_applied(A, Action::SetKey(ApiKey { key, scopes }));
+            key
+        });
+    let (sequence, number) = (shard.engine.sequence(), OrderNumber(1000));
+    for (id, key) in [("a", trader), ("b", withdrawer)] {
+        let events = vec![Event { number, action: add_tag(id, 0, Action::NoOperation) }];
+        let requests = [Request { key, ..shard.wrap_events(A, events) }];
+        assert_eq!(shard.execute_block(&requests), []);
+        let records = Vec::from_iter(shard.list_records());
+        assert!(matches!(records[..], [(A, Record::Tagged { .. })]), "{records:?}");
+        assert_eq!(shard.execute_block(&requests), [Err(DuplicateTag)]);
+        assert_eq!(send_tag(&mut shard, id, 0), Err(DuplicateTag));
+    }
+    assert_eq!(shard.engine.sequence(), sequence);
+    let action = add_tag("c", 0, Action::NoOperation);
+    assert_eq!(shard.execute_with_key(A, reader, action), Err(Unauthorized));
+    assert_eq!(shard.execute_with_key(A, trader, Action::NoOperation), Err(Unauthorized));
+    let action = add_tag("c", 0, Action::Bot { bot: 1, action: Action::NoOperation.into() });
+    assert_eq!(shard.execute_with_key(A, trader, action), Err(InvalidBot));
+    assert_eq!(send_tag(&mut shard, "a", 2), EXECUTED);
+}

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-const PEER_PROTOCOL_VERSION: u32 = 4;
+const PEER_PROTOCOL_VERSION: u32 = 5;
 const MAX_HELLO_BYTES: usize = 32 * 1024;
 
 /// The sender is not named, because its TLS key identifies it.

@@ -19,7 +19,10 @@ impl ReferenceShard {
             Action::Conditional { condition, action } if !condition.applies_to(action) => {
                 return false;
             }
-            Action::TransferBack { .. } => return false,
+            Action::TransferBack { .. } | Action::NoOperation => return false,
+            _ if action.get_standalone_tag().is_some() => {
+                return is_owner || scopes.trade || scopes.withdraw;
+            }
             Action::ReturnTransfer(proof) => {
                 let signer_count = self.verify_proof(request.account, proof).unwrap_or(0);
                 let may_sign = keys.is_none() || is_owner || scopes.withdraw;

@@ -185,7 +185,10 @@ impl ReferenceShard {
                 let asset_name = self.assets[&asset].clone();
                 return Ok(Outcome::TransferredOut { transfer_index, asset_name });
             }
-            Action::Dependent { .. } | Action::Tagged(_) | Action::Bot { .. } => {
+            Action::Dependent { .. }
+            | Action::Tagged(_)
+            | Action::Bot { .. }
+            | Action::NoOperation => {
                 unreachable!("the caller unwraps the action")
             }
             Action::Conditional { ref condition, ref action } => {

@@ -18,7 +18,9 @@ impl ReferenceShard {
             match self.execute_wrapped_event(request, event, last_executed) {
                 Ok(event_records) => {
                     records.extend(event_records);
-                    last_executed = Some(event.number);
+                    if event.action.get_standalone_tag().is_none() {
+                        last_executed = Some(event.number);
+                    }
                 }
                 Err(cause) => {
                     let record =
@@ -68,6 +70,9 @@ impl ReferenceShard {
 
         let mut records =
             Vec::from_iter(tag.map(|tag| (account, self.record_tag(account, number, tag))));
+        if *action == Action::NoOperation {
+            return Ok(records);
+        }
         if let Some(bot) = bot {
             self.assign_bot(account, number, bot);
             records.push((account, Record::Bot { number, bot }));

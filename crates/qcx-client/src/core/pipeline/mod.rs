@@ -17,6 +17,7 @@ pub(crate) use holds::HoldState;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, MAX_REQUEST_LIFETIME, Request};
+use qcx_protocol::tag::Tag;
 use qcx_protocol::*;
 use queue::SubmissionQueue;
 use retries::RequestState;
@@ -374,6 +375,13 @@ impl Pipeline {
         let index = self.requests[serial].find_submission(event.number)?;
         (self.retry_count, self.timeout_count) = (0, 0);
         Some(self.remove_submission(serial, index, digests))
+    }
+
+    pub fn find_standalone_tag(&mut self, event: EventId, tag: &Tag) -> Option<Digest> {
+        let serial = self.requests.find_number(event.number)?;
+        let request = &self.requests[serial];
+        let action = &request.submissions[request.find_submission(event.number)?].event.action;
+        (action.get_standalone_tag()?.tag == *tag).then(|| request.signed.digest())
     }
 
     fn remove_submission(
