@@ -65,6 +65,18 @@ function waitForCancellation(venue, id) {
   );
 }
 
+/** Returns the records of the raw feeds of `SELLER`. */
+async function listRecords(venue) {
+  const records = [];
+  for (const shard of PAIRS.keys())
+    for (let index = 1; ; index++) {
+      const response = await venue.fetchResponse(SELLER, "GET", `receipts/${shard}-${index}`);
+      if (response.status === 404) break;
+      records.push(...(await response.json()).update.records);
+    }
+  return records;
+}
+
 /** Logs on, cancels in all pairs, and waits for a report or a BusinessMessageReject. */
 function sendMassCancel(venue, id) {
   const client = new FixClient(venue);
@@ -234,6 +246,49 @@ test("a read_only client gets the outcome of an executed request", async (contex
   );
   assertIncludes(await placeAsk(other, "ask", 0), { httpStatus: 200, duplicate: true, receipt_id });
   assertIncludes(await placeAsk(other, "new", 0), { httpStatus: 403 });
+});
+
+test("a client without can_withdraw is denied no executed debit, and sends no event", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 USD --shard 1 -a ${SELLER}`);
+  const permitted = await venue.addGateway(context, (config) =>
+    config.replace("can_withdraw = false", "can_withdraw = true"),
+  );
+  for (const [path, terms, createExpected] of [
+    ["withdrawals", { shard: 1, address: "a" }, (receipt_id) => ({ duplicate: true, receipt_id })],
+    [
+      "transfers",
+      { source_shard: 1, destination_shard: 0 },
+      (receipt_id) => ({ error: { code: "unknown", receipt_id } }),
+    ],
+  ]) {
+    const sendDebit = (target, client_order_id) =>
+      target.sendRequest(SELLER, "POST", path, {
+        client_order_id,
+        asset: "USD",
+        amount: "1",
+        ...terms,
+      });
+    const { receipt_id } = await sendDebit(permitted, path);
+    const records = await listRecords(venue);
+    assertIncludes(await sendDebit(venue, path), createExpected(receipt_id));
+    assertIncludes(await sendDebit(venue, "new"), { httpStatus: 403 });
+    assert.deepEqual(await listRecords(venue), records);
+  }
+});
+
+test("a read_only client records no refusal", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("F", "11=refused|41=absent|55=BTC-USD|54=2", "35=9");
+  const other = await venue.addGateway(context, (config) =>
+    config.replace("read_only = false", "read_only = true"),
+  );
+  const records = await listRecords(other);
+  assertIncludes(await placeAsk(other, "refused", 1), { httpStatus: 403 });
+  assert.deepEqual(await listRecords(other), records);
 });
 
 test("a key without the trade scope withdraws outside the home shard", async (context) => {

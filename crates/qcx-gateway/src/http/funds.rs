@@ -47,7 +47,9 @@ async fn execute_debit(
     check_client_order_id(&client_order_id)?;
     let (orders, received_at) = (&services.orders, Instant::now());
     let mut options = RequestOptions { received_at: Some(received_at), ..Default::default() };
-    if !orders.is_bound(principal.account, &client_order_id)? {
+    if principal.check_withdrawal_permission().is_ok()
+        && !orders.is_bound(principal.account, &client_order_id)?
+    {
         let result = timeout_at(orders.compute_deadlines(received_at).0.into(), check).await;
         options.admission = match result {
             Ok(Ok(())) => None,
@@ -64,7 +66,6 @@ pub async fn withdraw_funds(
     Authenticated(principal): Authenticated,
     Json(Withdrawal { client_order_id, shard, asset, amount, address }): Json<Withdrawal>,
 ) -> ApiResult<Json<Value>> {
-    principal.check_withdrawal_permission()?;
     let check_asset = async { Ok(services.sdk.find_asset(shard, &asset).await.map(drop)?) };
     let command = Command::Withdraw { shard, asset: asset.clone(), amount, address };
     let debit = execute_debit(&services, &principal, client_order_id, command, check_asset).await?;
@@ -83,7 +84,6 @@ pub async fn transfer_escrow(
         asset,
         amount,
     } = transfer;
-    principal.check_withdrawal_permission()?;
     let account = principal.account;
     let check_shards = async {
         services.sdk.find_asset(destination, &asset).await?;
@@ -96,6 +96,7 @@ pub async fn transfer_escrow(
     let (_, answer_deadline) = services.orders.compute_deadlines(Instant::now());
     // The credit continues after the deadline.
     let credit_transfer = async |id| {
+        principal.check_withdrawal_permission()?;
         let services = Arc::clone(&services);
         let credit = tokio::spawn(async move { credit_transfer(&services, account, id).await });
         match timeout_at(answer_deadline.into(), credit).await {
@@ -115,8 +116,8 @@ pub async fn transfer_escrow(
     let credit_receipt_id = credit.map_err(|ApiError { message, .. }| ApiError {
         receipt_id: Some(debit.receipt_id),
         ..ErrorCode::Unknown.with_message(format!(
-            "the debit is final, but the credit is not ({message}); repeat the request with the \
-             same client_order_id"
+            "the debit is final, but the credit is not confirmed ({message}); repeat the request \
+             with the same client_order_id"
         ))
     })?;
     Ok(Json(json!({

@@ -44,7 +44,16 @@ impl Dispatcher<'_> {
         self.answer_call(call, result);
     }
 
-    pub fn answer_call(&mut self, call: Call, result: ApiResult<Completion>) {
+    /// Answers a call whose own event has not executed.
+    pub fn answer_call(&mut self, call: Call, mut result: ApiResult<Completion>) {
+        // Another attempt may have executed after the revocation. A refusal would deny it.
+        let has_outcome = result
+            .as_ref()
+            .err()
+            .is_none_or(|error| error.duplicate || error.code == ErrorCode::ClientOrderIdConflict);
+        if has_outcome && let Err(error) = call.principal.check_not_revoked() {
+            result = Err(describe_unknown_outcome(error.message));
+        }
         self.answers.extend(self.state.queues.take_reply(call).zip(Some(result)));
     }
 

@@ -10,6 +10,7 @@ use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
 use crate::values::OrderId;
+use qcx_protocol::event::Authorizer;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -113,6 +114,19 @@ impl OrderEntry {
     }
 }
 
+/// This follows the lookup of the ID, so that no executed request is denied. It precedes the other
+/// checks, whose refusals are recorded in the venue.
+fn check_permissions(Call { principal, request, .. }: &Call) -> ApiResult<()> {
+    if request.command.get_authorizer() == Authorizer::AccountManagement {
+        principal.check_withdrawal_permission()?;
+    }
+    if principal.is_read_only {
+        let message = format!("client {:?} is read_only", principal.name);
+        return Err(ErrorCode::Forbidden.with_message(message));
+    }
+    principal.check_not_revoked()
+}
+
 impl Dispatcher<'_> {
     fn admit_call(&mut self, call: Call, admission: Option<ApiResult<()>>) {
         self.state.queues.register_call(&call);
@@ -122,7 +136,7 @@ impl Dispatcher<'_> {
         if let Some(result) = self.state.find_original_result(&call.request) {
             return self.finish_call(call, result);
         }
-        let result = self.state.check_not_refused(&call);
+        let result = check_permissions(&call).and_then(|()| self.state.check_not_refused(&call));
         match result.and_then(|()| self.check_admission(&call, admission)) {
             Ok(()) => {
                 let queue = self.state.queues.clients.entry(call.get_queue_key()).or_default();
@@ -133,11 +147,6 @@ impl Dispatcher<'_> {
     }
 
     fn check_admission(&self, call: &Call, admission: Option<ApiResult<()>>) -> ApiResult<()> {
-        call.principal.check_not_revoked()?;
-        if call.principal.is_read_only {
-            let message = format!("client {:?} is read_only", call.principal.name);
-            return Err(ErrorCode::Forbidden.with_message(message));
-        }
         let (state, Request { client_order_id, command }) = (&*self.state, &call.request);
         if state.queues.count_calls() - state.queues.fix_refusal_count > MAX_PENDING_COUNT
             || state.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
