@@ -22,11 +22,10 @@ further JSON element would have made release 0.2.0 cache the tag as foreign. For
 
 ## Cost
 
-Outside the home shard, a request with an ID takes two round trips and two events, and waits while the home shard stalls. Programs that
-read the raw feed see each claim as a rejected reduction.
+Outside the home shard, a request with an ID takes two round trips and two events, and waits while the home shard stalls.
 
 The parts of a FIX mass cancel are not claimed, only its end. If another gateway uses its ID at the same moment, the orders are cancelled and the answer is `unknown`.
 
 Test: `order_ids.test.js`.
 
-The original checker of clients' records [counts each claim as an execution](gateway-claim-looks-like-execution.md).
+The first claims [looked like executions](gateway-claim-looks-like-execution.md).

@@ -427,25 +427,17 @@ test(
   },
 );
 
-test(
-  "known issue: the raw feed has one event for a client order ID",
-  { todo: true },
-  async (context) => {
-    const venue = await Venue.start(context);
-    venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
-    let eventCount = 0;
-    for (const { receipt_id } of [
-      await placeAsk(venue, "ask", 1),
-      await placeAsk(venue, "last", 0),
-    ]) {
-      const [shard, lastIndex] = receipt_id.split("-");
-      const records = [];
-      for (let index = 1; index <= lastIndex; index++)
-        records.push(...(await venue.verifyReceipt(SELLER, `${shard}-${index}`)).update.records);
-      eventCount += records.filter(
-        ({ tagged }, index) => tagged?.event_tag.id === "ask" && records[index + 1]?.executed,
-      ).length;
-    }
-    assert.equal(eventCount, 1);
-  },
-);
+test("the raw feed has one event for a client order ID", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  assertIncludes(await placeAsk(venue, "ask", 1), { httpStatus: 200 });
+  const target = "orders/client:absent?client_order_id=refused";
+  assertIncludes(await venue.sendRequest(SELLER, "DELETE", target), { httpStatus: 404 });
+  const records = await listRecords(venue);
+  assert.deepEqual(
+    records.map(
+      ({ tagged, executed }) => tagged?.event_tag.id ?? Object.keys(executed.event.action)[0],
+    ),
+    ["register", "deposit", "ask", "refused", "register", "deposit", "ask", "place"],
+  );
+});

@@ -127,3 +127,19 @@ test("an update that holds only a tag has the recovery epoch in its cursor", asy
   assertIncludes(await resumeStream(firstId), { receipt_id: tagId, reports: [] });
   assertIncludes(await resumeStream(tagId), { receipt_id: orderId });
 });
+
+test("a standalone tag reuses no receipt ID or cursor after a recovery", async (context) => {
+  const venue = await Venue.start(context);
+  backUpNodes(venue);
+  const lostId = (await venue.placeOrder("lost", "sell", "100", "1")).receipt_id;
+  await recoverVenue(venue);
+  await venue.sendRequest(SELLER, "DELETE", "orders/client:lost?client_order_id=refused");
+  const { error } = await venue.sendRequest(SELLER, "GET", `receipts/${lostId}`);
+  const [newId] = error.message.match(RegExp(`${lostId}-R\\d+`));
+  assertIncludes(await venue.verifyReceipt(SELLER, newId), {
+    update: { records: [{ tagged: { event_tag: { id: "refused" } } }] },
+  });
+  const stream = await venue.openStream(SELLER);
+  const params = { channel: "account", after: { 0: lostId } };
+  assertIncludes(await stream.callMethod("subscribe", params), { error: { code: "expired" } });
+});

@@ -209,8 +209,13 @@ impl OrderEntry {
 pub async fn collect_feed_indexes(events: Vec<PendingEvent>) -> Vec<Result<u64, ClientError>> {
     let mut results = Vec::with_capacity(events.len());
     for event in events {
-        let result = event.await;
-        results.push(result.map(|execution| execution.update().update.feed_index.unwrap_or(0)));
+        results.push(match event.await {
+            Err(ClientError::Submission {
+                failure: SubmissionFailure::TagRecorded { feed_index },
+                ..
+            }) => Ok(feed_index),
+            result => result.map(|execution| execution.update().update.feed_index.unwrap_or(0)),
+        });
     }
     results
 }

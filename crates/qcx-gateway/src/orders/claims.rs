@@ -1,12 +1,12 @@
 //! Makes a client order ID unique across shards. A request outside the account's home shard is
-//! sent only once the home shard has recorded a claim: a tag with the same ID that names the shard.
-//! The records of `refusals` are sent in the same way.
+//! sent only once the home shard has recorded a claim: a standalone tag with the same ID that names
+//! the shard. The records of `refusals` are sent in the same way.
 
 use super::batches::{collect_feed_indexes, describe_denial};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::keys::Key;
-use super::label::{Label, create_carrier, is_part_id};
+use super::label::{Label, is_part_id};
 use super::queue::{Call, PendingRecord};
 use super::refusals::has_final_refusals;
 use super::state::{State, describe_conflict, describe_unknown_outcome};
@@ -14,7 +14,7 @@ use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::iter_shards;
 use qcx_client::PendingEvent;
-use qcx_protocol::event::{Authorizer, Event};
+use qcx_protocol::event::{Action, Event};
 use qcx_protocol::{AccountId, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -29,9 +29,6 @@ const STALL_CHECK_DELAY: Duration = Duration::from_millis(200);
 
 struct Claim {
     label: Label,
-    authorizer: Authorizer,
-    /// That of the request, for a key without the `trade` scope.
-    fallback_authorizer: Authorizer,
     deadline: Instant,
     /// Shared with the call.
     failure: Arc<OnceLock<ApiError>>,
@@ -83,8 +80,6 @@ impl Dispatcher<'_> {
         let failure = call.claim_failure.get_or_insert_with(|| {
             let claim = Claim {
                 label: Label::new_claim(id.clone(), shard),
-                authorizer: Authorizer::Account,
-                fallback_authorizer: call.request.command.get_authorizer(),
                 deadline: call.deadline,
                 failure: Arc::default(),
             };
@@ -158,12 +153,7 @@ impl Dispatcher<'_> {
         }
     }
 
-    pub fn queue_refusal_record(
-        &mut self,
-        shard: ShardId,
-        label: Label,
-        authorizer: Authorizer,
-    ) -> PendingRecord {
+    pub fn queue_refusal_record(&mut self, shard: ShardId, label: Label) -> PendingRecord {
         let record = PendingRecord { shard, requested_at: Instant::now(), failure: Arc::default() };
         let waiting = &mut self.state.refusal_records.entry(shard).or_default().waiting;
         // Only a FIX request gets its final answer however late its record is.
@@ -173,8 +163,6 @@ impl Dispatcher<'_> {
             index,
             Claim {
                 label,
-                authorizer: Authorizer::Account,
-                fallback_authorizer: authorizer,
                 deadline: record.requested_at + self.entry.timeout,
                 failure: record.failure.clone(),
             },
@@ -230,8 +218,8 @@ impl Dispatcher<'_> {
         {
             return Ok(None);
         }
-        let carrier = create_carrier(claim.authorizer);
-        let action = self.state.add_tag(shard, claim.label.clone(), carrier)?;
+        let label = claim.label.clone().into_standalone(self.entry.get_recovery_epoch(shard));
+        let action = self.state.add_tag(shard, label, Action::NoOperation)?;
         Ok(Some(Event { number: self.entry.sdk.allocate_number(), action }))
     }
 }
@@ -260,22 +248,17 @@ impl OrderEntry {
         self.dispatch_calls(account, |dispatcher| {
             let queue = dispatcher.state.get_claim_queues(has_refusals).entry(shard).or_default();
             queue.in_flight_count -= claims.len();
-            for (mut claim, result) in claims.into_iter().zip(results).rev() {
+            for (claim, result) in claims.into_iter().zip(results).rev() {
                 let failure = result.err().and_then(|error| match &read {
                     Ok(()) => describe_denial(account, shard, &error),
                     Err(error) if error.code == ErrorCode::Unavailable => None,
                     Err(error) => Some(describe_unknown_outcome(&error.message)),
                 });
                 if let Some(failure) = failure {
-                    if claim.authorizer == claim.fallback_authorizer {
-                        let _ = claim.failure.set(failure);
-                        continue;
-                    }
-                    claim.authorizer = claim.fallback_authorizer;
-                } else if claim.end_record_attempt() {
-                    continue;
+                    let _ = claim.failure.set(failure);
+                } else if !claim.end_record_attempt() {
+                    queue.waiting.push_front(claim);
                 }
-                queue.waiting.push_front(claim);
             }
             // With a backlog, `expire_requests` confirms them less often.
             if has_refusals && queue.waiting.is_empty() {

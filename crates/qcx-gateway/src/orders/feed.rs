@@ -89,7 +89,7 @@ impl OrderEntry {
                 self.sdk.get_markets(shard).await?;
             }
             let receipt_id =
-                ReceiptId::from_update(&certified.update).ok_or(ClientError::UnexpectedAnswer)?;
+                self.identify_update(&certified.update).ok_or(ClientError::UnexpectedAnswer)?;
             self.apply_update(id, receipt_id, certified)?;
             // The SDK's queue does not yield to other tasks while it has updates.
             tokio::task::coop::consume_budget().await;
@@ -114,7 +114,7 @@ impl OrderEntry {
         if certified.update.records.iter().all(|record| record.get_sequence().is_none())
             && let Some(recovery) = state.list_recoveries(id.shard)?.pop()
         {
-            id.recovery_epoch = recovery.recovery_epoch;
+            id.recovery_epoch = id.recovery_epoch.max(recovery.recovery_epoch);
         }
         let mut tracker = Tracker::new(&mut state, &directory, id, time);
         let result = tracker.apply_records(&certified.update.records);
@@ -308,17 +308,21 @@ impl ReportStream {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use qcx_protocol::event::Event;
     use qcx_protocol::{OrderNumber, PairId};
 
-    #[test]
-    fn carrier_needs_no_listing() {
+    pub fn create_market_directory() -> MarketDirectory {
         let vectors = include_str!("../../../qcx-protocol/tests/vectors/protocol.json");
         let vectors: serde_json::Value = serde_json::from_str(vectors).unwrap();
         let genesis = vectors.pointer("/genesis").unwrap().to_string();
-        let directory = MarketDirectory::from_genesis(&serde_json::from_str(&genesis).unwrap());
+        MarketDirectory::from_genesis(&serde_json::from_str(&genesis).unwrap())
+    }
+
+    #[test]
+    fn carrier_needs_no_listing() {
+        let directory = create_market_directory();
         for (action, expected) in
             [(CARRIER_ACTION, false), (Action::CancelAll { pair: PairId(0) }, true)]
         {

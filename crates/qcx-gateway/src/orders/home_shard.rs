@@ -68,6 +68,11 @@ impl OrderEntry {
         Ok(())
     }
 
+    /// Returns 0 until this process has followed a feed of `shard`.
+    pub(super) fn get_recovery_epoch(&self, shard: ShardId) -> u64 {
+        self.recovery_epochs[usize::from(shard.0)].get().copied().unwrap_or(0)
+    }
+
     /// Sets the home shard, unless the account is not registered.
     async fn compare_registrations(&self, account: AccountId) -> ApiResult<()> {
         let mut shards = self.read_all_feeds(account).await?;

@@ -3,10 +3,10 @@
 
 use super::command::{Command, Source, check_client_order_id};
 use crate::clients::Protocol;
-use qcx_protocol::event::{Action, Authorizer};
+use qcx_protocol::event::Action;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::tag::Tag;
-use qcx_protocol::{Amount, AssetId, OrderNumber, PairId, Quantity, ShardId};
+use qcx_protocol::{OrderNumber, PairId, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -20,14 +20,6 @@ const PART_ID_DOMAIN: HashDomain = HashDomain::new("qcx/1/gateway-part-id");
 /// Ends the metadata of a tag in a home shard that has all IDs. Release 0.2.0 ignores whitespace
 /// after the JSON value, but would not decode another element.
 pub const HOME_SHARD_SUFFIX: char = ' ';
-
-/// Returns an action of `authorizer` that is always rejected.
-pub fn create_carrier(authorizer: Authorizer) -> Action {
-    match authorizer {
-        Authorizer::Account => CARRIER_ACTION,
-        _ => Action::Withdraw { asset: AssetId(0), amount: Amount::ZERO, address: String::new() },
-    }
-}
 
 /// Returns the tag ID of one pair's part of the request `parent_id`.
 pub fn derive_part_id(parent_id: &str, pair: &str) -> Arc<str> {
@@ -75,7 +67,6 @@ impl Label {
     }
 
     /// A claim is an import from feed index 0, which does not exist, with `shard` as its fingerprint.
-    /// Release 0.2.0 therefore only reserves the ID.
     pub fn new_claim(client_order_id: Arc<str>, shard: ShardId) -> Self {
         Self {
             client_order_id,
@@ -100,6 +91,18 @@ impl Label {
 
     pub fn is_rejection(&self) -> bool {
         self.target_client_order_id.as_deref() == Some("")
+    }
+
+    /// Marks a claim or a refusal as a standalone tag. Earlier builds sent them on rejected events.
+    /// The tag's update can lack a sequence number, so the label states the shard's recovery epoch.
+    pub fn into_standalone(self, recovery_epoch: u64) -> Self {
+        let number = Some(OrderNumber(recovery_epoch));
+        Self { import: Some(ImportedEvent { number, order: None, feed_index: 0 }), ..self }
+    }
+
+    /// Returns the argument of `into_standalone`.
+    pub fn get_standalone_epoch(&self) -> Option<u64> {
+        Some(self.import.filter(|import| import.feed_index == 0)?.number?.0)
     }
 
     pub fn get_refused_request(&self) -> Option<(&Source, u64)> {
@@ -147,5 +150,8 @@ mod tests {
         let tag = label.clone().into_tag();
         assert_eq!(tag.metadata, r#"[["desk","fix"],14119501599925929926,"ask",null]"#);
         assert_eq!(Label::from_tag(&tag), Some(label));
+        let claim = Label::new_claim("ask".into(), ShardId(2)).into_standalone(3);
+        let expected = r#"[null,2,null,{"number":3,"order":null,"feed_index":0}]"#;
+        assert_eq!(claim.into_tag().metadata, expected);
     }
 }

@@ -1,10 +1,12 @@
 //! Serves receipts: recent ones from memory, and older ones from the venue's history.
 
 use super::entry::OrderEntry;
+use super::label::Label;
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::ReceiptId;
 use qcx_client::{CertifiedUpdate, Client, ClientConfig};
 use qcx_protocol::AccountId;
+use qcx_protocol::outcome::{AccountUpdate, Record};
 use qcx_protocol::receipt::Receipt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,13 +51,29 @@ impl Receipts {
 }
 
 impl OrderEntry {
+    /// Like `ReceiptId::from_update`, but an update without a sequence number has its tags' epoch.
+    pub(super) fn identify_update(&self, update: &AccountUpdate) -> Option<ReceiptId> {
+        let mut id = ReceiptId::from_update(update)?;
+        if update.records.iter().all(|record| record.get_sequence().is_none()) {
+            let epochs = update.records.iter().filter_map(|record| match record {
+                Record::Tagged { event_tag, .. } => {
+                    Label::from_tag(event_tag)?.get_standalone_epoch()
+                }
+                _ => None,
+            });
+            // The shard does not check a tag's metadata.
+            id.recovery_epoch = epochs.max().unwrap_or(0).min(self.get_recovery_epoch(id.shard));
+        }
+        Some(id)
+    }
+
     /// Like `get_receipt`, for an ID that a client may have kept from before a disaster recovery.
     pub async fn get_exact_receipt(&self, account: AccountId, id: ReceiptId) -> ApiResult<Receipt> {
         let receipt = self.get_receipt(account, id).await?;
         // The first build of release 0.3.0 stored and reported IDs without their epochs.
         let is_stored_id =
             || self.lock_state(account).load_update(id).is_ok_and(|update| update.receipt_id == id);
-        match ReceiptId::from_update(&receipt.update) {
+        match self.identify_update(&receipt.update) {
             Some(actual) if actual != id && !is_stored_id() => Err(ErrorCode::NotFound.with_message(format!(
                 "receipt {id} does not exist; since a disaster recovery, {actual} has its feed_index"
             ))),

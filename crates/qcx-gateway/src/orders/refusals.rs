@@ -292,7 +292,7 @@ impl Dispatcher<'_> {
                     Label::new_refusal
                 };
                 let label = create_label(id.clone(), call.source.clone(), command);
-                *record = Some(self.queue_refusal_record(shard, label, command.get_authorizer()));
+                *record = Some(self.queue_refusal_record(shard, label));
                 Poll::Pending
             }
         }

@@ -90,9 +90,15 @@ impl<'a> Tracker<'a> {
         self.request = None;
         match record {
             &Record::Tagged { number, ref event_tag, tag_count } => {
-                match Label::from_tag(event_tag) {
+                // The previous tag may be another program's standalone tag.
+                self.known_tag_count = Some(tag_count - 1);
+                let label = Label::from_tag(event_tag);
+                match label.inspect(|label| self.apply_tag_suffix(label, &event_tag.metadata)) {
+                    Some(label) if label.get_standalone_epoch().is_some() => {
+                        self.import_label(label)?;
+                        self.known_tag_count = Some(tag_count);
+                    }
                     Some(label) => {
-                        self.apply_tag_suffix(&label, &event_tag.metadata);
                         let label = EventLabel { label, event: None, tag_count: Some(tag_count) };
                         self.label = Some((number, label));
                     }
@@ -155,7 +161,8 @@ impl<'a> Tracker<'a> {
     }
 
     fn take_label(&mut self, event: &Event) -> Result<Option<Label>, StoreError> {
-        let mut found = self.label.take().map(|(_, label)| label);
+        let label = self.label.take().filter(|(number, _)| *number == event.number);
+        let mut found = label.map(|(_, label)| label);
         if found.is_none() {
             let key = Key::EventLabel(self.state.account, self.to_id(event.number));
             found = (self.state.store.get::<EventLabel>(key)?)
@@ -419,4 +426,50 @@ fn describe_request(event_id: OrderId, label: Option<Label>) -> RequestInfo {
         .map(|label| (Some(label.client_order_id), label.target_client_order_id, label.source))
         .unwrap_or_default();
     RequestInfo { event_id, client_order_id, target_client_order_id, source }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::database::Database;
+    use super::super::feed::tests::create_market_directory;
+    use super::*;
+    use qcx_protocol::tag::Tag;
+    use qcx_protocol::{AccountId, ShardId};
+    use std::sync::Arc;
+
+    #[test]
+    fn claims_of_both_forms_count_and_have_no_report() {
+        let create_tag = |id: &str, metadata: &str, tag_count| Record::Tagged {
+            number: OrderNumber(tag_count),
+            event_tag: Tag { id: id.into(), metadata: metadata.into() },
+            tag_count,
+        };
+        let records = [
+            create_tag("old", r#"[null,1,null,{"number":null,"order":null,"feed_index":0}] "#, 1),
+            Record::Executed {
+                sequence: 1,
+                event: Event { number: OrderNumber(1), action: CARRIER_ACTION },
+                outcome: Outcome::Rejected(RejectReason::UnknownTarget),
+            },
+            create_tag("new", r#"[null,1,null,{"number":0,"order":null,"feed_index":0}] "#, 2),
+            create_tag("foreign", "", 3),
+            create_tag("last", "", 4),
+        ];
+        for records_per_update in [1, records.len()] {
+            let data_directory = tempfile::tempdir().unwrap();
+            let database = Arc::new(Database::open(data_directory.path()).unwrap());
+            let (account, shard, directory) = (AccountId(1), ShardId(0), create_market_directory());
+            let mut state = State::open_committed(&database, account);
+            for (records, feed_index) in records.chunks(records_per_update).zip(1..) {
+                let id = ReceiptId::new(shard, feed_index);
+                let mut tracker = Tracker::new(&mut state, &directory, id, Time::default());
+                tracker.apply_records(records).unwrap();
+                assert!(tracker.update.reports.is_empty());
+            }
+            for id in ["old", "new"] {
+                assert_eq!(state.find_claim(id).unwrap(), Some(ShardId(1)));
+            }
+            assert_eq!(state.store.get(Key::TagCount(account, shard)).unwrap(), Some(3u64));
+        }
+    }
 }
