@@ -4,8 +4,16 @@
 
 **Cause.** To keep cancellations available, the gateway sent the parts without having read the home shard's feed. Only that feed has the end of a mass cancel, or the refusal of its ID.
 
-**Fix.** The parts wait until that feed has caught up.
+**Failed attempt.** The parts waited until that feed had caught up. A gateway that had only been restarted then cancelled nothing, and held the client's later requests too.
 
-**Cost, and open.** A gateway that started during the stall also holds a mass cancel with a new ID, and the client's later requests, until the timeout. It cannot distinguish the two cases: sending the parts was the attempt that caused this bug.
+**Fix.** An order that was placed after the mass cancel's end has its claim after that end in the same feed. If the cache has the claim but no end, the order is therefore not newer.
+Once the stall is detected, a part is sent if the cache has the claim of every open order of its pair, and is refused otherwise. A clean stop now also commits the cache. It used to lose
+the last 100 ms, which made the tests with a stopped standby depend on timing.
 
-**Tests.** In `order_ids.test.js`: "a mass cancel with a refused ID executes nothing while the home shard stalls" and "known issue: a restarted gateway cancels in all pairs while the home shard stalls".
+**Cost.** A clean stop waits for one commit. Such a gateway omits a pair with an order that has no ID or an unread claim.
+
+**Open.** A mass cancel whose ID a different request has used, in an update that this gateway has not read, still cancels the older orders. Its answer is never a success.
+The gateway [cannot tell it from a new ID](gateway-claim-blocks-cancel-and-switch.md), and refusing both would leave a FIX client no way to cancel.
+
+**Tests.** In `order_ids.test.js`: "a mass cancel with a refused ID executes nothing while the home shard stalls", "a restarted gateway cancels in all pairs while the home shard stalls"
+and "known issue: a mass cancel with a used ID cancels nothing while the home shard stalls".

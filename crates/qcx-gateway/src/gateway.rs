@@ -135,11 +135,18 @@ impl Gateway {
     /// Blocks until SIGINT, SIGTERM or a fatal error.
     pub fn run_until_signal(mut self) -> Result<(), GatewayError> {
         let [interrupt, terminate] = &mut self.signals;
+        let shutdown = async {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            // The next start cannot read the latest updates again from a stalled shard.
+            self.services.orders.flush_store().await;
+        };
         self.runtime.block_on(async {
             tokio::select! {
                 Some(result) = self.tasks.join_next() => result?,
-                _ = interrupt.recv() => Ok(()),
-                _ = terminate.recv() => Ok(()),
+                () = shutdown => Ok(()),
             }
         })
     }

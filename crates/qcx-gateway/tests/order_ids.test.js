@@ -11,12 +11,13 @@ import {
   EXECUTABLE,
   FREE_PORTS,
   SELLER,
+  TIMEOUT_MS,
   Venue,
   assertIncludes,
   createOrder,
   waitUntil,
 } from "./harness.js";
-import { waitForAnswers } from "./proxy.js";
+import { addProxiedGateway, waitForAnswers } from "./proxy.js";
 
 /** By shard. */
 const PAIRS = ["BTC-USD", "SOL-USD"];
@@ -26,20 +27,21 @@ function placeAsk(venue, id, shard) {
 }
 
 /** Nodes 0 to 3 run shard 0, and nodes 4 to 7 run shard 1. */
-function startCluster(context) {
+function startCluster(context, markets = undefined) {
   const venue = new Venue();
   context.after(async () => {
     await venue.gateway?.sendSignal("SIGKILL");
     venue.runCommand("cluster down");
     fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
   });
-  venue.runCommand("cluster up --cells 2");
+  if (markets) fs.writeFileSync(`${venue.directory}/markets.csv`, markets);
+  venue.runCommand(`cluster up --cells 2${markets ? " --markets markets.csv" : ""}`);
   return venue;
 }
 
 /** Shard 1 is the home shard of `SELLER`. */
-async function startVenue(context) {
-  const venue = startCluster(context);
+async function startVenue(context, markets = undefined) {
+  const venue = startCluster(context, markets);
   venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
   await sleep(1500);
   venue.runCommand(`deposit 1000 BTC -a ${SELLER}`);
@@ -133,7 +135,7 @@ test("a cancellation without an ID executes while the home shard stalls", async 
   });
 });
 
-test("cancellations with IDs execute once while the home shard stalls", async (context) => {
+test("requests that wait for a stalled home shard delay no cancellation without a claim", async (context) => {
   const venue = await startVenue(context);
   for (const id of ["a", "b", "c"])
     await waitUntil(async () => (await placeAsk(venue, id, 0)).order);
@@ -144,44 +146,36 @@ test("cancellations with IDs execute once while the home shard stalls", async (c
       stream.sendCall("place_order", createOrder("blocked", "sell", "100", "1")),
       stream.sendCall("cancel_order", {}, "client:absent"),
       stream.sendCall("cancel_order", { client_order_id: "cancel-a" }, "client:a"),
+      stream.sendCall("cancel_order", {}, "client:a"),
     ];
     assertIncludes(await waitForAnswers(stream, ids), [
-      { error: { code: "not_executed" } },
-      { error: { code: "not_executed" } },
+      ...Array(3).fill({ error: { code: "not_executed" } }),
       { result: { order: { status: "cancelled" } } },
     ]);
-    await client.assertExchange("F", "11=cancel-b|41=b|55=BTC-USD|54=2", "150=4");
+    client.sendMessage("F", "11=cancel-b|41=b|55=BTC-USD|54=2");
     client.sendMessage("q", "11=all|530=7");
-    await waitForCancellation(venue, "c");
+    for (const id of ["b", "c"]) await waitForCancellation(venue, id);
   });
   const other = await venue.addGateway(context);
   assertIncludes(await other.sendRequest(SELLER, "GET", "orders"), { orders: [] });
-  const target = "orders/client:a?client_order_id=cancel-a";
-  assertIncludes(await other.sendRequest(SELLER, "DELETE", target), { duplicate: true });
-  assertIncludes(await placeAsk(other, "cancel-a", 1), { httpStatus: 409 });
 });
 
-test(
-  "known issue: a cancellation with a used ID does not execute while the home shard stalls",
-  { todo: true },
-  async (context) => {
-    const venue = await startVenue(context);
-    const standby = await venue.addGateway(context);
-    await waitUntil(async () => (await placeAsk(standby, "ask", 0)).order);
-    // The standby must not read the home shard's record of the ID "used".
-    await standby.gateway.sendSignal("SIGTERM");
-    await waitUntil(async () => (await placeAsk(venue, "used", 1)).order);
-    await stallShard(venue, 1, async () => {
-      await standby.startGateway();
-      const answer = await standby.sendRequest(
-        SELLER,
-        "DELETE",
-        "orders/client:ask?client_order_id=used",
-      );
-      assert.notEqual(answer.order?.status, "cancelled", "two requests with one ID have executed");
-    });
-  },
-);
+test("a cancellation with a used ID does not execute while the home shard stalls", async (context) => {
+  const venue = await startVenue(context);
+  const standby = await venue.addGateway(context);
+  await waitUntil(async () => (await placeAsk(standby, "ask", 0)).order);
+  // The standby must not read the home shard's record of the ID "used".
+  await standby.gateway.sendSignal("SIGTERM");
+  await waitUntil(async () => (await placeAsk(venue, "used", 1)).order);
+  const cancelOrder = () =>
+    standby.sendRequest(SELLER, "DELETE", "orders/client:ask?client_order_id=used");
+  await stallShard(venue, 1, async () => {
+    await standby.startGateway();
+    assertIncludes(await cancelOrder(), { error: { code: "not_executed" } });
+  });
+  await waitUntil(async () => (await cancelOrder()).httpStatus === 409);
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
+});
 
 test("a refused cancellation stays refused while the home shard stalls", async (context) => {
   const venue = await startVenue(context);
@@ -221,22 +215,58 @@ test("a mass cancel with a refused ID executes nothing while the home shard stal
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
 });
 
+test("a restarted gateway cancels in all pairs while the home shard stalls", async (context) => {
+  const venue = await startVenue(context);
+  await waitUntil(async () => (await placeAsk(venue, "ask", 0)).order);
+  await stallShard(venue, 1, async () => {
+    await venue.gateway.sendSignal("SIGTERM");
+    await venue.startGateway();
+    await sendMassCancel(venue, "all");
+    assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), {
+      status: "cancelled",
+    });
+  });
+});
+
 test(
-  "known issue: a restarted gateway cancels in all pairs while the home shard stalls",
+  "known issue: a mass cancel with a used ID cancels nothing while the home shard stalls",
   { todo: true },
   async (context) => {
     const venue = await startVenue(context);
-    await waitUntil(async () => (await placeAsk(venue, "ask", 0)).order);
+    const standby = await venue.addGateway(context);
+    await waitUntil(async () => (await placeAsk(standby, "ask", 0)).order);
+    await standby.gateway.sendSignal("SIGTERM");
+    await waitUntil(async () => (await placeAsk(venue, "used", 1)).order);
     await stallShard(venue, 1, async () => {
-      await venue.gateway.sendSignal("SIGTERM");
-      await venue.startGateway();
-      await sendMassCancel(venue, "all");
-      assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), {
-        status: "cancelled",
-      });
+      await standby.startGateway();
+      await sendMassCancel(standby, "used");
     });
+    assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
   },
 );
+
+test("a repeated mass cancel whose end has stalled delays no later one", async (context) => {
+  // The account is not registered in shard 2, so that part never has an outcome.
+  const rows = ["BTC", "SOL", "ETH"].map((base, shard) => `${base}-USD,${base},USD,1,1,${shard}`);
+  const markets = ["pair,base,quote,tick_size,lot_size,shard", ...rows].join("\n");
+  const direct = await startVenue(context, markets);
+  const venue = await addProxiedGateway(context, direct, (config) =>
+    config.replace("= 10000", `= ${2 * TIMEOUT_MS}`),
+  );
+  await placeAsk(venue, "ask", 0);
+  const client = new FixClient(venue);
+  await client.assertExchange("A", `141=Y|98=0|108=300|554=${client.token}`, "35=A");
+  // Only the last event has the ID itself.
+  const droppedRequest = venue.proxy.dropRequests("first-mass-cancel");
+  client.sendMessage("q", "11=first-mass-cancel|530=7");
+  await droppedRequest;
+  direct.runCommand(`order sell 1 BTC-USD --price 100 --id 5 -a ${SELLER}`);
+  client.sendMessage("q", "11=first-mass-cancel|530=7");
+  client.sendMessage("q", "11=second|530=7");
+  await waitUntil(
+    async () => (await direct.sendRequest(SELLER, "GET", "orders/0-5")).status === "cancelled",
+  );
+});
 
 test("a read_only client gets the outcome of an executed request", async (context) => {
   const venue = await Venue.start(context);

@@ -11,6 +11,7 @@ class NodeProxy {
   #state = "open";
   /** Whether each socket leads to a node. */
   #sockets = new Map();
+  #shouldDropRequest = () => false;
 
   /** Returns the port that forwards to `targetPort`. */
   async forwardPort(context, targetPort) {
@@ -27,12 +28,25 @@ class NodeProxy {
 
   #copyBytes(source, destination, isFromNode) {
     this.#sockets.set(source, isFromNode);
-    source.on("data", (data) => destination.write(data));
+    source.on("data", (data) =>
+      !isFromNode && this.#shouldDropRequest(data) ? source.destroy() : destination.write(data),
+    );
     if (isFromNode) source.on("data", (data) => (this.replyByteCount += data.length));
     source.on("error", () => source.destroy());
     source.on("close", () => {
       this.#sockets.delete(source);
       destination.destroy();
+    });
+  }
+
+  /** Closes each connection that sends `text` to a node. Resolves at the first one. */
+  dropRequests(text) {
+    return new Promise((resolve) => {
+      this.#shouldDropRequest = (data) => {
+        const hasText = data.includes(text);
+        if (hasText) resolve();
+        return hasText;
+      };
     });
   }
 

@@ -5,6 +5,7 @@
 //! return to the front of the queue, and are built again from the current feed. An event therefore
 //! never passes an earlier one, and never targets a number that its order did not get.
 
+use super::command::Command;
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::queue::{Batch, Call, QueueKey, SentCall, ShardQueue};
@@ -173,6 +174,11 @@ impl Dispatcher<'_> {
             Unavailable => ApiError { code: NotExecuted, ..error },
             _ => error,
         })?;
+        if let Command::MassCancelPart { .. } = call.request.command
+            && let Action::CancelAll { pair } = *action.get_untagged()
+        {
+            ready!(self.poll_mass_cancel_part(shard, pair, call))?;
+        }
         ready!(self.poll_claim_or_stall(shard, call, successors))?;
         Poll::Ready(Ok(action))
     }

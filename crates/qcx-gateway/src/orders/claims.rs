@@ -15,10 +15,10 @@ use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::iter_shards;
 use qcx_client::PendingEvent;
 use qcx_protocol::event::{Action, Event};
-use qcx_protocol::{AccountId, ShardId};
+use qcx_protocol::{AccountId, PairId, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 const MAX_CLAIMS_IN_FLIGHT: usize = 1024;
@@ -89,8 +89,8 @@ impl Dispatcher<'_> {
         failure.get().map_or(Poll::Pending, |error| Poll::Ready(Err(error.clone())))
     }
 
-    /// Like `poll_claim`, but a stalled home shard blocks no cancellation: `call` needs no claim if
-    /// it is one, and is refused if one of `successors` is.
+    /// Like `poll_claim`, but during a stall of the home shard, `call` is refused if it delays a
+    /// cancellation in `successors` that needs no claim.
     pub fn poll_claim_or_stall(
         &mut self,
         shard: ShardId,
@@ -101,40 +101,61 @@ impl Dispatcher<'_> {
         if result.is_ready() || call.received_at.elapsed() < STALL_CHECK_DELAY {
             return result;
         }
-        let is_cancellation = |call: &&Call| call.request.command.is_cancellation();
-        let Some(cancellation) = [&*call].into_iter().chain(successors).find(is_cancellation)
-        else {
-            return Poll::Pending;
+        let is_unclaimed_cancellation = |Call { request, .. }: &&Call| {
+            request.command.is_cancellation()
+                && request.client_order_id.as_deref().is_none_or(is_part_id)
         };
-        let min_time = cancellation.received_at + STALL_CHECK_DELAY;
-        match self.poll_read(ReadTarget::HomeShardStall(shard), min_time) {
-            Poll::Ready(Ok(())) if cancellation.serial == call.serial => {
-                // A refusal for an unknown target is only in the home shard, before the target's claim.
-                if let Some(target) = call.request.command.get_target_client_order_id()
-                    && self.state.has_unread_claim(&target)?
-                {
-                    let message = "the home shard stalls and may have refused the request; cancel all orders, or omit the ID";
-                    return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
-                }
-                Poll::Ready(Ok(()))
+        match successors.iter().find(is_unclaimed_cancellation) {
+            Some(cancellation) if self.has_detected_stall(shard, cancellation) => {
+                Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
+                    "the home shard stalls, and the request was delaying a later cancellation",
+                )))
             }
-            Poll::Ready(Ok(())) => Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
-                "the home shard stalls, and the request was delaying a later cancellation",
-            ))),
             _ => Poll::Pending,
         }
     }
 
+    /// Is ready once `call`, a part of a mass cancel, may cancel in `pair`. Only the home shard's feed
+    /// shows whether the mass cancel has ended before. If it has, and that feed cannot be read, each
+    /// order that was placed afterwards has an unread claim or no ID.
+    pub fn poll_mass_cancel_part(
+        &mut self,
+        shard: ShardId,
+        pair: PairId,
+        call: &Call,
+    ) -> Poll<ApiResult<()>> {
+        let home_shard = ready!(self.poll_home_shard(call))?;
+        let account = self.state.account;
+        if self.entry.get_feed(account, home_shard).has_caught_up() {
+            return Poll::Ready(Ok(()));
+        }
+        if !self.has_detected_stall(shard, call) {
+            return Poll::Pending;
+        }
+        let orders = self.state.iter_open_orders(shard).filter(|order| order.pair_id == pair);
+        for id in Vec::from_iter(orders.map(|order| order.client_order_id.clone())) {
+            if id.map_or(Ok(true), |id| self.state.has_unread_claim(&id))? {
+                return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
+                    "the home shard stalls, and an order may be newer than an earlier use of this \
+                     ID; cancel without an ID over REST or WebSocket",
+                )));
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Whether the home shard has stalled since `call` arrived, while `shard`'s feed has been read.
+    fn has_detected_stall(&mut self, shard: ShardId, call: &Call) -> bool {
+        let min_time = call.received_at + STALL_CHECK_DELAY;
+        matches!(self.poll_read(ReadTarget::HomeShardStall(shard), min_time), Poll::Ready(Ok(())))
+    }
+
     /// Whether the home shard has stalled since `call` arrived, while another shard has answered.
     pub fn is_home_shard_stalled(&mut self, home_shard: ShardId, call: &Call) -> bool {
-        let min_time = call.received_at + STALL_CHECK_DELAY;
         iter_shards(&self.entry.sdk).any(|shard| {
             shard != home_shard
                 && self.entry.is_registered(self.state.account, shard)
-                && matches!(
-                    self.poll_read(ReadTarget::HomeShardStall(shard), min_time),
-                    Poll::Ready(Ok(()))
-                )
+                && self.has_detected_stall(shard, call)
         })
     }
 

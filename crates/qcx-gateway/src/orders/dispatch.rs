@@ -95,11 +95,10 @@ impl Dispatcher<'_> {
     fn poll_shard(&mut self, call: &Call) -> Poll<ApiResult<ShardId>> {
         let (sdk, command) = (&self.entry.sdk, &call.request.command);
         if call.request.client_order_id.is_some() {
-            let home_shard = ready!(self.poll_home_shard(call))?;
+            ready!(self.poll_home_shard(call))?;
             // The parts of a mass cancel are sent only if its own ID is unused.
             if let Command::MassCancelPart { parent_id, .. } = command
-                && (!self.entry.get_feed(self.state.account, home_shard).has_caught_up()
-                    || self.state.queues.find_active_id(parent_id, call.serial).is_some())
+                && self.state.queues.has_conflicting_call(parent_id, call.serial)
             {
                 return Poll::Pending;
             }

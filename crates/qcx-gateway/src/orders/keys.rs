@@ -43,7 +43,7 @@ pub enum Key<'a> {
     Rejections(AccountId, &'a str),
     /// Whether the pair was unknown, and the message, by "{client order ID} {client}" and fingerprint.
     FixRejection(AccountId, &'a str, u64),
-    /// `()`: the client order ID is bound, but the home shard's feed has not shown its claim.
+    /// `()`: the client order ID is an order's, but the home shard's feed has not shown its claim.
     UnreadClaim(AccountId, &'a str),
     /// `HomeShard`.
     HomeShard(AccountId),
@@ -163,6 +163,7 @@ impl<'a> Key<'a> {
         let (number, text) = (u64::from_be_bytes(*number), str::from_utf8(suffix).ok());
         let key = match tag {
             0x00 => Self::Request(account, text?),
+            0x07 => Self::UnreadClaim(account, text?),
             0x15 => Self::Order(account, OrderId { shard, number: OrderNumber(number) }),
             0x20 => Self::Update(account, ReceiptId::new(shard, number)),
             0x21 => Self::FixMessage(account, text?, number),
@@ -192,6 +193,7 @@ mod tests {
         let (time, receipt_id) = (Time(Timestamp(1 << 60)), ReceiptId::new(shard, 255));
         for (key, is_prunable) in [
             (Key::Request(account, "a"), true),
+            (Key::UnreadClaim(account, "a"), true),
             (Key::Order(account, order_id), true),
             (Key::Update(account, receipt_id), true),
             (Key::HistoryIndex(account, HistoryKind::Fills, time, receipt_id), true),

@@ -100,6 +100,7 @@ impl Pruner {
                 let (order_id, receipt_id) = (request.order_id, Some(request.receipt_id));
                 state.store.insert(key, &Binding::Expired { order_id, receipt_id });
             }
+            Key::UnreadClaim(_, id) => prune_unread_claim(state, id)?,
             Key::Order(account, id) if !state.open_orders.contains_key(&id) => {
                 prune_indexed(state, key, Key::PrunedOrderNumber(account, id.shard), id.number.0)?;
             }
@@ -139,10 +140,61 @@ fn is_expired_request(key: Key, value: &[u8]) -> Result<bool, StoreError> {
     Ok(matches!(key, Key::Request(..)) && matches!(codec::decode(value)?, Binding::Expired { .. }))
 }
 
+/// Only the entries of open orders are read.
+fn prune_unread_claim(state: &mut State, id: &str) -> Result<(), StoreError> {
+    let order_id = match state.store.get(Key::Request(state.account, id))? {
+        Some(Binding::Active(request)) => request.order_id,
+        Some(Binding::Expired { order_id, .. }) => order_id,
+        None => None,
+    };
+    if !order_id.is_some_and(|order_id| state.open_orders.contains_key(&order_id)) {
+        state.store.remove(Key::UnreadClaim(state.account, id));
+    }
+    Ok(())
+}
+
 /// Removes `key`, and raises the value of `marker` to `index`.
 fn prune_indexed(state: &mut State, key: Key, marker: Key, index: u64) -> Result<(), StoreError> {
     let pruned_index = index.max(state.store.get(marker)?.unwrap_or(0));
     state.store.insert(marker, &pruned_index);
     state.store.remove(key);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::database::Database;
+    use super::super::feed::tests::create_market_directory;
+    use super::super::report::OrderState;
+    use super::*;
+    use crate::values::{OrderId, Time};
+    use qcx_protocol::event::Order;
+    use qcx_protocol::{AccountId, OrderNumber, Quantity};
+
+    #[test]
+    fn unread_claim_is_kept_only_for_an_open_order() {
+        let (data_directory, markets) = (tempfile::tempdir().unwrap(), create_market_directory());
+        let database = Arc::new(Database::open(data_directory.path()).unwrap());
+        let mut state = State::open_committed(&database, AccountId(1));
+        let pair = markets.iter_pairs().next().unwrap();
+        for (id, number, is_open) in [("open", 1, true), ("closed", 2, false)] {
+            let order_id = OrderId { shard: pair.shard, number: OrderNumber(number) };
+            if is_open {
+                let terms = Order::new_market_buy(pair.pair, Quantity(1), Default::default());
+                let receipt_id = ReceiptId::new(pair.shard, 1);
+                state.save_order(&OrderState::new(
+                    order_id,
+                    &terms,
+                    pair,
+                    Time::default(),
+                    receipt_id,
+                ));
+            }
+            let binding = Binding::Expired { order_id: Some(order_id), receipt_id: None };
+            state.store.insert(Key::Request(state.account, id), &binding);
+            state.store.insert(Key::UnreadClaim(state.account, id), &());
+            prune_unread_claim(&mut state, id).unwrap();
+            assert_eq!(state.has_unread_claim(id).unwrap(), is_open);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! The requests of an account that have no final answer, in the order in which they arrived.
 
-use super::command::{Request, Source};
+use super::command::{Command, Request, Source};
 use super::refusals::RefusalRecord;
 use super::report::Completion;
 use crate::clients::{Principal, Protocol};
@@ -108,6 +108,11 @@ pub struct ClientQueue {
     pub shards: BTreeMap<ShardId, ShardQueue>,
 }
 
+struct ActiveCall {
+    shard: Option<ShardId>,
+    is_mass_cancel_end: bool,
+}
+
 #[derive(Default)]
 pub struct Queues {
     /// Holds no empty queue.
@@ -121,8 +126,8 @@ pub struct Queues {
     pub late_replies: foldhash::HashMap<RequestKey, (u64, Reply)>,
     /// The records that are not final, by client order ID, and when this gateway applied them.
     pub recent_refusals: foldhash::HashMap<Arc<str>, Vec<(Instant, RefusalRecord)>>,
-    /// The shard of each call in `clients`, by client order ID and serial.
-    active_ids: BTreeMap<(Arc<str>, u64), Option<ShardId>>,
+    /// The calls in `clients`, by client order ID and serial.
+    active_ids: BTreeMap<(Arc<str>, u64), ActiveCall>,
     active_count: usize,
 }
 
@@ -138,7 +143,9 @@ impl Queues {
 
     pub fn set_call_shard(&mut self, call: &Call, shard: Option<ShardId>) {
         if let Some(id) = &call.request.client_order_id {
-            self.active_ids.insert((id.clone(), call.serial), shard);
+            let is_mass_cancel_end = matches!(call.request.command, Command::MassCancelEnd { .. });
+            self.active_ids
+                .insert((id.clone(), call.serial), ActiveCall { shard, is_mass_cancel_end });
         }
     }
 
@@ -163,7 +170,13 @@ impl Queues {
     /// Finds the first call with `id` that precedes `end_serial`, and returns its shard.
     pub fn find_active_id(&self, id: &Arc<str>, end_serial: u64) -> Option<Option<ShardId>> {
         let mut calls = self.active_ids.range((id.clone(), 0)..(id.clone(), end_serial));
-        calls.next().map(|(_, &shard)| shard)
+        calls.next().map(|(_, call)| call.shard)
+    }
+
+    /// Whether a call before `end_serial` uses `mass_cancel_id` for a different request.
+    pub fn has_conflicting_call(&self, mass_cancel_id: &Arc<str>, end_serial: u64) -> bool {
+        let range = (mass_cancel_id.clone(), 0)..(mass_cancel_id.clone(), end_serial);
+        self.active_ids.range(range).any(|(_, call)| !call.is_mass_cancel_end)
     }
 
     /// Removes the call that sent `event`, and returns its reply.

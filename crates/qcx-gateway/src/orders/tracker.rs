@@ -201,7 +201,8 @@ impl<'a> Tracker<'a> {
         let State { account, store, home, .. } = &mut *self.state;
         if store.read_bytes(Key::Claim(*account, id), |_| ())?.is_some() {
             store.remove(Key::Claim(*account, id));
-        } else if home.is_none_or(|home| home.shard != request.receipt_id.shard) && !is_part_id(id)
+        } else if home.is_none_or(|home| home.shard != request.receipt_id.shard)
+            && request.order_id.is_some_and(|order_id| order_id.number == request.number)
         {
             store.insert(Key::UnreadClaim(*account, id), &());
         }
