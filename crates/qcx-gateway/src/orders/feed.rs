@@ -13,7 +13,7 @@ use qcx_client::{CertifiedUpdate, ClientError, MarketDirectory};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::QueryError;
-use qcx_protocol::{AccountId, ShardId};
+use qcx_protocol::{AccountId, Sequence, ShardId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,8 +24,15 @@ const SUBSCRIBE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECENT_RECEIPTS: usize = 256;
 
 /// Whether `record` names a pair or an asset that `directory` lacks, or a replaced listing.
-fn needs_listings(record: &Record, shard: ShardId, directory: &MarketDirectory) -> bool {
+/// The listings were last read at `read_sequence`, so one read covers a whole backlog.
+fn needs_listings(
+    record: &Record,
+    shard: ShardId,
+    directory: &MarketDirectory,
+    read_sequence: Option<Sequence>,
+) -> bool {
     let pair = match record {
+        _ if record.get_sequence() <= read_sequence => None,
         Record::Executed { outcome: Outcome::Rejected(RejectReason::PairDelisted), .. }
         | Record::OrderRemoved { cause: RemovalCause::PairDelisted, .. } => return true,
         // Its pair is listed in at most one shard.
@@ -81,12 +88,13 @@ impl OrderEntry {
         let mut subscription =
             account.resume_feed(shard, qcx_client::FeedCursor::new_unchecked(first_index)).await?;
         self.accounts[&id].forbidden_shards.send_if_modified(|shards| shards.remove(&shard));
+        let mut read_sequence = None;
         loop {
             let certified = subscription.next_update().await?;
             let directory = self.sdk.get_directory();
             let mut records = certified.update.records.iter();
-            if records.any(|record| needs_listings(record, shard, &directory)) {
-                self.sdk.get_markets(shard).await?;
+            if records.any(|record| needs_listings(record, shard, &directory, read_sequence)) {
+                read_sequence = Some(self.sdk.get_markets(shard).await?.sequence);
             }
             let receipt_id =
                 self.identify_update(&certified.update).ok_or(ClientError::UnexpectedAnswer)?;
@@ -329,7 +337,20 @@ pub(super) mod tests {
             let event = Event { number: OrderNumber(1), action };
             let outcome = Outcome::Rejected(RejectReason::UnknownPair);
             let record = Record::Executed { sequence: 1, event, outcome };
-            assert_eq!(needs_listings(&record, ShardId(9), &directory), expected);
+            assert_eq!(needs_listings(&record, ShardId(9), &directory, None), expected);
+        }
+    }
+
+    #[test]
+    fn one_read_of_the_listings_covers_all_earlier_records() {
+        let directory = create_market_directory();
+        for reason in [RejectReason::PairDelisted, RejectReason::UnknownPair] {
+            let event =
+                Event { number: OrderNumber(1), action: Action::CancelAll { pair: PairId(0) } };
+            let record =
+                Record::Executed { sequence: 5, event, outcome: Outcome::Rejected(reason) };
+            assert!(needs_listings(&record, ShardId(9), &directory, Some(4)));
+            assert!(!needs_listings(&record, ShardId(9), &directory, Some(5)));
         }
     }
 }
