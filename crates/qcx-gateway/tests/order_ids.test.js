@@ -80,10 +80,10 @@ async function listRecords(venue) {
 }
 
 /** Logs on, cancels in all pairs, and waits for a report or a BusinessMessageReject. */
-function sendMassCancel(venue, id) {
+function sendMassCancel(venue, ...ids) {
   const client = new FixClient(venue);
   client.sendMessage("A", `141=Y|98=0|108=30|554=${client.token}`);
-  client.sendMessage("q", `11=${id}|530=7`);
+  for (const id of ids) client.sendMessage("q", `11=${id}|530=7`);
   let received = "";
   client.socket.on("data", (data) => (received += data));
   return waitUntil(() => /\D35=[jr]/.test(received));
@@ -213,6 +213,20 @@ test("a mass cancel with a refused ID executes nothing while the home shard stal
     await sendMassCancel(standby, "all");
   });
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
+});
+
+test("a standby that is cut off from the home shard cancels only orders with known claims", async (context) => {
+  const venue = await startVenue(context);
+  const standby = await addProxiedGateway(context, venue, undefined, [4, 5, 6, 7]);
+  await waitUntil(async () => (await placeAsk(standby, "own", 0)).order);
+  standby.proxy.setState("closed");
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("F", "11=all|41=absent|55=BTC-USD|54=2", "35=9");
+  await waitUntil(async () => (await placeAsk(venue, "newer", 0)).order);
+  await sendMassCancel(standby, "all", "new");
+  await waitForCancellation(venue, "own");
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:newer"), { status: "open" });
 });
 
 test("a restarted gateway cancels in all pairs while the home shard stalls", async (context) => {

@@ -62,13 +62,17 @@ class NodeProxy {
   }
 }
 
-/** Like `Venue.addGateway`. The result also has a `proxy`. */
-export async function addProxiedGateway(context, venue, editConfig) {
+/** Like `Venue.addGateway`. The result also has a `proxy`, for all nodes or for `nodeIndexes`. */
+export async function addProxiedGateway(context, venue, editConfig, nodeIndexes = undefined) {
+  const configs = nodeIndexes?.map((index) =>
+    fs.readFileSync(venue.getPath(`nodes/node-${index}/node.toml`), "utf8"),
+  );
   const other = await venue.addGateway(context, editConfig);
   await other.gateway.sendSignal("SIGKILL");
   other.proxy = new NodeProxy();
   let topology = fs.readFileSync(other.getPath("topology.toml"), "utf8");
   for (const [line, port] of topology.matchAll(/client_address = "127.0.0.1:(\d+)"/g)) {
+    if (configs && !configs.some((config) => config.includes(`:${port}"`))) continue;
     const proxyPort = await other.proxy.forwardPort(context, port);
     topology = topology.replace(line, line.replace(port, proxyPort));
   }

@@ -3,6 +3,7 @@
 //! the shard. The records of `refusals` are sent in the same way.
 
 use super::batches::{collect_feed_indexes, describe_denial};
+use super::command::{Command, OrderReference, Request};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::keys::Key;
@@ -10,9 +11,11 @@ use super::label::{Label, is_part_id};
 use super::queue::{Call, PendingRecord};
 use super::refusals::has_final_refusals;
 use super::state::{State, describe_conflict, describe_unknown_outcome};
+use super::submission::RequestOptions;
 use super::synchronization::ReadTarget;
+use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
-use crate::values::iter_shards;
+use crate::values::{OrderId, iter_shards};
 use qcx_client::PendingEvent;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::{AccountId, PairId, ShardId};
@@ -125,23 +128,34 @@ impl Dispatcher<'_> {
         call: &Call,
     ) -> Poll<ApiResult<()>> {
         let home_shard = ready!(self.poll_home_shard(call))?;
-        let account = self.state.account;
-        if self.entry.get_feed(account, home_shard).has_caught_up() {
-            return Poll::Ready(Ok(()));
-        }
-        if !self.has_detected_stall(shard, call) {
-            return Poll::Pending;
+        match self.poll_read(ReadTarget::Feed(home_shard), call.received_at) {
+            Poll::Ready(Ok(())) => return Poll::Ready(Ok(())),
+            Poll::Ready(Err(_)) => {
+                ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?
+            }
+            Poll::Pending if self.has_detected_stall(shard, call) => {}
+            Poll::Pending => return Poll::Pending,
         }
         let orders = self.state.iter_open_orders(shard).filter(|order| order.pair_id == pair);
-        for id in Vec::from_iter(orders.map(|order| order.client_order_id.clone())) {
-            if id.map_or(Ok(true), |id| self.state.has_unread_claim(&id))? {
-                return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
-                    "the home shard stalls, and an order may be newer than an earlier use of this \
-                     ID; cancel without an ID over REST or WebSocket",
-                )));
+        let orders =
+            Vec::from_iter(orders.map(|order| (order.order_id, order.client_order_id.clone())));
+        let mut older_ids = Vec::new();
+        for (order_id, client_order_id) in &orders {
+            if let Some(id) = client_order_id
+                && !self.state.has_unread_claim(id)?
+            {
+                older_ids.push(*order_id);
             }
         }
-        Poll::Ready(Ok(()))
+        if older_ids.len() == orders.len() {
+            return Poll::Ready(Ok(()));
+        }
+        let (entry, principal) = (self.entry.clone(), call.principal.clone());
+        tokio::spawn(async move { entry.cancel_orders(&principal, older_ids) });
+        Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
+            "the home shard cannot be read, so orders that may be newer than an earlier use of this \
+             ID stay open; cancel without an ID over REST or WebSocket",
+        )))
     }
 
     /// Whether the home shard has stalled since `call` arrived, while `shard`'s feed has been read.
@@ -246,6 +260,16 @@ impl Dispatcher<'_> {
 }
 
 impl OrderEntry {
+    /// The results reach the client through the feed.
+    fn cancel_orders(self: &Arc<Self>, principal: &Arc<Principal>, ids: Vec<OrderId>) {
+        for id in ids {
+            let command = Command::Cancel(OrderReference::OrderId(id));
+            let request = Request { client_order_id: None, command };
+            let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
+            self.submit_with_options(principal, Protocol::Fix, request, options, drop);
+        }
+    }
+
     /// Queues the claims again once the feed has those that have executed.
     async fn settle_claims(
         self: Arc<Self>,
