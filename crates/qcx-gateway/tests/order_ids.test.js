@@ -271,7 +271,7 @@ test("a repeated mass cancel whose end has stalled delays no later one", async (
   const client = new FixClient(venue);
   await client.assertExchange("A", `141=Y|98=0|108=300|554=${client.token}`, "35=A");
   // Only the last event has the ID itself.
-  const droppedRequest = venue.proxy.dropRequests("first-mass-cancel");
+  const droppedRequest = venue.proxy.waitForRequest("first-mass-cancel", { shouldDrop: true });
   client.sendMessage("q", "11=first-mass-cancel|530=7");
   await droppedRequest;
   direct.runCommand(`order sell 1 BTC-USD --price 100 --id 5 -a ${SELLER}`);
@@ -333,6 +333,18 @@ test("a read_only client records no refusal", async (context) => {
   const records = await listRecords(other);
   assertIncludes(await placeAsk(other, "refused", 1), { httpStatus: 403 });
   assert.deepEqual(await listRecords(other), records);
+});
+
+test("a read_only client has at most 1,024 waiting refusals", async (context) => {
+  const venue = await addProxiedGateway(context, await Venue.start(context), (config) =>
+    config.replace("read_only = false", "read_only = true").replace(TIMEOUT_MS, 2 * TIMEOUT_MS),
+  );
+  const stream = await venue.openStream(SELLER);
+  venue.proxy.setState("stalled");
+  const ids = Array.from({ length: 1025 }, (_, index) =>
+    stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "1")),
+  );
+  assertIncludes(await waitForAnswers(stream, ids.slice(-1)), [{ error: { code: "unknown" } }]);
 });
 
 test("a key without the trade scope withdraws outside the home shard", async (context) => {

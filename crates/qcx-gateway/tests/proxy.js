@@ -39,13 +39,13 @@ class NodeProxy {
     });
   }
 
-  /** Closes each connection that sends `text` to a node. Resolves at the first one. */
-  dropRequests(text) {
+  /** Resolves when the gateway sends `text`. With `shouldDrop`, each such connection closes instead. */
+  waitForRequest(text, { shouldDrop = false } = {}) {
     return new Promise((resolve) => {
       this.#shouldDropRequest = (data) => {
         const hasText = data.includes(text);
         if (hasText) resolve();
-        return hasText;
+        return hasText && shouldDrop;
       };
     });
   }

@@ -95,7 +95,7 @@ test("a mass cancel that timed out gets a final answer", async (context) => {
 });
 
 test("a mass cancel gets a final answer if a stall begins after its last part", async (context) => {
-  // With one pair, the gateway sends all parts before it needs a reply.
+  // With one pair, the first part is also the last.
   const markets = "pair,base,quote,tick_size,lot_size,shard\nBTC-USD,BTC,USD,1,1,0\n";
   const direct = await Venue.start(context, undefined, markets);
   const venue = await addProxiedGateway(context, direct, (config) =>
@@ -112,8 +112,9 @@ test("a mass cancel gets a final answer if a stall begins after its last part", 
   client.socket.on("data", (data) => (received += data));
 
   // The part's result reaches the gateway only after its requests have stalled.
-  venue.proxy.setState("replies-stalled");
   client.sendMessage("q", "11=all|530=7");
+  await venue.proxy.waitForRequest("part ");
+  venue.proxy.setState("replies-stalled");
   await waitForCancellation(streams[0]);
   venue.proxy.setState("requests-stalled");
   await waitForCancellation(streams[1]);

@@ -171,7 +171,12 @@ impl Dispatcher<'_> {
         }
         let Queues { refused, fix_refusal_count, .. } = &self.state.queues;
         let is_overloaded = error.code == ErrorCode::Overloaded;
-        let max_count = if is_overloaded { MAX_OVERLOADED_COUNT } else { MAX_PENDING_COUNT };
+        // The rate limit does not bound the calls that either code refuses.
+        let max_count = if is_overloaded || error.code == ErrorCode::Forbidden {
+            MAX_OVERLOADED_COUNT
+        } else {
+            MAX_PENDING_COUNT
+        };
         if is_fix_request(&call) {
             if is_overloaded && *fix_refusal_count >= MAX_FIX_OVERLOADED_COUNT {
                 call.deadline = call.received_at;

@@ -148,7 +148,8 @@ impl Dispatcher<'_> {
 
     fn check_admission(&self, call: &Call, admission: Option<ApiResult<()>>) -> ApiResult<()> {
         let (state, Request { client_order_id, command }) = (&*self.state, &call.request);
-        if state.queues.count_calls() - state.queues.fix_refusal_count > MAX_PENDING_COUNT
+        // The refusals have their own limits.
+        if state.queues.count_calls() - state.queues.refused.len() > MAX_PENDING_COUNT
             || state.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
         {
             let message =
