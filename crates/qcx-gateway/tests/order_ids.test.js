@@ -264,22 +264,31 @@ test("a repeated mass cancel whose end has stalled delays no later one", async (
   const rows = ["BTC", "SOL", "ETH"].map((base, shard) => `${base}-USD,${base},USD,1,1,${shard}`);
   const markets = ["pair,base,quote,tick_size,lot_size,shard", ...rows].join("\n");
   const direct = await startVenue(context, markets);
-  const venue = await addProxiedGateway(context, direct, (config) =>
-    config.replace("= 10000", `= ${2 * TIMEOUT_MS}`),
+  const venue = await addProxiedGateway(
+    context,
+    direct,
+    (config) => config.replace("= 10000", `= ${2 * TIMEOUT_MS}`),
+    [4, 5, 6, 7],
   );
   await placeAsk(venue, "ask", 0);
   const client = new FixClient(venue);
   await client.assertExchange("A", `141=Y|98=0|108=300|554=${client.token}`, "35=A");
-  // Only the last event has the ID itself.
-  const droppedRequest = venue.proxy.waitForRequest("first-mass-cancel", { shouldDrop: true });
+  venue.proxy.setState("stalled");
   client.sendMessage("q", "11=first-mass-cancel|530=7");
-  await droppedRequest;
-  direct.runCommand(`order sell 1 BTC-USD --price 100 --id 5 -a ${SELLER}`);
+  client.sendMessage("D", "11=later|55=BTC-USD|54=2|40=2|44=100|38=1");
+  const headers = { Authorization: `Bearer ${client.token}` };
+  // First the parts are pending, then no call during a read of the feeds, and then the last event.
+  for (const count of ["[1-9]", "0", "1"])
+    await venue.proxy.alternateUntil(async () => {
+      const response = await fetch(`http://${venue.addresses.http_address}/metrics`, { headers });
+      return RegExp(`^qcx_gateway_pending_requests ${count}$`, "m").test(await response.text());
+    });
+  assertIncludes(await direct.sendRequest(SELLER, "GET", "orders/client:later"), {
+    status: "open",
+  });
   client.sendMessage("q", "11=first-mass-cancel|530=7");
   client.sendMessage("q", "11=second|530=7");
-  await waitUntil(
-    async () => (await direct.sendRequest(SELLER, "GET", "orders/0-5")).status === "cancelled",
-  );
+  await waitForCancellation(direct, "later");
 });
 
 test("a read_only client gets the outcome of an executed request", async (context) => {

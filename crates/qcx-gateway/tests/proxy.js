@@ -3,6 +3,7 @@
 import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 import { waitUntil } from "./harness.js";
 
 class NodeProxy {
@@ -11,7 +12,6 @@ class NodeProxy {
   #state = "open";
   /** Whether each socket leads to a node. */
   #sockets = new Map();
-  #shouldDropRequest = () => false;
 
   /** Returns the port that forwards to `targetPort`. */
   async forwardPort(context, targetPort) {
@@ -28,9 +28,7 @@ class NodeProxy {
 
   #copyBytes(source, destination, isFromNode) {
     this.#sockets.set(source, isFromNode);
-    source.on("data", (data) =>
-      !isFromNode && this.#shouldDropRequest(data) ? source.destroy() : destination.write(data),
-    );
+    source.on("data", (data) => destination.write(data));
     if (isFromNode) source.on("data", (data) => (this.replyByteCount += data.length));
     source.on("error", () => source.destroy());
     source.on("close", () => {
@@ -39,14 +37,12 @@ class NodeProxy {
     });
   }
 
-  /** Resolves when the gateway sends `text`. With `shouldDrop`, each such connection closes instead. */
-  waitForRequest(text, { shouldDrop = false } = {}) {
-    return new Promise((resolve) => {
-      this.#shouldDropRequest = (data) => {
-        const hasText = data.includes(text);
-        if (hasText) resolve();
-        return hasText && shouldDrop;
-      };
+  /** Stalls each direction in turn, so that `isDone` is evaluated twice in every round trip. */
+  alternateUntil(isDone) {
+    return waitUntil(async () => {
+      this.setState(this.#state === "replies-stalled" ? "requests-stalled" : "replies-stalled");
+      await sleep(200);
+      return isDone();
     });
   }
 

@@ -216,7 +216,7 @@ test("a mass cancel that is resent ignores the shards without the account", asyn
   await client.assertAnswers("35=r|531=7|533=1");
 });
 
-test("a mass cancel that reaches a replaced listing is rejected", async (context) => {
+test("a mass cancel that waits during a tick change cancels in the new listing", async (context) => {
   const venue = await Venue.start(context);
   const lagging = await addProxiedGateway(context, venue);
   const client = new FixClient(lagging);
@@ -228,9 +228,9 @@ test("a mass cancel that reaches a replaced listing is rejected", async (context
   venue.runCommand("admin set-tick-size BTC-USD 1");
   venue.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
   lagging.proxy.setState("open");
-  await client.assertAnswers("35=j|380=4");
-  await client.assertExchange("q", "11=all|530=7", "35=r|531=0");
-  await client.assertExchange("q", "11=new|530=7", "35=r|531=7|533=1");
+  await client.assertAnswers("35=r|531=7|533=1");
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=1");
 });
 
 test("a repetition may state or omit the default time in force", async (context) => {

@@ -104,20 +104,19 @@ test("a mass cancel gets a final answer if a stall begins after its last part", 
   await waitUntil(async () => (await venue.placeOrder("ask", "sell", "100", "1")).order);
   const streams = [await direct.openStream(SELLER), await venue.openStream(SELLER)];
   for (const stream of streams) await stream.callMethod("subscribe", { channel: "account" });
-  const waitForCancellation = (stream) =>
-    waitUntil(() => JSON.stringify(stream.listMessages("account")).includes('"cancelled"'));
+  const hasCancellation = (stream) =>
+    JSON.stringify(stream.listMessages("account")).includes('"cancelled"');
   const client = new FixClient(venue);
   await client.assertExchange("A", `141=Y|98=0|108=300|554=${client.token}`, "35=A");
   let received = "";
   client.socket.on("data", (data) => (received += data));
 
   // The part's result reaches the gateway only after its requests have stalled.
+  venue.proxy.setState("stalled");
   client.sendMessage("q", "11=all|530=7");
-  await venue.proxy.waitForRequest("part ");
-  venue.proxy.setState("replies-stalled");
-  await waitForCancellation(streams[0]);
+  await venue.proxy.alternateUntil(() => streams.some(hasCancellation));
   venue.proxy.setState("requests-stalled");
-  await waitForCancellation(streams[1]);
+  await waitUntil(() => hasCancellation(streams[1]));
   const [reject] = await client.assertAnswers("35=j|380=4");
   assert.doesNotMatch(reject[58], /BTC-USD/);
   venue.proxy.setState("open");
