@@ -18,5 +18,5 @@ The client chooses its IDs, so some stall always blocks some requests, unless ID
 
 **Cost.** While the home shard stalls, the account's requests with IDs execute in no shard, including FIX cancellations of one order or pair.
 
-**Tests.** In `order_ids.test.js`: "requests that wait for a stalled home shard delay no cancellation without a claim", "a cancellation with a used ID does not execute while the home shard stalls"
+**Tests.** In `home_shard_stall.test.js`: "requests that wait for a stalled home shard delay no cancellation without a claim", "a cancellation with a used ID does not execute while the home shard stalls"
 and "known issue: a stalled home shard delays no order of another shard".

@@ -19,6 +19,6 @@ A gateway that starts with an empty disk during the stall has no claims, and can
 **Open.** A mass cancel whose ID a different request has used, in an update that this gateway has not read, still cancels the older orders. Its answer is never a success.
 The gateway [cannot tell it from a new ID](gateway-claim-blocks-cancel-and-switch.md), and refusing both would leave a FIX client no way to cancel.
 
-**Tests.** In `order_ids.test.js`: "a mass cancel with a refused ID executes nothing while the home shard stalls",
+**Tests.** In `home_shard_stall.test.js`: "a mass cancel with a refused ID executes nothing while the home shard stalls",
 "a standby that is cut off from the home shard cancels only orders with known claims", "a restarted gateway cancels in all pairs while the home shard stalls"
 and "known issue: a mass cancel with a used ID cancels nothing while the home shard stalls".

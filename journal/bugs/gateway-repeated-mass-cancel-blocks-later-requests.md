@@ -7,4 +7,4 @@ without the account, then held all later calls until its timeout.
 
 **Fix.** That event no longer counts.
 
-**Cost.** None. **Test.** "a repeated mass cancel whose end has stalled delays no later one" in `order_ids.test.js`.
+**Cost.** None. **Test.** "a repeated mass cancel whose end has stalled delays no later one" in `home_shard_stall.test.js`.

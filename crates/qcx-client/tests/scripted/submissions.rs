@@ -68,6 +68,17 @@ fn nested_wrappers_are_refused_before_signing() {
 }
 
 #[test]
+fn standalone_tag_completes_with_its_feed_index() {
+    use qcx_protocol::tag::{Tag, TaggedAction};
+    let (tag, action) = (Tag { id: "id".into(), metadata: "".into() }, Action::NoOperation);
+    let action = Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action }));
+    let mut venue = Venue::new();
+    let id = venue.submit_event(Event { number: OrderNumber(1), action });
+    venue.run_milliseconds(5);
+    assert!(matches!(venue.get_failure(id), SubmissionFailure::TagRecorded { feed_index: 1.. }));
+}
+
+#[test]
 fn invalid_calls_name_their_cause() {
     let mut venue = Venue::with_config(ClientConfig { max_pending_count: 1, ..Default::default() });
     let (origin, options) = (venue.origin, SubmitOptions::default());
