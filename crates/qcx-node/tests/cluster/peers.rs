@@ -31,17 +31,17 @@ fn handshake_requires_the_key_version_cluster_and_group() {
     cluster.start_node(1);
     let cluster_id = cluster.genesis.compute_cluster_id();
     for (key_index, hello) in [
-        (9, (4, cluster_id, &[0][..], 0)),
-        (2, (4, cluster_id, &[0], 0)),
-        (0, (3, cluster_id, &[0], 0)),
-        (0, (4, Digest([0; 32]), &[0], 0)),
-        (0, (4, cluster_id, &[2], 0)),
-        (0, (4, cluster_id, &[0], 2)),
+        (9, (5, cluster_id, &[0][..], 0)),
+        (2, (5, cluster_id, &[0], 0)),
+        (0, (4, cluster_id, &[0], 0)),
+        (0, (5, Digest([0; 32]), &[0], 0)),
+        (0, (5, cluster_id, &[2], 0)),
+        (0, (5, cluster_id, &[0], 2)),
     ] {
         assert!(connect_peer(&cluster, key_index, hello).receive_frame().is_err(), "{hello:?}");
     }
     // Group 0 is in another channel than group 1, and the node does not host group 4.
-    let reply = connect_peer(&cluster, 0, (4, cluster_id, &[4, 1, 0], 1)).receive_frame().unwrap();
+    let reply = connect_peer(&cluster, 0, (5, cluster_id, &[4, 1, 0], 1)).receive_frame().unwrap();
     assert_eq!(codec::decode::<Vec<u16>>(&reply).unwrap(), [1]);
 }
 
@@ -53,7 +53,7 @@ fn silent_peer_and_malformed_message_end_the_connection() {
         codec::encode(&(1u16, PeerMessage::Execution(ExecutionMessage::Headers(Vec::new()))));
     for (payload, expected_count) in [(&[][..], 1.0), (&[0x7f; 9], 2.0), (&foreign_frame, 3.0)] {
         let mut peer =
-            connect_peer(&cluster, 0, (4, cluster.genesis.compute_cluster_id(), &[0], 0));
+            connect_peer(&cluster, 0, (5, cluster.genesis.compute_cluster_id(), &[0], 0));
         peer.connection.queue_frame(payload).unwrap();
         peer.wait_until_closed();
         assert_eq!(cluster.sum_metric(1, "qcx_peer_disconnects_total"), expected_count);
@@ -67,7 +67,7 @@ fn flooding_peer_does_not_starve_the_quorum() {
     let mut cluster = TestCluster::start(|config| config.network.peer_timeout_ms = 30_000);
     cluster.nodes[0] = None;
     let mut trader = Trader::register(&cluster, "A0-USD");
-    let mut peer = connect_peer(&cluster, 0, (4, cluster.genesis.compute_cluster_id(), &[0], 0));
+    let mut peer = connect_peer(&cluster, 0, (5, cluster.genesis.compute_cluster_id(), &[0], 0));
     peer.receive_frame().unwrap();
     let messages = [
         PeerMessage::Execution(ExecutionMessage::Headers(Vec::new())),
@@ -96,7 +96,7 @@ fn frame_that_decodes_to_many_times_its_size_ends_the_connection() {
     let mut cluster = TestCluster::create();
     cluster.configs[1].network.peer_timeout_ms = 3_600_000;
     cluster.start_node(1);
-    let mut peer = connect_peer(&cluster, 0, (4, cluster.genesis.compute_cluster_id(), &[0], 1));
+    let mut peer = connect_peer(&cluster, 0, (5, cluster.genesis.compute_cluster_id(), &[0], 1));
     let message = HistoryMessage::Batches { first_height: 1, records: Vec::new() };
     let mut frame = codec::encode(&(0u16, PeerMessage::History(message)));
     frame.pop();
@@ -130,7 +130,7 @@ fn unrequested_large_message_is_freed_on_the_bulk_thread() {
     let mut cluster = TestCluster::create();
     cluster.configs[1].network.peer_timeout_ms = 3_600_000;
     cluster.start_node(1);
-    let mut peer = connect_peer(&cluster, 0, (4, cluster.genesis.compute_cluster_id(), &[0], 1));
+    let mut peer = connect_peer(&cluster, 0, (5, cluster.genesis.compute_cluster_id(), &[0], 1));
     let message = ExecutionMessage::Attestations(vec![Digest::ZERO; 2_200_000]);
     peer.connection.queue_message(&(0u16, PeerMessage::Execution(message))).unwrap();
     peer.connection.queue_frame(&[0x7f; 9]).unwrap();
