@@ -5,7 +5,7 @@ use super::command::{Command, OrderReference};
 use super::entry::OrderEntry;
 use super::queue::{Call, ClientQueue, Reply};
 use super::report::Completion;
-use super::state::{State, describe_unknown_order};
+use super::state::{State, describe_unknown_order, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
 use crate::error::{ApiResult, ErrorCode};
 use qcx_protocol::{AccountId, ShardId};
