@@ -1,13 +1,15 @@
-# Orders of a FIX flood stayed Pending
+# Orders of a FIX flood stay Pending
 
 Found by a model-run test of FIX. Of 34,000 orders above the rate limit, 16,385 got a final report.
 
-**Cause.** The gateway kept at most 16,384 waiting refusals, so that it would go on reading the connection's cancellations. It reported the others as Pending and forgot them.
+**Cause.** The gateway keeps at most 16,384 waiting refusals, so that it goes on reading the connection's cancellations. It reports the others as Pending and forgets them.
 
-**Fix.** That limit is removed. The connection already stops being read at 32,768 unanswered requests, which bounds the memory. FIX refusals no longer count towards the account's
-100,000 pending requests, because four floods would then refuse its other clients' cancellations. Refusals beyond 16,384 are recorded at once instead of at their deadline, so that the connection keeps moving.
-The parts of a mass cancel keep a limit, because one request has a part for each pair.
+**Attempt, undone.** The limit was removed, which left the connection's own: it is not read at 32,768 unanswered requests. All 34,000 orders then got a final report.
+But a cancellation waits behind the whole excess. In a model-run test, a [backlog of the same records](fix-rejected-order-executes-on-repeat.md) from 6,000 orders per second for 20 s held one for 75 s, which is worse than a missing report.
 
-**Cost.** A cancellation behind more than 32,768 unanswered requests waits until the excess is recorded. With bounded memory, the gateway must either stop reading or drop answers. REST and WebSocket still cancel.
+**Still open.** More records in flight [made cancellations expire](gateway-repeat-crosses-refusal.md) at the venue's rate limit. A final report without a record could deny an attempt that another gateway executes.
+A client that sends faster than refusals are recorded must therefore either wait or lose answers.
 
-**Test.** "every FIX order of a flood gets a final report" in `fix_rate_limit.test.js`.
+**Cost.** None.
+
+**Test.** "known issue: every FIX order of a flood gets a final report" in `fix_rate_limit.test.js`.

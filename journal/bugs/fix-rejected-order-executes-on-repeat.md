@@ -8,13 +8,15 @@ A change of the tick size, a registration in the pair's shard, a new key or the 
 **Fix.** The other FIX rejections are recorded too. For an unknown pair or a shard without the account, the record goes to the home shard, where any later attempt
 must first execute or claim its ID. The gateway also stores the rejection under the client's name, durably before the report leaves. A repetition there gets Rejected with the same reason.
 The first version closed the whole ID, which failed a test that corrects a cancellation under the same ClOrdID. A rejection now covers only identical requests.
+The second waited for a record of every rejection. In a model-run test, 6,000 invalid orders per second filled the connection and held a cancellation for 75 s. A rejection now skips its record while 256 wait.
 
-**Still open.** Three cases have only the stored rejection, so another gateway can execute the repetition once the permission exists:
+**Still open.** Four cases have only the stored rejection, so another gateway can execute the repetition once the permission exists:
 
 - The venue refuses the record, because the key has no scope that can write or the account is in no shard. Gateways share nothing but the venue, so no fix exists, except never to reject such an order.
 - The client is `read_only`. A record would let it use up the IDs and the rate limit of the account's trading clients.
+- The record is skipped in a flood.
 - A mass cancel of all pairs is rejected, which happens only for these permissions.
 
-**Cost.** A rejection takes one more round trip and one event, and its ID and message are kept forever. Each request with an ID makes two more lookups in the store, or four over FIX.
+**Cost.** A rejection takes one more round trip and one event, and a recorded ID is kept forever, like that of an order. Each request with an ID makes two more lookups in the store, or four over FIX.
 
-**Tests.** `fix_rejections.test.js`. Three tests failed before the fix, and the fourth shows the open case.
+**Tests.** `fix_rejections.test.js`. The last one shows the open case.

@@ -141,8 +141,14 @@ async function executeRequest(request) {
     if (error instanceof ApiError) request.unansweredCount--;
     saveRequests();
     const { code, message, receiptId } = toApiError(error);
-    // Without an ID, the venue rejects the retry of a cancellation that has executed.
-    const isOutcome = receiptId && !(isRetry && request.targetId);
+    // The venue rejects a copy of an executed cancellation, which the browser can send by itself.
+    const target =
+      request.targetId && receiptId && (await fetchJson(request.path).catch(toApiError));
+    if (target && target.open_quantity === "0") {
+      showOutcome(request, { order: target });
+      return true;
+    }
+    const isOutcome = receiptId && !target?.code;
     // The account feed may have delivered the outcome already.
     if (!isOutcome && !unresolvedRequests.has(request.id)) return false;
     displayedId = request.id;

@@ -80,6 +80,23 @@ test("the console's orders and activity", async (context) => {
     },
   );
 
+  await context.test(
+    "a cancellation that the browser resends is not shown as rejected",
+    async (context) => {
+      await venue.placeOrder("resent", "sell", "300", "1");
+      const { page, waitForText } = await openConsole(context, venue);
+      await page.route("**/v1/orders/*", async (route) => {
+        if (route.request().method() === "DELETE") await route.fetch();
+        await route.continue();
+      });
+      const rejection = page.waitForResponse((response) => response.status() === 422);
+      await page.click("#open-orders button");
+      await (await rejection).finished();
+      await page.waitForTimeout(500);
+      await waitForText("#ticket-result", "Cancelled: 0 of 1");
+    },
+  );
+
   await context.test("an update during a click on Next does not lose it", async (context) => {
     await repeatCall(venue, 101, "place_order", (index) =>
       createOrder(`page-${index}`, "sell", "400", "0.01"),

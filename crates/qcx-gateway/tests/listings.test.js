@@ -81,3 +81,13 @@ test("reads of unknown pairs cause no read at the venue", async (context) => {
   assert(byteCount < callCount * 100);
   assert(answers.every(({ error }) => error.code === "unknown_pair"));
 });
+
+test("a price is checked against the current tick size", async (context) => {
+  const venue = await Venue.start(context);
+  for (const tickSize of ["0.001", "0.0001", "0.00001"]) {
+    venue.runCommand(`admin set-tick-size BTC-USD ${tickSize}`);
+    assertIncludes(await venue.placeOrder(tickSize, "sell", `10${tickSize}`, "1"), {
+      httpStatus: 200,
+    });
+  }
+});

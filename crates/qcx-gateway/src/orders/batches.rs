@@ -130,7 +130,7 @@ impl Dispatcher<'_> {
         call: &mut Call,
         successors: &VecDeque<Call>,
     ) -> Poll<ApiResult<Action>> {
-        use ErrorCode::{Expired, NotExecuted, Unavailable, UnknownOrder};
+        use ErrorCode::{Expired, InvalidRequest, NotExecuted, Unavailable, UnknownOrder};
         let (account, entry) = (self.state.account, self.entry);
         let feed = entry.get_feed(account, shard);
         let mut min_lifetime = MIN_EVENT_LIFETIME.min(entry.timeout / 4);
@@ -169,6 +169,12 @@ impl Dispatcher<'_> {
         let action = self.state.create_wrapped_action(&entry.sdk, shard, call);
         if let Err(ApiError { code: UnknownOrder | Expired | Unavailable, .. }) = action {
             ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
+        }
+        // The tick or lot size may have changed since the last health probe.
+        if let Err(ApiError { code: InvalidRequest, .. }) = action
+            && call.request.command.get_pair().is_some()
+        {
+            ready!(self.poll_read(ReadTarget::ShardListings(shard), call.received_at))?;
         }
         let action = action.map_err(|error| match error.code {
             Unavailable => ApiError { code: NotExecuted, ..error },

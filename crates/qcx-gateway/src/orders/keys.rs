@@ -164,6 +164,7 @@ impl<'a> Key<'a> {
         let key = match tag {
             0x00 => Self::Request(account, text?),
             0x07 => Self::UnreadClaim(account, text?),
+            0x08 => Self::FixRejection(account, text?, number),
             0x15 => Self::Order(account, OrderId { shard, number: OrderNumber(number) }),
             0x20 => Self::Update(account, ReceiptId::new(shard, number)),
             0x21 => Self::FixMessage(account, text?, number),
@@ -194,6 +195,7 @@ mod tests {
         for (key, is_prunable) in [
             (Key::Request(account, "a"), true),
             (Key::UnreadClaim(account, "a"), true),
+            (Key::FixRejection(account, "a desk", 5), true),
             (Key::Order(account, order_id), true),
             (Key::Update(account, receipt_id), true),
             (Key::HistoryIndex(account, HistoryKind::Fills, time, receipt_id), true),

@@ -101,6 +101,7 @@ impl Pruner {
                 state.store.insert(key, &Binding::Expired { order_id, receipt_id });
             }
             Key::UnreadClaim(_, id) => prune_unread_claim(state, id)?,
+            Key::FixRejection(..) => state.store.remove(key),
             Key::Order(account, id) if !state.open_orders.contains_key(&id) => {
                 prune_indexed(state, key, Key::PrunedOrderNumber(account, id.shard), id.number.0)?;
             }

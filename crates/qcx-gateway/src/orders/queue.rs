@@ -118,7 +118,7 @@ pub struct Queues {
     /// Holds no empty queue.
     pub clients: foldhash::HashMap<QueueKey, ClientQueue>,
     pub refused: Vec<RefusedCall>,
-    /// The number of FIX requests in `refused`. Only their connections limit it.
+    /// The number of FIX calls in `refused`.
     pub fix_refusal_count: usize,
     pub last_serial: u64,
     /// The serial and `late_reply` of each call that has timed out. A repetition removes the entry,

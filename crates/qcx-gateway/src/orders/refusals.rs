@@ -6,7 +6,7 @@
 //! record, and a gateway that has read it sends none for the attempts that it covers.
 //!
 //! A FIX rejection covers only identical requests, so a corrected one may have the same ID. It is
-//! also kept in the store, because one for a missing permission can have no record.
+//! also kept in the store, because one for a missing permission or in a flood has no record.
 
 use super::command::{Command, Source};
 use super::dispatch::Dispatcher;
@@ -27,8 +27,10 @@ use std::time::Instant;
 
 /// Far below a connection's limit on unanswered calls, so that its cancellations are still read.
 const MAX_OVERLOADED_COUNT: usize = 1024;
-/// Further refusals do not wait for their deadlines, because their connection soon stops being read.
+/// A FIX request beyond the limit gets no final report, so this is half of its connection's limit.
 const MAX_FIX_OVERLOADED_COUNT: usize = 16_384;
+/// Behind this many records, a rejection gets none. A backlog would stop its connection's cancellations.
+const MAX_RECORDS_BEFORE_REJECTION: usize = 256;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RefusalRecord {
@@ -59,7 +61,6 @@ fn is_mass_cancel_step(call: &Call) -> bool {
     matches!(call.request.command, Command::MassCancelPart { .. } | Command::MassCancelEnd { .. })
 }
 
-/// Whether the call counts towards its FIX connection's limit on unanswered requests.
 fn is_fix_request(call: &Call) -> bool {
     has_final_refusals(&call.source) && !is_mass_cancel_step(call)
 }
@@ -165,23 +166,20 @@ impl State {
 }
 
 impl Dispatcher<'_> {
-    pub fn refuse_call(&mut self, mut call: Call, error: ApiError) {
+    pub fn refuse_call(&mut self, call: Call, error: ApiError) {
         if call.request.client_order_id.is_none() || error.code == ErrorCode::Unknown {
             return self.finish_call(call, Err(error));
         }
         let Queues { refused, fix_refusal_count, .. } = &self.state.queues;
-        let is_overloaded = error.code == ErrorCode::Overloaded;
-        // The rate limit does not bound the calls that either code refuses.
-        let max_count = if is_overloaded || error.code == ErrorCode::Forbidden {
-            MAX_OVERLOADED_COUNT
-        } else {
-            MAX_PENDING_COUNT
+        let is_fix = has_final_refusals(&call.source);
+        let count = if is_fix { *fix_refusal_count } else { refused.len() - fix_refusal_count };
+        let max_count = match (error.code, is_fix) {
+            (ErrorCode::Overloaded, true) => MAX_FIX_OVERLOADED_COUNT,
+            // The rate limit does not bound the calls that either code refuses.
+            (ErrorCode::Overloaded | ErrorCode::Forbidden, false) => MAX_OVERLOADED_COUNT,
+            _ => MAX_PENDING_COUNT,
         };
-        if is_fix_request(&call) {
-            if is_overloaded && *fix_refusal_count >= MAX_FIX_OVERLOADED_COUNT {
-                call.deadline = call.received_at;
-            }
-        } else if refused.len() - fix_refusal_count >= max_count {
+        if count >= max_count {
             return self.finish_call(call, Err(describe_unknown_outcome(error.message)));
         }
         self.state.queues.unregister_call(&call);
@@ -202,7 +200,8 @@ impl Dispatcher<'_> {
         match self.poll_refusal(&mut refused) {
             Poll::Ready(result) => self.answer_call(refused.call, result),
             Poll::Pending => {
-                self.state.queues.fix_refusal_count += usize::from(is_fix_request(&refused.call));
+                self.state.queues.fix_refusal_count +=
+                    usize::from(has_final_refusals(&refused.call.source));
                 self.state.queues.refused.push(refused);
             }
         }
@@ -235,7 +234,9 @@ impl Dispatcher<'_> {
         let attempts_record = needs_record
             || (fix_id.is_some()
                 && is_rejection(&call.request.command, error.code)
-                && !call.principal.is_read_only);
+                && !call.principal.is_read_only
+                && (refused.record.is_some()
+                    || self.state.count_waiting_records() < MAX_RECORDS_BEFORE_REJECTION));
         if self.entry.sdk.genesis().get_group(shard).is_some() {
             ready!(self.poll_read(ReadTarget::Feed(shard), min_time)).map_err(to_unknown)?;
             if attempts_record && let Some(shard) = self.find_record_shard(shard, &fix_id)? {

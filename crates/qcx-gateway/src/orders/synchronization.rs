@@ -20,6 +20,7 @@ const HOME_SHARD_TIMEOUT: Duration = Duration::from_secs(1);
 pub enum ReadTarget {
     Feed(ShardId),
     Listings,
+    ShardListings(ShardId),
     HomeShard,
     /// Succeeds if the given shard answers and the home shard then does not.
     HomeShardStall(ShardId),
@@ -72,6 +73,9 @@ impl OrderEntry {
         let result = match target {
             ReadTarget::Feed(shard) => self.synchronize_shard(account, shard).await.map(drop),
             ReadTarget::Listings => self.refresh_listings().await,
+            ReadTarget::ShardListings(shard) => {
+                self.sdk.get_markets(shard).await.map(drop).map_err(Into::into)
+            }
             ReadTarget::HomeShard => self.determine_home_shard(account).await,
             ReadTarget::HomeShardStall(shard) => self.detect_home_shard_stall(account, shard).await,
         };
