@@ -91,10 +91,14 @@ pub struct MarketDirectory {
     genesis_assets: Vec<String>,
     listed_assets: BTreeMap<(ShardId, AssetId), String>,
     pairs: BTreeMap<(PairId, ShardId), Pair>,
-    /// Keyed by upper-case name. If two shards list one name, the first one added keeps it.
+    /// Keyed by upper-case name.
     /// Within a shard, a later listing of a name replaces the earlier one, which is delisted.
     pair_names: BTreeMap<String, (PairId, ShardId)>,
     replaced_pairs: BTreeSet<(PairId, ShardId)>,
+    /// Upper case. Every client resolves these to their genesis shard, whatever other shards list.
+    genesis_names: BTreeSet<String>,
+    /// The other upper-case names that several shards have listed.
+    ambiguous_names: BTreeSet<String>,
     /// The shards whose listings have been added.
     pub(crate) read_shards: BTreeSet<ShardId>,
 }
@@ -102,7 +106,10 @@ pub struct MarketDirectory {
 impl MarketDirectory {
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let (listed_assets, pairs, pair_names, replaced_pairs, read_shards) = Default::default();
+        let names = genesis.markets.iter().map(|market| market.name.to_ascii_uppercase());
         let mut directory = Self {
+            genesis_names: names.collect(),
+            ambiguous_names: BTreeSet::new(),
             genesis_assets: genesis.assets.clone(),
             listed_assets,
             pairs,
@@ -131,14 +138,27 @@ impl MarketDirectory {
         let key = (market.pair, market.shard);
         let pair = Pair { market: market.clone(), base_name, quote_name };
         let is_new = self.pairs.insert(key, pair).is_none();
-        let named = self.pair_names.entry(market.name.to_ascii_uppercase()).or_insert(key);
+        let name = market.name.to_ascii_uppercase();
+        let named = self.pair_names.entry(name.clone()).or_insert(key);
+        if named.1 != market.shard && !self.genesis_names.contains(&name) {
+            self.ambiguous_names.insert(name);
+        }
         if is_new && named.1 == market.shard && *named != key {
             self.replaced_pairs.insert(std::mem::replace(named, key));
         }
     }
 
+    pub(crate) fn is_genesis_name(&self, name: &str) -> bool {
+        self.genesis_names.contains(&name.to_ascii_uppercase())
+    }
+
+    /// Fails with `AmbiguousPair` if several shards have listed a `name` that the genesis lacks.
     pub fn find_pair(&self, name: &str) -> Result<&Pair, ClientError> {
-        let key = self.pair_names.get(&name.to_ascii_uppercase());
+        let upper_case_name = name.to_ascii_uppercase();
+        if self.ambiguous_names.contains(&upper_case_name) {
+            return Err(ClientError::AmbiguousPair(name.to_owned()));
+        }
+        let key = self.pair_names.get(&upper_case_name);
         key.map(|key| &self.pairs[key]).ok_or_else(|| ClientError::UnknownPair(name.to_owned()))
     }
 

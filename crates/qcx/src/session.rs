@@ -246,10 +246,10 @@ impl Session {
         self.read_shard(self.resolve_pair_shard(name)?, || self.client.find_pair(name))
     }
 
-    /// Asks the cluster only for a name that is not in the directory.
+    /// Asks the cluster only for the first use of a name that the genesis lacks.
     pub fn resolve_pair_shard(&self, name: &str) -> Result<ShardId> {
-        if let Ok(pair) = self.client.get_directory().find_pair(name) {
-            return Ok(pair.shard);
+        if let Some(shard) = self.client.get_resolved_shard(name) {
+            return Ok(shard);
         }
         self.connect_any_shard(&self.list_shards())?;
         match self.client.find_pair(name).wait() {

@@ -23,6 +23,8 @@ class Catalog:
         self._genesis_names = set(self._markets_by_name)
         # The names that several shards have listed since genesis.
         self.ambiguous_names: set[str] = set()
+        # The names that need no search for a second listing. A genesis name keeps its shard.
+        self.resolved_names = set(self._genesis_names)
 
     def get_known_market(self, name: str) -> Market | None:
         return self._markets_by_name.get(name)

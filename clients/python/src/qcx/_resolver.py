@@ -1,6 +1,7 @@
 """Holds calls until the listing of their pair has been read, and releases them in call order."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -9,7 +10,12 @@ from typing import Any, TypeVar
 
 from ._catalog import Catalog
 from ._native import NativeError
+from .errors import QcxError
 from .results import Market
+
+_LOGGER = logging.getLogger("qcx")
+# A pair trades without the other shards, so they get only this long to answer.
+_SEARCH_TIMEOUT_SECONDS = 1
 
 _Result = TypeVar("_Result")
 
@@ -44,7 +50,7 @@ class Resolver:
         after a new read.
         """
         market = self._catalog.get_current_market(pair)
-        if market and market.shard not in self._reads:
+        if market and market.shard not in self._reads and pair in self._catalog.resolved_names:
             with suppress(ValueError):
                 return callback(market)
         loop = asyncio.get_running_loop()
@@ -71,12 +77,18 @@ class Resolver:
         is_current = self._catalog.get_current_market(waiter.pair) or not (unread or read_error)
         if waiter.pair in self._catalog.ambiguous_names:
             error = ValueError(f"pair {waiter.pair!r} is listed in several shards")
+        elif market and is_current and waiter.pair not in self._catalog.resolved_names:
+            # The search counts as a read of the pair's shard, which preserves the call order.
+            if not read_error:
+                unread = [market.shard]
         elif market and is_current and market.shard not in self._reads:
             try:
                 waiter.future.set_result(waiter.callback(market))
                 return
             except Exception as callback_error:
                 error = callback_error
+        elif market and market.shard in self._reads:
+            return
         if not unread:
             waiter.future.set_exception(read_error or error)
         for shard in unread:
@@ -84,9 +96,26 @@ class Resolver:
 
     def _start_read(self, shard: int) -> None:
         if shard not in self._reads:
-            read = self._reads[shard] = asyncio.create_task(self._catalog.load_shard(shard))
+            read = self._reads[shard] = asyncio.create_task(self._read_listings(shard))
             read.add_done_callback(partial(self._on_read_done, shard, self._read_count))
             self._read_count += 1
+
+    async def _read_listings(self, shard: int) -> None:
+        """Reads `shard`, and searches the others for its unresolved names that calls wait for."""
+        await self._catalog.load_shard(shard)
+        markets = (self._catalog.get_known_market(waiter.pair) for waiter in self._waiters)
+        names = {market.name for market in markets if market and market.shard == shard}
+        if not names <= self._catalog.resolved_names:
+            others = (other for other in self._shards if other != shard)
+            await asyncio.gather(*map(self._search_shard, others))
+            self._catalog.resolved_names |= names
+
+    async def _search_shard(self, shard: int) -> None:
+        try:
+            async with asyncio.timeout(min(_SEARCH_TIMEOUT_SECONDS, self._timeout / 2)):
+                await self._catalog.load_shard(shard)
+        except (TimeoutError, QcxError):
+            _LOGGER.warning("cannot check shard %d for a second listing of a pair name", shard)
 
     def _on_read_done(self, shard: int, read_index: int, read: asyncio.Task[None]) -> None:
         del self._reads[shard]

@@ -85,9 +85,9 @@ class Session:
             raise await self.convert_error(error, f"pair {pair}") from None
 
     async def find_shard(self, pair: str) -> int:
-        """A name never changes its shard, so a known name needs no read."""
+        """A name never changes its shard, so a resolved name needs no read."""
         market = self.catalog.get_known_market(pair)
-        if market and pair not in self.catalog.ambiguous_names:
+        if market and pair in self.catalog.resolved_names and pair not in self.catalog.ambiguous_names:
             return market.shard
         return await self.run_with_market(pair, lambda market: market.shard)
 

@@ -5,6 +5,7 @@ mod feed_source;
 mod held_event;
 mod numbers;
 mod pair_feed;
+mod pair_names;
 mod refund;
 mod subscription;
 mod transfer;
@@ -18,7 +19,6 @@ pub use transfer::Transfer;
 
 use crate::*;
 use futures_channel::oneshot;
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use numbers::NumberAllocator;
 use qcx_protocol::controls::ShardControls;
 use qcx_protocol::market_data::Depth;
@@ -26,6 +26,7 @@ use qcx_protocol::message::FeedReader;
 use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardMarkets};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use worker::{Reply, Worker, WorkerHandle, send_reply};
@@ -83,6 +84,8 @@ struct Shared {
     genesis: Genesis,
     cluster_id: Digest,
     markets: Mutex<Arc<MarketDirectory>>,
+    /// The pair names that `find_pair` has searched for in all shards.
+    searched_names: Mutex<BTreeSet<String>>,
     numbers: Mutex<NumberAllocator>,
     subscription_queue_capacity: usize,
     worker: WorkerHandle,
@@ -112,6 +115,7 @@ impl Client {
             genesis: genesis.clone(),
             cluster_id: core.committee().cluster_id,
             markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
+            searched_names: Mutex::default(),
             numbers: Mutex::default(),
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
@@ -318,30 +322,6 @@ impl Client {
         let results = futures_util::future::join_all(shards.map(|shard| self.get_markets(shard)));
         results.await.into_iter().try_for_each(|result| result.map(drop))?;
         Ok(self.get_directory())
-    }
-
-    /// Reads the current listing of a pair. Find it again after `RejectReason::PairDelisted`,
-    /// because a change of the tick size replaces the listing.
-    pub async fn find_pair(&self, name: &str) -> Result<Pair, ClientError> {
-        let shards = match self.get_directory().find_pair(name) {
-            Ok(pair) => pair.shard.0..pair.shard.0 + 1,
-            Err(_) => 0..self.genesis().shard_groups.len() as u16,
-        };
-        let mut reads = FuturesUnordered::from_iter(
-            shards
-                .map(ShardId)
-                .map(|shard| async move { self.get_markets(shard).await.map(|_| shard) }),
-        );
-        // The pair needs only its own shard's answer. That it is not listed needs all of them.
-        let mut error = ClientError::UnknownPair(name.to_owned());
-        while let Some(result) = reads.next().await {
-            match (result, self.get_directory().find_pair(name)) {
-                (Ok(shard), Ok(pair)) if pair.shard == shard => return Ok(pair.clone()),
-                (Ok(_), _) => {}
-                (Err(read_error), _) => error = read_error,
-            }
-        }
-        Err(error)
     }
 
     /// Finds an asset by name. If it is not in the directory, the shard's listings are read first.

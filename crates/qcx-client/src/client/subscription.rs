@@ -76,10 +76,22 @@ impl Subscription {
             self.check = None;
             match result {
                 Err(ClientError::ReadTimeout(_)) => return Ok(None),
-                result => self.cursor = result?,
+                Ok(cursor) if cursor == self.cursor => {}
+                // The queue may hold updates that the recovery has lost.
+                Ok(cursor) => {
+                    self.cursor = cursor;
+                    self.reopen_queue();
+                }
+                Err(error) => return Err(error),
             }
         }
         Ok(self.deferred.take())
+    }
+
+    fn reopen_queue(&mut self) {
+        self.receiver.close();
+        self.first_index = self.cursor.next_index;
+        self.receiver = self.source.open_queue(self.first_index);
     }
 
     fn create_check(&self) -> Option<Check> {
@@ -111,10 +123,7 @@ impl Subscription {
                 Some(result) => return result,
                 // A queue that closes without any update has not overflowed.
                 None if self.first_index == next_index => return Err(ClientError::Stopped),
-                None => {
-                    self.first_index = next_index;
-                    self.receiver = self.source.open_queue(next_index);
-                }
+                None => self.reopen_queue(),
             }
         }
     }

@@ -97,7 +97,10 @@ impl OrderEntry {
                 late_result,
             )
         };
-        let parts: Vec<_> = self.sdk.get_directory().iter_pairs().map(submit_part).collect();
+        // `check_no_other_pair` reports the open orders of a name that several shards list.
+        let directory = self.sdk.get_directory();
+        let pairs = directory.iter_pairs().filter(|pair| directory.find_pair(&pair.name).is_ok());
+        let parts: Vec<_> = pairs.map(submit_part).collect();
         let get_count = |completion: Completion| completion.cancelled_count.unwrap_or(0);
         tokio::spawn(async move {
             let (entry, mut results, mut late_results) =

@@ -153,6 +153,28 @@ fn known_issue_deposit_under_an_id_of_an_onboarding_counts_as_its_repeat() {
 }
 
 #[test]
+fn separate_commands_with_consecutive_ids_execute_once() {
+    let workspace = Workspace::start_cluster();
+    let key = workspace.generate_key("owner.key");
+    workspace.run_command(&format!("register {key} -a 1 --shard 0 --id 1"));
+    for is_resubmission in [false, true] {
+        let expected = json!({"is_resubmission": is_resubmission});
+        workspace.assert_result("deposit 5 USD -a 1 --shard 0 --id 2", expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the deposit named neither owner")]
+fn known_issue_deposit_does_not_compare_the_owner_in_an_unavailable_shard() {
+    let mut workspace = crate::repetitions::start_separate_shards();
+    let other_owner = workspace.generate_key("other.key");
+    workspace.run_command(&format!("account set-owner-key {other_owner} -a 1 --shard 1"));
+    crate::repetitions::kill_second_shard(&mut workspace);
+    let output = workspace.create_command("deposit 5 USD -a 1 --shard 0").output().unwrap();
+    assert!(!output.status.success(), "the deposit named neither owner");
+}
+
+#[test]
 fn number_with_two_owners_gets_no_transfer_and_no_deposit_without_a_key() {
     let workspace = Workspace::start_cluster();
     let [other_owner, api_key] = ["other.key", "api.key"].map(|name| workspace.generate_key(name));

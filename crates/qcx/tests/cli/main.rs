@@ -12,6 +12,7 @@ mod funds;
 mod harness;
 mod history;
 mod lifecycle;
+mod pair_names;
 mod recovered_ids;
 mod recovery_plans;
 mod recovery_sequences;

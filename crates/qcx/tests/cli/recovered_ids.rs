@@ -81,3 +81,35 @@ fn feed_resumes_after_a_recovery_only_from_a_surviving_position() {
             .run_command(&format!("{} --recovery-epoch {recovery_epoch}", watch(lost_index + 1)));
     }
 }
+
+#[test]
+fn lagging_feed_delivers_no_lost_update_under_the_new_recovery_epoch() {
+    let mut workspace = Workspace::start_funded_cluster();
+    // After a committee change, every feed's queue starts with a check of its cursor.
+    lose_events(&mut workspace, |_| ());
+    let cluster = workspace.cluster.as_ref().unwrap();
+    let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default()).unwrap();
+    let [mut lagging_feed, mut running_feed] = lose_events(&mut workspace, |workspace| {
+        workspace.run_command("order sell 0.1 BTC-USD -p 100 -a 1");
+        let mut feeds = [(); 2].map(|()| client.subscribe_market(ShardId(0), 1));
+        feeds[1].next_update().wait().unwrap();
+        feeds
+    });
+    workspace.run_command("order sell 0.1 BTC-USD -p 200 -a 1");
+    running_feed.next_update().wait().unwrap_err();
+    let price = lagging_feed.next_update().wait().unwrap().changes[0].price;
+    assert_eq!(client.get_directory().find_pair("BTC-USD").unwrap().format_price(price), "200");
+}
+
+/// Release 0.2.0 recovered this venue from a backup with one sell order. It lost the sell orders
+/// at 201 and 202, which were market updates 2 and 3. Three new sell orders followed.
+#[test]
+#[should_panic(expected = "the feed skipped updates 2 and 3")]
+fn known_issue_feed_does_not_detect_a_recovery_by_the_second_release() {
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.2.0/recovered");
+    let (workspace, mut cluster) = crate::compatibility::unpack_fixture(fixture.as_ref());
+    cluster.start().unwrap();
+    workspace.assert_result("watch changes BTC-USD -n 1 --from 2", json!({"price": "301"}));
+    let output = workspace.create_command("watch changes BTC-USD -n 1 --from 4").output().unwrap();
+    assert!(!output.status.success(), "the feed skipped updates 2 and 3");
+}

@@ -7,7 +7,7 @@ use crate::listing_names::hash_listing_id;
 use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qcx_protocol::event::Action;
 use qcx_protocol::genesis::Market;
 use qcx_protocol::rules::MarketRules;
@@ -111,6 +111,13 @@ pub fn propose_pair(session: &Session, arguments: PairArguments) -> Result<Repor
     check_increments(&market)?;
     let rules = rules.apply_changes(&market, MarketRules::default())?;
     proposal.propose_action(session, shard, VENUE_ACCOUNT, Action::ListPair { market, rules })
+}
+
+/// Returns the latest listing of `name` in `shard`.
+pub fn fetch_market(session: &Session, shard: ShardId, name: &str) -> Result<Market> {
+    let listings = session.fetch_listings(&[shard])?.remove(0).listings.into_iter();
+    (listings.map(|listing| listing.market).rfind(|market| market.name.eq_ignore_ascii_case(name)))
+        .with_context(|| format!("shard {shard} does not list the pair {name:?}"))
 }
 
 fn check_increments(market: &Market) -> Result<()> {

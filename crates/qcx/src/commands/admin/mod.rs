@@ -73,6 +73,9 @@ enum Command {
     Delist {
         /// Pair name, such as BTC-USD
         pair: String,
+        /// The shard of the listing, if several shards list the name
+        #[arg(long)]
+        shard: Option<qcx_protocol::ShardId>,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -126,8 +129,11 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         Command::ListAsset(arguments) => propose_asset(session, arguments),
         Command::ListPair(arguments) => propose_pair(session, arguments),
         Command::Control(command) => controls::run(session, command),
-        Command::Delist { pair, proposal } => {
-            let market = session.resolve_market(&pair)?;
+        Command::Delist { pair, shard, proposal } => {
+            let market = match shard {
+                Some(shard) => listings::fetch_market(session, shard, &pair)?,
+                None => session.resolve_market(&pair)?.market,
+            };
             let action = Action::DelistPair { pair: market.pair };
             proposal.propose_action(session, market.shard, VENUE_ACCOUNT, action)
         }

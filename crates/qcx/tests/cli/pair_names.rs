@@ -1,0 +1,58 @@
+//! A pair name that two shards list.
+
+use crate::controls::ADMINISTRATORS;
+use crate::harness::*;
+use crate::repetitions::{kill_second_shard, start_separate_shards};
+use qcx_client::{Client, ClientConfig, ClientError, Wait};
+use qcx_config::KeyFile;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::genesis::Market;
+use qcx_protocol::outcome::Outcome;
+use qcx_protocol::{AccountId, PairId, ShardId, Timestamp};
+use serde_json::json;
+
+/// Bypasses the check of `qcx submit`. The returned client has read no listing.
+fn list_name_twice(workspace: &Workspace) -> Client {
+    let cluster = workspace.cluster.as_ref().unwrap();
+    let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default()).unwrap();
+    let client = client.with_timeout(TIMEOUT);
+    let keys = ADMINISTRATORS
+        .map(|path| KeyFile::load(&workspace.get_path(path)).unwrap().to_secret_key());
+    let account = client.open_account(AccountId(0), keys[0].clone());
+    for shard in [0, 1].map(ShardId) {
+        let (pair, name) = (PairId(50), "NEW-USD".into());
+        let market = Box::new(Market { pair, name, shard, ..cluster.genesis.markets[0].clone() });
+        let action = Action::ListPair { market, rules: Box::default() };
+        let events = vec![Event { number: client.allocate_number(), action }];
+        let sign_approval = |key| account.sign_approval(shard, &events, Timestamp::MAX, key);
+        let approvals = keys.iter().map(sign_approval).collect();
+        let execution = account.submit_approved(shard, events, approvals).remove(0).wait().unwrap();
+        assert_eq!(*execution.outcome(), Outcome::Applied);
+    }
+    client
+}
+
+#[test]
+fn name_in_two_shards_is_refused_and_each_listing_can_be_delisted() {
+    let workspace = Workspace::start_funded_cluster();
+    let client = list_name_twice(&workspace);
+    client.get_markets(ShardId(0)).wait().unwrap();
+    assert!(matches!(client.find_pair("new-usd").wait(), Err(ClientError::AmbiguousPair(_))));
+    for command in ["order sell 1 NEW-USD -p 1 -a 1", "deposit 1 USD --pair NEW-USD -a 1"] {
+        workspace.assert_error(command, 1, "listed in several shards");
+    }
+    for shard in 0..2 {
+        let command = format!("admin delist NEW-USD --shard {shard}");
+        workspace.assert_result(&command, json!({"shard": shard, "status": "applied"}));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the name resolved to one of two listings")]
+fn known_issue_name_in_two_shards_resolves_while_one_is_unavailable() {
+    let mut workspace = start_separate_shards();
+    let client = list_name_twice(&workspace);
+    kill_second_shard(&mut workspace);
+    let result = client.find_pair("NEW-USD").wait();
+    assert!(result.is_err(), "the name resolved to one of two listings");
+}
