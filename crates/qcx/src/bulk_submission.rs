@@ -27,6 +27,7 @@ pub fn execute_submissions(
     session: &Session,
     submissions: &[Submission],
     owners: &OwnerCheck,
+    has_range_starts: bool,
     named_shards: &BTreeSet<ShardId>,
     receipt_directory: Option<&Path>,
 ) -> Result<Report> {
@@ -44,7 +45,9 @@ pub fn execute_submissions(
             _ = session.client.get_markets(*shard).await;
         }
         stream::iter(shards[shard].values())
-            .map(|sequence| execute_sequence(session, sequence, owners, receipt_directory))
+            .map(|sequence| {
+                execute_sequence(session, sequence, owners, has_range_starts, receipt_directory)
+            })
             .buffered(MAX_PENDING_ACCOUNTS.div_ceil(shards.len()))
             .concat()
             .await
@@ -109,18 +112,20 @@ async fn execute_sequence(
     session: &Session,
     sequence: &[&Submission],
     owners: &OwnerCheck,
+    has_range_starts: bool,
     receipt_directory: Option<&Path>,
 ) -> Vec<Report> {
     let (mut reports, mut previous) = (Vec::<Report>::new(), None);
     for submission in sequence {
         let result = match reports.last().and_then(|report| report.failure) {
-            Some(kind) => {
-                Err(Failure::new(kind, "not sent, because the account's preceding event failed"))
-            }
+            Some(kind) => Err(Failure::new(
+                kind,
+                "not sent in this run, because the account's preceding event failed",
+            )),
             None => {
                 async {
                     owners.check_submission(submission).await?;
-                    if previous.is_none() {
+                    if has_range_starts && previous.is_none() {
                         check_range_start(submission).await?;
                     }
                     submission.send_event().await.map_err(|failure| match failure {

@@ -34,9 +34,15 @@ pub async fn check_range_start(first: &Submission) -> Result<(), Failure> {
     let cause = format!("ID {id} may belong to the onboarding that used ID {previous_id}");
     match fetch_execution(first, id).await? {
         Some(own) if own.sequence() < previous.sequence() => Ok(()),
+        // The shard returns the other event, which is reported as an ID conflict.
+        Some(own) if own.event().action != *first.event.action.get_untagged() => Ok(()),
+        // An earlier release may have executed this command.
         Some(_) => Err(Failure::new(
-            FailureKind::IdConflict,
-            format!("{cause}, and has executed. Unless this file was submitted before, {ADVICE}"),
+            FailureKind::UnknownOutcome,
+            format!(
+                "{cause}. An equal deposit has used it, for that onboarding or for this one. Check \
+                 the account's balances before you propose any of its deposits again"
+            ),
         )),
         None => {
             Err(Failure::new(FailureKind::Error, format!("not sent, because {cause}; {ADVICE}")))

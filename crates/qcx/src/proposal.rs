@@ -32,6 +32,10 @@ pub struct Proposal {
     /// No shard answered the proposer, so any key may sign, and `qcx submit` reads the approvers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_authority_unknown: bool,
+    /// The event is a deposit with which an onboarding starts an account's consecutive IDs. Earlier
+    /// releases omit it, and allowed their files to continue the IDs of another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_range_start: bool,
     #[serde(default, skip_serializing_if = "ListingNames::is_empty")]
     pub names: ListingNames,
 }

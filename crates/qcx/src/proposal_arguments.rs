@@ -180,8 +180,6 @@ impl ProposalArguments {
         let expires_at = local_time + self.lifetime;
         let genesis_directory = MarketDirectory::from_genesis(session.genesis());
         let (directory, mut unused_ids) = (session.client.get_directory(), BTreeMap::new());
-        let is_array = actions.len() > 1
-            || self.is_onboarding && matches!(actions[0].2, Action::Deposit { .. });
         let proposals = actions.into_iter().map(|(shard, account, action)| {
             let action = set_proposal_time(action, time, local_time, expires_at)?;
             let ids = unused_ids.entry((shard, account)).or_insert(first_id.0..=u64::MAX);
@@ -192,6 +190,9 @@ impl ProposalArguments {
                 shard,
                 account,
                 names: ListingNames::from_action(&genesis_directory, &directory, shard, &action),
+                is_range_start: self.is_onboarding
+                    && number == first_id
+                    && matches!(action, Action::Deposit { .. }),
                 event: Event { number, action },
                 expires_at,
                 approvals: Vec::new(),
@@ -199,7 +200,7 @@ impl ProposalArguments {
                 is_authority_unknown: authority.is_none() && time.is_none(),
             })
         });
-        Ok(ProposalFile { proposals: proposals.collect::<Result<_>>()?, is_array })
+        Ok(ProposalFile { proposals: proposals.collect::<Result<_>>()? })
     }
 
     fn submit_locally(&self, session: &Session, mut file: ProposalFile) -> Result<Report> {

@@ -26,10 +26,8 @@ use std::sync::Arc;
 const MAX_PROPOSAL_BYTES: u64 = 3 << 30;
 
 pub struct ProposalFile {
-    /// Not empty.
+    /// Not empty. The file is an object for one proposal, and an array for several.
     pub proposals: Vec<Proposal>,
-    /// Set for several proposals and for an onboarding's only deposit. Otherwise the file is an object.
-    pub is_array: bool,
 }
 
 impl ProposalFile {
@@ -43,7 +41,7 @@ impl ProposalFile {
         } else {
             serde_json::from_slice(&bytes).map(|proposal| vec![proposal])
         };
-        let mut file = Self { proposals: proposals.with_context(describe_error)?, is_array };
+        let mut file = Self { proposals: proposals.with_context(describe_error)? };
         file.validate(genesis).with_context(describe_error)?;
         Ok(file)
     }
@@ -76,7 +74,7 @@ impl ProposalFile {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         match &self.proposals[..] {
-            [proposal] if !self.is_array => PendingFile::create(path)?.write_json(proposal),
+            [proposal] => PendingFile::create(path)?.write_json(proposal),
             proposals => PendingFile::create(path)?.write_json(&proposals),
         }
     }
@@ -232,17 +230,25 @@ impl ProposalFile {
             check_pair_name(session, first.shard, &market.name)?;
         }
         let owners = OwnerCheck::fetch(session, key.public_key(), &submissions);
+        let has_range_starts = self.proposals.iter().any(|proposal| proposal.is_range_start);
         let is_directory = |path: &Path| path.is_dir() || path.to_string_lossy().ends_with('/');
         match &submissions[..] {
             [submission] if !receipt_path.is_some_and(is_directory) => {
                 session.fetch_listings(&Vec::from_iter(named_shards))?;
                 owners.check_submission(submission).wait()?;
-                if self.is_array {
+                if has_range_starts {
                     check_range_start(submission).wait()?;
                 }
                 Ok(submission.execute(session, receipt_path)?.0)
             }
-            _ => execute_submissions(session, &submissions, &owners, &named_shards, receipt_path),
+            _ => execute_submissions(
+                session,
+                &submissions,
+                &owners,
+                has_range_starts,
+                &named_shards,
+                receipt_path,
+            ),
         }
     }
 }

@@ -87,7 +87,8 @@ class Session:
     async def find_shard(self, pair: str) -> int:
         """A name never changes its shard, so a resolved name needs no read."""
         market = self.catalog.get_known_market(pair)
-        if market and pair in self.catalog.resolved_names and pair not in self.catalog.ambiguous_names:
+        is_resolved = pair in self.catalog.resolved_names
+        if market and is_resolved and pair not in self.catalog.ambiguous_names:
             return market.shard
         return await self.run_with_market(pair, lambda market: market.shard)
 

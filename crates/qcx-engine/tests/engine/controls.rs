@@ -272,6 +272,15 @@ fn activation_of_rules_version_4_protects_earlier_registrations_without_a_time()
 }
 
 #[test]
+fn owner_key_from_a_fast_clock_does_not_take_a_later_registration_without_a_time() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    let proposed_at = shard.time + Duration::from_secs(60);
+    shard.register_account(A, &[]);
+    shard.advance_time(Duration::from_secs(120));
+    shard.assert_rejected(A, Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at }, Superseded);
+}
+
+#[test]
 #[should_panic(expected = "the replacement applies in only one shard")]
 fn known_issue_owner_key_from_the_second_release_applies_only_where_the_account_is_new() {
     let mut shards = [0, 1].map(|shard| TestShard::new(&GENESIS, shard));

@@ -162,3 +162,12 @@ fn known_issue_trade_key_can_use_a_number_that_another_client_will_allocate() {
     let causes = list_skip_causes(&mut shard, get_owner_key(A), &CANCEL_ALL, &numbers);
     assert_eq!(causes, [], "another key has used the number");
 }
+
+#[test]
+fn repetition_under_another_key_is_a_duplicate() {
+    let (mut shard, numbers) = (create_shard(3), [START_MICROS + 1_000]);
+    assert_eq!(list_skip_causes(&mut shard, API_KEY, &CANCEL_ALL, &numbers), []);
+    shard.assert_applied(A, Action::RevokeKey { key: API_KEY });
+    let causes = list_skip_causes(&mut shard, get_owner_key(A), &CANCEL_ALL, &numbers);
+    assert_eq!(causes, [SkipCause::Duplicate]);
+}

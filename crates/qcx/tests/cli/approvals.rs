@@ -116,12 +116,12 @@ fn onboarding_does_not_continue_the_ids_of_another() {
     let single_row = approve_proposal(&workspace, second_command, "file.json", &CUSTODIANS);
     write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,,"));
     workspace.run_command("onboard accounts.csv --id 1");
-    workspace.assert_error(&single_row, 7, "the onboarding that used ID 1");
+    workspace.assert_error(&single_row, 4, "the onboarding that used ID 1");
 
     // The onboarding of account 2 looks interrupted, and can still complete afterwards.
     write_table(&workspace, "1,,0,USD,5\n2,,0,USD,5");
-    let errors = ["id_conflict", "error"].map(|kind| json!({"error": {"kind": kind}}));
-    assert_includes(&workspace.run_expecting(second_command, 7), json!({"results": errors}));
+    let errors = ["unknown_outcome", "error"].map(|kind| json!({"error": {"kind": kind}}));
+    assert_includes(&workspace.run_expecting(second_command, 4), json!({"results": errors}));
     write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,USD,5"));
     let counts = json!({"applied_count": 4, "resubmission_count": 3});
     workspace.assert_result("onboard accounts.csv --id 1", counts);
@@ -150,6 +150,47 @@ fn known_issue_deposit_under_an_id_of_an_onboarding_counts_as_its_repeat() {
     workspace.run_command("onboard accounts.csv --id 1");
     let result = workspace.run_command("deposit 5 USD -a 1 --shard 0 --id 2");
     assert_eq!(result["is_resubmission"], false, "the second deposit was taken for a repeat");
+}
+
+#[test]
+fn funding_file_of_an_earlier_release_returns_its_original_outcomes() {
+    let workspace = Workspace::start_cluster();
+    write_table(&workspace, &format!("7,{},0,,", workspace.generate_key("owner.key")));
+    workspace.run_command("onboard accounts.csv --id 1");
+    write_table(&workspace, "7,,0,USD,5\n7,,0,BTC,1");
+    let command = "onboard accounts.csv --id 2";
+    let submission = approve_proposal(&workspace, command, "file.json", &CUSTODIANS);
+    edit_proposal(&workspace, "file.json", |file| {
+        file[0].as_object_mut().unwrap().remove("is_range_start");
+    });
+    for count in [0, 2] {
+        workspace
+            .assert_result(&submission, json!({"applied_count": 2, "resubmission_count": count}));
+    }
+    let result = json!({"error": {"kind": "unknown_outcome"}});
+    assert_includes(&workspace.run_expecting(command, 4), json!({"results": [result, result]}));
+}
+
+#[test]
+fn deposit_for_an_owner_key_returns_its_outcome_after_that_key_is_replaced() {
+    let workspace = Workspace::start_cluster();
+    let [first_key, second_key] = ["1.key", "2.key"].map(|name| workspace.generate_key(name));
+    workspace.run_command(&format!("register {first_key} -a 1 --shard 0"));
+    let deposit = format!("deposit 5 USD -a 1 --shard 0 --id 5 --owner-key {first_key}");
+    workspace.run_command(&deposit);
+    workspace.run_command(&format!("account set-owner-key {second_key} -a 1"));
+    workspace.assert_result(&deposit, json!({"is_resubmission": true}));
+}
+
+#[test]
+#[should_panic(expected = "the deposit for another owner was taken for a repeat")]
+fn known_issue_deposit_for_another_owner_key_counts_as_a_repeat() {
+    let workspace = Workspace::start_cluster();
+    let deposit = "deposit 5 USD -a 1 --shard 0 --id 5";
+    workspace.run_command(deposit);
+    let command = format!("{deposit} --owner-key {}", workspace.generate_key("other.key"));
+    let status = workspace.create_command(&command).output().unwrap().status;
+    assert!(!status.success(), "the deposit for another owner was taken for a repeat");
 }
 
 #[test]

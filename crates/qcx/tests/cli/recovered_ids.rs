@@ -87,6 +87,7 @@ fn lagging_feed_delivers_no_lost_update_under_the_new_recovery_epoch() {
     let mut workspace = Workspace::start_funded_cluster();
     // After a committee change, every feed's queue starts with a check of its cursor.
     lose_events(&mut workspace, |_| ());
+    std::fs::remove_file(workspace.get_path("plan.json")).unwrap();
     let cluster = workspace.cluster.as_ref().unwrap();
     let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default()).unwrap();
     let [mut lagging_feed, mut running_feed] = lose_events(&mut workspace, |workspace| {
@@ -109,7 +110,10 @@ fn known_issue_feed_does_not_detect_a_recovery_by_the_second_release() {
     let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.2.0/recovered");
     let (workspace, mut cluster) = crate::compatibility::unpack_fixture(fixture.as_ref());
     cluster.start().unwrap();
-    workspace.assert_result("watch changes BTC-USD -n 1 --from 2", json!({"price": "301"}));
+    workspace.assert_result(
+        "watch changes BTC-USD -n 1 --from 2",
+        json!({"changes": [{"price": "301"}]}),
+    );
     let output = workspace.create_command("watch changes BTC-USD -n 1 --from 4").output().unwrap();
     assert!(!output.status.success(), "the feed skipped updates 2 and 3");
 }
