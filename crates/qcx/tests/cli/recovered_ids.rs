@@ -117,3 +117,13 @@ fn known_issue_feed_does_not_detect_a_recovery_by_the_second_release() {
     let output = workspace.create_command("watch changes BTC-USD -n 1 --from 4").output().unwrap();
     assert!(!output.status.success(), "the feed skipped updates 2 and 3");
 }
+
+#[test]
+fn feed_resumes_by_index_after_a_key_rotation() {
+    let mut workspace = Workspace::start_funded_cluster();
+    crate::committee::rotate_keys(&mut workspace, "successor", 0);
+    for _ in 0..3 {
+        workspace.run_command("order sell 0.1 BTC-USD -p 100 -a 1");
+    }
+    workspace.assert_result("watch changes BTC-USD -n 1 --from 3", json!({"feed_index": 3}));
+}
