@@ -10,8 +10,13 @@ peer has answered with nothing too, and never twice in a row, so one faulty peer
 
 **Rejected.** Probing by bisection needs no message, but misses the batches between two gaps.
 
-**Cost.** One small message with some empty responses.
+Batches of a committee that is two seats old are authenticated by the headers above them, and no headers cross a gap. At first, the replica fetched nothing from
+the first such batch up to the gap, and a model-run test lost even the current committee's batches there. Now a peer that lacks the headers is asked for the batches, and the replica
+stores those whose header a second peer has sent too. One of two current members is honest, as for a checkpoint.
 
-**Limit.** Batches of a committee that is two seats old are authenticated only by the headers above them. Below a gap, a replica cannot tell them from forgeries by retired keys, so it does not store them.
+**Cost.** One small message with some empty responses. Old batches below a gap are fetched twice.
 
-**Test.** `qcx-replica`, `storage`: `backfill_fetches_the_batches_above_a_gap_that_every_peer_has`, `backfill_fetches_the_batches_of_a_retired_committee_above_a_gap`.
+**Limit.** If only one peer has such batches, nothing distinguishes them from its forgery with retired keys, so the backfill stops at them and resumes above the gap.
+
+**Test.** `qcx-replica`, `storage`: `backfill_fetches_the_batches_above_a_gap_that_every_peer_has`, `backfill_fetches_the_batches_of_a_retired_committee_on_both_sides_of_a_gap`,
+`one_peer_cannot_forge_the_batches_below_a_gap`, `known_issue_retired_batches_of_one_peer_below_a_gap_are_not_backfilled`.

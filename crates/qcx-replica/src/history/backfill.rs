@@ -11,8 +11,8 @@ use crate::execution::CertifiedBatch;
 use crate::transfer::RateLimiter;
 use bytes::Bytes;
 use qcx_protocol::codec::DecodeError;
-use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
-use std::collections::VecDeque;
+use qcx_protocol::{Digest, Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
@@ -50,6 +50,10 @@ pub struct Backfill {
     suspension: Option<(OperatorId, Timestamp)>,
     /// The height and decompressed size of the latest large batch of each peer.
     declared_sizes: [(Height, usize); OPERATOR_COUNT],
+    /// By peer: whether a gap in its history has stopped `header_chain`. It is then asked for batches.
+    has_header_gap: [bool; OPERATOR_COUNT],
+    /// By peer: the header digests of its latest batches below such a gap, which await a second peer.
+    unconfirmed_digests: [BTreeMap<Height, Digest>; OPERATOR_COUNT],
     pending: Option<PendingRequest>,
     /// The requests that have timed out, newest first. A batch is one message of any size, so their
     /// responses are still accepted.
@@ -75,6 +79,8 @@ impl Backfill {
             has_timed_out: Default::default(),
             suspension: None,
             declared_sizes: Default::default(),
+            has_header_gap: Default::default(),
+            unconfirmed_digests: Default::default(),
             pending: None,
             gap_end: None,
             selected_peer: None,
@@ -129,6 +135,9 @@ impl Backfill {
             && let Some(last_height) = self.header_chain.find_nearest_height()
             && last_height > target_height
         {
+            if self.has_header_gap(peer) {
+                return Some(self.request_batches(peer, target_height..gap.end, now));
+            }
             let first_height = target_height + 1;
             self.pending =
                 Some(PendingRequest { peer, heights: first_height..first_height, sent_at: now });
@@ -169,6 +178,21 @@ impl Backfill {
             self.record_gap_end(peer, height + 1);
         }
         self.record_empty_response(peer, now);
+        self.has_header_gap[peer.index()] = true;
+    }
+
+    pub fn has_header_gap(&self, peer: OperatorId) -> bool {
+        self.has_header_gap[peer.index()]
+    }
+
+    /// Returns whether another peer has sent the same header. One of two current members is honest.
+    pub fn confirm_digest(&mut self, peer: OperatorId, height: Height, digest: Digest) -> bool {
+        let digests = &mut self.unconfirmed_digests[peer.index()];
+        digests.retain(|&other, _| other < height && height - other < MAX_BATCHES_PER_REQUEST);
+        digests.insert(height, digest);
+        let matches =
+            self.unconfirmed_digests.iter().filter(|digests| digests.get(&height) == Some(&digest));
+        self.has_header_gap(peer) && matches.count() >= WEAK_QUORUM
     }
 
     /// Skips the suspended peer, unless the requests to the other peers fail too.
@@ -262,6 +286,8 @@ impl Backfill {
     pub fn record_failure(&mut self, peer: OperatorId, now: Timestamp) {
         self.charges[peer.index()] += RESPONSE_TIMEOUT;
         self.consecutive_failure_count += 1;
+        // No other peer confirms its batches, but it may have filled its gap since.
+        self.has_header_gap[peer.index()] &= self.consecutive_failure_count <= self.peers.len();
         let step_count = self.consecutive_failure_count.min(MAX_BACKOFF_STEP_COUNT);
         self.backoff_until = now + BACKOFF_STEP * step_count as u32;
     }

@@ -216,12 +216,17 @@ impl HistoryStage {
         now: Timestamp,
     ) -> io::Result<()> {
         let (initial_bytes, first_height) = (self.store.appended_bytes, heights.start);
+        let mut next_height = first_height;
         let mut is_useful = !records.is_empty() && !heights.is_empty();
         for (height, record) in heights.zip(records) {
             match self.verify_record(peer, height, record) {
-                Ok(Some(batch)) => self.store.append_batch(&batch)?,
-                Ok(None) => {
-                    is_useful = height > first_height;
+                Ok(Some(batch)) if height == next_height => self.store.append_batch(&batch)?,
+                Ok(_) => {
+                    is_useful = next_height > first_height;
+                    // A second peer's response can then confirm all of this one.
+                    if self.backfill.has_header_gap(peer) {
+                        continue;
+                    }
                     break;
                 }
                 Err(error) => {
@@ -231,6 +236,7 @@ impl HistoryStage {
                     break;
                 }
             }
+            next_height += 1;
             self.status.backfilled_batch_count += 1;
             self.schedule_sync(height, now);
         }
@@ -261,8 +267,12 @@ impl HistoryStage {
                 return Err(BatchError::Mismatch("header digest"));
             }
             None if header.epoch < committees.find_oldest_trusted_epoch(committees.epoch()) => {
-                self.start_header_chain(height);
-                return Ok(None);
+                if !self.backfill.has_header_gap(peer) {
+                    self.start_header_chain(height);
+                }
+                let is_confirmed =
+                    self.backfill.confirm_digest(peer, height, header.compute_digest());
+                return Ok(is_confirmed.then_some(batch));
             }
             _ => self.backfill.header_chain.remove_digest(height),
         }

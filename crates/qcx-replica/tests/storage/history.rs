@@ -714,18 +714,27 @@ fn known_issue_local_damage_counts_as_stored_until_the_next_scrub() {
 }
 
 /// Returns the heights that an empty disk lacks at the end of its backfill, if all peers lack `gaps`.
-fn list_gaps_after_backfill(context: ReplicaContext, gaps: &[Range<Height>]) -> Vec<Range<Height>> {
-    let mut batches = BATCHES.clone();
-    batches.retain(|batch| !gaps.iter().any(|gap| gap.contains(&batch.certificate.header.height)));
-    let (disk, mut server) = (MemoryDisk::new(), open_history(&MemoryDisk::new()));
-    append_batches(&mut server, &batches);
+fn list_gaps_after_backfill(
+    context: ReplicaContext,
+    gaps: &[Range<Height>],
+    change_batches: impl Fn(usize, &mut Vec<CertifiedBatch>),
+) -> Vec<Range<Height>> {
+    let mut servers = OperatorId::ALL.map(|peer| {
+        let (mut batches, mut server) = (BATCHES.clone(), open_history(&MemoryDisk::new()));
+        batches
+            .retain(|batch| !gaps.iter().any(|gap| gap.contains(&batch.certificate.header.height)));
+        change_batches(peer.index(), &mut batches);
+        append_batches(&mut server, &batches);
+        server
+    });
+    let disk = MemoryDisk::new();
     let mut history = open_history_with_context(&disk, context);
     history.send_input(create_installation(HEIGHT));
     for _ in 0..30_000 {
         for effect in history.advance_time(20 * TICK) {
             match effect {
                 Effect::SendToPeer(_, peer, PeerMessage::History(request)) => {
-                    server.send_input(HistoryInput::Peer(peer, request));
+                    servers[peer.index()].send_input(HistoryInput::Peer(peer, request));
                 }
                 Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Backfilled { .. })) => {
                     return qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap();
@@ -733,7 +742,7 @@ fn list_gaps_after_backfill(context: ReplicaContext, gaps: &[Range<Height>]) -> 
                 _ => {}
             }
         }
-        for effect in server.advance_time(20 * TICK) {
+        for effect in servers.iter_mut().flat_map(|server| server.advance_time(20 * TICK)) {
             if let Effect::SendToPeer(_, peer, PeerMessage::History(reply)) = effect
                 && matches!(reply, HistoryMessage::Batches { .. } | HistoryMessage::Headers { .. })
             {
@@ -747,16 +756,43 @@ fn list_gaps_after_backfill(context: ReplicaContext, gaps: &[Range<Height>]) -> 
 #[test]
 fn backfill_fetches_the_batches_above_a_gap_that_every_peer_has() {
     for gaps in [[1..2, 100..110], [20..150, 170..298], [50..51, 52..53]] {
-        assert_eq!(list_gaps_after_backfill(CONTEXTS[0].clone(), &gaps), gaps);
+        assert_eq!(list_gaps_after_backfill(CONTEXTS[0].clone(), &gaps, |_, _| {}), gaps);
     }
 }
 
 /// No chain of headers leads to the batches below the gap.
 #[test]
-fn backfill_fetches_the_batches_of_a_retired_committee_above_a_gap() {
-    for gap in [1..2, 10..20, 200..290] {
+fn backfill_fetches_the_batches_of_a_retired_committee_on_both_sides_of_a_gap() {
+    let all_gaps = [1..2, 10..20, 200..290];
+    for gaps in all_gaps.windows(1).chain(all_gaps.windows(2)) {
         let context = create_context_after_two_seat_changes();
-        let expected = 1..gap.end;
-        assert_eq!(list_gaps_after_backfill(context, &[gap]), [expected]);
+        assert_eq!(list_gaps_after_backfill(context, gaps, |_, _| {}), gaps);
     }
+}
+
+#[test]
+fn one_peer_cannot_forge_the_batches_below_a_gap() {
+    let (context, gap, expected) = (create_context_after_two_seat_changes(), 10..20, 1..20);
+    let gaps = list_gaps_after_backfill(context, &[gap], |peer, batches| match peer {
+        1 => {
+            for CertifiedBatch { certificate, .. } in &mut batches[..9] {
+                certificate.header.state_root = Digest::ZERO;
+                certificate.signatures = sign_by_quorum(&certificate.header);
+            }
+        }
+        2 => drop(batches.drain(..9)),
+        _ => {}
+    });
+    assert_eq!(gaps, [expected]);
+}
+
+#[test]
+#[should_panic(expected = "the only copy of a retired committee's batches was not fetched")]
+fn known_issue_retired_batches_of_one_peer_below_a_gap_are_not_backfilled() {
+    let (context, gaps) =
+        (create_context_after_two_seat_changes(), std::slice::from_ref(&(10..20)));
+    let actual = list_gaps_after_backfill(context, gaps, |peer, batches| {
+        batches.drain(..if peer == 1 { 0 } else { 9 });
+    });
+    assert_eq!(actual, gaps, "the only copy of a retired committee's batches was not fetched");
 }
