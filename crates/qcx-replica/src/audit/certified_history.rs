@@ -13,7 +13,7 @@ use qcx_storage::{Disk, HistoryStore, is_data_loss};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, mpsc};
 
 /// The records that are verified in parallel.
@@ -91,18 +91,34 @@ impl<'a> CertifiedHistory<'a> {
         (height > 0).then(|| Ok(self.read_batch(height)?.certificate.header)).transpose()
     }
 
-    /// Returns the last stored height whose time is before `time`, or 0. It needs no older batch.
+    /// Returns the last stored height whose time is before `time`, or 0. It needs only that batch
+    /// and the next one.
     pub fn find_height_before(&mut self, time: Timestamp) -> Result<Height, AuditError> {
-        let (mut earlier, mut later) = (0, self.last_height() + 1);
+        let last_height = self.last_height();
+        let (mut earlier, mut later) = (0, last_height + 1);
         while earlier + 1 < later {
             let middle = earlier.midpoint(later);
-            match self.read_batch(middle) {
-                Ok(batch) if batch.certificate.header.time >= time => later = middle,
-                Ok(_) | Err(AuditError::MissingBatch(_)) => earlier = middle,
-                Err(error) => return Err(error),
+            match self.find_first_header(middle..later)? {
+                Some(header) if header.time < time => earlier = header.height,
+                _ => later = middle,
             }
         }
-        self.read_header(earlier).map(|_| earlier)
+        if later <= last_height {
+            self.read_batch(later)?;
+        }
+        Ok(earlier)
+    }
+
+    fn find_first_header(&mut self, heights: Range<Height>) -> Result<Option<Header>, AuditError> {
+        for stored in self.store.stored_heights().overlapping(&heights) {
+            for height in stored.start.max(heights.start)..stored.end.min(heights.end) {
+                match self.read_header(height) {
+                    Err(AuditError::MissingBatch(_)) => {}
+                    result => return result,
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Calls `convert_batch` on all cores, and `consume_result` with its results in height order.

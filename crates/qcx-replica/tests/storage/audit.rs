@@ -167,6 +167,18 @@ fn a_time_is_found_unless_the_batch_before_it_is_missing() {
     }
 }
 
+#[test]
+fn a_time_is_found_before_a_gap() {
+    let mut chain = Chain::new(30);
+    chain.batches.drain(9..19);
+    let mut history =
+        CertifiedHistory::open(&CONTEXTS[0].genesis, GROUP, chain.write_history()).unwrap();
+    for time_ms in 1..=35 {
+        let expected = (!(10..=20).contains(&time_ms)).then(|| 30.min(time_ms - 1));
+        assert_eq!(history.find_height_before(Timestamp(time_ms * 1_000_000)).ok(), expected);
+    }
+}
+
 /// Leaves are grouped by account, so the withdrawal's leaf precedes the deposit's.
 #[test]
 fn a_deposit_may_be_traded_and_withdrawn_in_its_own_batch() {
