@@ -37,3 +37,4 @@ pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};
 pub use state_root::StateHasher;
 pub use venue::Venue;
+pub use waiting::WAIT_TIMEOUT;

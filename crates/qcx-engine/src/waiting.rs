@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for the event that its `after` names.
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// About 30,000 single-event requests.
 const MAX_ACCOUNT_BYTES: usize = 4 << 20;
 const MAX_SHARD_BYTES: usize = 16 << 20;

@@ -7,7 +7,7 @@
 mod dependencies;
 mod transfer_set;
 
-pub use dependencies::{SurvivingChain, UnbackedCredit};
+pub use dependencies::{MAX_OUTCOME_DELAY, SurvivingChain, UnbackedCredit};
 pub use transfer_set::{TransferRange, TransferSet};
 
 use crate::ReplicaError;
@@ -97,12 +97,13 @@ pub struct StoredChain {
     pub transfers: CheckpointTransfers,
 }
 
-/// The transfers up to the newest intact checkpoint.
+/// The credits up to the newest intact checkpoint, and the debits up to the last stored batch.
 #[derive(Default)]
 pub struct CheckpointTransfers {
-    pub height: Height,
-    /// It omits the newest refunds of a shard that has very many.
-    pub debits: Vec<TransferRange>,
+    /// Of the checkpoint.
+    height: Height,
+    /// It omits some refunds of a shard that has very many.
+    pub debits: TransferSet,
     credits: TransferSet,
 }
 
@@ -113,7 +114,11 @@ impl CheckpointTransfers {
             let (shard, limit) =
                 (snapshot.shard(), MAX_DEBIT_RANGE_COUNT / genesis.shard_groups.len());
             for (destination, indexes) in snapshot.iter_sent_indexes().take(limit) {
-                transfers.debits.push(TransferRange { source: shard, destination, indexes });
+                transfers.debits.insert_range(TransferRange {
+                    source: shard,
+                    destination,
+                    indexes,
+                });
             }
             for (source, indexes) in snapshot.iter_credited_indexes() {
                 transfers.credits.insert_range(TransferRange {
@@ -159,7 +164,7 @@ impl StoredChain {
 
     /// Advances the tip from its checkpoint to the last consecutive batch.
     fn replay_history(&mut self) -> io::Result<()> {
-        let Self { tip, store, sequencer, .. } = self;
+        let Self { tip, store, sequencer, transfers, .. } = self;
         while let Some(record) = store.read_record(tip.height + 1)? {
             let batch = decode_batch(&record)?;
             tip.height += 1;
@@ -167,6 +172,7 @@ impl StoredChain {
             let moves =
                 list_applied_actions(&batch).filter(|(_, action)| *action == Action::MoveShard);
             tip.moved_shards.extend(moves.map(|(shard, _)| shard));
+            list_debits(&batch).for_each(|range| transfers.debits.insert_range(range));
         }
         if tip.height > 0 {
             let batch = read_batch(store, tip.height)?;
@@ -396,15 +402,32 @@ pub fn clear_saved_voting_state(disk: &Arc<dyn Disk>) -> Result<(), ReplicaError
 
 /// Returns the actions whose outcome in `batch` is `Outcome::Applied`, with their shards.
 fn list_applied_actions(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId, Action)> {
+    list_outcomes(batch).filter_map(|(shard, action, outcome)| {
+        (outcome == Outcome::Applied).then(|| (shard, action.get_untagged().clone()))
+    })
+}
+
+/// A transfer's index implies all lower ones. Refunds have no such order.
+fn list_debits(batch: &CertifiedBatch) -> impl Iterator<Item = TransferRange> {
+    list_outcomes(batch).filter_map(|(source, action, outcome)| {
+        let Outcome::TransferredOut { transfer_index, .. } = outcome else { return None };
+        let (destination, first_index) = match *action.get_untagged() {
+            Action::TransferOut { destination, .. } => (destination, 1),
+            Action::TransferBack { source, .. } => (source, transfer_index),
+            _ => return None,
+        };
+        Some(TransferRange { source, destination, indexes: first_index..=transfer_index })
+    })
+}
+
+fn list_outcomes(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId, Action, Outcome)> {
     let updates = batch.leaves.iter().filter_map(|leaf| match codec::decode(leaf) {
         Ok(Leaf::Account(update)) => Some(update),
         _ => None,
     });
     updates.flat_map(|update| {
         update.records.into_iter().filter_map(move |record| match record {
-            Record::Executed { event, outcome: Outcome::Applied, .. } => {
-                Some((update.shard, event.action.get_untagged().clone()))
-            }
+            Record::Executed { event, outcome, .. } => Some((update.shard, event.action, outcome)),
             _ => None,
         })
     })

@@ -10,6 +10,10 @@ use qcx_sequencer::RequestKey;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// A request can wait for the event that its `after` names, and then execute in a lagging shard.
+pub const MAX_OUTCOME_DELAY: Duration = MAX_LAG.saturating_add(qcx_engine::WAIT_TIMEOUT);
 
 /// A credited transfer whose debit the tip of its source group does not include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,10 +63,10 @@ impl StoredChain {
         for record in &self.records {
             chain.add_requests(stored_height + 1, &record.requests);
         }
-        // The outcome in a lagging shard may be in no stored batch.
+        // The outcome of a recent request may be in no stored batch.
         for height in (1..=stored_height).rev() {
             let batch = read_batch(&self.store, height)?;
-            if batch.certificate.header.time + MAX_LAG <= self.tip.get_time() {
+            if batch.certificate.header.time + MAX_OUTCOME_DELAY <= self.tip.get_time() {
                 break;
             }
             chain.add_requests(height, &batch.block.requests);

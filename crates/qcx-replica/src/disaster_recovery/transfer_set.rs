@@ -22,6 +22,12 @@ impl TransferSet {
         self.0.is_empty()
     }
 
+    pub fn iter_ranges(&self) -> impl Iterator<Item = TransferRange> {
+        self.0.iter().flat_map(|(&(source, destination), set)| {
+            set.iter().cloned().map(move |indexes| TransferRange { source, destination, indexes })
+        })
+    }
+
     pub fn insert_range(&mut self, TransferRange { source, destination, indexes }: TransferRange) {
         if !indexes.is_empty() {
             self.0.entry((source, destination)).or_default().insert(indexes);

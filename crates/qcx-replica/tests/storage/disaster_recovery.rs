@@ -84,6 +84,23 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
     }
 }
 
+/// It may have waited for its `after` and then in a lagging shard.
+#[test]
+fn credit_without_an_outcome_after_almost_three_seconds_needs_its_debit() {
+    let (mut chain, source) = (Chain::new(1), GroupId(1));
+    let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
+    let action = create_credit(header);
+    chain.append_block(vec![chain.sign_request(2, vec![Event { number: OrderNumber(9), action }])]);
+    chain.append_block(Vec::new());
+    chain.batches[1].leaves.clear();
+    chain.batches[2].certificate.header.time = header.time + std::time::Duration::from_millis(2990);
+    let stored = StoredChain::read(&CONTEXTS[0].genesis, GROUP, &chain.write_history()).unwrap();
+    let surviving = stored.extend_to_tip(&stored.tip, &[]).unwrap().unwrap();
+    let tips = [(GROUP, &stored.tip), (source, &stored.tip)].into();
+    let credit = surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
+    assert_eq!(credit.unwrap().map(|credit| credit.height), Some(2));
+}
+
 #[test]
 fn damaged_checkpoint_is_skipped() {
     let disk = Chain::new(1).write_history();

@@ -6,7 +6,7 @@ use crate::harness::*;
 use crate::shard_move::start_dedicated_nodes;
 use qcx_cluster::{Cluster, Node};
 use qcx_protocol::codec;
-use qcx_replica::execution::MAX_LAG;
+use qcx_replica::disaster_recovery::MAX_OUTCOME_DELAY;
 use qcx_replica::ordering::CertifiedBlock;
 use serde_json::{Value, json};
 use std::fs;
@@ -412,7 +412,7 @@ fn approval_reads_no_old_history_for_a_prepared_dedicated_group() {
     crate::backup::archive_first_segments(&workspace, &mut cluster);
     workspace.run_command("deposit 1 BTC -a 1");
     start_dedicated_nodes(&workspace, &mut cluster);
-    std::thread::sleep(MAX_LAG);
+    std::thread::sleep(MAX_OUTCOME_DELAY);
     workspace.run_command("deposit 1 BTC -a 1");
     cluster.stop().unwrap();
     let prefix = format!("archive/{}/operator-0/group-0", cluster.genesis.compute_cluster_id());
@@ -496,11 +496,11 @@ fn search_for_credits_ends_only_where_two_signed_reports_cover_the_checkpoint() 
     let [_, first_lost_height, _] = ["older", "middle", "newer"].map(|location| {
         cluster.start().unwrap();
         let height = workspace.run_command(TRANSFER)["credit"]["height"].as_u64().unwrap();
-        // A restart seals the credit's segment. An approval reads the batches of the last `MAX_LAG`.
+        // A restart seals the credit's segment. An approval reads the batches of the last `MAX_OUTCOME_DELAY`.
         cluster.stop().unwrap();
         cluster.start().unwrap();
         wait_for_checkpoints(&workspace, &cluster);
-        std::thread::sleep(MAX_LAG);
+        std::thread::sleep(MAX_OUTCOME_DELAY);
         wait_for_checkpoints(&workspace, &cluster);
         back_up_stopped_nodes(&workspace, &mut cluster, location);
         height
@@ -574,4 +574,32 @@ fn lost_move_leaves_no_final_state_although_earlier_blocks_survive() {
     run_on_nodes(&workspace, &cluster.nodes[7..], "restore newer");
     let path = cluster.nodes[7].data_directory().join("group-10000/00000000000000.state");
     assert!(!path.exists(), "the abandoned final state is restored");
+}
+
+#[test]
+fn approval_reads_no_old_credit_whose_source_group_has_no_checkpoint() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.group_count, spec.checkpoint_interval) = (2, 200);
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 100 USD --shard 0 -a 1");
+    workspace.run_command(TRANSFER);
+    // A restart seals the credit's segment.
+    cluster.stop().unwrap();
+    cluster.start().unwrap();
+    wait_for_checkpoints(&workspace, &cluster);
+    std::thread::sleep(MAX_OUTCOME_DELAY);
+    wait_for_checkpoints(&workspace, &cluster);
+    cluster.stop().unwrap();
+    for node in &cluster.nodes {
+        for (group, extension) in [("group-0", "checkpoint"), ("group-1", "history")] {
+            for entry in node.data_directory().join(group).read_dir().unwrap() {
+                let path = entry.unwrap().path();
+                if path.extension() == Some(extension.as_ref()) {
+                    fs::remove_file(path).unwrap();
+                }
+            }
+        }
+    }
+    recover_venue(&workspace, &cluster.nodes);
 }

@@ -1,4 +1,4 @@
-//! The debits in a participant's checkpoint of one group. They spare the other groups a search of
+//! The debits in a participant's stored chain of one group. They spare the other groups a search of
 //! their whole history for credits.
 
 use super::plan::{Plan, create_key_claim};
@@ -39,19 +39,21 @@ impl DebitReport {
         group: GroupId,
         chain: &StoredChain,
     ) -> Self {
-        let (height, ranges) = (chain.transfers.height, codec::encode(&chain.transfers.debits));
+        let height = chain.tip.get_stored_height();
+        let ranges = codec::encode(&Vec::from_iter(chain.transfers.debits.iter_ranges()));
         let statement = create_statement(committee, seat, group, height, &ranges);
         Self { height, ranges, signature: key.sign(&committee.cluster_id, &statement) }
     }
 }
 
 /// Returns one set for each participant. It omits a forged report, and one from a plan with a higher tip.
+/// The plan's tips must be verified.
 pub fn list_reported_debits(plan: &Plan, committee: &Committee) -> Vec<TransferSet> {
     Vec::from_iter(plan.participants.iter().map(|(&seat, participant)| {
         let mut debits = TransferSet::default();
         for (&group, DebitReport { height, ranges, signature }) in &participant.debits {
             let statement = create_statement(committee, seat, group, *height, ranges);
-            if plan.find_surviving_tip(group).is_some_and(|tip| tip.get_stored_height() >= *height)
+            if plan.list_tips(group).any(|tip| tip.get_stored_height() >= *height)
                 && committee.verify_signature(seat, &statement, signature).is_ok()
             {
                 let ranges = codec::decode::<Vec<TransferRange>>(ranges).unwrap_or_default();
