@@ -25,10 +25,15 @@ A directory's epoch is that of its `.committee` file, and an archive that the di
 An unreachable archive is neither checked nor imported. A backup without a manifest now also takes its epoch from its `.committee` file;
 otherwise an entry for a recovery by 0.2.0 would truncate the later backups of that release.
 
+Later model-run tests found three commands without the check: an audit, an export, and a recovery, which imported the archive. They make it now.
+An audit and an export also refuse a history whose last batch a recorded recovery has abandoned. `--data-directory` still reads it, for the settlement of lost receipts.
+
 **Cost.** One manual entry if an earlier release rotated three seats in order and an older backup or archive is then used. Earlier builds cannot read a file with `[[rotations]]`.
 
-**Not covered.** Two chains that 0.2.0 has already mixed on one disk stay there, and the audit reports them. The check needs a current `committee.toml`.
+**Not covered.** Two chains that 0.2.0 has already mixed on one disk stay there, and the audit reports them
+(`known_issue_abandoned_batches_of_an_earlier_release_are_not_replaced`). The first attempt above failed on them. The check needs a current `committee.toml`.
 
 **Test.** `qcx`, `cli`: `node_without_the_recovery_record_refuses_an_abandoned_directory_backup_or_archive`, `restore_needs_the_record_of_a_later_recovery`,
+`audit_and_export_refuse_the_directory_of_an_abandoned_chain`,
 `backup_restores_after_rotations_that_resemble_a_recovery`, `record_does_not_truncate_a_later_backup_without_a_manifest`. `qcx-replica`, `storage`:
 `recovered_history` covers both regressions.

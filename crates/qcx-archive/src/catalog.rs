@@ -215,7 +215,8 @@ impl Catalog {
 
     /// Removes the files that `archive` lacks, as after a move to another machine, and adds those that
     /// have returned. The next start lists the archive again, in case the others return later.
-    pub fn verify_files(&self, archive: &ObjectDirectory) -> io::Result<()> {
+    /// Returns whether the archive has lost all its files.
+    pub fn verify_files(&self, archive: &ObjectDirectory) -> io::Result<bool> {
         let actual = archive.list_files()?;
         let is_lost = |(name, size): &(String, u64)| actual.get(name) != Some(size);
         let local_names = self.local.list_files()?;
@@ -249,8 +250,9 @@ impl Catalog {
         wrong_listings
             .iter()
             .try_for_each(|listing| self.local.remove_file(&listing.to_string()))?;
+        let has_become_empty = actual.is_empty() && !lost_files.is_empty();
         self.absent_files.lock().extend(lost_files);
-        self.restore_files(&actual)
+        self.restore_files(&actual).map(|()| has_become_empty)
     }
 
     /// Adds the absent files that the listing `actual` has with their former sizes.

@@ -11,7 +11,7 @@ mod object_directory;
 mod read_cache;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
-pub use backup::{Backup, CopySummary, Recoveries, create_backup};
+pub use backup::{Backup, CopySummary, Recoveries, create_backup, find_abandoned_height};
 pub use catalog::{
     is_archive_imported, list_archived_heights, move_abandoned_files, replace_markers,
 };

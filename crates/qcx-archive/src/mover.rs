@@ -3,9 +3,10 @@
 use crate::catalog::Catalog;
 use crate::read_cache::ReadCache;
 use crate::{ArchiveConfig, ObjectDirectory};
-use qcx_storage::Disk;
+use qcx_storage::disk::FileReader;
 use qcx_storage::names::FileName;
 use qcx_storage::verification::verify_file;
+use qcx_storage::{Disk, RecordReader, is_data_loss};
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
@@ -51,14 +52,20 @@ impl Mover {
     fn verify_archive(&mut self, due_at: &mut Instant) -> io::Result<()> {
         if self.cache.is_listing_due.swap(false, Ordering::Relaxed) {
             *due_at = Instant::now();
-            self.mount_deadline =
-                self.archive.is_local_directory().then(|| *due_at + VERIFICATION_INTERVAL);
+            self.set_mount_deadline();
         }
         if Instant::now() >= *due_at {
-            self.catalog.verify_files(&self.archive)?;
+            if self.catalog.verify_files(&self.archive)? {
+                self.set_mount_deadline();
+            }
             *due_at = Instant::now() + VERIFICATION_INTERVAL;
         }
         Ok(())
+    }
+
+    fn set_mount_deadline(&mut self) {
+        self.mount_deadline =
+            self.archive.is_local_directory().then(|| Instant::now() + VERIFICATION_INTERVAL);
     }
 
     fn move_files(&mut self) -> io::Result<()> {
@@ -76,6 +83,11 @@ impl Mover {
             if !verify_file(&file, Arc::clone(&reader))?.is_intact {
                 tracing::warn!(name, "a damaged file is not archived");
                 self.damaged_names.insert(name);
+                continue;
+            }
+            // Readers know the archived file's size, and a copy can have another padding.
+            if self.is_archived(&file, &reader)? {
+                self.local.remove_file(&name)?;
                 continue;
             }
             self.catalog.check_upload_target(&self.archive, &name).inspect_err(|error| {
@@ -96,6 +108,28 @@ impl Mover {
             self.local.remove_file(&name)?;
         }
         self.catalog.compact_markers()
+    }
+
+    /// Whether the archive has an intact file of this name with the records of `local_file`.
+    fn is_archived(&self, file: &FileName, local_file: &Arc<dyn FileReader>) -> io::Result<bool> {
+        let name = file.to_string();
+        let (FileName::SealedSegment { heights }, Some(size)) =
+            (file, self.catalog.get_size(&name))
+        else {
+            return Ok(false);
+        };
+        let compare_records = || {
+            let local = RecordReader::new(local_file.clone(), heights.clone())?;
+            let archived_file = Arc::new(self.archive.open_reader(&name, size));
+            let archived = RecordReader::new(archived_file, heights.clone())?;
+            heights.clone().try_fold(true, |is_equal, height| {
+                Ok(is_equal && local.read_record(height)? == archived.read_record(height)?)
+            })
+        };
+        match compare_records() {
+            Err(error) if is_data_loss(&error) => Ok(false),
+            result => result,
+        }
     }
 
     /// Returns the files beyond `retained_local_bytes` that no restart replays, oldest first.

@@ -4,7 +4,7 @@
 
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
-use qcx_archive::{ArchivedDisk, ObjectDirectory, Recoveries};
+use qcx_archive::{ArchivedDisk, ObjectDirectory, Recoveries, find_abandoned_height};
 use qcx_protocol::committee::CommitteeChange;
 use qcx_protocol::{CommitteeChain, Digest, Epoch, GroupId, Height, PublicKey, QUORUM};
 use qcx_replica::history::decode_batch;
@@ -265,6 +265,36 @@ fn rename_abandoned_file(disk: &dyn Disk, name: &str, epoch: u64) -> io::Result<
 
 fn open_archived_files(archive: &ObjectDirectory) -> io::Result<Arc<dyn Disk>> {
     Ok(Arc::new(ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?))
+}
+
+/// Whether `archive` has a batch at `height` that `recoveries` have not abandoned.
+pub(crate) fn has_current_batch(
+    archive: &ObjectDirectory,
+    height: Height,
+    recoveries: &Recoveries,
+) -> io::Result<bool> {
+    let store = HistoryStore::open_read_only(open_archived_files(archive)?)?;
+    let Some(record) = store.read_record(height)? else { return Ok(false) };
+    let epoch = decode_batch(&record)?.block.certificate.statement.epoch;
+    Ok(find_abandoned_height(recoveries, epoch.into()).is_none_or(|abandoned| height < abandoned))
+}
+
+/// Fails if one of `recoveries` has abandoned the last batch of `disk`.
+pub(crate) fn check_last_batch_is_current(
+    disk: &Arc<dyn Disk>,
+    recoveries: &Recoveries,
+) -> io::Result<()> {
+    let pending = list_pending_recoveries(&**disk, recoveries)?;
+    if !pending.is_empty()
+        && let Some(height) = find_abandoned_height(&pending, read_last_epoch(disk.clone())?)
+        && height <= HistoryStore::open_read_only(disk.clone())?.get_last_height()
+    {
+        return Err(io::Error::other(format!(
+            "a disaster recovery has abandoned this node's batches from height {height} on; to read \
+             them anyway, pass --data-directory and --genesis"
+        )));
+    }
+    Ok(())
 }
 
 /// An unreachable archive is not imported, and does not prevent a start.

@@ -2,11 +2,11 @@
 
 use crate::abandoned_history::{
     check_recoveries_are_recorded, check_segments_agree, check_stored_epochs,
-    discard_abandoned_files, load_recoveries, read_chain_epoch,
+    discard_abandoned_files, load_recoveries, prepare_archive_import, read_chain_epoch,
 };
 use crate::data_directory::{
-    OWNER_FILE, RESTORE_MARKER, check_group_directory, claim_directory, lock_data_directory,
-    open_archive, open_objects,
+    OWNER_FILE, RESTORE_MARKER, TRUNCATION_MARKER, check_group_directory, claim_directory,
+    lock_data_directory, open_archive, open_objects,
 };
 use crate::identity::NodeIdentity;
 use crate::maintenance::check_groups_are_hosted;
@@ -123,8 +123,14 @@ pub fn restore_backup(
         let restore_group = || {
             let archive = archive.as_ref();
             discard_abandoned_files(disk, archive, &recoveries)?;
-            archive
-                .map_or(Ok(()), |archive| qcx_archive::replace_markers(disk.clone(), archive))?;
+            if let Some(archive) = archive {
+                prepare_archive_import(&**disk, archive, &recoveries)?;
+                qcx_archive::replace_markers(disk.clone(), archive)?;
+            }
+            match end_height {
+                Some(_) => drop(disk.open_writer(TRUNCATION_MARKER)?),
+                None => disk.remove_file(TRUNCATION_MARKER)?,
+            }
             let summary =
                 backups[&group].restore_files(&**disk, archive, &recoveries, end_height)?;
             if backups[&group].is_foreign() {

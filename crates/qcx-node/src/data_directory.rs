@@ -27,6 +27,8 @@ pub(crate) const OWNER_FILE: &str = "owner.toml";
 const CLAIM_MARKER: &str = "groups.claimed";
 /// In a group's directory, from the start of a restore until it has succeeded.
 pub(crate) const RESTORE_MARKER: &str = "restore.incomplete";
+/// In a group's directory, from a restore with a height limit until the node's next start.
+pub(crate) const TRUNCATION_MARKER: &str = "restore.truncated";
 /// A backup of a stopped node holds the data directory's lock while it reads the logs.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -286,6 +288,7 @@ fn open_replica(
     check_stored_epochs(config, identity, group, &*disk, objects.as_ref())?;
     check_log_is_current(&disk, group, &recoveries)?;
     discard_abandoned_files(&disk, objects.as_ref(), &recoveries)?;
+    disk.remove_file(TRUNCATION_MARKER)?;
     let lost_peer = take_lost_peer(&directory, &*disk)?;
     if let Some((archive, objects)) = config.archive.as_ref().zip(objects) {
         prepare_archive_import(&*disk, &objects, &recoveries)?;

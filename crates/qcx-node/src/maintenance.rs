@@ -4,11 +4,13 @@ pub use crate::abandoned_history::save_rotations;
 pub use crate::backup::{create_backup, restore_backup};
 
 use crate::abandoned_history::{
-    discard_abandoned_files, list_pending_recoveries, load_recoveries, save_recovery,
+    check_last_batch_is_current, check_stored_epochs, discard_abandoned_files, has_current_batch,
+    list_pending_recoveries, load_recoveries, save_recovery,
 };
 use crate::data_directory::{
-    RECOVERY_FILE, RecoveryAuthorization, check_group_directory, check_restore_is_complete,
-    claim_directory, join_group_directory, lock_data_directory, open_archive,
+    RECOVERY_FILE, RecoveryAuthorization, TRUNCATION_MARKER, check_group_directory,
+    check_restore_is_complete, claim_directory, join_group_directory, lock_data_directory,
+    open_archive,
 };
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
@@ -38,15 +40,20 @@ pub fn open_directory_read_only(
 }
 
 /// Opens each hosted group's files, including the archived ones. The node may be running.
+/// Fails if they may end in an abandoned chain.
 pub fn open_groups_read_only(config: &NodeConfig) -> Result<GroupDisks, NodeError> {
     let identity = NodeIdentity::load(config)?;
     let open_group = |&group: &GroupId| {
         check_restore_is_complete(&config.get_group_directory(group))?;
         let mut disk: Arc<dyn Disk> =
             Arc::new(DirectoryDisk::open_unlocked(config.get_group_directory(group))?);
-        if let Some(objects) = open_archive(config, &identity, group)? {
+        let archive = open_archive(config, &identity, group)?;
+        check_stored_epochs(config, &identity, group, &*disk, archive.as_ref())?;
+        if let Some(objects) = archive {
             disk = Arc::new(ArchivedDisk::open_read_only(disk, objects)?);
         }
+        check_last_batch_is_current(&disk, &load_recoveries(config, identity.cluster_id, group)?)
+            .map_err(|cause| NodeError::Group { group, cause })?;
         Ok((group, disk))
     };
     identity.groups.iter().map(open_group).collect()
@@ -120,6 +127,27 @@ impl StoppedNode {
         Ok(list_pending_recoveries(&*self.stores[&group].0, &recoveries)?)
     }
 
+    /// Whether the hosted `group`'s archive has the current chain's batch at `height`, and the operator
+    /// has not given up the archived batches by a restore with a height limit.
+    pub fn has_restorable_batch(
+        &self,
+        config: &NodeConfig,
+        group: GroupId,
+        height: Height,
+    ) -> Result<bool, NodeError> {
+        let Some(archive) = &self.stores[&group].1 else { return Ok(false) };
+        let recoveries = load_recoveries(config, self.identity.cluster_id, group)?;
+        Ok(!config.get_group_directory(group).join(TRUNCATION_MARKER).try_exists()?
+            && has_current_batch(archive, height, &recoveries)?)
+    }
+
+    /// Refuses a directory or a new archive that a recovery without a record may have abandoned.
+    pub fn check_stored_epochs(&self, config: &NodeConfig) -> Result<(), NodeError> {
+        self.stores.iter().try_for_each(|(&group, (disk, archive))| {
+            check_stored_epochs(config, &self.identity, group, &**disk, archive.as_ref())
+        })
+    }
+
     /// Returns the first epoch of each recovery of `recoveries.toml`, in ascending order.
     pub fn list_recovery_epochs(&self, config: &NodeConfig) -> Result<Vec<u64>, NodeError> {
         Ok(load_recoveries(config, self.identity.cluster_id, GroupId(0))?.into_keys().collect())
@@ -135,6 +163,7 @@ impl StoppedNode {
         surviving_heights: &BTreeMap<GroupId, Height>,
     ) -> Result<(), NodeError> {
         save_recovery(config, self.identity.cluster_id, epoch, surviving_heights)?;
+        self.check_stored_epochs(config)?;
         self.stores.iter().try_for_each(|(&group, (disk, archive))| {
             claim_directory(&config.get_group_directory(group), &self.identity)?;
             let recoveries = load_recoveries(config, self.identity.cluster_id, group)?;

@@ -11,6 +11,7 @@ mod manifest;
 mod restore;
 
 pub use create::create_backup;
+pub use manifest::find_abandoned_height;
 pub use restore::Backup;
 
 use serde::Serialize;

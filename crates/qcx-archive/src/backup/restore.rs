@@ -61,7 +61,8 @@ impl Backup {
 
     /// Writes the heights below `end_height` that `recoveries` have not abandoned. `disk` must hold
     /// no file of a replica, and is unusable after an error. On success, it has a checkpoint or the
-    /// first batch, and all later history, so a replay does not need `archive`.
+    /// first batch, and all later history, so a replay does not need `archive`, which must hold no
+    /// abandoned batch.
     pub fn restore_files(
         &self,
         disk: &dyn Disk,
@@ -76,6 +77,7 @@ impl Backup {
             disk,
             limit: limits.min().unwrap_or(u64::MAX).max(1),
             intact_heights: RangeSet::new(),
+            segment_heights: RangeSet::new(),
             end_height: self.manifest.as_ref().map_or(1, |manifest| manifest.end_height),
             summary: CopySummary::default(),
         };
@@ -97,6 +99,9 @@ impl Backup {
             }
             restore.copy_file(name, &*object, hash)?;
         }
+        // The archive holds only the current chain, which may continue above an abandoned height.
+        restore.truncate_files()?;
+        restore.limit = end_height.unwrap_or(u64::MAX).max(1);
         let archived_heights = archive
             .map(|archive| restore.add_archived_files(archive, &archived_sizes))
             .transpose()?;
@@ -109,9 +114,15 @@ impl Backup {
                 height
             )));
         }
-        if restore.limit < restore.end_height {
-            truncate_history(disk, restore.limit, |name| disk.remove_file(name))?;
+        if let Some(height) = end_height.filter(|&height| height > restore.end_height) {
+            return Err(create_data_error(format!(
+                "--below-height {height} needs the batches from height {0} on, but the backup and the \
+                 archive end before it. If the node's former directory has them, move it back and take \
+                 a new backup. Otherwise pass --below-height {0}",
+                restore.end_height
+            )));
         }
+        restore.truncate_files()?;
         // A backup without a manifest can have index runs that are newer than its history.
         for file in FileName::list_files(disk)? {
             if file.is_derived() && !file.is_below(restore.end_height) {
@@ -127,6 +138,8 @@ struct Restore<'a> {
     /// The first height to omit.
     limit: u64,
     intact_heights: RangeSet<u64>,
+    /// The heights of the copied sealed segments, intact or not.
+    segment_heights: RangeSet<u64>,
     /// The height after the last one that a file or the manifest names.
     end_height: u64,
     summary: CopySummary,
@@ -142,6 +155,17 @@ impl Restore<'_> {
                 .get_first_batch_height()
                 .map_or(file.is_below(self.limit), |height| height < self.limit),
         }
+    }
+
+    /// Removes the copied batches from `limit` on.
+    fn truncate_files(&mut self) -> io::Result<()> {
+        if self.limit < self.end_height {
+            truncate_history(self.disk, self.limit, |name| self.disk.remove_file(name))?;
+            self.intact_heights.remove(self.limit..u64::MAX);
+            self.segment_heights.remove(self.limit..u64::MAX);
+            self.end_height = self.limit;
+        }
+        Ok(())
     }
 
     /// Returns the hash of `source`.
@@ -175,6 +199,9 @@ impl Restore<'_> {
             let verification = verify_file(file, self.disk.open_reader(name)?.into())?;
             self.end_height = self.end_height.max(verification.end_height);
             self.intact_heights.extend(verification.intact_heights);
+            if let FileName::SealedSegment { heights } = file {
+                self.segment_heights.insert(heights.clone());
+            }
             is_intact &= verification.is_intact;
         }
         match file {
@@ -248,7 +275,7 @@ impl Restore<'_> {
         archived_heights: Option<RangeSet<u64>>,
         has_manifest: bool,
     ) -> io::Result<Option<u64>> {
-        let mut required = FileName::collect_segment_heights(&FileName::list_files(self.disk)?);
+        let mut required = self.segment_heights.clone();
         let first_height = match &archived_heights {
             _ if has_manifest => u64::MAX,
             Some(heights) => {

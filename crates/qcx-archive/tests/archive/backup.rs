@@ -348,3 +348,51 @@ fn known_issue_damaged_archived_batch_counts_as_stored_until_it_is_read() {
     let history = HistoryStore::open(disk, SEGMENT_BYTES).unwrap();
     assert!(!history.contains_height(1), "a damaged batch counts as stored");
 }
+
+#[test]
+fn backup_of_an_abandoned_chain_continues_with_the_archive() {
+    let (_, _directory, location) = create_saved_replica(1..36);
+    let current = Arc::new(MemoryDisk::new());
+    let mut history = HistoryStore::open(current.clone(), SEGMENT_BYTES).unwrap();
+    (14..24).for_each(|height| history.append_record(height, &create_record(!height)).unwrap());
+    history.sync_data().unwrap();
+    let archive_directory = store_by_name(&current);
+    let (backup, archive) =
+        (Backup::open(location).unwrap().unwrap(), open_objects(&archive_directory));
+    for (limit, end_height) in [(None, 24), (Some(18), 18), (Some(14), 14)] {
+        let disk = Arc::new(MemoryDisk::new());
+        backup.restore_files(&*disk, Some(&archive), &Recoveries::from([(4, 14)]), limit).unwrap();
+        let mut history = HistoryStore::open_read_only(disk).unwrap();
+        assert_eq!(history.get_last_height(), end_height - 1);
+        assert_readable(&mut history, 1..14);
+        for height in 14..end_height {
+            assert!(history.read_record(height).unwrap().unwrap() == create_record(!height));
+        }
+    }
+}
+
+#[test]
+fn restore_fails_if_the_backup_ends_below_its_height_limit() {
+    let (_, _directory, location) = create_saved_replica(1..16);
+    assert_error(restore_backup(&location, &MemoryDisk::new(), Some(17)), "pass --below-height 16");
+    assert_restored(&location, Some(16), 1..16);
+}
+
+#[test]
+fn archived_segment_is_replaced_only_if_its_records_differ() {
+    let padded = Arc::new(MemoryDisk::new());
+    let mut history = HistoryStore::open(padded.clone(), SEGMENT_BYTES).unwrap();
+    for height in 1..21 {
+        history.append_record(height, &create_record(height.min(15))).unwrap();
+        history.sync_data().unwrap();
+    }
+    let (local, directory) = (create_replica(1..46), store_by_name(&padded));
+    assert!(local.read_file(FIRST_SEGMENT).unwrap() != padded.read_file(FIRST_SEGMENT).unwrap());
+    let auditor =
+        ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), open_objects(&directory));
+    let mut audited_history = HistoryStore::open_read_only(Arc::new(auditor.unwrap())).unwrap();
+    let mut history = start_archive(&local, &directory, 0);
+    wait_until(|| count_local_segments(&local) == 3);
+    assert_readable(&mut audited_history, 1..11);
+    assert_readable(&mut history, 1..46);
+}

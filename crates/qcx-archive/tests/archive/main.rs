@@ -358,3 +358,24 @@ fn empty_mount_point_receives_no_upload() {
         wait_until(|| count_local_segments(&local) == 1);
     }
 }
+
+#[test]
+fn mount_point_that_is_empty_at_the_start_receives_no_upload() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 11..41);
+    local.open_writer("00000000000001-00000000000011.history.archived-4096").unwrap();
+    let location = StorageLocation::Directory(directory.path().into());
+    let config = ArchiveConfig {
+        location,
+        retained_local_bytes: 0,
+        upload_bytes_per_second: NonZeroU64::MAX,
+    };
+    let (segment_count, (sender, failures)) =
+        (count_local_segments(&local), std::sync::mpsc::channel());
+    let report_failure = move || _ = sender.send(());
+    let _disk =
+        ArchivedDisk::start(local.clone(), open_objects(&directory), config, report_failure)
+            .unwrap();
+    wait_until(|| failures.try_recv().is_ok() || count_local_segments(&local) < segment_count);
+    assert!(!directory.path().join("group").exists());
+}

@@ -277,6 +277,9 @@ fn node_without_the_recovery_record_refuses_an_abandoned_directory_backup_or_arc
     let node = &mut cluster.nodes[0];
     std::fs::rename(&old_directory, &directory).unwrap();
     for source in ["directory", "archive"] {
+        let command =
+            format!("disaster-recovery join next.json --config {}", node.config_path().display());
+        workspace.assert_error(&command, 1, &format_cause(source));
         node.start().unwrap();
         let error = node.wait_until_ready(TIMEOUT).unwrap_err().to_string();
         assert!(error.contains(&format_cause(source)), "{error}");
@@ -421,4 +424,45 @@ fn restored_group_directory_is_refused_by_another_operator() {
     std::fs::rename(other, own).unwrap();
     let command = format_command(&cluster, "disaster-recovery join plan.json");
     workspace.assert_error(&command, 1, "belongs to operator 1");
+}
+
+#[test]
+fn recovery_without_a_backup_keeps_the_archived_batches() {
+    let (workspace, mut cluster) = start_cluster();
+    place_orders(&workspace, 1..2, false);
+    archive_first_segments(&workspace, &mut cluster);
+    cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    run_on_nodes(&workspace, &cluster.nodes, "disaster-recovery join empty.json");
+    let restore = format!("restore {} --group 0", workspace.get_path("archive").display());
+    let approve = format_command(&cluster, "disaster-recovery approve empty.json");
+    workspace.assert_error(&approve, 1, &restore);
+    run_on_nodes(&workspace, &cluster.nodes, &restore);
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    workspace.run_command("order sell 1 BTC-USD -p 100 -a 1");
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
+
+#[test]
+fn audit_and_export_refuse_the_directory_of_an_abandoned_chain() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    let (directory, old_directory) = (cluster.nodes[0].data_directory(), workspace.get_path("old"));
+    std::fs::rename(&directory, &old_directory).unwrap();
+    std::fs::create_dir(&directory).unwrap();
+    abandon_chain(&workspace, &mut cluster, 2);
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(old_directory, &directory).unwrap();
+    for expected in ["batches from height 2 on", "may hold abandoned batches"] {
+        for command in ["audit", "export balances --output reports"] {
+            workspace.assert_error(&format_command(&cluster, command), 1, expected);
+        }
+        workspace.write_file("qcx-local/recoveries.toml", "");
+    }
+    let directory = directory.display();
+    workspace.run_command(&format!(
+        "audit --genesis qcx-local/genesis.toml --data-directory {directory}"
+    ));
 }

@@ -222,9 +222,16 @@ impl Scenario {
         .unwrap();
     }
 
-    /// A dedicated group may have no backup.
-    fn restore_node(&self, index: usize, options: &str) {
-        if let Err(message) = self.try_node_command(index, &format!("restore backups {options}")) {
+    /// A dedicated group may have no backup, and no archived file either.
+    fn restore_node(&self, index: usize, limit: Option<(u64, u64)>) {
+        let options =
+            limit.map(|(group, height)| format!("--group {group} --below-height {height}"));
+        for location in ["backups", "archive"] {
+            let command = format!("restore {location} {}", options.as_deref().unwrap_or_default());
+            let Err(message) = self.try_node_command(index, &command) else { return };
+            if let Some(height) = find_number(&message, "Otherwise pass --below-height ") {
+                return self.restore_node(index, Some((limit.unwrap().0, height)));
+            }
             assert!(index >= 4 && message.contains("holds no backup"), "node {index}: {message}");
         }
     }
@@ -255,7 +262,7 @@ impl Scenario {
             let group = find_number(message, "or restore group ").unwrap();
             for index in self.list_hosts(group) {
                 self.wipe_group(index, group);
-                self.restore_node(index, &format!("--group {group} --below-height {height}"));
+                self.restore_node(index, Some((group, height)));
             }
         } else if let Some(group) = find_number(message, "empty the directories of group ") {
             self.list_hosts(group).into_iter().for_each(|index| self.wipe_group(index, group));
@@ -312,7 +319,7 @@ impl Scenario {
 
     fn recover_from_backups(&mut self) {
         self.cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
-        (0..self.cluster.nodes.len()).for_each(|index| self.restore_node(index, ""));
+        (0..self.cluster.nodes.len()).for_each(|index| self.restore_node(index, None));
         let result = (0..MAX_REMEDY_COUNT)
             .find_map(|_| self.try_recovery().map_err(|message| self.apply_remedy(&message)).ok())
             .expect("the remedies lead to an approved plan");

@@ -5,6 +5,7 @@ use super::debit_report::list_reported_debits;
 use super::plan::{EncodedBlocks, describe_lost_move};
 use super::{Recovery, StoredChains};
 use anyhow::{Context as _, Result, bail, ensure};
+use qcx_node::maintenance::StoppedNode;
 use qcx_protocol::codec;
 use qcx_replica::disaster_recovery::{ChainTip, UnbackedCredit};
 
@@ -55,6 +56,31 @@ impl Recovery {
             ensure!(
                 chain.tip.last_header.is_none() || self.plan.keeps_batches(*group),
                 "this node holds batches of group {group}, but the plan has none. Start a new plan that this node joins"
+            );
+        }
+        Ok(())
+    }
+
+    /// Only a restore adds archived batches to a directory, and so to the plan.
+    pub(super) fn check_own_archive(&self, node: &StoppedNode) -> Result<()> {
+        let Some(archive) = &self.config.archive else { return Ok(()) };
+        let tips = self.select_surviving_tips()?;
+        for &group in node.disks.keys() {
+            // The batches of a dedicated group cannot survive without its shard's move.
+            let has_move = group
+                .get_dedicated_shard()
+                .is_some_and(|shard| tips.values().any(|tip| tip.moved_shards.contains(&shard)));
+            let height = match self.plan.keeps_batches(group) {
+                true => tips[&group].height.saturating_add(1),
+                false if has_move => 1,
+                false => continue,
+            };
+            ensure!(
+                !node.has_restorable_batch(&self.config, group, height)?,
+                "the plan would abandon the archived batches of group {group} from height {height} on. \
+                 Move this node's directory of that group away, run `qcx restore {} --group {group}`, \
+                 and start a new plan. To give up those batches, add --below-height {height}",
+                archive.location
             );
         }
         Ok(())
@@ -119,7 +145,7 @@ impl Recovery {
                     "group {group} credited a transfer at height {height}, but its debit at height \
                      {source_height} of group {source} is lost. Restore a newer backup of group \
                      {source}, or restore group {group} on all nodes with --below-height {height}, \
-                     and start a new plan"
+                     and start a new plan. Back up each intact directory first"
                 );
             }
         }

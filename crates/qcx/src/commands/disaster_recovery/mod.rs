@@ -165,6 +165,7 @@ impl Recovery {
     }
 
     fn join_plan(&mut self, node: &StoppedNode) -> Result<()> {
+        node.check_stored_epochs(&self.config)?;
         let chains = self.read_chains(node)?;
         if self.plan.has_approval() {
             let own = self.plan.participants.get(&node.operator);
@@ -217,6 +218,7 @@ impl Recovery {
     fn approve_plan(&mut self, node: &StoppedNode) -> Result<()> {
         let chains = self.read_chains(node)?;
         self.check_own_tips(&chains)?;
+        self.check_own_archive(node)?;
         self.check_dependencies(&chains)?;
         self.check_new_epoch(&node.list_recovery_epochs(&self.config)?)?;
         self.export_blocks(&chains)?;

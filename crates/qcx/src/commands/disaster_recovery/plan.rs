@@ -381,7 +381,7 @@ impl Plan {
         let seats = Vec::from_iter(self.participants.keys());
         let text = format!(
             "Seats that joined: {}. Each group needs {QUORUM} approvals.\n\
-             Any receipt above its group's surviving height is lost. None is above it if 3 disks \
+             Any receipt above its group's surviving height may be lost. None is above it if 3 disks \
              are those of stopped nodes that did not run again.",
             join_values(&seats)
         );
