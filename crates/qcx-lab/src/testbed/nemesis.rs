@@ -3,7 +3,7 @@
 
 use super::Testbed;
 use super::procedures::{fetch_groups, is_serving};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use qcx_cluster::Node;
 use qcx_protocol::OperatorId;
@@ -65,16 +65,45 @@ pub struct Episode {
 struct PendingFault {
     fault: ChaosFault,
     operator: OperatorId,
+    progress: BackfillProgress,
+}
+
+/// The duration of a backfill grows with the history, so only a lack of progress is an error.
+#[derive(Clone, Copy)]
+struct BackfillProgress {
     /// The batches that the awaited node had backfilled at `progressed_at`.
-    backfilled_batch_count: u64,
+    batch_count: u64,
     progressed_at: f64,
+}
+
+impl BackfillProgress {
+    fn new(now: f64) -> Self {
+        Self { batch_count: 0, progressed_at: now }
+    }
+
+    /// A node that does not answer has made no progress.
+    fn check_node(&mut self, node: &Node, now: f64) -> Result<()> {
+        if let Ok(groups) = fetch_groups(node) {
+            let batch_count = groups.iter().map(|group| group.history.backfilled_batch_count).sum();
+            if batch_count != self.batch_count {
+                *self = Self { batch_count, progressed_at: now };
+            }
+        }
+        ensure!(
+            now - self.progressed_at <= RECOVERY_TIMEOUT.as_secs_f64(),
+            "{} is not ready and has backfilled nothing for {RECOVERY_TIMEOUT:?}:\n{}",
+            node.name(),
+            node.read_log_tail()
+        );
+        Ok(())
+    }
 }
 
 enum State {
     Healthy { until: f64 },
     Pending(PendingFault),
     Faulty(Episode),
-    Recovering(Episode),
+    Recovering(Episode, BackfillProgress),
 }
 
 pub struct Nemesis {
@@ -118,8 +147,7 @@ impl Nemesis {
                 let pending = PendingFault {
                     fault: self.faults[position],
                     operator: OperatorId::ALL[self.random.random_range(0..OperatorId::ALL.len())],
-                    backfilled_batch_count: 0,
-                    progressed_at: now,
+                    progress: BackfillProgress::new(now),
                 };
                 self.inject_when_ready(testbed, pending, now)?;
             }
@@ -129,15 +157,19 @@ impl Nemesis {
             State::Pending(_) => self.state = State::Healthy { until: now },
             State::Faulty(episode) if !may_inject || now >= episode.healed_at => {
                 heal_fault(testbed, &episode)?;
-                self.state = State::Recovering(Episode { healed_at: now, ..episode });
+                self.state = State::Recovering(
+                    Episode { healed_at: now, ..episode },
+                    BackfillProgress::new(now),
+                );
             }
-            State::Recovering(episode) => self.check_recovery(testbed, episode, now)?,
+            State::Recovering(episode, progress) => {
+                self.check_recovery(testbed, episode, progress, now)?
+            }
             State::Healthy { .. } | State::Faulty(_) => {}
         }
         Ok(())
     }
 
-    /// The duration of a backfill grows with the history, so only a lack of progress is an error.
     fn inject_when_ready(
         &mut self,
         testbed: &mut Testbed,
@@ -149,17 +181,7 @@ impl Nemesis {
         if matches!(fault, ChaosFault::Wipe | ChaosFault::Rollback)
             && let Some(node) = testbed.cluster.nodes.iter().find(is_awaited)
         {
-            let groups = fetch_groups(node)?;
-            let batch_count = groups.iter().map(|group| group.history.backfilled_batch_count).sum();
-            if std::mem::replace(&mut pending.backfilled_batch_count, batch_count) != batch_count {
-                pending.progressed_at = now;
-            }
-            ensure!(
-                now - pending.progressed_at <= RECOVERY_TIMEOUT.as_secs_f64(),
-                "{} is not ready and has backfilled nothing for {RECOVERY_TIMEOUT:?}:\n{}",
-                node.name(),
-                node.read_log_tail()
-            );
+            pending.progress.check_node(node, now)?;
             self.state = State::Pending(pending);
             return Ok(());
         }
@@ -170,17 +192,21 @@ impl Nemesis {
         Ok(())
     }
 
-    fn check_recovery(&mut self, testbed: &mut Testbed, episode: Episode, now: f64) -> Result<()> {
+    fn check_recovery(
+        &mut self,
+        testbed: &mut Testbed,
+        episode: Episode,
+        mut progress: BackfillProgress,
+        now: f64,
+    ) -> Result<()> {
         if let Some(failure) = testbed.list_exited_nodes(None)?.first() {
             bail!("after {episode:.2?}, {failure}");
         }
         match testbed.cluster.nodes.iter().find(|node| !is_serving(node)) {
-            Some(node) if now - episode.healed_at > RECOVERY_TIMEOUT.as_secs_f64() => bail!(
-                "{} does not serve {RECOVERY_TIMEOUT:?} after {episode:.2?}:\n{}",
-                node.name(),
-                node.read_log_tail()
-            ),
-            Some(_) => {}
+            Some(node) => {
+                progress.check_node(node, now).with_context(|| format!("after {episode:.2?}"))?;
+                self.state = State::Recovering(episode, progress);
+            }
             None => {
                 eprintln!(
                     "{:.2?}",
