@@ -9,8 +9,9 @@ two withdrawals got the IDs of lost ones.
 failed if the source group had lost those anchors in a later recovery. A later epoch's anchor now suffices.
 
 Earlier rules must keep their behavior, so that their history replays. Each repeated anchor adds one step, so a shard has used at most the numbers of the last recovery's epoch plus
-the number of recoveries. If the genesis is older than version 4 and the venue has a dedicated group, `approve` refuses a plan whose epoch is not above that bound.
-Abandoning the plan completes its key rotation, which raises the epoch by three or four.
+the number of recoveries. If the genesis is older than version 4, `approve` refuses a plan whose epoch is not above that bound.
+Abandoning the plan completes its key rotation, which raises the epoch by three or four. At first, only a venue with a dedicated group made the check.
+A model-run test bypassed it by removing the lost nodes from the topology.
 
 **Cost.** Such a venue abandons one plan per three or four earlier recoveries, even after it has activated version 4.
 

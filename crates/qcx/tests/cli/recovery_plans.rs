@@ -441,6 +441,7 @@ fn recovery_that_loses_a_late_move_reuses_no_sequence_number() {
     let create_sequence =
         || workspace.run_command("deposit 1 BTC -a 1 --shard 0")["sequence"].as_u64().unwrap();
     cluster.start().unwrap();
+    let original_topology = workspace.read_file("qcx-local/topology.toml");
     crate::shard_move::start_dedicated_nodes(&workspace, &mut cluster);
     for plan_index in 0..4 {
         cluster.stop().unwrap();
@@ -460,6 +461,11 @@ fn recovery_that_loses_a_late_move_reuses_no_sequence_number() {
     let command = format!("disaster-recovery approve 4.json --config {}", config_path.display());
     assert_eq!(qcx_protocol::compute_recovery_epoch(lost_sequence), 20);
     workspace.assert_error(&command, 1, "all epochs up to 20");
+    let topology = workspace.read_file("qcx-local/topology.toml");
+    workspace.write_file("qcx-local/topology.toml", original_topology);
+    run_step(&workspace, &cluster.nodes[..4], "join partial.json");
+    assert_refusal(&workspace, &cluster.nodes[0], "approve partial.json", "all epochs up to 20");
+    workspace.write_file("qcx-local/topology.toml", topology);
     run_steps(&cluster, 4, &["abandon", "abandon"]);
     run_steps(&cluster, 5, &["join", "approve", "apply"]);
     start_nodes(&mut cluster);

@@ -87,12 +87,10 @@ impl Recovery {
     }
 
     /// Before rules version 4, a moved shard skips sequence numbers again at each earlier recovery's
-    /// anchor, and so uses those of later epochs. The new epoch must be above all of them.
+    /// anchor, and so uses those of later epochs. The new epoch must be above all of them. A lost move
+    /// may have left no trace, so this holds for a venue without a dedicated group too.
     pub(super) fn check_new_epoch(&self, recovery_epochs: &[u64]) -> Result<()> {
-        let groups = self.plan.list_groups(&self.genesis, &self.topology);
-        if self.genesis.format_version >= 4
-            || groups.iter().all(|group| group.get_dedicated_shard().is_none())
-        {
+        if self.genesis.format_version >= 4 {
             return Ok(());
         }
         let previous_epoch = u64::from(self.plan.previous_epoch);
