@@ -201,12 +201,16 @@ pub(crate) fn read_chain_epoch(disk: &Arc<dyn Disk>, recoveries: &Recoveries) ->
     Ok(applied_epochs.copied().fold(read_last_epoch(disk.clone())?, u64::max))
 }
 
+pub(crate) fn read_batch_epoch(record: &[u8]) -> io::Result<u64> {
+    Ok(decode_batch(record)?.block.certificate.statement.epoch.into())
+}
+
 /// Returns the epoch of the last intact batch, or 0.
 fn read_last_epoch(disk: Arc<dyn Disk>) -> io::Result<u64> {
     let store = HistoryStore::open_read_only(disk)?;
     for height in store.stored_heights().into_iter().flatten().rev() {
         if let Some(record) = store.read_record(height)? {
-            return Ok(decode_batch(&record)?.block.certificate.statement.epoch.into());
+            return read_batch_epoch(&record);
         }
     }
     Ok(0)
@@ -273,10 +277,10 @@ pub(crate) fn has_current_batch(
     height: Height,
     recoveries: &Recoveries,
 ) -> io::Result<bool> {
-    let store = HistoryStore::open_read_only(open_archived_files(archive)?)?;
-    let Some(record) = store.read_record(height)? else { return Ok(false) };
-    let epoch = decode_batch(&record)?.block.certificate.statement.epoch;
-    Ok(find_abandoned_height(recoveries, epoch.into()).is_none_or(|abandoned| height < abandoned))
+    let files = open_archived_files(archive)?;
+    Ok(HistoryStore::open_read_only(files.clone())?.contains_height(height)
+        && find_abandoned_height(recoveries, read_last_epoch(files)?)
+            .is_none_or(|abandoned| height < abandoned))
 }
 
 /// Fails if one of `recoveries` has abandoned the last batch of `disk`.

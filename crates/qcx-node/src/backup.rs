@@ -2,7 +2,8 @@
 
 use crate::abandoned_history::{
     check_recoveries_are_recorded, check_segments_agree, check_stored_epochs,
-    discard_abandoned_files, load_recoveries, prepare_archive_import, read_chain_epoch,
+    discard_abandoned_files, load_recoveries, prepare_archive_import, read_batch_epoch,
+    read_chain_epoch,
 };
 use crate::data_directory::{
     OWNER_FILE, RESTORE_MARKER, TRUNCATION_MARKER, check_group_directory, claim_directory,
@@ -95,11 +96,15 @@ pub fn restore_backup(
     check_groups_are_hosted(&identity, groups)?;
     let mut backups = BTreeMap::new();
     for &group in if groups.is_empty() { &identity.groups } else { groups } {
-        let backup = Backup::open(open_objects(location, &identity, group)?)
+        let mut backup = Backup::open(open_objects(location, &identity, group)?)
             .map_err(describe_failure(group))?
             .ok_or_else(|| NodeError::MissingBackup { location: location.clone(), group })?;
         let source = format!("the backup of group {group}");
         check_recoveries_are_recorded(config, &identity, &source, backup.get_committee_epoch())?;
+        let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+        backup
+            .identify_chain(&recoveries, end_height, read_batch_epoch)
+            .map_err(describe_failure(group))?;
         backups.insert(group, backup);
     }
     let _lock = lock_data_directory(config, &identity)?;

@@ -148,7 +148,7 @@ impl RecordReader {
     }
 
     /// Finds the records that were appended since `scan_file`.
-    pub(crate) fn continue_scan(&mut self) -> io::Result<()> {
+    pub fn continue_scan(&mut self) -> io::Result<()> {
         loop {
             let last = self.scanned_locations.last();
             let offset = last.map_or(0, |last| last.offset.get() + last.size.get());

@@ -5,11 +5,13 @@ use super::{CopySummary, Recoveries, create_data_error};
 use crate::ObjectDirectory;
 use crate::catalog::{list_archived_files, parse_names};
 use crate::object_directory::read_parts;
+use bytes::Bytes;
 use qcx_storage::disk::{Disk, FileReader, PageBuffer};
 use qcx_storage::names::FileName;
 use qcx_storage::truncation::truncate_history;
 use qcx_storage::verification::verify_file;
 use qcx_storage::wal::SAVED_WAL_FILE_NAME;
+use qcx_storage::{RecordReader, is_data_loss};
 use rangemap::RangeSet;
 use std::collections::BTreeMap;
 use std::io;
@@ -21,6 +23,8 @@ pub struct Backup {
     objects: BTreeMap<String, u64>,
     /// Releases 0.1.0 and 0.2.0 wrote none, and stored each file under its own name.
     manifest: Option<Manifest>,
+    /// The epoch that the backup's chain had reached.
+    chain_epoch: u64,
 }
 
 impl Backup {
@@ -29,7 +33,11 @@ impl Backup {
         let objects = location.list_files()?;
         let generation = list_generations(&objects).pop();
         let manifest = generation.map(|number| Manifest::read(&location, number)).transpose()?;
-        let backup = Self { location, objects, manifest };
+        let mut backup = Self { location, objects, manifest, chain_epoch: 0 };
+        backup.chain_epoch = backup
+            .manifest
+            .as_ref()
+            .map_or(backup.get_committee_epoch(), |manifest| manifest.epoch);
         Ok((backup.manifest.is_some() || !backup.list_files().is_empty()).then_some(backup))
     }
 
@@ -44,6 +52,61 @@ impl Backup {
     pub fn get_committee_epoch(&self) -> u64 {
         let files = self.list_files().into_iter().filter_map(|(name, _)| FileName::parse(name));
         FileName::find_committee_epoch(&Vec::from_iter(files))
+    }
+
+    /// A backup without a manifest can have files from before and after one of `recoveries`, so only
+    /// its batches show its chain. Fails if it has batches of both chains, unless `end_height` omits them.
+    pub fn identify_chain(
+        &mut self,
+        recoveries: &Recoveries,
+        end_height: Option<u64>,
+        read_epoch: impl Fn(&[u8]) -> io::Result<u64>,
+    ) -> io::Result<()> {
+        if self.manifest.is_some() || recoveries.range(..=self.chain_epoch).next().is_none() {
+            return Ok(());
+        }
+        let mut last_batches = Vec::new();
+        for file in parse_names(&self.objects) {
+            if let Some((height, record)) = self.read_last_record(&file)? {
+                last_batches.push((read_epoch(&record)?, height));
+            }
+        }
+        self.chain_epoch = last_batches.iter().map(|&(epoch, _)| epoch).max().unwrap_or(0);
+        let limit = self.find_limit(recoveries, end_height);
+        let abandoned_heights = last_batches.into_iter().filter_map(|(epoch, last_height)| {
+            find_abandoned_height(recoveries, epoch).filter(|&height| height <= last_height)
+        });
+        match abandoned_heights.min() {
+            Some(height) if height < limit => Err(create_data_error(format!(
+                "the backup has two chains from height {height} on, from before and after a disaster \
+                 recovery; use another backup, or --group and --below-height {height}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the last intact record of a segment, with its height.
+    fn read_last_record(&self, file: &FileName) -> io::Result<Option<(u64, Bytes)>> {
+        let name = file.to_string();
+        let object = Arc::new(self.location.open_reader(&name, self.objects[&name]));
+        let reader = match *file {
+            FileName::SealedSegment { ref heights } => RecordReader::new(object, heights.clone())?,
+            FileName::OpenSegment { first_height } => {
+                let mut reader = RecordReader::new(object, first_height..first_height)?;
+                reader.continue_scan()?;
+                reader
+            }
+            _ => return Ok(None),
+        };
+        let mut records =
+            reader.numbers().rev().map(|height| Ok((height, reader.read_record(height)?)));
+        records.find(|result| !result.as_ref().is_err_and(is_data_loss)).transpose()
+    }
+
+    /// Returns the first height that a restore does not take from the backup.
+    fn find_limit(&self, recoveries: &Recoveries, end_height: Option<u64>) -> u64 {
+        let abandoned_height = find_abandoned_height(recoveries, self.chain_epoch);
+        end_height.into_iter().chain(abandoned_height).min().unwrap_or(u64::MAX).max(1)
     }
 
     /// Returns each file's name and hash.
@@ -70,12 +133,9 @@ impl Backup {
         recoveries: &Recoveries,
         end_height: Option<u64>,
     ) -> io::Result<CopySummary> {
-        let epoch =
-            self.manifest.as_ref().map_or(self.get_committee_epoch(), |manifest| manifest.epoch);
-        let limits = end_height.into_iter().chain(find_abandoned_height(recoveries, epoch));
         let mut restore = Restore {
             disk,
-            limit: limits.min().unwrap_or(u64::MAX).max(1),
+            limit: self.find_limit(recoveries, end_height),
             intact_heights: RangeSet::new(),
             segment_heights: RangeSet::new(),
             end_height: self.manifest.as_ref().map_or(1, |manifest| manifest.end_height),

@@ -466,3 +466,39 @@ fn audit_and_export_refuse_the_directory_of_an_abandoned_chain() {
         "audit --genesis qcx-local/genesis.toml --data-directory {directory}"
     ));
 }
+
+#[test]
+fn later_committee_file_restores_no_abandoned_batch_of_a_backup_without_a_manifest() {
+    let (workspace, mut cluster) = start_cluster();
+    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
+    place_orders(&workspace, 2..4, false);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    let mixed = workspace.get_path(&format!("mixed/{cluster_id}/operator-0/group-0"));
+    let directory = cluster.nodes[0].data_directory().join("group-0");
+    std::fs::create_dir_all(&mixed).unwrap();
+    std::fs::rename(&directory, &mixed).unwrap();
+    abandon_chain(&workspace, &mut cluster, lost_height);
+    cluster.start().unwrap();
+    place_orders(&workspace, 1..4, false);
+    cluster.stop().unwrap();
+    std::fs::rename(directory, workspace.get_path("current")).unwrap();
+    let add_current_files = |extension: &str| {
+        for entry in workspace.get_path("current").read_dir().unwrap().map(Result::unwrap) {
+            if entry.path().extension() == Some(extension.as_ref()) {
+                std::fs::copy(entry.path(), mixed.join(entry.file_name())).unwrap();
+            }
+        }
+    };
+    add_current_files("committee");
+    let restore = format_command(&cluster, "restore mixed");
+    workspace.run_command(&restore);
+    let audit = run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
+    assert_eq!(audit["groups"][0]["height"], lost_height - 1);
+
+    ["history", "open"].into_iter().for_each(add_current_files);
+    cluster.nodes[0].wipe().unwrap();
+    workspace.assert_error(&restore, 1, &format!("two chains from height {lost_height} on"));
+    workspace.run_command(&format!("{restore} --group 0 --below-height {lost_height}"));
+}
