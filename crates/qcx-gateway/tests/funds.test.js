@@ -73,3 +73,34 @@ test("transfers that a kill interrupts are credited once when repeated", async (
   assertIncludes(await transferEscrow("first"), { duplicate: true, credit_receipt_id: null });
   assert.deepEqual(await listAvailableAmounts(venue), ["999979", "1021"]);
 });
+
+async function assertRefundIsReported(context, shouldEndOverflow) {
+  const venue = await Venue.start(context, permitWithdrawals);
+  // The credit overflows the destination's supply.
+  venue.runCommand(`deposit 340282366920938463463 USD --shard 1 -a ${BUYER}`);
+  const body = {
+    client_order_id: "t",
+    source_shard: 0,
+    destination_shard: 1,
+    asset: "USD",
+    amount: "10",
+  };
+  const transferEscrow = () => venue.sendRequest(BUYER, "POST", "transfers", body);
+  const { code, receipt_id } = (await transferEscrow()).error;
+  assert.equal(code, "unknown");
+  const { records } = (await venue.verifyReceipt(BUYER, receipt_id)).update;
+  venue.runCommand(`refund-transfer ${records[0].executed.event.number} --from 0 -a ${BUYER}`);
+  if (shouldEndOverflow) venue.runCommand(`withdraw 1000 USD --shard 1 --to a -a ${BUYER}`);
+  assertIncludes(await transferEscrow(), {
+    error: { code: "rejected", reason: "transfer_returned", receipt_id, duplicate: true },
+  });
+}
+
+test("a repeated transfer that has been refunded is rejected", (context) =>
+  assertRefundIsReported(context, true));
+
+test(
+  "known issue: a refund is reported while the destination cannot take the credit",
+  { todo: true },
+  (context) => assertRefundIsReported(context, false),
+);

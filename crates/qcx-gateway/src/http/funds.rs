@@ -7,7 +7,7 @@ use crate::orders::{Command, Completion, Request, RequestOptions, check_client_o
 use crate::services::Services;
 use crate::values::ReceiptId;
 use qcx_client::ClientError;
-use qcx_protocol::outcome::Outcome;
+use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::query::QueryError;
 use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId};
 use serde::Deserialize;
@@ -113,12 +113,16 @@ pub async fn transfer_escrow(
     }
     let debit = result?;
     let credit = credit_transfer(debit.receipt_id).await;
-    let credit_receipt_id = credit.map_err(|ApiError { message, .. }| ApiError {
-        receipt_id: Some(debit.receipt_id),
-        ..ErrorCode::Unknown.with_message(format!(
-            "the debit is final, but the credit is not confirmed ({message}); repeat the request \
-             with the same client_order_id"
-        ))
+    let credit_receipt_id = credit.map_err(|mut error| {
+        // After any other failure, a later credit can succeed.
+        if error.reason != Some(RejectReason::TransferReturned) {
+            error = ErrorCode::Unknown.with_message(format!(
+                "the debit is final, but the credit is not confirmed ({}); repeat the request with \
+                 the same client_order_id",
+                error.message
+            ));
+        }
+        ApiError { receipt_id: Some(debit.receipt_id), duplicate: debit.duplicate, ..error }
     })?;
     Ok(Json(json!({
         "receipt_id": debit.receipt_id,
