@@ -7,7 +7,7 @@ A cancellation with an ID, which includes every one over FIX, did not execute at
 
 **Fix.** REST requests without an ID have their own queue. A cancellation without an ID and a FIX mass cancel of all pairs need no claim. When one has waited 200 ms, the gateway reads its shard,
 the home shard and its shard again. If only the home shard gives no answer within 1 s, the calls before the cancellation are [refused](gateway-repeat-crosses-refusal.md), which keeps the call order.
-The same check refuses a call whose unknown target only the home shard could resolve.
+The same check refuses a call whose unknown target only the home shard could resolve, and, since a further test, one whose target waits in another queue.
 
 **Failed attempts.** The first fix also sent a cancellation with an ID without its claim. It then executed although an order in the home shard had used the ID, so two requests succeeded under one ID.
 That is removed. A build that sent all requests without their claims failed "of two concurrent orders with one ID for two shards, one executes".

@@ -4,21 +4,21 @@
 
 **Cause.** To keep cancellations available, the gateway sent the parts without having read the home shard's feed. Only that feed has the end of a mass cancel, or the refusal of its ID.
 
-**Failed attempt.** The parts waited until that feed had reached its index at the gateway's start. A restarted gateway then cancelled nothing,
-and a further test repeated the bug on a running standby that was cut off from the home shard.
+**Failed attempts.** The parts waited until that feed had reached its index at the gateway's start. A restarted gateway then cancelled nothing,
+and a further test repeated the bug on a running standby that was cut off from the home shard. The next version cancelled a refused pair's older orders one by one.
+A model-run test showed that later orders overtook those cancellations, and that a repetition cancelled in the pair again, so that is removed.
 
 **Fix.** The parts wait for a read of that feed that began after the request. During a stall, the claims decide instead.
 An order that was placed after the mass cancel's end has its claim after that end in the same feed. If the cache has the claim but no end, the order is therefore not newer.
-Once the stall is detected, a part is sent if the cache has the claim of every open order of its pair. Otherwise the gateway cancels just those orders whose claims it has,
-which include all that were placed through it. A clean stop now also commits the cache. It used to lose
+Once the stall is detected, a part is sent if the cache has the claim of every open order of its pair, and is refused otherwise. A clean stop now also commits the cache. It used to lose
 the last 100 ms, which made the tests with a stopped standby depend on timing.
 
-**Cost.** A mass cancel of all pairs takes one more read, and a clean stop one commit. During the stall, an order without an ID or with an unread claim stays open.
+**Cost.** A mass cancel of all pairs takes one more read, and a clean stop one commit. During the stall, one order without an ID or with an unread claim keeps its pair's orders open.
 A gateway that starts with an empty disk during the stall has no claims, and cancels only without an ID.
 
 **Open.** A mass cancel whose ID a different request has used, in an update that this gateway has not read, still cancels the older orders. Its answer is never a success.
 The gateway [cannot tell it from a new ID](gateway-claim-blocks-cancel-and-switch.md), and refusing both would leave a FIX client no way to cancel.
 
 **Tests.** In `home_shard_stall.test.js`: "a mass cancel with a refused ID executes nothing while the home shard stalls",
-"a standby that is cut off from the home shard cancels only orders with known claims", "a restarted gateway cancels in all pairs while the home shard stalls"
+"a standby that is cut off from the home shard cancels in no pair with an unread claim", "a restarted gateway cancels in all pairs while the home shard stalls"
 and "known issue: a mass cancel with a used ID cancels nothing while the home shard stalls".

@@ -10,7 +10,8 @@ ExecIDs keep their values.
 
 **Cost.** After a recovery, a bare index above the surviving ones is ambiguous and is refused, so clients must resume by receipt ID, or accept gaps with `skip_pruned`.
 If the first build of 0.3.0 has already reported updates after a recovery, their IDs stay valid while the cache has them, and gain the suffix in a rebuild; `not_found` then names the new ID.
-Such a cache also accepts that recovery's lost IDs and cursors, so delete it once. An update that has only a tag takes its predecessor's epoch; a model-run test found its ID refused as a cursor.
+Such a cache also accepts that recovery's lost IDs and cursors, so delete it once. A run with that build confirmed both the bug and the remedy.
+It had given one ID to a lost and a new update, so no later build can tell which one a client means. An update that has only a tag takes its predecessor's epoch; a model-run test found its ID refused as a cursor.
 
 The SDK's feeds had [the same bug](clients-feed-skips-updates-after-recovery.md).
 

@@ -14,10 +14,10 @@ function waitForCancellation(venue, id) {
 }
 
 /** Logs on, cancels in all pairs, and waits for a report or a BusinessMessageReject. */
-function sendMassCancel(venue, ...ids) {
+function sendMassCancel(venue, id) {
   const client = new FixClient(venue);
   client.sendMessage("A", `141=Y|98=0|108=30|554=${client.token}`);
-  for (const id of ids) client.sendMessage("q", `11=${id}|530=7`);
+  client.sendMessage("q", `11=${id}|530=7`);
   let received = "";
   client.socket.on("data", (data) => (received += data));
   return waitUntil(() => /\D35=[jr]/.test(received));
@@ -57,6 +57,25 @@ test("requests that wait for a stalled home shard delay no cancellation without 
   });
   const other = await venue.addGateway(context);
   assertIncludes(await other.sendRequest(SELLER, "GET", "orders"), { orders: [] });
+});
+
+test("a cancellation whose target waits for a claim delays no later one", async (context) => {
+  const direct = await startVenue(context);
+  const venue = await direct.addGateway(context, (config) =>
+    config.replace("= 10000", `= ${2 * TIMEOUT_MS}`),
+  );
+  await placeAsk(venue, "ask", 0);
+  const [stream, client] = [await venue.openStream(SELLER), new FixClient(venue)];
+  await client.assertLogon("141=Y", "35=A");
+  await stallShard(direct, 1, async () => {
+    client.sendMessage("D", "11=blocked|55=BTC-USD|54=2|40=2|44=100|38=1");
+    await client.assertExchange("1", "112=queued", "35=0");
+    const ids = ["blocked", "ask"].map((id) => stream.sendCall("cancel_order", {}, `client:${id}`));
+    assertIncludes(await waitForAnswers(stream, ids), [
+      { error: { code: "not_executed" } },
+      { result: { order: { status: "cancelled" } } },
+    ]);
+  });
 });
 
 test("a cancellation with a used ID does not execute while the home shard stalls", async (context) => {
@@ -114,7 +133,7 @@ test("a mass cancel with a refused ID executes nothing while the home shard stal
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
 });
 
-test("a standby that is cut off from the home shard cancels only orders with known claims", async (context) => {
+test("a standby that is cut off from the home shard cancels in no pair with an unread claim", async (context) => {
   const venue = await startVenue(context);
   const standby = await addProxiedGateway(context, venue, undefined, [4, 5, 6, 7]);
   await waitUntil(async () => (await placeAsk(standby, "own", 0)).order);
@@ -123,9 +142,11 @@ test("a standby that is cut off from the home shard cancels only orders with kno
   await client.assertLogon("141=Y", "35=A");
   await client.assertExchange("F", "11=all|41=absent|55=BTC-USD|54=2", "35=9");
   await waitUntil(async () => (await placeAsk(venue, "newer", 0)).order);
-  await sendMassCancel(standby, "all", "new");
-  await waitForCancellation(venue, "own");
-  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:newer"), { status: "open" });
+  await sendMassCancel(standby, "all");
+  for (const id of ["own", "newer"])
+    assertIncludes(await venue.sendRequest(SELLER, "GET", `orders/client:${id}`), {
+      status: "open",
+    });
 });
 
 test("a restarted gateway cancels in all pairs while the home shard stalls", async (context) => {

@@ -3,7 +3,7 @@ import fs from "node:fs";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
-import { waitForAnswers } from "./proxy.js";
+import { waitForAnswers, waitUntilQueued } from "./proxy.js";
 
 const NODES = [0, 1, 2, 3].map((index) => `nodes/node-${index}`);
 
@@ -142,4 +142,30 @@ test("a standalone tag reuses no receipt ID or cursor after a recovery", async (
   const stream = await venue.openStream(SELLER);
   const params = { channel: "account", after: { 0: lostId } };
   assertIncludes(await stream.callMethod("subscribe", params), { error: { code: "expired" } });
+});
+
+test("the claim of a gateway that starts during an outage has the recovery epoch", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  backUpNodes(venue);
+  const lostId = (await venue.placeOrder("lost", "sell", "100", "1")).receipt_id;
+  await recoverVenue(venue);
+  // The cache gets the feeds and the home shard, and the venue gets no tag.
+  await venue.sendRequest(SELLER, "DELETE", "orders/client:absent");
+  await venue.gateway.sendSignal("SIGTERM");
+  NODES.forEach((_, index) => venue.signalNode(index, "SIGSTOP"));
+  let stream, id;
+  try {
+    await venue.startGateway();
+    stream = await venue.openStream(SELLER);
+    id = stream.sendCall(
+      "place_order",
+      createOrder("new", "sell", "100", "1", { pair: "SOL-USD" }),
+    );
+    await waitUntilQueued(stream);
+  } finally {
+    NODES.forEach((_, index) => venue.signalNode(index, "SIGCONT"));
+  }
+  assertIncludes(await waitForAnswers(stream, [id]), [{ type: "result" }]);
+  assertIncludes(await venue.sendRequest(SELLER, "GET", `receipts/${lostId}`), { httpStatus: 404 });
 });

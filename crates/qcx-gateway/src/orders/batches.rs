@@ -164,7 +164,7 @@ impl Dispatcher<'_> {
             && self.state.queues.find_active_id(&id, call.serial).is_some()
             && !self.state.is_bound(&id)?
         {
-            return Poll::Pending;
+            return self.poll_stall_refusal(shard, call, successors).map(Err);
         }
         let action = self.state.create_wrapped_action(&entry.sdk, shard, call);
         if let Err(ApiError { code: UnknownOrder | Expired | Unavailable, .. }) = action {
@@ -185,7 +185,9 @@ impl Dispatcher<'_> {
         {
             ready!(self.poll_mass_cancel_part(shard, pair, call))?;
         }
-        ready!(self.poll_claim_or_stall(shard, call, successors))?;
+        if self.poll_claim(shard, call)?.is_pending() {
+            return self.poll_stall_refusal(shard, call, successors).map(Err);
+        }
         Poll::Ready(Ok(action))
     }
 }

@@ -3,7 +3,6 @@
 //! the shard. The records of `refusals` are sent in the same way.
 
 use super::batches::{collect_feed_indexes, describe_denial};
-use super::command::{Command, OrderReference, Request};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::keys::Key;
@@ -11,11 +10,9 @@ use super::label::{Label, is_part_id};
 use super::queue::{Call, PendingRecord};
 use super::refusals::has_final_refusals;
 use super::state::{State, describe_conflict, describe_unknown_outcome};
-use super::submission::RequestOptions;
 use super::synchronization::ReadTarget;
-use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
-use crate::values::{OrderId, iter_shards};
+use crate::values::iter_shards;
 use qcx_client::PendingEvent;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::{AccountId, PairId, ShardId};
@@ -96,17 +93,16 @@ impl Dispatcher<'_> {
         failure.get().map_or(Poll::Pending, |error| Poll::Ready(Err(error.clone())))
     }
 
-    /// Like `poll_claim`, but during a stall of the home shard, `call` is refused if it delays a
-    /// cancellation in `successors` that needs no claim.
-    pub fn poll_claim_or_stall(
+    /// Refuses `call`, which must wait, if the home shard stalls and a cancellation in `successors`
+    /// needs no claim.
+    pub fn poll_stall_refusal(
         &mut self,
         shard: ShardId,
-        call: &mut Call,
+        call: &Call,
         successors: &VecDeque<Call>,
-    ) -> Poll<ApiResult<()>> {
-        let result = self.poll_claim(shard, call);
-        if result.is_ready() || call.received_at.elapsed() < STALL_CHECK_DELAY {
-            return result;
+    ) -> Poll<ApiError> {
+        if call.received_at.elapsed() < STALL_CHECK_DELAY || self.state.home.is_none() {
+            return Poll::Pending;
         }
         let is_unclaimed_cancellation = |Call { request, .. }: &&Call| {
             request.command.is_cancellation()
@@ -114,9 +110,9 @@ impl Dispatcher<'_> {
         };
         match successors.iter().find(is_unclaimed_cancellation) {
             Some(cancellation) if self.has_detected_stall(shard, cancellation) => {
-                Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
+                Poll::Ready(ErrorCode::NotExecuted.with_message(
                     "the home shard stalls, and the request was delaying a later cancellation",
-                )))
+                ))
             }
             _ => Poll::Pending,
         }
@@ -141,25 +137,15 @@ impl Dispatcher<'_> {
             Poll::Pending => return Poll::Pending,
         }
         let orders = self.state.iter_open_orders(shard).filter(|order| order.pair_id == pair);
-        let orders =
-            Vec::from_iter(orders.map(|order| (order.order_id, order.client_order_id.clone())));
-        let mut older_ids = Vec::new();
-        for (order_id, client_order_id) in &orders {
-            if let Some(id) = client_order_id
-                && !self.state.has_unread_claim(id)?
-            {
-                older_ids.push(*order_id);
+        for id in Vec::from_iter(orders.map(|order| order.client_order_id.clone())) {
+            if id.map_or(Ok(true), |id| self.state.has_unread_claim(&id))? {
+                return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
+                    "the home shard cannot be read, and an order may be newer than an earlier use \
+                     of this ID; cancel without an ID over REST or WebSocket",
+                )));
             }
         }
-        if older_ids.len() == orders.len() {
-            return Poll::Ready(Ok(()));
-        }
-        let (entry, principal) = (self.entry.clone(), call.principal.clone());
-        tokio::spawn(async move { entry.cancel_orders(&principal, older_ids) });
-        Poll::Ready(Err(ErrorCode::NotExecuted.with_message(
-            "the home shard cannot be read, so orders that may be newer than an earlier use of this \
-             ID stay open; cancel without an ID over REST or WebSocket",
-        )))
+        Poll::Ready(Ok(()))
     }
 
     /// Whether the home shard has stalled since `call` arrived, while `shard`'s feed has been read.
@@ -223,8 +209,11 @@ impl Dispatcher<'_> {
 
     fn send_shard_claims(&mut self, shard: ShardId, queue: &mut ClaimQueue, max_count: usize) {
         let (account, mut claims, mut events) = (self.state.account, Vec::new(), Vec::new());
+        // A tag states its shard's recovery epoch, so only expired claims leave before that is read.
+        let has_epoch = self.entry.get_recovery_epoch(shard).is_some();
         while queue.in_flight_count + claims.len() < max_count
-            && let Some(claim) = queue.waiting.pop_front()
+            && let Some(claim) =
+                queue.waiting.pop_front_if(|claim| has_epoch || claim.deadline <= Instant::now())
         {
             match self.create_claim_event(shard, &claim) {
                 Ok(Some(event)) => {
@@ -257,23 +246,14 @@ impl Dispatcher<'_> {
         {
             return Ok(None);
         }
-        let label = claim.label.clone().into_standalone(self.entry.get_recovery_epoch(shard));
+        let epoch = self.entry.get_recovery_epoch(shard).expect("an unexpired claim waits for it");
+        let label = claim.label.clone().into_standalone(epoch);
         let action = self.state.add_tag(shard, label, Action::NoOperation)?;
         Ok(Some(Event { number: self.entry.sdk.allocate_number(), action }))
     }
 }
 
 impl OrderEntry {
-    /// The results reach the client through the feed.
-    fn cancel_orders(self: &Arc<Self>, principal: &Arc<Principal>, ids: Vec<OrderId>) {
-        for id in ids {
-            let command = Command::Cancel(OrderReference::OrderId(id));
-            let request = Request { client_order_id: None, command };
-            let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
-            self.submit_with_options(principal, Protocol::Fix, request, options, drop);
-        }
-    }
-
     /// Queues the claims again once the feed has those that have executed.
     async fn settle_claims(
         self: Arc<Self>,

@@ -68,9 +68,9 @@ impl OrderEntry {
         Ok(())
     }
 
-    /// Returns 0 until this process has followed a feed of `shard`.
-    pub(super) fn get_recovery_epoch(&self, shard: ShardId) -> u64 {
-        self.recovery_epochs[usize::from(shard.0)].get().copied().unwrap_or(0)
+    /// Returns `None` until this process has followed a feed of `shard`.
+    pub(super) fn get_recovery_epoch(&self, shard: ShardId) -> Option<u64> {
+        self.recovery_epochs[usize::from(shard.0)].get().copied()
     }
 
     /// Sets the home shard, unless the account is not registered.

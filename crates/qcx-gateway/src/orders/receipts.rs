@@ -62,7 +62,10 @@ impl OrderEntry {
                 _ => None,
             });
             // The shard does not check a tag's metadata.
-            id.recovery_epoch = epochs.max().unwrap_or(0).min(self.get_recovery_epoch(id.shard));
+            id.recovery_epoch = epochs
+                .max()
+                .unwrap_or(0)
+                .min(self.get_recovery_epoch(id.shard).unwrap_or(u64::MAX));
         }
         Some(id)
     }
