@@ -90,7 +90,7 @@ impl<'a> Tracker<'a> {
         self.request = None;
         match record {
             &Record::Tagged { number, ref event_tag, tag_count } => {
-                // The previous tag may be another program's standalone tag.
+                // The previous tag may have had no event.
                 self.known_tag_count = Some(tag_count - 1);
                 let label = Label::from_tag(event_tag);
                 match label.inspect(|label| self.apply_tag_suffix(label, &event_tag.metadata)) {
@@ -99,6 +99,10 @@ impl<'a> Tracker<'a> {
                         self.known_tag_count = Some(tag_count);
                     }
                     Some(label) => {
+                        if label.source.is_none() && label.import.is_none() {
+                            self.reserve_foreign_id(&label.client_order_id, number)?;
+                            self.known_tag_count = Some(tag_count);
+                        }
                         let label = EventLabel { label, event: None, tag_count: Some(tag_count) };
                         self.label = Some((number, label));
                     }
@@ -158,6 +162,18 @@ impl<'a> Tracker<'a> {
         if metadata.ends_with(HOME_SHARD_SUFFIX) && self.state.unrecovered_shards.contains(&shard) {
             self.state.set_home_shard(HomeShard { shard, has_all_ids: true });
         }
+    }
+
+    /// Another program's tag may be standalone. If an event follows, it replaces this binding.
+    fn reserve_foreign_id(&mut self, id: &str, number: OrderNumber) -> Result<(), StoreError> {
+        if !self.state.is_bound(id)? {
+            let receipt_id = self.update.receipt_id;
+            let request = StoredRequest { fingerprint: 0, number, order_id: None, receipt_id };
+            self.state
+                .store
+                .insert(Key::Request(self.state.account, id), &Binding::Active(request));
+        }
+        Ok(())
     }
 
     fn take_label(&mut self, event: &Event) -> Result<Option<Label>, StoreError> {
@@ -470,7 +486,8 @@ mod tests {
             for id in ["old", "new"] {
                 assert_eq!(state.find_claim(id).unwrap(), Some(ShardId(1)));
             }
-            assert_eq!(state.store.get(Key::TagCount(account, shard)).unwrap(), Some(3u64));
+            assert_eq!(state.store.get(Key::TagCount(account, shard)).unwrap(), Some(4u64));
+            assert!(state.is_bound("foreign").unwrap() && state.is_bound("last").unwrap());
         }
     }
 }
