@@ -264,10 +264,8 @@ impl RequestFetcher {
                     } else if health[peer].probes.begin_fetch(&mut fetch.sent_at[peer.index()], now)
                     {
                         if !fetch.has_second_holder {
-                            // No deficit stops a proposal's fetch, so `charge_body` must limit it.
-                            let is_prepaid = is_log || self.is_quota_suspended;
-                            fetch.charged_size = if is_prepaid { size } else { RequestSize::MIN };
-                            self.quota.charge_fetch(peer, fetch.charged_size);
+                            fetch.charged_size = size;
+                            self.quota.charge_fetch(peer, size);
                         }
                         keys.push(entry.key);
                     }

@@ -2,7 +2,7 @@
 //!
 //! A peer's log is fetched while its balance is positive, and each fetch is charged the size that the
 //! peer declared. Its proposal is always fetched, because a client can exhaust an honest leader's quota
-//! too. Its bodies are charged on arrival, even if a log declared their sizes, and may exceed the balance
+//! too. A proposal declares no sizes, so its bodies are charged on arrival, and may exceed the balance
 //! by `BURST_ALLOWANCE` per view. An over-quota peer draws a complaint, so it soon stops leading.
 //!
 //! A replica's peers charge it in turn for the fetched requests that it logs. So it logs only half a
