@@ -10,7 +10,7 @@ The same command then had no refusal, in one run of a debug build with less stea
 
 **Cost.** If clients send each request to only one replica under overload, the queue delay can exceed its target [by a third](admission-split-load-exceeds-queue-delay.md).
 
-**A wrong diagnosis.** Refusals remained when the one-way delay rose to 150 ms, and we blamed the traders' own backlog. A trace showed [another bug](byzantine-proposal-bypasses-burst-allowance.md), which is fixed.
+**A wrong diagnosis.** Refusals remained when the one-way delay rose to 150 ms, and we blamed the traders' own backlog. A trace showed [another bug](byzantine-proposal-bypasses-burst-allowance.md), which is open.
 
 **Left.** A step from 30 to 200 ms causes refusals without any faulty operator: about 330 and at most 34 per node in two runs of 6,000 requests. The median order then takes 2 s, so the backlog reaches 2,000 events,
 and the estimate of the latency without a queue grows by only 20 ms per second. The SDK's retries completed every request.

@@ -8,8 +8,15 @@ But a voter reuses the availability check of a segment that it already holds, wi
 
 On fast links, the complaint removes such a leader before its log has grown. Here an honest operator was excluded after the change of the delay, so the faulty one led again.
 
-**Fix.** A fetch for a proposal is charged the minimum size, unless the quota is suspended.
+**Failed attempt.** `d057a5f` charged a proposal's fetch the minimum size, so that the allowance limited the rest. The test passed, but a model-run test on real processes found a worse bug.
+Clients that send each request to one node put every honest peer in deficit. An honest leader's proposal then exceeded the allowance and its view failed, and meanwhile the next leader's log outgrew the allowance too.
 
-**Cost.** The view of a leader that exceeds its allowance now fails, as documented. At 120 ms, the longest wait under this attack rose from 1.7 to 2.1 s. A faulty leader could always cause that timeout by not proposing.
+| split load, events/s | round trip | fault | another trader's longest wait, with the change | without it |
+| --- | --- | --- | --- | --- |
+| 250,000 | 100 ms | none | 17.1 s | 1.8 s |
+| 150,000 | 100 ms | one node down | 13.8 s | 1.6 s |
+| 250,000 | 30 ms | one node killed | 13.9 s | 1.1 s |
 
-**Test.** `relayed_requests_on_very_slow_links_cause_no_refusal`. Without the fix, each honest node refuses over 1,000 requests.
+That needs no faulty operator, so the change was undone, and **the bug is open**. A leader would first have to limit its own unshared entries to the allowance. No test in CI has such a load.
+
+**Test.** `known_issue_relayed_requests_on_very_slow_links_cause_no_refusal`. Each honest node refuses over 1,000 requests.
