@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { placeAsk, startVenue } from "./cells.js";
 import { FixClient } from "./fix_client.js";
-import { SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
+import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
 
 test("a restarted gateway waits for the current listings", async (context) => {
@@ -90,4 +91,28 @@ test("a price is checked against the current tick size", async (context) => {
       httpStatus: 200,
     });
   }
+});
+
+test("a mass cancel that reaches a replaced listing is rejected", async (context) => {
+  const direct = await startVenue(context);
+  const setTimeoutOption = (config) => config.replace("= 10000", `= ${TIMEOUT_MS}`);
+  const venue = await addProxiedGateway(context, direct, setTimeoutOption, [0, 1, 2, 3]);
+  for (const shard of [0, 1])
+    assertIncludes(await placeAsk(venue, `ask-${shard}`, shard), { httpStatus: 200 });
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  venue.proxy.setState("stalled");
+  client.sendMessage("q", "11=all|530=7");
+  // One read of the home shard releases all parts, so shard 0's part is then in the proxy.
+  await waitUntil(
+    async () =>
+      (await direct.sendRequest(SELLER, "GET", "orders/client:ask-1")).status === "cancelled",
+  );
+  direct.runCommand("admin set-tick-size BTC-USD 1");
+  direct.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
+  venue.proxy.setState("open");
+  await client.assertAnswers("35=j|380=4");
+  const [report] = await client.assertExchange("q", "11=all|530=7", "35=r|531=0");
+  assert.match(report[58], /BTC-USD: the pair has a new listing/);
+  await client.assertExchange("q", "11=new|530=7", "35=r|531=7|533=1");
 });

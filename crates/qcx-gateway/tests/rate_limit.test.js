@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import fs from "node:fs";
 import { test } from "node:test";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { waitForAnswers } from "./proxy.js";
 
 test("a client above its rate limit can still cancel and repeat a request", async (context) => {
   const venue = await Venue.start(context, (config) =>
@@ -27,3 +29,34 @@ test("a client above its rate limit can still cancel and repeat a request", asyn
   });
   assertIncludes(await venue.sendRequest(BUYER, "GET", "balances"), { httpStatus: 200 });
 });
+
+/** Sends 2,000 orders at an `account_limit` that admits 550 events before their deadline. */
+async function assertBurstProgresses(context, pair) {
+  const venue = await Venue.start(context, (config) =>
+    config.replace(/request_timeout_ms.*/, "request_timeout_ms = 10000"),
+  );
+  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+  await venue.gateway.sendSignal("SIGKILL");
+  venue.runCommand("cluster down");
+  const limit = "\n[frontend]\naccount_limit = { per_second = 50, burst = 50 }\n";
+  for (const index of [0, 1, 2, 3])
+    fs.appendFileSync(venue.getPath(`nodes/node-${index}/node.toml`), limit);
+  venue.runCommand("cluster up");
+  await venue.startGateway();
+  // The gateway sends claims in advance only once it has read the feeds.
+  assertIncludes(await venue.placeOrder("first", "sell", "100", "0.1", { pair }), {
+    httpStatus: 200,
+  });
+  const stream = await venue.openStream(SELLER);
+  const ids = Array.from({ length: 2000 }, (_, index) =>
+    stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "0.1", { pair })),
+  );
+  const acceptedCount = (await waitForAnswers(stream, ids)).filter(({ result }) => result).length;
+  assert(acceptedCount >= 100, `${acceptedCount} orders were accepted`);
+}
+
+test(
+  "known issue: claims leave a part of the account's rate limit to their orders",
+  { todo: true },
+  (context) => assertBurstProgresses(context, "SOL-USD"),
+);

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
-import { SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
-import { addProxiedGateway, waitForAnswers } from "./proxy.js";
+import { SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
 
 const ORDER_COUNT = 5000;
 /** Less than the size of one order in a feed. */
@@ -29,3 +29,18 @@ test(
     assert(replyByteCount < ORDER_COUNT * MAX_BYTES_PER_ORDER, `read ${replyByteCount} bytes`);
   },
 );
+
+test("SIGTERM stops a gateway whose requests wait for the nodes", async (context) => {
+  const venue = await addProxiedGateway(context, await Venue.start(context));
+  await venue.placeOrder("first", "sell", "100", "1");
+  venue.proxy.setState("stalled");
+  for (const id of ["connected", "never-connected"]) {
+    const stream = await venue.openStream(SELLER);
+    stream.sendCall("place_order", createOrder(id, "sell", "100", "1"));
+    await waitUntilQueued(stream);
+    const exit = venue.gateway.sendSignal("SIGTERM");
+    await waitUntil(() => venue.gateway.child.exitCode !== null);
+    assert.deepEqual(await exit, [0, null]);
+    await venue.startGateway();
+  }
+});

@@ -2,6 +2,8 @@
  * fixtures/VERSION.tar.gz is a stopped cluster of that release, with a gateway that was killed right
  * after its last request. It includes those requests with their answers, and a FIX client's store.
  * In 0.1.0-pruned-fill.tar.gz, a FIX order filled and was pruned while its client was logged out.
+ * In a71d7ba-recovered.tar.gz, of that commit, a disaster recovery lost an order with receipt ID 0-3,
+ * and the order "new" then got its feed index.
  */
 
 import assert from "node:assert/strict";
@@ -23,7 +25,7 @@ async function startFixture(context, name = "0.1.0") {
   const archive = `${import.meta.dirname}/fixtures/${name}.tar.gz`;
   const exclusions = ["--exclude=cluster.toml", "--exclude=node.toml", "--exclude=topology.toml"];
   execFileSync("tar", ["-xzf", archive, ...exclusions], { cwd: venue.directory });
-  setSessionStartTime(venue, SELLER, Date.now());
+  if (fs.existsSync(`${venue.directory}/initiator`)) setSessionStartTime(venue, SELLER, Date.now());
   // Otherwise the fixture's records would be pruned once it is three days old.
   const configPath = venue.getPath("gateway/gateway.toml");
   const config = fs.readFileSync(configPath, "utf8");
@@ -179,4 +181,26 @@ test("an imported request without an outcome is resent only after it expired", a
   await venue.startGateway();
   assertIncludes(await venue.sendRequest(...request), { httpStatus: 200, duplicate: false });
   assert(performance.now() - startTime > 3000);
+});
+
+async function assertLostIdIsRefused(venue) {
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), {
+    orders: [{ client_order_id: "new" }],
+  });
+  const stream = await venue.openStream(SELLER);
+  const answer = await stream.callMethod("subscribe", { channel: "account", after: { 0: "0-3" } });
+  assertIncludes(answer, { error: { code: "expired" } });
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "receipts/0-3"), { httpStatus: 404 });
+}
+
+test("known issue: a cache of a71d7ba refuses a lost receipt ID", { todo: true }, async (context) =>
+  assertLostIdIsRefused(await startFixture(context, "a71d7ba-recovered")),
+);
+
+test("a lost receipt ID is refused once the cache of a71d7ba is deleted", async (context) => {
+  const venue = await startFixture(context, "a71d7ba-recovered");
+  await venue.gateway.sendSignal("SIGKILL");
+  fs.rmSync(venue.getPath("gateway/data/cache"), { recursive: true });
+  await venue.startGateway();
+  await assertLostIdIsRefused(venue);
 });
