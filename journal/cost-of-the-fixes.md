@@ -2,7 +2,7 @@
 
 `814742e` and `cc615ec` alternated three times on an otherwise idle 32-vCPU AMD EPYC machine. Nothing was tuned.
 At `peak`, the medians were 9.0, 8.4 and 8.6 ms before, and 10.6, 9.0 and 8.8 ms after. The p99 was 19.5, 16.8 and 53.9 ms before, and 19.3, 38.3 and 16.2 ms after.
-[The gateway's page](../docs/gateway.md#speed) has the new figures at 20,000 events/s.
+At 20,000 events/s, the new medians were 7.1 to 7.8 ms for the SDK, 9.5 to 9.7 for WebSocket, 9.9 to 11.6 for FIX and 8.7 to 9.2 for REST.
 These are the old ones from the same comparison, in ms:
 
 | interface | p50 | p99 |
@@ -21,10 +21,15 @@ That comparison also showed that the benchmark's FIX client failed on the new Te
 
 ## With the log's second fsync
 
-`814742e` and `f982149` alternated in the same way, and [Performance](../docs/performance.md#against-020) has these `peak` runs. In the two pairs without steal time,
+`814742e` and `f982149` alternated in the same way. The `peak` medians were 11.7, 8.0 and 7.4 ms before, and 10.9, 9.5 and 9.7 ms after. In the two pairs without steal time,
 the median rose by 1.5 and 2.3 ms. The end marker's fsync is the likely cause of the increase over `cc615ec`; we did not measure it alone.
 
 | interface at 20,000 events/s | p50 before | p50 after | p99 before | p99 after |
 | --- | --- | --- | --- | --- |
 | FIX | 5.8, 5.2, 5.3 | 10.8, 10.4, 10.4 | 10.7, 9.4, 9.6 | 18.1, 19.8, 21.2 |
 | REST | 5.7, 5.2, 5.2 | 9.5, 9.3, 9.3 | 8.2, 7.1, 7.5 | 14.5, 14.2, 13.9 |
+
+## With tags that need no event
+
+A third comparison, with `73d4d02`, showed no further cost. [Performance](../docs/performance.md#against-020) and [the gateway's page](../docs/gateway.md#speed) have its figures.
+The medians of `814742e` at 20,000 events/s were 4.4 to 4.6 ms for the SDK, and 5.1 to 5.4 ms through the gateway.
