@@ -95,3 +95,16 @@ Of the 48 runs on real processes, `reorder` and `censor` had five each, `slow-le
 | 100,000 seeds from 9700000 | `4cd2900` | 9798454 fails `Liveness`, also at `5ea899a` but not at `8a37e89`. It was [fixed later](simulator-findings.md#committed-timestamps-ahead-of-every-clock). |
 
 The first round of power losses began the next run before one generator had made its final reads, which also overwrote that generator's next record.
+
+## Release 0.3.0
+
+All runs shared a 32-vCPU machine with builds and other tests.
+
+| run | commit | result |
+| --- | --- | --- |
+| `simulate`, 110,000 seeds, and 300 with `--adversary all` | `1f6fca4` | no violation |
+| `simulate --seeds 950000000..950010000`, also with `--twins` and `--move-shard` | `02ea52a` | no violation |
+| `chaos --seconds 1800 --rate 5000 --groups 2 --seed 2271766663` | `02ea52a` | **failed** at [the limit on a node's recovery](bugs/chaos-run-times-out-during-backfill.md) |
+| the same, with that limit replaced | `7994a45` | 240 faults and no violation; the longest wait with a quorum was 1.31 s |
+
+A sweep of 10,000 seeds with `--adversary all` needs about 80 CPU-hours, and was stopped after 100 had passed. Some of its processes had grown to 10 GB.
