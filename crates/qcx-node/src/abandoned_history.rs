@@ -271,14 +271,14 @@ fn open_archived_files(archive: &ObjectDirectory) -> io::Result<Arc<dyn Disk>> {
     Ok(Arc::new(ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?))
 }
 
-/// Whether `archive` has a batch at `height` that `recoveries` have not abandoned.
+/// Whether `archive` has a batch at or above `height` that `recoveries` have not abandoned.
 pub(crate) fn has_current_batch(
     archive: &ObjectDirectory,
     height: Height,
     recoveries: &Recoveries,
 ) -> io::Result<bool> {
     let files = open_archived_files(archive)?;
-    Ok(HistoryStore::open_read_only(files.clone())?.contains_height(height)
+    Ok(HistoryStore::open_read_only(files.clone())?.get_last_height() >= height
         && find_abandoned_height(recoveries, read_last_epoch(files)?)
             .is_none_or(|abandoned| height < abandoned))
 }

@@ -127,7 +127,7 @@ impl StoppedNode {
         Ok(list_pending_recoveries(&*self.stores[&group].0, &recoveries)?)
     }
 
-    /// Whether the hosted `group`'s archive has the current chain's batch at `height`, and the operator
+    /// Whether the hosted `group`'s archive has a current batch at or above `height`, and the operator
     /// has not given up the archived batches by a restore with a height limit.
     pub fn has_restorable_batch(
         &self,

@@ -62,7 +62,7 @@ impl Backup {
         end_height: Option<u64>,
         read_epoch: impl Fn(&[u8]) -> io::Result<u64>,
     ) -> io::Result<()> {
-        if self.manifest.is_some() || recoveries.range(..=self.chain_epoch).next().is_none() {
+        if self.manifest.is_some() || recoveries.is_empty() {
             return Ok(());
         }
         let mut last_batches = Vec::new();
@@ -280,7 +280,7 @@ impl Restore<'_> {
     }
 
     /// Adds the archived batches that follow the backup, and what a replay needs up to the last
-    /// height. Returns the archived heights that precede the replay.
+    /// height. Returns the heights below the replay that are archived or follow the backup.
     fn add_archived_files(
         &mut self,
         archive: &ObjectDirectory,
@@ -289,7 +289,15 @@ impl Restore<'_> {
         let files = parse_names(sizes);
         let open_file = |name: String| archive.open_reader(&name, sizes[&name]);
         let mut heights = FileName::collect_segment_heights(&files);
-        self.end_height = heights.get(&self.end_height).map_or(self.end_height, |next| next.end);
+        let gap_start = heights.get(&self.end_height).map_or(self.end_height, |next| next.end);
+        // Above a gap, a replay can start only at a retained checkpoint.
+        let replayable_ends = files.iter().filter_map(|file| match file {
+            FileName::RetainedCheckpoint { height, .. } if *height < self.limit => {
+                heights.get(height).map(|range| range.end)
+            }
+            _ => None,
+        });
+        self.end_height = replayable_ends.fold(gap_start, u64::max);
         let end_height = self.end_height.min(self.limit);
 
         let local_files = FileName::list_files(self.disk)?;
@@ -320,6 +328,7 @@ impl Restore<'_> {
                 self.copy_file(&file.to_string(), &open_file(file.to_string()), None)?;
             }
         }
+        heights.insert(gap_start..u64::MAX);
         heights.remove(replay_height..u64::MAX);
         Ok(heights)
     }

@@ -396,3 +396,28 @@ fn archived_segment_is_replaced_only_if_its_records_differ() {
     assert_readable(&mut audited_history, 1..11);
     assert_readable(&mut history, 1..46);
 }
+
+#[test]
+fn restore_continues_above_an_archive_gap_from_a_retained_checkpoint() {
+    use qcx_storage::names::FileName;
+    let directory = store_by_name(&create_replica(11..41));
+    let archive = open_objects(&directory);
+    let checkpoint = FileName::Checkpoint { height: 26, record_count: 1 }.to_string();
+    let retained = FileName::RetainedCheckpoint { height: 26, record_count: 1 }.to_string();
+    let path = find_object(&directory, &checkpoint);
+    std::fs::rename(&path, path.with_file_name(retained)).unwrap();
+    let disk = MemoryDisk::new();
+    restore_with_archive(&archive, &directory, &disk).unwrap();
+    assert_history(&disk, 21..41);
+
+    let (_, _directory, location) = create_saved_replica(1..6);
+    let backup = Backup::open(location).unwrap().unwrap();
+    for (end_height, expected) in [(None, 40), (Some(30), 29), (Some(6), 5)] {
+        let disk = Arc::new(MemoryDisk::new());
+        backup.restore_files(&*disk, Some(&archive), &Recoveries::new(), end_height).unwrap();
+        assert_eq!(HistoryStore::open_read_only(disk).unwrap().get_last_height(), expected);
+    }
+    let result =
+        backup.restore_files(&MemoryDisk::new(), Some(&archive), &Recoveries::new(), Some(20));
+    assert_error(result, "pass --below-height 6");
+}

@@ -177,7 +177,7 @@ impl Backfill {
         if let Some(height) = self.header_chain.find_nearest_height() {
             self.record_gap_end(peer, height + 1);
         }
-        self.record_empty_response(peer, now);
+        self.record_empty_response(peer, self.header_chain.target_height, now);
         self.has_header_gap[peer.index()] = true;
     }
 
@@ -271,9 +271,12 @@ impl Backfill {
         }
     }
 
-    pub fn record_empty_response(&mut self, peer: OperatorId, now: Timestamp) {
+    pub fn record_empty_response(&mut self, peer: OperatorId, height: Height, now: Timestamp) {
         self.empty_response_counts[peer.index()] += 1;
+        // A response for another gap must not clear the flag before a request has used it.
+        let keeps_flag = self.has_header_gap(peer) && height != self.header_chain.target_height;
         self.record_failure(peer, now);
+        self.has_header_gap[peer.index()] |= keeps_flag;
     }
 
     /// Whether every peer has repeatedly answered that it lacks the requested batches.
@@ -309,7 +312,7 @@ mod tests {
                 now = now + Duration::from_millis(50);
                 backfill.accept_response(peer, 1, now).unwrap();
                 if is_response_empty {
-                    backfill.record_empty_response(peer, now);
+                    backfill.record_empty_response(peer, 1, now);
                 } else {
                     backfill.record_success(0, now);
                 }

@@ -243,7 +243,7 @@ impl HistoryStage {
         if is_useful {
             self.backfill.record_success((self.store.appended_bytes - initial_bytes) as usize, now);
         } else if records.is_empty() {
-            self.backfill.record_empty_response(peer, now);
+            self.backfill.record_empty_response(peer, first_height, now);
         } else {
             self.backfill.record_failure(peer, now);
         }

@@ -1,4 +1,5 @@
 use crate::chain::{CONTEXTS, Chain, GROUP, create_order, sign_by_quorum};
+use crate::checkpoints::open_checkpoints;
 use qcx_consensus::QuorumCertificate;
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::header::{Header, SignedHeader};
@@ -6,7 +7,9 @@ use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::outcome::{AccountUpdate, Leaf, Outcome, Record};
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
+use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::disaster_recovery::{ChainTip, StoredChain};
+use qcx_storage::MemoryDisk;
 
 fn create_credit(header: Header) -> Action {
     Action::TransferIn(Box::new(TransferProof {
@@ -113,4 +116,37 @@ fn damaged_checkpoint_is_skipped() {
     disk.open_writer("empty").unwrap();
     disk.rename_file("empty", &name.unwrap()).unwrap();
     assert_eq!(ChainTip::read(&CONTEXTS[0].genesis, GROUP, &disk).unwrap(), expected);
+}
+
+/// Reads a disk that has only the last batch of `chain`, and a checkpoint at its height.
+fn read_without_archived_batches(mut chain: Chain) -> StoredChain {
+    let (disk, snapshot) = (MemoryDisk::new(), chain.create_snapshot());
+    let (mut stage, height) = (open_checkpoints(0, &disk).0, snapshot.ordering.height);
+    stage.send_input(CheckpointInput::Store(snapshot));
+    stage.send_input(CheckpointInput::Stored { height });
+    stage.advance_time(std::time::Duration::from_secs(1));
+    chain.batches.retain(|batch| batch.certificate.header.height == height);
+    StoredChain::read(&CONTEXTS[0].genesis, GROUP, &chain.write_history_to(disk)).unwrap()
+}
+
+#[test]
+fn credit_in_a_missing_recent_batch_does_not_pass_the_check() {
+    let (mut chain, source) = (Chain::new(1), GroupId(1));
+    let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
+    let action = create_credit(header);
+    chain.append_block(vec![chain.sign_request(2, vec![Event { number: OrderNumber(9), action }])]);
+    chain.append_block(Vec::new());
+    let stored = read_without_archived_batches(chain);
+    let tips = [(GROUP, &stored.tip), (source, &stored.tip)].into();
+    let result = stored.extend_to_tip(&stored.tip, &[]).and_then(|surviving| {
+        surviving.unwrap().find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain())
+    });
+    assert!(!matches!(result, Ok(None)));
+}
+
+#[test]
+#[should_panic(expected = "history lacks the batch at height 2")]
+fn known_issue_approval_needs_the_last_seconds_of_a_lost_archive() {
+    let stored = read_without_archived_batches(Chain::new(3));
+    assert!(stored.extend_to_tip(&stored.tip, &[]).unwrap().is_some());
 }

@@ -796,3 +796,13 @@ fn known_issue_retired_batches_of_one_peer_below_a_gap_are_not_backfilled() {
     });
     assert_eq!(actual, gaps, "the only copy of a retired committee's batches was not fetched");
 }
+
+/// The requests alternate between the gaps, and most of the responses are empty.
+#[test]
+fn backfill_fetches_the_batches_of_a_retired_committee_between_many_gaps() {
+    let all_gaps = [1..5, 20..30, 60..70, 100..110, 150..160, 200..210];
+    for gaps in (2..=all_gaps.len()).flat_map(|gap_count| all_gaps.windows(gap_count)) {
+        let context = create_context_after_two_seat_changes();
+        assert_eq!(list_gaps_after_backfill(context, gaps, |_, _| {}), gaps);
+    }
+}

@@ -3,7 +3,9 @@ use crate::harness::*;
 use crate::storage::has_archived_file;
 use qcx_cluster::Cluster;
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::net::TcpListener;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const ORDER: &str = "order sell 0.01 BTC-USD -p 100 -a 1 --id";
@@ -501,4 +503,53 @@ fn later_committee_file_restores_no_abandoned_batch_of_a_backup_without_a_manife
     cluster.nodes[0].wipe().unwrap();
     workspace.assert_error(&restore, 1, &format!("two chains from height {lost_height} on"));
     workspace.run_command(&format!("{restore} --group 0 --below-height {lost_height}"));
+}
+
+fn list_files_by_extension(directory: &Path, extension: &str) -> BTreeSet<PathBuf> {
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension() == Some(extension.as_ref())).collect()
+}
+
+#[test]
+fn approval_refuses_to_abandon_archived_batches_above_a_gap() {
+    let (workspace, mut cluster) = start_cluster();
+    place_orders(&workspace, 1..2, false);
+    let settings = "replica.history.segment_bytes = 32768".parse().unwrap();
+    cluster.nodes[0].override_config(&settings).unwrap();
+    archive_first_segments(&workspace, &mut cluster);
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    let archive = workspace.get_path(&format!("archive/{cluster_id}/operator-0/group-0"));
+    let deadline = Instant::now() + TIMEOUT;
+    while list_files_by_extension(&archive, "history").len() < 2 {
+        assert!(Instant::now() < deadline, "no second segment was archived within {TIMEOUT:?}");
+        workspace.run_command("deposit 1 BTC -a 1");
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    std::fs::remove_file(list_files_by_extension(&archive, "history").first().unwrap()).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "disaster-recovery join empty.json");
+    let approve = format_command(&cluster, "disaster-recovery approve empty.json");
+    workspace.assert_error(&approve, 1, "would abandon the archived batches of group 0");
+}
+
+#[test]
+fn restore_without_a_committee_file_keeps_the_batches_after_a_recovery() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    place_orders(&workspace, 1..4, false);
+    cluster.stop().unwrap();
+    let audit_height =
+        || run_on_nodes(&workspace, &cluster.nodes[..1], "audit")["groups"][0]["height"].take();
+    let expected = audit_height();
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    let mirror = workspace.get_path(&format!("mirror/{cluster_id}/operator-0/group-0"));
+    std::fs::create_dir_all(&mirror).unwrap();
+    std::fs::rename(cluster.nodes[0].data_directory().join("group-0"), &mirror).unwrap();
+    // An archive has no committee file.
+    for path in list_files_by_extension(&mirror, "committee") {
+        std::fs::remove_file(path).unwrap();
+    }
+    workspace.run_command(&format_command(&cluster, "restore mirror"));
+    assert_eq!(audit_height(), expected);
 }
