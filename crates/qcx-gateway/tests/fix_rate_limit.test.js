@@ -6,9 +6,9 @@ import { FixClient } from "./fix_client.js";
 import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
 /** Returns the venue, the client and a function that counts the final reports. */
-async function sendOrders(context, orderCount) {
+async function sendOrders(context, orderCount, massCancelCount = 0, markets = undefined) {
   const settings = (config) => config.replace("= 50000", "= 1").replace(`${TIMEOUT_MS}`, "10000");
-  const venue = await Venue.start(context, settings);
+  const venue = await Venue.start(context, settings, markets);
   const client = new FixClient(venue);
   await client.assertLogon("141=Y", "35=A");
   let [partialMessage, finalCount] = ["", 0];
@@ -17,6 +17,8 @@ async function sendOrders(context, orderCount) {
     partialMessage = messages.pop();
     finalCount += messages.filter((message) => /\D150=[08C]/.test(message)).length;
   });
+  for (let index = 0; index < massCancelCount; index++)
+    client.sendMessage("q", `11=all-${index}|530=7`);
   for (let index = 0; index < orderCount; index++)
     client.sendMessage("D", `11=${index}|55=BTC-USD|54=2|40=2|44=100|38=0.01`);
   return { venue, client, countReports: () => finalCount };
@@ -54,4 +56,12 @@ test("the refusals of a FIX flood delay no WebSocket refusal", async (context) =
   assertIncludes(answer, { error: { code: "unknown_order" } });
   assert(countReports() < orderCount / 2, `${countReports()} final reports came first`);
   assertIncludes(await overload, { code: "overloaded" });
+});
+
+test("mass cancels above the rate limit leave no FIX order pending", async (context) => {
+  const bases = ["BTC", ...Array.from({ length: 399 }, (_, index) => `A${index}`)];
+  const rows = bases.map((base) => `${base}-USD,${base},USD,0.01,0.01,0`);
+  const markets = ["pair,base,quote,tick_size,lot_size,shard", ...rows].join("\n");
+  const { countReports } = await sendOrders(context, 40, 60, markets);
+  await waitUntil(() => countReports() >= 40);
 });

@@ -91,9 +91,11 @@ async function assertRefundIsReported(context, shouldEndOverflow) {
   const { records } = (await venue.verifyReceipt(BUYER, receipt_id)).update;
   venue.runCommand(`refund-transfer ${records[0].executed.event.number} --from 0 -a ${BUYER}`);
   if (shouldEndOverflow) venue.runCommand(`withdraw 1000 USD --shard 1 --to a -a ${BUYER}`);
-  assertIncludes(await transferEscrow(), {
+  const answer = await transferEscrow();
+  assertIncludes(answer, {
     error: { code: "rejected", reason: "transfer_returned", receipt_id, duplicate: true },
   });
+  assert.match(answer.error.message, /qcx refund-transfer/);
 }
 
 test("a repeated transfer that has been refunded is rejected", (context) =>

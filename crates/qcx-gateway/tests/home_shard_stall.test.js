@@ -1,5 +1,6 @@
 /** What executes while an account's home shard stalls. */
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { PAIRS, placeAsk, stallShard, startVenue } from "./cells.js";
 import { FixClient } from "./fix_client.js";
@@ -222,3 +223,17 @@ test(
     );
   },
 );
+
+test("a mass cancel names each pair that it omits while the home shard stalls", async (context) => {
+  const venue = await startVenue(context);
+  venue.runCommand(`deposit 1000 ETH --pair ETH-USD -a ${SELLER}`);
+  for (const pair of ["BTC-USD", "ETH-USD"])
+    venue.runCommand(`order sell 1 ${pair} --price 500 -a ${SELLER}`);
+  await waitUntil(async () => (await placeAsk(venue, "ask", 0)).order);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  await stallShard(venue, 1, async () => {
+    const [answer] = await client.assertExchange("q", "11=all|530=7", "35=j|380=4");
+    assert.match(answer[58], /cancels nothing in BTC-USD, ETH-USD/);
+  });
+});

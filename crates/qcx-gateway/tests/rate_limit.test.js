@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
+import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { waitForAnswers } from "./proxy.js";
 
@@ -30,12 +31,7 @@ test("a client above its rate limit can still cancel and repeat a request", asyn
   assertIncludes(await venue.sendRequest(BUYER, "GET", "balances"), { httpStatus: 200 });
 });
 
-/** Sends 2,000 orders at an `account_limit` that admits 550 events before their deadline. */
-async function assertBurstProgresses(context, pair) {
-  const venue = await Venue.start(context, (config) =>
-    config.replace(/request_timeout_ms.*/, "request_timeout_ms = 10000"),
-  );
-  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+async function lowerAccountLimit(venue) {
   await venue.gateway.sendSignal("SIGKILL");
   venue.runCommand("cluster down");
   const limit = "\n[frontend]\naccount_limit = { per_second = 50, burst = 50 }\n";
@@ -43,6 +39,15 @@ async function assertBurstProgresses(context, pair) {
     fs.appendFileSync(venue.getPath(`nodes/node-${index}/node.toml`), limit);
   venue.runCommand("cluster up");
   await venue.startGateway();
+}
+
+/** Sends 2,000 orders at an `account_limit` that admits 550 events before their deadline. */
+async function assertBurstProgresses(context, pair) {
+  const venue = await Venue.start(context, (config) =>
+    config.replace(/request_timeout_ms.*/, "request_timeout_ms = 10000"),
+  );
+  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+  await lowerAccountLimit(venue);
   // The gateway sends claims in advance only once it has read the feeds.
   assertIncludes(await venue.placeOrder("first", "sell", "100", "0.1", { pair }), {
     httpStatus: 200,
@@ -60,3 +65,21 @@ test(
   { todo: true },
   (context) => assertBurstProgresses(context, "SOL-USD"),
 );
+
+test("a FIX connection is read while its cancellations of unknown orders wait for records", async (context) => {
+  const venue = await Venue.start(context);
+  await lowerAccountLimit(venue);
+  await venue.placeOrder("first", "sell", "100", "1");
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  let [tail, hasHeartbeat] = ["", false];
+  client.socket.on("data", (data) => {
+    tail = tail.slice(-16) + data;
+    hasHeartbeat ||= tail.includes("112=queued");
+  });
+  // A connection is not read at 32,768 unanswered requests. The records of the excess take 144 s.
+  for (let index = 0; index < 40_000; index++)
+    client.sendMessage("F", `11=${index}|41=absent-${index}|55=BTC-USD|54=2`);
+  client.sendMessage("1", "112=queued");
+  await waitUntil(() => hasHeartbeat);
+});

@@ -121,6 +121,9 @@ pub async fn transfer_escrow(
                  the same client_order_id",
                 error.message
             ));
+        } else {
+            error.message +=
+                "; if `qcx refund-transfer` was interrupted, repeat it to complete the refund";
         }
         ApiError { receipt_id: Some(debit.receipt_id), duplicate: debit.duplicate, ..error }
     })?;

@@ -58,6 +58,24 @@ impl Drop for IdReservation {
     }
 }
 
+/// Adds the pairs whose parts are `NotExecuted` to the message of an `Unknown` result.
+fn add_omitted_pairs(
+    mut result: ApiResult<u64>,
+    parts: &[(Pair, ApiResult<u64>)],
+) -> ApiResult<u64> {
+    let names: Vec<_> = parts
+        .iter()
+        .filter(|(_, part)| matches!(part, Err(ApiError { code: ErrorCode::NotExecuted, .. })))
+        .map(|(pair, _)| &pair.name[..])
+        .collect();
+    if let Err(ApiError { code: ErrorCode::Unknown, message, .. }) = &mut result
+        && !names.is_empty()
+    {
+        *message = format!("this attempt cancels nothing in {}; {message}", names.join(", "));
+    }
+    result
+}
+
 impl OrderEntry {
     /// Submits all parts before it returns, so they keep their order among the client's requests.
     /// `reply` receives the number of cancelled orders. If a step times out, it receives `Unknown`,
@@ -114,11 +132,10 @@ impl OrderEntry {
             }
             let mut has_replied = !late_results.is_empty();
             if has_replied {
-                reply(
-                    entry
-                        .finish_mass_cancel(&principal, protocol, id.clone(), results.clone())
-                        .await,
-                );
+                let result = entry
+                    .finish_mass_cancel(&principal, protocol, id.clone(), results.clone())
+                    .await;
+                reply(add_omitted_pairs(result, &results));
             }
             for (index, late_result) in late_results {
                 let Ok(result) = late_result.await else { return };
@@ -127,7 +144,7 @@ impl OrderEntry {
             if let Err(error) =
                 entry.complete_expired_parts(principal.account, last_serial, &mut results)
             {
-                return reply(Err(error));
+                return reply(add_omitted_pairs(Err(error), &results));
             }
             while !(has_replied && reservation.has_repetition()) {
                 match entry
@@ -141,7 +158,7 @@ impl OrderEntry {
                         tokio::time::sleep(RETRY_INTERVAL).await;
                     }
                     _ if has_replied && reservation.has_repetition() => return,
-                    result => return reply(result),
+                    result => return reply(add_omitted_pairs(result, &results)),
                 }
             }
         });

@@ -174,7 +174,9 @@ impl Dispatcher<'_> {
         let is_fix = has_final_refusals(&call.source);
         let count = if is_fix { *fix_refusal_count } else { refused.len() - fix_refusal_count };
         let max_count = match (error.code, is_fix) {
-            (ErrorCode::Overloaded, true) => MAX_FIX_OVERLOADED_COUNT,
+            // One mass cancel has a part for each pair, and reports either answer as unknown.
+            (ErrorCode::Overloaded, true) if is_mass_cancel_step(&call) => MAX_OVERLOADED_COUNT,
+            (ErrorCode::Overloaded | ErrorCode::UnknownOrder, true) => MAX_FIX_OVERLOADED_COUNT,
             // The rate limit does not bound the calls that either code refuses.
             (ErrorCode::Overloaded | ErrorCode::Forbidden, false) => MAX_OVERLOADED_COUNT,
             _ => MAX_PENDING_COUNT,
