@@ -22,3 +22,5 @@ The gateway [cannot tell it from a new ID](gateway-claim-blocks-cancel-and-switc
 **Tests.** In `home_shard_stall.test.js`: "a mass cancel with a refused ID executes nothing while the home shard stalls",
 "a standby that is cut off from the home shard cancels in no pair with an unread claim", "a restarted gateway cancels in all pairs while the home shard stalls"
 and "known issue: a mass cancel with a used ID cancels nothing while the home shard stalls".
+
+The first reproduction of a mass cancel that executed twice now stops in its setup, which waits for the removed cancellation of single orders. A second model-run test confirmed that cause, and its own reproduction passes.
