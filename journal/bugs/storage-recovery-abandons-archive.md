@@ -12,3 +12,5 @@ names the command that restores it. A dedicated group whose move is lost is exem
 **Cost.** One listing and one read of each archive in `approve`.
 
 **Test.** `qcx`, `cli`: `recovery_without_a_backup_keeps_the_archived_batches`.
+
+A later model-run test confirmed that the reproduction with an archive now stops at the correct refusal.

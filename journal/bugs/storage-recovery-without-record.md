@@ -37,3 +37,5 @@ An audit and an export also refuse a history whose last batch a recorded recover
 `audit_and_export_refuse_the_directory_of_an_abandoned_chain`,
 `backup_restores_after_rotations_that_resemble_a_recovery`, `record_does_not_truncate_a_later_backup_without_a_manifest`. `qcx-replica`, `storage`:
 `recovered_history` covers both regressions.
+
+A later model-run test confirmed that the reproduction with an archive now stops at the correct refusal.

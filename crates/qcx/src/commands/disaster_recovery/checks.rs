@@ -78,7 +78,7 @@ impl Recovery {
             ensure!(
                 !node.has_restorable_batch(&self.config, group, height)?,
                 "the plan would abandon the archived batches of group {group} from height {height} on. \
-                 Move this node's directory of that group away, run `qcx restore {} --group {group}`, \
+                 On every node, move that group's directory away, run `qcx restore {} --group {group}`, \
                  and start a new plan. To give up those batches, add --below-height {height}. If \
                  no checkpoint lets a restore reach them, restore a backup with that option instead",
                 archive.location
