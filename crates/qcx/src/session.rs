@@ -145,6 +145,14 @@ impl Session {
     {
         shards.iter().try_for_each(|&shard| self.connect_shard(shard))?;
         let results = join_all(shards.iter().copied().map(read)).wait();
+        // The SDK reports a lookup's failures as those of a submission.
+        let results = results.into_iter().map(|result| match result {
+            Err(ClientError::Submission {
+                failure: SubmissionFailure::Unknown { last_refusal },
+                ..
+            }) => Err(ReadTimeout { last_refusal }.into()),
+            result => result,
+        });
         let results = shards.iter().zip(results).map(|(shard, result)| match result {
             Err(ClientError::ReadTimeout(cause)) => bail!(Failure::new(
                 FailureKind::Unavailable,
@@ -170,14 +178,10 @@ impl Session {
         authorizer: Authorizer,
         number: OrderNumber,
     ) -> Result<Option<Execution>> {
-        use SubmissionFailure::{OutcomeInaccessible, Unknown};
-        // The SDK reports a lookup's failures as those of a submission.
+        use SubmissionFailure::OutcomeInaccessible;
         self.read_shard(shard, async || {
             match account.get_outcome(shard, authorizer, number).await {
                 Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => Ok(None),
-                Err(ClientError::Submission { failure: Unknown { last_refusal }, .. }) => {
-                    Err(ReadTimeout { last_refusal }.into())
-                }
                 result => result,
             }
         })

@@ -168,11 +168,14 @@ fn search_for_a_return_ends_if_the_archive_is_unavailable() {
     workspace.run_command("transfer 5 USD --from 1 --to 0 -a 1 --id 7");
     std::fs::rename(workspace.get_path("archive"), workspace.get_path("unmounted")).unwrap();
     let command = "refund-transfer 7 --from 1 -a 1 --save-return return.json --timeout 3s";
-    let mut process = ChildGuard(workspace.create_command(command).spawn().unwrap());
+    let mut process = ChildGuard(
+        workspace.create_command(command).stderr(std::process::Stdio::piped()).spawn().unwrap(),
+    );
     let deadline = std::time::Instant::now() + TIMEOUT;
     while process.0.try_wait().unwrap().is_none() {
         assert!(std::time::Instant::now() < deadline, "the command ignores --timeout");
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
-    assert_eq!(process.0.wait().unwrap().code(), Some(6));
+    let error = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert_eq!(process.0.wait().unwrap().code(), Some(6), "{error}");
 }

@@ -1,0 +1,11 @@
+# A lookup that timed out gave exit code 1
+
+**Found** by CI. `qcx refund-transfer` could not look up its debit while the archive was unavailable, and exited with 1 instead of 6.
+
+**Cause.** The SDK reports a lookup's timeout as an unknown submission. Only `fetch_outcome` translated that into an unavailable shard.
+
+**Fix.** `read_shards` translates it for every caller.
+
+**Cost.** None.
+
+**Test.** `search_for_a_return_ends_if_the_archive_is_unavailable`. Without the fix it fails in only 3 of 48 runs, because that lookup usually succeeds and a later one times out.
