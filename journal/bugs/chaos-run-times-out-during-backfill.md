@@ -7,6 +7,9 @@
 
 **Fix.** Both waits share the limit on progress. A node that fetches nothing still has 60 s.
 
+A model-run review found the change justified, but **less strict**. Any change of the counter is progress, so a very slow or endlessly repeated backfill would hang the run instead of failing it.
+A failed status request before an erasure is now also tolerated for 60 s. A limit in proportion to the history would be tighter.
+
 **Cost.** None in the product. The run shows the cost of K13's fix: on a busy machine, a replaced disk without an archive was out of the quorum for 4 to 11% of the history's age.
 
 **Test.** The [long chaos run](../long-runs.md). The run in CI is too short for such a backfill.
