@@ -10,3 +10,5 @@
 
 **Test.** `lagging_feed_delivers_no_lost_update_under_the_new_recovery_epoch`. The original case now delivers the new updates 3 to 5, in three of three runs.
 Its script expects `StaleFeedCursor` instead, but that consumer has seen no lost update, so its position is valid.
+
+The original reproduction of the lagging feed accepts only an error, so it rejects the fix. A second model-run test confirmed that the feed delivers the correct updates.
