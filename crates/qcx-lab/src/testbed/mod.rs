@@ -5,6 +5,7 @@ mod host_counters;
 pub mod nemesis;
 pub mod procedures;
 pub mod raw_client;
+mod recovery_deadline;
 pub mod resources;
 mod shard_move;
 mod signature_flood;

@@ -3,7 +3,8 @@
 
 use super::Testbed;
 use super::procedures::{fetch_groups, is_serving};
-use anyhow::{Context, Result, bail, ensure};
+use super::recovery_deadline::RecoveryDeadline;
+use anyhow::{Context, Result, bail};
 use clap::ValueEnum;
 use qcx_cluster::Node;
 use qcx_protocol::OperatorId;
@@ -16,8 +17,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use walkdir::WalkDir;
-
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -65,45 +64,14 @@ pub struct Episode {
 struct PendingFault {
     fault: ChaosFault,
     operator: OperatorId,
-    progress: BackfillProgress,
-}
-
-/// The duration of a backfill grows with the history, so only a lack of progress is an error.
-#[derive(Clone, Copy)]
-struct BackfillProgress {
-    /// The batches that the awaited node had backfilled at `progressed_at`.
-    batch_count: u64,
-    progressed_at: f64,
-}
-
-impl BackfillProgress {
-    fn new(now: f64) -> Self {
-        Self { batch_count: 0, progressed_at: now }
-    }
-
-    /// A node that does not answer has made no progress.
-    fn check_node(&mut self, node: &Node, now: f64) -> Result<()> {
-        if let Ok(groups) = fetch_groups(node) {
-            let batch_count = groups.iter().map(|group| group.history.backfilled_batch_count).sum();
-            if batch_count != self.batch_count {
-                *self = Self { batch_count, progressed_at: now };
-            }
-        }
-        ensure!(
-            now - self.progressed_at <= RECOVERY_TIMEOUT.as_secs_f64(),
-            "{} is not ready and has backfilled nothing for {RECOVERY_TIMEOUT:?}:\n{}",
-            node.name(),
-            node.read_log_tail()
-        );
-        Ok(())
-    }
+    deadline: RecoveryDeadline,
 }
 
 enum State {
     Healthy { until: f64 },
     Pending(PendingFault),
     Faulty(Episode),
-    Recovering(Episode, BackfillProgress),
+    Recovering(Episode, RecoveryDeadline),
 }
 
 pub struct Nemesis {
@@ -147,7 +115,7 @@ impl Nemesis {
                 let pending = PendingFault {
                     fault: self.faults[position],
                     operator: OperatorId::ALL[self.random.random_range(0..OperatorId::ALL.len())],
-                    progress: BackfillProgress::new(now),
+                    deadline: start_deadline(testbed, now),
                 };
                 self.inject_when_ready(testbed, pending, now)?;
             }
@@ -159,11 +127,11 @@ impl Nemesis {
                 heal_fault(testbed, &episode)?;
                 self.state = State::Recovering(
                     Episode { healed_at: now, ..episode },
-                    BackfillProgress::new(now),
+                    start_deadline(testbed, now),
                 );
             }
-            State::Recovering(episode, progress) => {
-                self.check_recovery(testbed, episode, progress, now)?
+            State::Recovering(episode, deadline) => {
+                self.check_recovery(testbed, episode, deadline, now)?
             }
             State::Healthy { .. } | State::Faulty(_) => {}
         }
@@ -181,7 +149,8 @@ impl Nemesis {
         if matches!(fault, ChaosFault::Wipe | ChaosFault::Rollback)
             && let Some(node) = testbed.cluster.nodes.iter().find(is_awaited)
         {
-            pending.progress.check_node(node, now)?;
+            pending.deadline.record_count(node.info.status_address, count_backfilled(node)?, now);
+            check_deadline(&pending.deadline, node, now)?;
             self.state = State::Pending(pending);
             return Ok(());
         }
@@ -196,7 +165,7 @@ impl Nemesis {
         &mut self,
         testbed: &mut Testbed,
         episode: Episode,
-        mut progress: BackfillProgress,
+        mut deadline: RecoveryDeadline,
         now: f64,
     ) -> Result<()> {
         if let Some(failure) = testbed.list_exited_nodes(None)?.first() {
@@ -204,8 +173,13 @@ impl Nemesis {
         }
         match testbed.cluster.nodes.iter().find(|node| !is_serving(node)) {
             Some(node) => {
-                progress.check_node(node, now).with_context(|| format!("after {episode:.2?}"))?;
-                self.state = State::Recovering(episode, progress);
+                // A node that is starting does not answer.
+                if let Ok(batch_count) = count_backfilled(node) {
+                    deadline.record_count(node.info.status_address, batch_count, now);
+                }
+                check_deadline(&deadline, node, now)
+                    .with_context(|| format!("after {episode:.2?}"))?;
+                self.state = State::Recovering(episode, deadline);
             }
             None => {
                 eprintln!(
@@ -257,6 +231,22 @@ impl Nemesis {
             }
         }
     }
+}
+
+fn start_deadline(testbed: &Testbed, now: f64) -> RecoveryDeadline {
+    let history_lengths = (testbed.cluster.nodes.iter())
+        .filter_map(|node| fetch_groups(node).ok())
+        .map(|groups| groups.iter().map(|group| group.history.stored_height).sum());
+    RecoveryDeadline::new(history_lengths.max().unwrap_or(0), now)
+}
+
+fn count_backfilled(node: &Node) -> Result<u64> {
+    Ok(fetch_groups(node)?.iter().map(|group| group.history.backfilled_batch_count).sum())
+}
+
+fn check_deadline(deadline: &RecoveryDeadline, node: &Node, now: f64) -> Result<()> {
+    (deadline.check_time(now))
+        .with_context(|| format!("{} is not ready:\n{}", node.name(), node.read_log_tail()))
 }
 
 fn heal_fault(testbed: &mut Testbed, episode: &Episode) -> Result<()> {
