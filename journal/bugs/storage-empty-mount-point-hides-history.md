@@ -14,4 +14,5 @@ file, a directory receives no upload for an hour, because the mount would hide i
 
 **Cost.** The repair of a deleted object starts up to 5 s later. One request per 5 s and group while a file is missing.
 
-**Test.** `qcx-archive`: `history_returns_when_its_volume_is_mounted_again`, `empty_mount_point_receives_no_upload`.
+**Test.** `qcx-archive`: `history_returns_when_its_volume_is_mounted_again`, `empty_mount_point_receives_no_upload`,
+`mount_point_that_the_periodic_listing_finds_empty_receives_no_upload`.

@@ -9,4 +9,5 @@ a backup that ended at height 11, which lost a confirmed deposit.
 
 **Cost.** A node with only a shorter backup runs the restore twice.
 
-**Test.** `qcx-archive`, `archive`: `restore_fails_if_the_backup_ends_below_its_height_limit`.
+**Test.** `qcx-archive`, `archive`: `restore_fails_if_the_backup_ends_below_its_height_limit`. `recovery_sequences` accepts this refusal only if
+an audit after a restore without a limit lacks the named batch too.

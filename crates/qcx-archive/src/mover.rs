@@ -155,3 +155,52 @@ impl Mover {
         Ok(selected)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StorageLocation;
+    use qcx_storage::{HistoryStore, MemoryDisk};
+
+    /// No read fails first, so only the periodic listing can find the empty mount point.
+    #[test]
+    fn mount_point_that_the_periodic_listing_finds_empty_receives_no_upload() {
+        let (local, directory) = (Arc::new(MemoryDisk::new()), tempfile::tempdir().unwrap());
+        let mut history = HistoryStore::open(local.clone(), 1).unwrap();
+        (1..5).for_each(|height| history.append_record(height, b"record").unwrap());
+        history.sync_data().unwrap();
+        let [old_name, new_name] =
+            [2, 4].map(|height| FileName::Checkpoint { height, record_count: 1 }.to_string());
+        local.open_writer(&old_name).unwrap();
+        let location = StorageLocation::Directory(directory.path().into());
+        let archive = ObjectDirectory::open(&location, "group").unwrap();
+        let upload_bytes_per_second = std::num::NonZeroU64::MAX;
+        let mut mover = Mover {
+            local: local.clone(),
+            catalog: Arc::new(Catalog::read_markers(local.clone()).unwrap()),
+            cache: Arc::new(ReadCache::new(archive.clone(), false)),
+            archive,
+            config: ArchiveConfig { location, retained_local_bytes: 0, upload_bytes_per_second },
+            report_failure: Box::new(|| {}),
+            damaged_names: BTreeSet::new(),
+            mount_deadline: None,
+        };
+        let mut run_due_scan = || {
+            mover.verify_archive(&mut Instant::now()).unwrap();
+            mover.move_files()
+        };
+        let [mounted, unmounted] = ["group", "unmounted"].map(|name| directory.path().join(name));
+        run_due_scan().unwrap();
+        assert_eq!(mounted.read_dir().unwrap().count(), 1);
+
+        std::fs::rename(&mounted, &unmounted).unwrap();
+        local.rename_file(&old_name, &new_name).unwrap();
+        let result = run_due_scan();
+        assert!(!mounted.exists(), "the empty mount point received an upload");
+        assert!(result.unwrap_err().to_string().contains("the archive has become empty"));
+
+        std::fs::rename(unmounted, &mounted).unwrap();
+        run_due_scan().unwrap();
+        assert_eq!(mounted.read_dir().unwrap().count(), 3);
+    }
+}

@@ -120,12 +120,12 @@ pub fn restore_backup(
     }
     disks.values().try_for_each(|disk| disk.open_writer(RESTORE_MARKER).map(drop))?;
     let mut summaries = Vec::new();
-    for (&group, disk) in &disks {
+    for ((&group, disk), backup) in disks.iter().zip(backups.values_mut()) {
         list_replica_files(&**disk)?.iter().try_for_each(|name| disk.remove_file(name))?;
         let recoveries = load_recoveries(config, identity.cluster_id, group)?;
         let archive = open_archive(config, &identity, group)?;
         check_stored_epochs(config, &identity, group, &MemoryDisk::new(), archive.as_ref())?;
-        let restore_group = || {
+        let mut restore_group = || {
             let archive = archive.as_ref();
             discard_abandoned_files(disk, archive, &recoveries)?;
             if let Some(archive) = archive {
@@ -136,9 +136,9 @@ pub fn restore_backup(
                 Some(_) => drop(disk.open_writer(TRUNCATION_MARKER)?),
                 None => disk.remove_file(TRUNCATION_MARKER)?,
             }
-            let summary =
-                backups[&group].restore_files(&**disk, archive, &recoveries, end_height)?;
-            if backups[&group].is_foreign() {
+            backup.refresh_objects()?;
+            let summary = backup.restore_files(&**disk, archive, &recoveries, end_height)?;
+            if backup.is_foreign() {
                 clear_saved_voting_state(disk).map_err(io::Error::other)?;
             }
             // The archive can add batches of later epochs than the backup knows.

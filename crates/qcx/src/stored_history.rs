@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use qcx_client::{Client, ClientConfig, Wait};
 use qcx_node::NodeConfig;
 use qcx_node::maintenance::{GroupDisks, open_directory_read_only, open_groups_read_only};
-use qcx_protocol::{Genesis, GroupId, Height, Timestamp};
+use qcx_protocol::{CommitteeChain, Genesis, GroupId, Height, Timestamp};
 use qcx_replica::audit::{Audit, CertifiedHistory};
 use std::cell::OnceCell;
 use std::ops::RangeInclusive;
@@ -76,6 +76,8 @@ fn have_all_shards_moved(history: &mut CertifiedHistory) -> Result<bool> {
 pub struct StoredHistory {
     pub genesis: Genesis,
     pub disks: GroupDisks,
+    /// Those of the `committee.toml` beside the genesis file.
+    committees: CommitteeChain,
     /// `None` for a copy of a data directory.
     config: Option<NodeConfig>,
     client: OnceCell<Client>,
@@ -84,7 +86,7 @@ pub struct StoredHistory {
 
 impl StoredHistory {
     pub fn open(context: &Context, arguments: &SourceArguments) -> Result<Self> {
-        let (genesis, mut disks, config) =
+        let (genesis, committee_path, mut disks, config) =
             match (&arguments.data_directory, &arguments.genesis_path) {
                 (Some(directory), Some(genesis_path)) => {
                     let genesis = qcx_config::load_genesis(genesis_path)?;
@@ -94,23 +96,28 @@ impl StoredHistory {
                         "{} holds no group-<N> directory",
                         directory.display()
                     );
-                    (genesis, disks, None)
+                    (genesis, qcx_config::get_committee_path(genesis_path), disks, None)
                 }
                 _ => {
                     let config = NodeConfig::load(&arguments.config_path)?;
                     let genesis = qcx_config::load_genesis(&config.genesis_file)?;
-                    (genesis, open_groups_read_only(&config)?, Some(config))
+                    let committee_path = qcx_config::get_committee_path(&config.genesis_file);
+                    (genesis, committee_path, open_groups_read_only(&config)?, Some(config))
                 }
             };
         if let Some(selected) = arguments.group {
             disks.retain(|&group, _| group == selected);
             ensure!(!disks.is_empty(), "the data directory does not hold group {selected}");
         }
-        Ok(Self { genesis, disks, config, client: OnceCell::new(), timeout: context.timeout })
+        let committees = qcx_config::load_committees(&committee_path, &genesis)?;
+        let (client, timeout) = (OnceCell::new(), context.timeout);
+        Ok(Self { genesis, disks, committees, config, client, timeout })
     }
 
     pub fn open_group(&self, group: GroupId) -> Result<CertifiedHistory<'_>> {
-        Ok(CertifiedHistory::open(&self.genesis, group, self.disks[&group].clone())?)
+        let mut history = CertifiedHistory::open(&self.genesis, group, self.disks[&group].clone())?;
+        history.add_committees(&self.committees);
+        Ok(history)
     }
 
     /// Fails unless `history` reaches the end of `range`. The result is empty if no batch is in it.
@@ -182,9 +189,7 @@ impl StoredHistory {
         let client = match self.client.get() {
             Some(client) => client,
             None => {
-                let path = qcx_config::get_committee_path(&config.genesis_file);
-                let committee_changes =
-                    qcx_config::load_committees(&path, &self.genesis)?.changes().to_vec();
+                let committee_changes = self.committees.changes().to_vec();
                 let topology = qcx_config::load_topology(&config.topology_file)?;
                 let client = Client::new(
                     &self.genesis,

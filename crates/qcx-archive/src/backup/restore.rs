@@ -41,6 +41,14 @@ impl Backup {
         Ok((backup.manifest.is_some() || !backup.list_files().is_empty()).then_some(backup))
     }
 
+    /// The location can be the replica's archive, in which `move_abandoned_files` replaces objects.
+    pub fn refresh_objects(&mut self) -> io::Result<()> {
+        if self.manifest.is_none() {
+            self.objects = self.location.list_files()?;
+        }
+        Ok(())
+    }
+
     /// Whether another replica may have written the backup. Only a manifest names the writer.
     pub fn is_foreign(&self) -> bool {
         self.manifest

@@ -68,6 +68,15 @@ impl<'a> CertifiedHistory<'a> {
         Ok(())
     }
 
+    /// Release 0.2.0 could store a batch before its committee, and an archive has no committees.
+    /// `chain` is ignored if it contradicts the stored changes, as it can for an abandoned history.
+    pub fn add_committees(&mut self, chain: &CommitteeChain) {
+        let epoch = self.committees.epoch();
+        if chain.list_committees(epoch).ok() == self.committees.list_committees(epoch).ok() {
+            self.committees = chain.clone();
+        }
+    }
+
     pub fn genesis(&self) -> &'a Genesis {
         self.genesis
     }

@@ -195,6 +195,11 @@ impl Backfill {
         self.has_header_gap(peer) && matches.count() >= WEAK_QUORUM
     }
 
+    /// Two peers include an honest one only if both answered as members of one committee.
+    pub fn discard_unconfirmed_responses(&mut self) {
+        (self.unconfirmed_digests, self.pending, self.overdue) = Default::default();
+    }
+
     /// Skips the suspended peer, unless the requests to the other peers fail too.
     fn select_peer(&mut self, now: Timestamp) -> Option<OperatorId> {
         let is_failing = self.consecutive_failure_count >= self.peers.len();

@@ -115,6 +115,7 @@ impl HistoryStage {
         if self.is_halted {
             return None;
         }
+        let previous_epoch = self.stored_epoch;
         // An audit needs the committee of each stored batch, even if the replica has not voted since.
         let result = store_new_changes(
             &*self.disk,
@@ -122,7 +123,12 @@ impl HistoryStage {
             &self.context.committees,
             &mut self.stored_epoch,
         )
-        .and_then(|()| operation(self, outbox));
+        .and_then(|()| {
+            if self.stored_epoch > previous_epoch {
+                self.backfill.discard_unconfirmed_responses();
+            }
+            operation(self, outbox)
+        });
         if let Err(error) = &result {
             self.is_halted = true;
             outbox.push(Effect::Halt(format!("history of group {}: {error}", self.context.group)));

@@ -806,3 +806,44 @@ fn backfill_fetches_the_batches_of_a_retired_committee_between_many_gaps() {
         assert_eq!(list_gaps_after_backfill(context, gaps, |_, _| {}), gaps);
     }
 }
+
+/// Each committee has one faulty member: first seat 1, and after its replacement seat 2.
+#[test]
+fn digest_of_a_replaced_member_confirms_no_batch() {
+    let context = create_context_after_two_seat_changes();
+    let (committees, disk) = (context.committees.clone(), MemoryDisk::new());
+    let mut history = open_history_with_context(&disk, context);
+    history.send_input(create_installation(HEIGHT));
+    let mut forgery = BATCHES[0].clone();
+    forgery.certificate.header.state_root = Digest::ZERO;
+    forgery.certificate.signatures = sign_by_quorum(&forgery.certificate.header);
+    for faulty_peer in [1, 2].map(|seat| OperatorId::ALL[seat]) {
+        let mut forgery_count = 0;
+        for _ in 0..3000 {
+            for effect in history.advance_time(20 * TICK) {
+                let Effect::SendToPeer(_, peer, PeerMessage::History(request)) = effect else {
+                    continue;
+                };
+                let reply = match request {
+                    HistoryMessage::BatchRequest { first_height, .. } => {
+                        let is_forged = peer == faulty_peer && first_height == 1;
+                        forgery_count += usize::from(is_forged);
+                        let records = is_forged.then(|| encode_batch(&forgery).into());
+                        HistoryMessage::Batches { first_height, records: Vec::from_iter(records) }
+                    }
+                    HistoryMessage::HeaderRequest { first_height, .. } => {
+                        HistoryMessage::Headers { first_height, headers: Vec::new() }
+                    }
+                    _ => panic!("the backfill sent a response"),
+                };
+                history.send_input(HistoryInput::Peer(peer, reply));
+            }
+        }
+        assert!(forgery_count > 0, "operator {faulty_peer} received no request");
+        let mut chain = CommitteeChain::clone(&committees.get_chain());
+        testing::append_test_change(&mut chain, faulty_peer);
+        committees.apply_changes(chain.changes()).unwrap();
+    }
+    let store = qcx_storage::HistoryStore::open_read_only(Arc::new(disk)).unwrap();
+    assert!(!store.contains_height(1), "the forged batch was stored");
+}

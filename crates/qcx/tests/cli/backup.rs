@@ -553,3 +553,46 @@ fn restore_without_a_committee_file_keeps_the_batches_after_a_recovery() {
     workspace.run_command(&format_command(&cluster, "restore mirror"));
     assert_eq!(audit_height(), expected);
 }
+
+/// Release 0.2.0 stored the committee file only with the next vote.
+#[test]
+fn audit_and_export_accept_batches_whose_epoch_only_the_committee_file_names() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    place_orders(&workspace, 1..4, false);
+    cluster.stop().unwrap();
+    let expected = run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
+    let directory = cluster.nodes[0].data_directory();
+    for path in list_files_by_extension(&directory.join("group-0"), "committee") {
+        std::fs::remove_file(path).unwrap();
+    }
+    let sources = [
+        format_command(&cluster, ""),
+        format!("--genesis qcx-local/genesis.toml --data-directory {}", directory.display()),
+    ];
+    for (index, source) in sources.iter().enumerate() {
+        assert_eq!(workspace.run_command(&format!("audit {source}")), expected);
+        workspace.run_command(&format!("export --output reports-{index} {source}"));
+    }
+}
+
+#[test]
+fn first_restore_from_an_archive_that_missed_a_recovery_succeeds() {
+    let (workspace, mut cluster) = start_cluster();
+    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
+    archive_first_segments(&workspace, &mut cluster);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    let [archive, old_archive] = ["archive", "old-archive"].map(|name| workspace.get_path(name));
+    let mut command = std::process::Command::new("cp");
+    assert!(command.arg("-a").args([&archive, &old_archive]).status().unwrap().success());
+    abandon_chain(&workspace, &mut cluster, lost_height);
+    std::fs::remove_dir_all(&archive).unwrap();
+    std::fs::rename(old_archive, archive).unwrap();
+    cluster.nodes[0].wipe().unwrap();
+    workspace.run_command(&format_command(&cluster, "restore archive"));
+    let audit = run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
+    assert_eq!(audit["groups"][0]["height"], lost_height - 1);
+}

@@ -230,10 +230,27 @@ impl Scenario {
             let command = format!("restore {location} {}", options.as_deref().unwrap_or_default());
             let Err(message) = self.try_node_command(index, &command) else { return };
             if let Some(height) = find_number(&message, "Otherwise pass --below-height ") {
-                return self.restore_node(index, Some((limit.unwrap().0, height)));
+                println!("{message}");
+                let (group, requested_height) = limit.unwrap();
+                assert!(height < requested_height, "node {index}: {message}");
+                self.assert_batch_is_absent(index, location, group, height);
+                return self.restore_node(index, Some((group, height)));
             }
             assert!(index >= 4 && message.contains("holds no backup"), "node {index}: {message}");
         }
+    }
+
+    /// Restores `group` without a limit, audits it together with its archive, and wipes it again.
+    fn assert_batch_is_absent(&self, index: usize, location: &str, group: u64, height: u64) {
+        self.try_node_command(index, &format!("restore {location} --group {group}")).unwrap();
+        let audit = format!("audit --group {group} --from-height {height} --to-height {height}");
+        let message = self.try_node_command(index, &audit).expect_err("the refusal is false");
+        let causes = [
+            format!("exceeds the last stored height, {}", height - 1),
+            format!("the batch at height {height} is missing"),
+        ];
+        assert!(causes.iter().any(|cause| message.contains(cause)), "node {index}: {message}");
+        self.wipe_group(index, group);
     }
 
     fn copy_archive(&self, source_seat: usize, seat: usize, group: u64) {
