@@ -14,7 +14,7 @@ use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::query::Balance;
 use qcx_protocol::rules::{MAX_FEE_PPM, RulesVersion};
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
-use qcx_protocol::{AccountId, Amount, AssetId, Sequence, ShardId, Timestamp};
+use qcx_protocol::{AccountId, Amount, AssetId, RequestPart, Sequence, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -117,6 +117,11 @@ impl ShardSnapshot {
         self.0.transfers.iter().flat_map(|(&peer, channel)| {
             channel.credited_indexes.iter_ranges().map(move |indexes| (peer, indexes))
         })
+    }
+
+    /// Returns the requests that wait for the event that their `after` names.
+    pub fn iter_waiting_requests(&self) -> impl Iterator<Item = &RequestPart> {
+        self.0.waiting.list_requests()
     }
 
     /// Replicas that executed the same batches return equal bytes, with or without a restore.

@@ -105,14 +105,21 @@ pub struct CheckpointTransfers {
     /// It omits some refunds of a shard that has very many.
     pub debits: TransferSet,
     credits: TransferSet,
+    /// The waiting requests' actions, and each executed move. No header may cover them yet.
+    pending_actions: Vec<(ShardId, Action)>,
 }
 
 impl CheckpointTransfers {
     fn new(genesis: &Genesis, state: &GroupState, height: Height) -> Self {
         let mut transfers = Self { height, ..Self::default() };
-        for snapshot in state.iter_engines().map(|engine| engine.create_snapshot()) {
+        for engine in state.iter_engines() {
+            let snapshot = engine.create_snapshot();
             let (shard, limit) =
                 (snapshot.shard(), MAX_DEBIT_RANGE_COUNT / genesis.shard_groups.len());
+            let events = snapshot.iter_waiting_requests().flat_map(|request| &request.events);
+            let actions = events.map(|event| event.action.clone());
+            let actions = actions.chain(engine.is_frozen().then_some(Action::MoveShard));
+            transfers.pending_actions.extend(actions.map(|action| (shard, action)));
             for (destination, indexes) in snapshot.iter_sent_indexes().take(limit) {
                 transfers.debits.insert_range(TransferRange {
                     source: shard,

@@ -2,6 +2,7 @@
 
 use super::{ChainTip, StoredChain, TransferRange, TransferSet, list_applied_actions, read_batch};
 use crate::execution::MAX_LAG;
+use crate::history::decode_batch;
 use crate::ordering::CertifiedBlock;
 use qcx_consensus::BlockId;
 use qcx_protocol::event::Action;
@@ -65,7 +66,15 @@ impl StoredChain {
         }
         // The outcome of a recent request may be in no stored batch.
         for height in (1..=stored_height).rev() {
-            let batch = read_batch(&self.store, height)?;
+            let Some(record) = self.store.read_record(height)? else {
+                // `replay_history` has read every batch above the checkpoint. Of the requests up to it,
+                // the executed credits are in `transfers.credits`, even those of a lagging shard.
+                for (shard, action) in &self.transfers.pending_actions {
+                    chain.add_action(height, *shard, action);
+                }
+                break;
+            };
+            let batch = decode_batch(&record)?;
             if batch.certificate.header.time + MAX_OUTCOME_DELAY <= self.tip.get_time() {
                 break;
             }
@@ -78,11 +87,14 @@ impl StoredChain {
 impl SurvivingChain<'_> {
     fn add_requests(&mut self, height: Height, requests: &[SignedRequest]) {
         for part in requests.iter().flat_map(SignedRequest::decode_parts) {
-            for action in part.events.iter().map(|event| event.action.get_untagged()) {
-                if action.has_transfer_proof() || *action == Action::MoveShard {
-                    self.requested_actions.push((height, part.shard, action.clone()));
-                }
-            }
+            part.events.iter().for_each(|event| self.add_action(height, part.shard, &event.action));
+        }
+    }
+
+    fn add_action(&mut self, height: Height, shard: ShardId, action: &Action) {
+        let action = action.get_untagged();
+        if action.has_transfer_proof() || *action == Action::MoveShard {
+            self.requested_actions.push((height, shard, action.clone()));
         }
     }
 

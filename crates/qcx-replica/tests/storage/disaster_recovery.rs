@@ -5,10 +5,11 @@ use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::outcome::{AccountUpdate, Leaf, Outcome, Record};
+use qcx_protocol::request::Request;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use qcx_replica::checkpoints::CheckpointInput;
-use qcx_replica::disaster_recovery::{ChainTip, StoredChain};
+use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit};
 use qcx_storage::MemoryDisk;
 
 fn create_credit(header: Header) -> Action {
@@ -129,24 +130,29 @@ fn read_without_archived_batches(mut chain: Chain) -> StoredChain {
     StoredChain::read(&CONTEXTS[0].genesis, GROUP, &chain.write_history_to(disk)).unwrap()
 }
 
-#[test]
-fn credit_in_a_missing_recent_batch_does_not_pass_the_check() {
-    let (mut chain, source) = (Chain::new(1), GroupId(1));
-    let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
-    let action = create_credit(header);
-    chain.append_block(vec![chain.sign_request(2, vec![Event { number: OrderNumber(9), action }])]);
-    chain.append_block(Vec::new());
-    let stored = read_without_archived_batches(chain);
-    let tips = [(GROUP, &stored.tip), (source, &stored.tip)].into();
-    let result = stored.extend_to_tip(&stored.tip, &[]).and_then(|surviving| {
-        surviving.unwrap().find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain())
-    });
-    assert!(!matches!(result, Ok(None)));
+/// The source group's tip has no batch.
+fn find_credit_without_debit(stored: &StoredChain) -> std::io::Result<Option<UnbackedCredit>> {
+    let surviving = stored.extend_to_tip(&stored.tip, &[])?.unwrap();
+    let tips = [(GROUP, &stored.tip)].into();
+    surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain())
 }
 
 #[test]
-#[should_panic(expected = "history lacks the batch at height 2")]
-fn known_issue_approval_needs_the_last_seconds_of_a_lost_archive() {
+fn credit_in_a_missing_recent_batch_does_not_pass_the_check() {
+    let mut chain = Chain::new(1);
+    let header = Header { group: GroupId(1), height: 5, ..chain.batches[0].certificate.header };
+    let event = Event { number: OrderNumber(9), action: create_credit(header) };
+    let mut request = Request::clone(&chain.sign_request(2, vec![event]).decode_part(0));
+    request.after = Some(OrderNumber(8));
+    let key = testing::derive_test_key("account", 2);
+    chain.append_block(vec![SignedRequest::sign(request, &CONTEXTS[0].cluster_id, &key).unwrap()]);
+    chain.append_block(Vec::new());
+    let credit = find_credit_without_debit(&read_without_archived_batches(chain)).unwrap();
+    assert_eq!(credit, Some(UnbackedCredit { height: 2, source: GroupId(1), source_height: 5 }));
+}
+
+#[test]
+fn approval_does_not_need_the_last_seconds_of_a_lost_archive() {
     let stored = read_without_archived_batches(Chain::new(3));
-    assert!(stored.extend_to_tip(&stored.tip, &[]).unwrap().is_some());
+    assert_eq!(find_credit_without_debit(&stored).unwrap(), None);
 }
