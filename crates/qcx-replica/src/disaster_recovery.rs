@@ -83,6 +83,9 @@ pub struct ChainTip {
     pub moved_shards: BTreeSet<ShardId>,
     /// The height and epoch of each intact checkpoint.
     pub checkpoints: BTreeSet<(Height, Epoch)>,
+    /// The highest height below `last_header` that history and the archive lack, or 0.
+    #[serde(default)]
+    pub last_missing_height: Height,
 }
 
 /// The chain on a stopped replica's disk.
@@ -156,6 +159,7 @@ impl StoredChain {
                 .map(|state| state.certificate.header.height),
             moved_shards: BTreeSet::new(),
             checkpoints: BTreeSet::new(),
+            last_missing_height: 0,
         };
         let (sequencer, transfers) = tip.load_checkpoints(genesis, disk)?;
         let (log_blocks, records) = (Vec::new(), read_wal_records(&**disk)?);
@@ -185,6 +189,8 @@ impl StoredChain {
             let batch = read_batch(store, tip.height)?;
             tip.certificate = batch.block.certificate.clone();
             tip.last_header = Some(batch.certificate);
+            tip.last_missing_height =
+                store.stored_heights().gaps(&(1..tip.height)).last().map_or(0, |gap| gap.end - 1);
         }
         Ok(())
     }
@@ -308,6 +314,13 @@ impl ChainTip {
     /// The height of `last_header`.
     pub fn get_stored_height(&self) -> Height {
         self.last_header.as_ref().map_or(0, |signed| signed.header.height)
+    }
+
+    /// The highest height at which the lost chain provably has the same block, because it is committed.
+    pub fn get_committed_height(&self) -> Height {
+        let commits_parent = |qc: &QuorumCertificate| qc.statement.get_committed_block().is_some();
+        let committed_count = self.log_blocks.iter().rposition(commits_parent).unwrap_or(0);
+        self.get_stored_height() + committed_count as Height
     }
 
     /// Whether `log_blocks` lead from `last_header` to `certificate` at `height`, which no QC

@@ -156,3 +156,20 @@ fn approval_does_not_need_the_last_seconds_of_a_lost_archive() {
     let stored = read_without_archived_batches(Chain::new(3));
     assert_eq!(find_credit_without_debit(&stored).unwrap(), None);
 }
+
+#[test]
+fn log_block_is_committed_only_by_a_descendant_in_the_view_after_its_parents() {
+    let stored =
+        ChainTip::read(&CONTEXTS[0].genesis, GROUP, &Chain::new(3).write_history()).unwrap();
+    for (views, expected) in
+        [(&[][..], 3), (&[4], 3), (&[4, 5], 4), (&[4, 6], 3), (&[5, 7, 8], 5), (&[4, 5, 7], 4)]
+    {
+        let mut tip = stored.clone();
+        for &view in views {
+            tip.certificate.statement.parent = tip.certificate.block();
+            tip.certificate.statement.block.view = view;
+            tip.log_blocks.push(tip.certificate.clone());
+        }
+        assert_eq!(tip.get_committed_height(), expected, "{views:?}");
+    }
+}

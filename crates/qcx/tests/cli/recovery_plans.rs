@@ -574,7 +574,9 @@ fn lost_move_leaves_no_final_state_although_earlier_blocks_survive() {
     back_up_stopped_nodes(&workspace, &mut cluster, "newer");
     cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
     run_on_nodes(&workspace, &cluster.nodes, "restore older");
-    assert_eq!(recover_venue(&workspace, &cluster.nodes)["groups"][2]["surviving_height"], 1);
+    recover_venue(&workspace, &cluster.nodes);
+    let plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    assert_eq!(plan["participants"]["0"]["tips"]["10000"]["height"], 1);
 
     cluster.nodes[7].wipe().unwrap();
     run_on_nodes(&workspace, &cluster.nodes[7..], "restore newer");
@@ -608,4 +610,52 @@ fn approval_reads_no_old_credit_whose_source_group_has_no_checkpoint() {
         }
     }
     recover_venue(&workspace, &cluster.nodes);
+}
+
+/// The first plan's anchor is a certified block that nothing has committed.
+#[test]
+fn surviving_height_omits_the_uncommitted_blocks_of_the_tip() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    workspace.run_command(ORDER);
+    cluster.stop().unwrap();
+    for step in ["join", "approve", "apply"] {
+        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
+    }
+    let height = recover_venue(&workspace, &cluster.nodes)["groups"][0]["surviving_height"].take();
+    let plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    let tip_height = &plan["participants"]["0"]["tips"]["0"]["height"];
+    assert!(height.as_u64().unwrap() < tip_height.as_u64().unwrap(), "{height} is uncommitted");
+    let record: toml::Table = workspace.read_file("qcx-local/recoveries.toml").parse().unwrap();
+    assert_eq!(json!(record["recoveries"][1]["surviving_heights"][0]["height"]), height);
+    cluster.start().unwrap();
+    workspace.assert_result(ORDER, json!({"is_resubmission": true}));
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
+
+#[test]
+fn tip_above_a_gap_must_be_copied_to_a_second_node() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.start().unwrap();
+    crate::backup::place_orders(&workspace, 1..2, false);
+    crate::backup::archive_first_segments(&workspace, &mut cluster);
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    fs::remove_dir_all(workspace.get_path("archive")).unwrap();
+    fs::create_dir(workspace.get_path("archive")).unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[..3], &["older"]);
+    restore_groups(&workspace, &mut cluster.nodes[3..], &["newer"]);
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    let expected =
+        "a gap in its history. On those nodes, restore group 0 from a backup of operator 3";
+    assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", expected);
+
+    let directory = workspace.get_path(&format!("newer/{}", cluster.genesis.compute_cluster_id()));
+    fs::remove_dir_all(directory.join("operator-0")).unwrap();
+    fs::rename(directory.join("operator-3"), directory.join("operator-0")).unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[..1], &["newer"]);
+    recover_venue(&workspace, &cluster.nodes);
+    // No node becomes ready, because each lacks the archived batches.
+    cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
+    workspace.run_command(&format!("order sell 1 BTC-USD -p 100 -a 1 --timeout {TIMEOUT:?}"));
 }

@@ -71,7 +71,7 @@ impl Recovery {
                 .get_dedicated_shard()
                 .is_some_and(|shard| tips.values().any(|tip| tip.moved_shards.contains(&shard)));
             let height = match self.plan.keeps_batches(group) {
-                true => tips[&group].height.saturating_add(1),
+                true => self.plan.get_surviving_height(group, tips[&group]).saturating_add(1),
                 false if has_move => 1,
                 false => continue,
             };

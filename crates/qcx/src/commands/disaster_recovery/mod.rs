@@ -320,14 +320,17 @@ impl Recovery {
         let mut chains = self.read_chains(node)?;
         chains.retain(|_, chain| chain.tip.get_rank().0 < self.plan.get_new_epoch());
         self.check_own_tips(&chains)?;
+        let tips_with_batches = tips.iter().filter(|(group, _)| self.plan.keeps_batches(**group));
+        let heights = BTreeMap::from_iter(tips_with_batches.map(|(&group, tip)| {
+            // Whoever passes the plan on could omit a header whose batch only this node holds.
+            let own_height = chains.get(&group).map_or(0, |chain| chain.tip.get_stored_height());
+            (group, self.plan.get_surviving_height(group, tip).max(own_height.min(tip.height)))
+        }));
         // The approvals of two groups can come from different versions of the plan.
         let own = self.plan.participants.get(&node.operator);
         chains.retain(|group, _| own.is_some_and(|own| own.anchor_votes.contains_key(group)));
         self.check_dependencies(&chains)?;
         self.install_keys(|| {
-            let tips_with_batches =
-                tips.iter().filter(|(group, _)| self.plan.keeps_batches(**group));
-            let heights = tips_with_batches.map(|(&group, tip)| (group, tip.height)).collect();
             node.discard_abandoned_history(&self.config, self.plan.get_new_epoch(), &heights)?;
             for (group, disk) in &node.disks {
                 let (qc, tc) = self.plan.create_anchor_certificates(*group, tips[group]);

@@ -12,8 +12,8 @@ use qcx_protocol::committee::{
 };
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{
-    CommitteeChain, Digest, Epoch, Genesis, GroupId, OperatorId, QUORUM, ShardId, Signature,
-    WEAK_QUORUM,
+    CommitteeChain, Digest, Epoch, Genesis, GroupId, Height, OperatorId, QUORUM, ShardId,
+    Signature, WEAK_QUORUM,
 };
 use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc, create_anchor_timeout};
 use serde::{Deserialize, Serialize};
@@ -212,6 +212,14 @@ impl Plan {
         self.list_tips(group).max_by_key(|tip| (tip.get_rank(), tip.get_stored_height()))
     }
 
+    /// Every batch of the lost chain up to this height is also one of the new chain. The surviving
+    /// `tip` can be higher, but the lost chain may have committed other blocks there.
+    pub fn get_surviving_height(&self, group: GroupId, tip: &ChainTip) -> Height {
+        // Within one epoch, the highest certified block extends every committed one.
+        let tips = self.list_tips(group).filter(|other| other.get_rank().0 == tip.get_rank().0);
+        tips.map(ChainTip::get_committed_height).max().unwrap_or(0)
+    }
+
     pub fn has_approval(&self) -> bool {
         !self.change_signatures.is_empty()
             || self.participants.values().any(|participant| !participant.anchor_votes.is_empty())
@@ -250,6 +258,7 @@ impl Plan {
         let tips: SurvivingTips = groups.into_iter().map(select_tip).collect::<Result<_>>()?;
         tips.iter().try_for_each(|(&group, tip)| self.check_forks(group, tip))?;
         tips.iter().try_for_each(|(&group, tip)| self.check_catch_up(chain, group, tip))?;
+        tips.iter().try_for_each(|(&group, tip)| self.check_gaps(group, tip))?;
         self.check_moves(genesis, &tips).map(|()| tips)
     }
 
@@ -288,6 +297,37 @@ impl Plan {
             "only {} of the operators can catch up to height {} of group {group}, because the other \
              disks end before epoch {min_epoch}. On those nodes, {}",
             current.len(),
+            tip.height,
+            self.describe_copy_procedure(group, tip)
+        );
+        Ok(())
+    }
+
+    /// A replica needs each later block from a peer, or else a checkpoint that two peers hold.
+    fn check_gaps(&self, group: GroupId, tip: &ChainTip) -> Result<()> {
+        let mut sources = Vec::from_iter(self.list_tips(group));
+        sources.sort_by_key(|source| source.last_missing_height);
+        let is_common = |checkpoint: &&(Height, Epoch)| {
+            let holders = sources.iter().filter(|source| source.checkpoints.contains(checkpoint));
+            holders.count() >= WEAK_QUORUM
+        };
+        let checkpoints = sources.iter().flat_map(|source| &source.checkpoints);
+        let checkpoint_height =
+            checkpoints.filter(is_common).max().map_or(0, |&(height, _)| height);
+        let can_catch_up = |own: &&ChainTip| {
+            let mut height = own.get_stored_height().max(checkpoint_height);
+            for source in &sources {
+                if source.last_missing_height <= height {
+                    height = height.max(source.get_stored_height());
+                }
+            }
+            height >= tip.get_stored_height()
+        };
+        let count = self.list_tips(group).filter(can_catch_up).count();
+        ensure!(
+            count >= QUORUM,
+            "only {count} of the operators can catch up to height {} of group {group}, because the other \
+             disks end before a gap in its history. On those nodes, {}",
             tip.height,
             self.describe_copy_procedure(group, tip)
         );
@@ -370,7 +410,7 @@ impl Plan {
             let tip = self.find_surviving_tip(group)?;
             Some(json!({
                 "group": group,
-                "surviving_height": tip.height,
+                "surviving_height": self.get_surviving_height(group, tip),
                 "last_header_time": format_time(tip.get_time()),
                 "stopped_disks": self.list_tips(group).filter(|tip| tip.has_log).count(),
                 "approvals": self.create_anchor_certificates(group, tip).0.signatures.len(),
@@ -381,7 +421,7 @@ impl Plan {
         let seats = Vec::from_iter(self.participants.keys());
         let text = format!(
             "Seats that joined: {}. Each group needs {QUORUM} approvals.\n\
-             Any receipt above its group's surviving height may be lost. None is above it if 3 disks \
+             Any receipt above its group's surviving height may be lost. None is lost if 3 disks \
              are those of stopped nodes that did not run again.",
             join_values(&seats)
         );
