@@ -8,7 +8,7 @@
 and they and the gateway refuse a name that they have seen in two. `qcx admin delist --shard` reaches each listing. A genesis name means its genesis shard for every client, as before.
 
 **Cost.** No new name is listed while any shard is unavailable. Two submissions at the same moment both pass the check, as [registrations](venue-account-number-gets-two-owners.md) do.
-While a shard is unavailable, that first use waits 1 s, and so does every `qcx` command for such a pair. In Python, later calls in the pair's shard wait with it.
+While a shard is unavailable, that first use waits 1 s, and so does every `qcx` command for such a pair. In Python, the account's later calls in the pair's shard wait with a trading call.
 A name stays refused after a delisting, because a repeated order could otherwise execute in the other shard. The gateway's mass cancel of all pairs omits it, and fails if an order is open there.
 
 **Still open.** A program can submit approved listings without the check, and a shard does not know the names that another has listed. Its input is the same whether or not the other listing exists, so no rule of one shard can refuse only the second.

@@ -20,11 +20,11 @@ class Catalog:
         self._markets_by_name = {market.name: market for market in self._markets.values()}
         self._asset_names: dict[tuple[int, int], str] = {}
         self._current_shards: set[int] = set()
-        self._genesis_names = set(self._markets_by_name)
-        # The names that several shards have listed since genesis.
-        self.ambiguous_names: set[str] = set()
+        # By upper-case name, the shards that list it. The Rust SDK ignores the case of a name.
+        self._genesis_shards = {entry.name.upper(): entry.shard for entry in genesis.markets}
+        self._listing_shards: dict[str, set[int]] = {}
         # The names that need no search for a second listing. A genesis name keeps its shard.
-        self.resolved_names = set(self._genesis_names)
+        self.resolved_names = set(self._markets_by_name)
 
     def get_known_market(self, name: str) -> Market | None:
         return self._markets_by_name.get(name)
@@ -33,7 +33,11 @@ class Catalog:
         """Returns None until the pair's shard is read, because its tick size may have changed."""
         market = self._markets_by_name.get(name)
         is_current = market and market.shard in self._current_shards
-        return market if is_current and name not in self.ambiguous_names else None
+        return market if is_current and not self.is_ambiguous(name) else None
+
+    def is_ambiguous(self, name: str) -> bool:
+        """Whether several shards have listed a `name` that the genesis lacks, in any case."""
+        return len(self._listing_shards.get(name.upper(), ())) > 1
 
     def list_listings(self, market: Market) -> list[Market]:
         """Returns all known listings of the name of `market`, including replaced ones."""
@@ -134,11 +138,14 @@ class Catalog:
         for listing in listed.listings:
             if (shard, listing.market.pair) not in self._markets:
                 market = self._markets[shard, listing.market.pair] = Market(listing.market)
+                upper_case_name = market.name.upper()
+                if upper_case_name not in self._genesis_shards:
+                    self._listing_shards.setdefault(upper_case_name, set()).add(shard)
+                elif self._genesis_shards[upper_case_name] != shard:
+                    continue
                 predecessor = self._markets_by_name.get(market.name)
                 if not predecessor or predecessor.shard == shard:
                     self._markets_by_name[market.name] = market
-                elif market.name not in self._genesis_names:
-                    self.ambiguous_names.add(market.name)
         for asset in listed.assets:
             self._asset_names[shard, asset.asset] = asset.name
         self._current_shards.add(shard)

@@ -77,10 +77,12 @@ class Session:
             error = _native.NativeError("unavailable", "no answer arrived within the timeout")
             raise await self.convert_error(error, f"pair {pair}") from None
 
-    async def run_with_market(self, pair: str, callback: Callable[[Market], _Result]) -> _Result:
+    async def run_with_market(
+        self, pair: str, callback: Callable[[Market], _Result], account_id: int | None = None
+    ) -> _Result:
         """See `Resolver.run_with_market`."""
         try:
-            return await self._resolver.run_with_market(pair, callback)
+            return await self._resolver.run_with_market(pair, callback, account_id)
         except _native.NativeError as error:
             raise await self.convert_error(error, f"pair {pair}") from None
 
@@ -88,7 +90,7 @@ class Session:
         """A name never changes its shard, so a resolved name needs no read."""
         market = self.catalog.get_known_market(pair)
         is_resolved = pair in self.catalog.resolved_names
-        if market and is_resolved and pair not in self.catalog.ambiguous_names:
+        if market and is_resolved and not self.catalog.is_ambiguous(pair):
             return market.shard
         return await self.run_with_market(pair, lambda market: market.shard)
 

@@ -317,7 +317,7 @@ class Account:
         self._session.latest_calls[self.account_id] = start_call
         try:
             await self._session.run_with_market(
-                pair, lambda market: started.append((market, *start_call(market)))
+                pair, lambda market: started.append((market, *start_call(market))), self.account_id
             )
         except asyncio.CancelledError:
             for _, call, _ in started:  # The call starts before this task resumes.
