@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `search_for_a_return_ends_if_the_archive_is_unavailable`. Without the fix it fails in only 3 of 48 runs, because that lookup usually succeeds and a later one times out.
+**Test.** `lookup_in_a_stalled_shard_is_reported_as_unavailable`.

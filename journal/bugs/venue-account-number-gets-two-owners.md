@@ -9,7 +9,7 @@
 If two owners arise anyway, funds no longer pass between them. The second owner could authorize the first one's key and so receive its transfers; the check before a debit now compares the owner keys.
 A deposit that names no owner is refused if two shards answer with different ones, and `qcx deposit --owner-key` makes the shard enforce the recipient.
 
-**Cost.** No new account is registered while any shard is unavailable. A deposit without a key reads every shard, and waits 0.5 s for an unavailable one, whose owner it then does not compare.
+**Cost.** No new account is registered while any shard is unavailable. A deposit without a key reads every shard, [which costs availability](venue-deposit-skips-unavailable-owner.md).
 An account that has different owner keys on purpose cannot transfer between those shards.
 
 **Still open.** Two conflicting files that are submitted at the same moment both pass the read, and a program can send approvals without it. The custodians must have approved both keys.

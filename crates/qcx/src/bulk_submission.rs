@@ -2,8 +2,8 @@
 
 use crate::describe::{describe_event, describe_origin, get_variant_name};
 use crate::failure::{Failure, FailureKind};
-use crate::id_overlap::{check_range_order, check_range_start};
-use crate::owner_check::{OwnerCheck, fetch_registration};
+use crate::id_overlap::{BALANCE_ADVICE, check_range_order, check_range_start};
+use crate::owner_check::{OwnerCheck, check_repeated_deposit, fetch_registration};
 use crate::report::Report;
 use crate::session::Session;
 use crate::submission::Submission;
@@ -128,13 +128,19 @@ async fn execute_sequence(
                     if has_range_starts && previous.is_none() {
                         check_range_start(submission).await?;
                     }
-                    submission.send_event().await.map_err(|failure| match failure {
-                        // Without the shard's proof, an earlier run may have executed the event.
-                        Failure { kind: FailureKind::Unavailable, id: None, .. } => {
-                            Failure { kind: FailureKind::UnknownOutcome, ..failure }
-                        }
-                        _ => failure,
-                    })
+                    let execution =
+                        submission.send_event().await.map_err(|failure| match failure {
+                            // Without the shard's proof, an earlier run may have executed the event.
+                            Failure { kind: FailureKind::Unavailable, id: None, .. } => {
+                                Failure { kind: FailureKind::UnknownOutcome, ..failure }
+                            }
+                            _ => failure,
+                        })?;
+                    // An onboarding's deposit follows a registration, whose record has the key.
+                    if previous.is_none() {
+                        check_repeated_deposit(submission, &execution).await?;
+                    }
+                    Ok(execution)
                 }
                 .await
             }
@@ -187,10 +193,18 @@ fn summarize_results(reports: Vec<Report>) -> Report {
              To apply them again, propose them with unused IDs"
         ));
     }
-    let incomplete = [FailureKind::UnknownOutcome, FailureKind::Unavailable]
+    let incomplete_kinds = [FailureKind::UnknownOutcome, FailureKind::Unavailable];
+    let incomplete = incomplete_kinds
         .into_iter()
         .find(|&kind| failures.iter().any(|report| report.failure == Some(kind)));
-    if incomplete.is_some() {
+    // The other failures of an account and shard follow from its first.
+    let get_origin = |report: &Report| ["account", "shard"].map(|name| report.json[name].as_u64());
+    let can_complete =
+        failures.chunk_by(|left, right| get_origin(left) == get_origin(right)).any(|chunk| {
+            chunk[0].failure.is_some_and(|kind| incomplete_kinds.contains(&kind))
+                && !chunk[0].text.ends_with(BALANCE_ADVICE)
+        });
+    if can_complete {
         let id = &reports[0].json["id"];
         lines.push(format!("Submit the file again, or repeat the command with --id {id}"));
     }

@@ -12,6 +12,9 @@ use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::outcome::Outcome;
 
 const ADVICE: &str = "propose only the failed rows again, without --id";
+/// Ends the message of an unknown outcome that no repetition resolves.
+pub const BALANCE_ADVICE: &str =
+    "Check the account's balances before you propose any of its deposits again";
 
 /// Fails if `first`, a file's first event for its account and shard, could be the next event of
 /// another onboarding. It also fails while the ID is unused, so that no repetition is ambiguous.
@@ -40,8 +43,8 @@ pub async fn check_range_start(first: &Submission) -> Result<(), Failure> {
         Some(_) => Err(Failure::new(
             FailureKind::UnknownOutcome,
             format!(
-                "{cause}. An equal deposit has used it, for that onboarding or for this one. Check \
-                 the account's balances before you propose any of its deposits again"
+                "{cause}. An equal deposit has used it, for that onboarding or for this one. \
+                 {BALANCE_ADVICE}"
             ),
         )),
         None => {

@@ -1,20 +1,25 @@
 //! Keeps an account number from getting another owner in another shard, which no shard can detect,
-//! and a number that has two owners from getting a deposit that names neither.
+//! and a number that has two owners from getting a deposit that names neither. It also compares
+//! the owner key of a repeated deposit, which the deposit's record omits.
 
 use crate::failure::{Failure, FailureKind};
+use crate::id_overlap::BALANCE_ADVICE;
 use crate::session::Session;
 use crate::submission::Submission;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use qcx_client::{Client, ClientError, Wait};
+use qcx_client::{Client, ClientError, Execution, Wait};
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer};
+use qcx_protocol::outcome::Outcome;
 use qcx_protocol::query::{Query, QueryResult};
 use qcx_protocol::{AccountId, Amount, PublicKey, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
 const ACCOUNTS_PER_READ: usize = 1024;
 const MAX_PENDING_READS: usize = 16;
-/// A deposit needs no other shard, so it waits for one only `--timeout` divided by this.
+/// The shards of an onboarding proceed independently, so its deposits wait for another shard only
+/// `--timeout` divided by this. Unlike a single deposit, its rows cannot name a registered owner.
 const DEPOSIT_TIMEOUT_DIVISOR: u32 = 20;
 
 type OwnerKeys = BTreeMap<AccountId, PublicKey>;
@@ -24,6 +29,8 @@ type ShardOwners = BTreeMap<ShardId, anyhow::Result<OwnerKeys>>;
 pub struct OwnerCheck {
     registered: ShardOwners,
     funded: ShardOwners,
+    /// Whether a deposit without an owner key needs the answers of all shards.
+    needs_all_shards: bool,
 }
 
 fn get_registered_key(submission: &Submission) -> Option<PublicKey> {
@@ -53,8 +60,11 @@ impl OwnerCheck {
             });
             shards.iter().copied().zip(join_all(reads).wait()).collect()
         };
-        let deposit_timeout = session.context.timeout / DEPOSIT_TIMEOUT_DIVISOR;
+        let needs_all_shards = submissions.len() == 1;
+        let deposit_timeout =
+            session.context.timeout / if needs_all_shards { 1 } else { DEPOSIT_TIMEOUT_DIVISOR };
         Self {
+            needs_all_shards,
             funded: fetch_owners(
                 &session.client.with_timeout(deposit_timeout),
                 is_deposit_without_owner,
@@ -68,29 +78,53 @@ impl OwnerCheck {
         self.check_deposit(submission).await
     }
 
-    /// Fails for a new deposit without an owner key if another shard answered with another owner.
+    /// Fails for a new deposit without an owner key if its recipient is ambiguous.
     async fn check_deposit(&self, submission: &Submission) -> Result<(), Failure> {
         let Submission { shard, account, event, .. } = submission;
-        let get_owner = |shard| self.funded.get(shard)?.as_ref().ok()?.get(&account.id());
-        let Some(owner) = get_owner(shard).filter(|_| is_deposit_without_owner(submission)) else {
-            return Ok(());
-        };
+        let Some((kind, cause)) = self.find_ambiguity(submission) else { return Ok(()) };
+        match account.get_outcome(*shard, Authorizer::Custodians, event.number).await {
+            Ok(Some(_)) => Ok(()),
+            Ok(None) => {
+                Err(Failure::new(kind, format!("the deposit was not sent, because {cause}")))
+            }
+            Err(_) => Err(Failure {
+                kind: FailureKind::UnknownOutcome,
+                message: format!(
+                    "this run sent nothing, because shard {shard} did not answer the lookup of ID \
+                     {}, or --key is not a current approver's",
+                    event.number
+                ),
+                id: Some(event.number),
+            }),
+        }
+    }
+
+    fn find_ambiguity(&self, submission: &Submission) -> Option<(FailureKind, String)> {
+        if !is_deposit_without_owner(submission) {
+            return None;
+        }
+        let (shard, account) = (submission.shard, submission.account.id());
+        let get_owner = |shard| self.funded.get(shard)?.as_ref().ok()?.get(&account);
         let mut owners = self.funded.keys().filter_map(|shard| Some((shard, get_owner(shard)?)));
-        let Some((other_shard, other)) = owners.find(|&(_, other)| other != owner) else {
-            return Ok(());
-        };
-        let kind = match account.get_outcome(*shard, Authorizer::Custodians, event.number).await {
-            Ok(Some(_)) => return Ok(()),
-            Ok(None) => FailureKind::Error,
-            Err(_) => FailureKind::UnknownOutcome,
-        };
-        let message = format!(
-            "the deposit was not sent, because account {} has the owner key {owner} in shard \
-             {shard} and {other} in shard {other_shard}; name the recipient with `qcx deposit \
-             --owner-key`, or run `qcx account set-owner-key`",
-            account.id()
+        if let Some(owner) = get_owner(&shard)
+            && let Some((other_shard, other)) = owners.find(|&(_, other)| other != owner)
+        {
+            let cause = format!(
+                "account {account} has the owner key {owner} in shard {shard} and {other} in shard \
+                 {other_shard}; name the recipient with `qcx deposit --owner-key`, or run `qcx \
+                 account set-owner-key`"
+            );
+            return Some((FailureKind::Error, cause));
+        }
+        let mut errors =
+            self.funded.iter().filter_map(|(shard, owners)| Some((shard, owners.as_ref().err()?)));
+        let (unread_shard, error) = errors.next().filter(|_| self.needs_all_shards)?;
+        let cause = format!(
+            "the owner of account {account} in shard {unread_shard} cannot be read: {error:#}. \
+             `qcx deposit --owner-key PUBLIC_KEY --id {}` needs only shard {shard}",
+            submission.event.number
         );
-        Err(Failure::new(kind, message))
+        Some((FailureKind::Unavailable, cause))
     }
 
     /// Fails for a registration unless every other shard lacks the account or has the same owner.
@@ -120,6 +154,36 @@ impl OwnerCheck {
         }
         Ok(())
     }
+}
+
+/// Fails if `execution` is an equal, earlier deposit, and `submission` names a key other than the
+/// current owner's. Custodians cannot read the feed, so they cannot tell who owned the account then.
+/// The current owner has received the balances of all earlier ones.
+pub async fn check_repeated_deposit(
+    Submission { shard, account, event, .. }: &Submission,
+    execution: &Execution,
+) -> Result<(), Failure> {
+    let Action::Conditional { condition, action } = &event.action else { return Ok(()) };
+    let Condition::OwnerKey(named_key) = **condition else { return Ok(()) };
+    if !(execution.is_resubmission || execution.sent_at.is_none())
+        || execution.event().action != **action
+        || *execution.outcome() != Outcome::Applied
+    {
+        return Ok(());
+    }
+    let cause = match account.get_controls(*shard).await {
+        Ok(controls) if controls.value.owner_key == Some(named_key) => return Ok(()),
+        Ok(_) => format!(
+            "{named_key} is not the account's owner key now, and the shard does not record whether \
+             it was then. {BALANCE_ADVICE}"
+        ),
+        Err(error) => {
+            format!("the account's owner key cannot be read: {error}. Repeat the command")
+        }
+    };
+    let id = event.number;
+    let message = format!("an equal deposit has executed under ID {id}, but {cause}");
+    Err(Failure { kind: FailureKind::UnknownOutcome, message, id: Some(id) })
 }
 
 /// Returns whether `shard` has `account`. This needs no key.

@@ -4,6 +4,7 @@ use crate::arguments::AccountArguments;
 use crate::describe::{describe_certificate, describe_execution, describe_origin};
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_json};
+use crate::owner_check::check_repeated_deposit;
 use crate::report::{Report, join_values, print_notice};
 use crate::session::Session;
 use anyhow::{Result, ensure};
@@ -226,7 +227,9 @@ impl Submission {
         receipt_path: Option<&Path>,
     ) -> Result<(Report, Receipt)> {
         let receipt_file = receipt_path.map(create_receipt_file).transpose()?;
-        self.report_execution(session, &self.wait_for_execution(session)?, receipt_file)
+        let execution = self.wait_for_execution(session)?;
+        check_repeated_deposit(self, &execution).wait()?;
+        self.report_execution(session, &execution, receipt_file)
     }
 
     fn report_execution(

@@ -35,7 +35,21 @@ pub struct Arguments {
     account: AccountArguments,
 }
 
-pub fn run(
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let is_read_only = arguments.return_path.is_some();
+    execute_command(context, arguments).map_err(|mut error| {
+        if let Some(failure @ Failure { kind: FailureKind::Unavailable, .. }) = error.downcast_mut()
+            && !is_read_only
+        {
+            failure.kind = FailureKind::UnknownOutcome;
+            failure.message +=
+                "\nThis run sent nothing, but an earlier one may have executed; repeat the command";
+        }
+        error
+    })
+}
+
+fn execute_command(
     context: &Context,
     Arguments { id, source, return_path, account }: Arguments,
 ) -> Result<Report> {

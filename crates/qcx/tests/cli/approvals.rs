@@ -128,6 +128,25 @@ fn onboarding_does_not_continue_the_ids_of_another() {
 }
 
 #[test]
+fn summary_advises_a_repetition_only_if_that_can_complete_the_file() {
+    let mut workspace = crate::repetitions::start_separate_shards();
+    let rows = "7,,0,USD,5\n7,,0,BTC,1";
+    write_table(&workspace, &format!("7,{},0,,\n{rows}", workspace.generate_key("owner.key")));
+    workspace.run_command("onboard accounts.csv --id 1");
+    write_table(&workspace, rows);
+    let text = workspace.capture_output("onboard accounts.csv --id 2", 4);
+    assert!(text.contains("Check the account's balances"), "{text}");
+    assert!(!text.contains("Submit the file again"), "{text}");
+
+    write_table(&workspace, &format!("{rows}\n7,,1,USD,5"));
+    let command = "onboard accounts.csv --id 2";
+    let submission = approve_proposal(&workspace, command, "file.json", &CUSTODIANS);
+    crate::repetitions::kill_second_shard(&mut workspace);
+    let text = workspace.capture_output(&format!("{submission} --timeout 5s"), 4);
+    assert!(text.contains("Submit the file again"), "{text}");
+}
+
+#[test]
 fn onboarding_does_not_count_the_deposit_of_a_file_with_a_higher_id() {
     let workspace = Workspace::start_funded_cluster();
     let assets = &workspace.cluster.as_ref().unwrap().genesis.assets;
@@ -172,25 +191,39 @@ fn funding_file_of_an_earlier_release_returns_its_original_outcomes() {
 }
 
 #[test]
-fn deposit_for_an_owner_key_returns_its_outcome_after_that_key_is_replaced() {
+fn deposit_counts_as_a_repeat_only_for_the_current_owner_key() {
     let workspace = Workspace::start_cluster();
     let [first_key, second_key] = ["1.key", "2.key"].map(|name| workspace.generate_key(name));
     workspace.run_command(&format!("register {first_key} -a 1 --shard 0"));
-    let deposit = format!("deposit 5 USD -a 1 --shard 0 --id 5 --owner-key {first_key}");
-    workspace.run_command(&deposit);
+    let deposit = |key: &str| format!("deposit 5 USD -a 1 --shard 0 --id 5 --owner-key {key}");
+    let assert_repeat = |owner_key: &str, other_key: &str| {
+        workspace.assert_result(&deposit(owner_key), json!({"is_resubmission": true}));
+        workspace.assert_error(&deposit(other_key), 4, "an equal deposit has executed under ID 5");
+        let text = workspace.capture_output(&(deposit(other_key) + " --receipt receipts/"), 4);
+        assert!(
+            text.contains("Check the account's") && !text.contains("Submit the file"),
+            "{text}"
+        );
+    };
+    workspace.run_command(&deposit(&first_key));
+    assert_repeat(&first_key, &second_key);
     workspace.run_command(&format!("account set-owner-key {second_key} -a 1"));
-    workspace.assert_result(&deposit, json!({"is_resubmission": true}));
+    assert_repeat(&second_key, &first_key);
+    let balances = json!({"balances": [{"available": "5"}]});
+    workspace.assert_result("balance -a 1 --shard 0 --key 2.key", balances);
 }
 
 #[test]
-#[should_panic(expected = "the deposit for another owner was taken for a repeat")]
-fn known_issue_deposit_for_another_owner_key_counts_as_a_repeat() {
+fn onboarding_returns_its_outcomes_after_the_owner_key_is_replaced() {
     let workspace = Workspace::start_cluster();
-    let deposit = "deposit 5 USD -a 1 --shard 0 --id 5";
-    workspace.run_command(deposit);
-    let command = format!("{deposit} --owner-key {}", workspace.generate_key("other.key"));
-    let status = workspace.create_command(&command).output().unwrap().status;
-    assert!(!status.success(), "the deposit for another owner was taken for a repeat");
+    let [first_key, second_key] = ["1.key", "2.key"].map(|name| workspace.generate_key(name));
+    let command = "onboard accounts.csv --id 1";
+    write_table(&workspace, &format!("1,{first_key},0,USD,5"));
+    workspace.run_command(command);
+    workspace.run_command(&format!("account set-owner-key {second_key} -a 1"));
+    workspace.assert_result(command, json!({"resubmission_count": 2}));
+    write_table(&workspace, &format!("1,{second_key},0,USD,5"));
+    assert_eq!(workspace.run_expecting(command, 7)["applied_count"], 0);
 }
 
 #[test]
@@ -204,15 +237,37 @@ fn separate_commands_with_consecutive_ids_execute_once() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the deposit named neither owner")]
-fn known_issue_deposit_does_not_compare_the_owner_in_an_unavailable_shard() {
+/// Account 1 has another owner in shard 1, which is unavailable.
+fn start_with_unavailable_owner() -> Workspace {
     let mut workspace = crate::repetitions::start_separate_shards();
+    workspace.run_command("deposit 5 USD -a 1 --shard 0 --id 5");
     let other_owner = workspace.generate_key("other.key");
     workspace.run_command(&format!("account set-owner-key {other_owner} -a 1 --shard 1"));
     crate::repetitions::kill_second_shard(&mut workspace);
-    let output = workspace.create_command("deposit 5 USD -a 1 --shard 0").output().unwrap();
-    assert!(!output.status.success(), "the deposit named neither owner");
+    workspace
+}
+
+#[test]
+fn deposit_needs_an_owner_key_while_another_shard_is_unavailable() {
+    let workspace = start_with_unavailable_owner();
+    let deposit = "deposit 5 USD -a 1 --shard 0";
+    workspace.assert_error(&format!("{deposit} --timeout 5s"), 6, "in shard 1 cannot be read");
+    workspace
+        .assert_result(&format!("{deposit} --timeout 5s --id 5"), json!({"is_resubmission": true}));
+    let status = workspace.run_command("account status -a 1 --shard 0");
+    let owner_key = status["shards"][0]["owner_key"].as_str().unwrap();
+    workspace.run_command(&format!("{deposit} --owner-key {owner_key}"));
+    let balances = json!([{"asset": "BTC"}, {"available": "110"}]);
+    workspace.assert_result("balance -a 1 --shard 0", json!({"balances": balances}));
+}
+
+#[test]
+#[should_panic(expected = "the deposits named neither owner")]
+fn known_issue_onboarding_does_not_compare_the_owner_in_an_unavailable_shard() {
+    let workspace = start_with_unavailable_owner();
+    write_table(&workspace, "1,,0,USD,5\n1,,0,BTC,1");
+    let output = workspace.create_command("onboard accounts.csv").output().unwrap();
+    assert!(!output.status.success(), "the deposits named neither owner");
 }
 
 #[test]

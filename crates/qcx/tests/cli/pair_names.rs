@@ -12,14 +12,14 @@ use qcx_protocol::{AccountId, PairId, ShardId, Timestamp};
 use serde_json::json;
 
 /// Bypasses the check of `qcx submit`. The returned client has read no listing.
-fn list_name_twice(workspace: &Workspace) -> Client {
+fn list_name(workspace: &Workspace, shards: &[u16]) -> Client {
     let cluster = workspace.cluster.as_ref().unwrap();
     let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default()).unwrap();
     let client = client.with_timeout(TIMEOUT);
     let keys = ADMINISTRATORS
         .map(|path| KeyFile::load(&workspace.get_path(path)).unwrap().to_secret_key());
     let account = client.open_account(AccountId(0), keys[0].clone());
-    for shard in [0, 1].map(ShardId) {
+    for shard in shards.iter().copied().map(ShardId) {
         let (pair, name) = (PairId(50), "NEW-USD".into());
         let market = Box::new(Market { pair, name, shard, ..cluster.genesis.markets[0].clone() });
         let action = Action::ListPair { market, rules: Box::default() };
@@ -35,7 +35,7 @@ fn list_name_twice(workspace: &Workspace) -> Client {
 #[test]
 fn name_in_two_shards_is_refused_and_each_listing_can_be_delisted() {
     let workspace = Workspace::start_funded_cluster();
-    let client = list_name_twice(&workspace);
+    let client = list_name(&workspace, &[0, 1]);
     client.get_markets(ShardId(0)).wait().unwrap();
     assert!(matches!(client.find_pair("new-usd").wait(), Err(ClientError::AmbiguousPair(_))));
     for command in ["order sell 1 NEW-USD -p 1 -a 1", "deposit 1 USD --pair NEW-USD -a 1"] {
@@ -51,8 +51,19 @@ fn name_in_two_shards_is_refused_and_each_listing_can_be_delisted() {
 #[should_panic(expected = "the name resolved to one of two listings")]
 fn known_issue_name_in_two_shards_resolves_while_one_is_unavailable() {
     let mut workspace = start_separate_shards();
-    let client = list_name_twice(&workspace);
+    let client = list_name(&workspace, &[0, 1]);
     kill_second_shard(&mut workspace);
     let result = client.find_pair("NEW-USD").wait();
     assert!(result.is_err(), "the name resolved to one of two listings");
+}
+
+#[test]
+#[should_panic(expected = "the order cannot be cancelled by its pair's name")]
+fn known_issue_name_in_two_shards_blocks_cancellations() {
+    let workspace = Workspace::start_funded_cluster();
+    list_name(&workspace, &[0]);
+    workspace.run_command("order sell 1 NEW-USD -p 1 -a 1 --id 5");
+    list_name(&workspace, &[1]);
+    let status = workspace.create_command("cancel 5 NEW-USD -a 1").output().unwrap().status;
+    assert!(status.success(), "the order cannot be cancelled by its pair's name");
 }

@@ -1,6 +1,7 @@
 //! A command that is repeated with its `--id`, and commands while one shard is unavailable.
 
 use crate::harness::*;
+use qcx_cluster::Cluster;
 use qcx_protocol::GroupId;
 use serde_json::json;
 
@@ -25,6 +26,18 @@ pub fn kill_second_shard(workspace: &mut Workspace) {
     for node in cluster.nodes.iter_mut().filter(|node| node.info.groups.contains(&group)) {
         node.kill().unwrap();
     }
+}
+
+/// Nodes with wrong peer addresses accept clients, but form no quorum.
+fn stall_cluster(cluster: &mut Cluster) {
+    let mut broken = cluster.topology.clone();
+    let wrong_address = broken.nodes[0].client_address.clone();
+    broken.nodes.iter_mut().for_each(|node| node.peer_address = wrong_address.clone());
+    for node in &mut cluster.nodes {
+        node.override_topology(&broken).unwrap();
+        node.kill().unwrap();
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
 }
 
 #[test]
@@ -90,6 +103,16 @@ fn unavailable_shard_does_not_deny_an_executed_id() {
 }
 
 #[test]
+fn unavailable_shard_does_not_deny_an_executed_refund() {
+    let mut workspace = Workspace::start_funded_cluster();
+    crate::funds::debit_transfer(&workspace);
+    let command = "refund-transfer 5 --from 0 -a 2";
+    workspace.run_command(command);
+    workspace.cluster.as_mut().unwrap().stop().unwrap();
+    workspace.assert_error(&format!("{command} --timeout 100ms"), 4, "may have executed");
+}
+
+#[test]
 fn unavailable_shard_blocks_no_revocation_and_no_other_pair() {
     let mut workspace = start_separate_shards();
     let key = workspace.generate_key("bot.key");
@@ -109,15 +132,7 @@ fn command_during_a_stall_uses_the_current_listing() {
     workspace.run_command("admin set-tick-size BTC-USD 0.5");
     workspace.run_command("order sell 1 BTC-USD -p 100 -a 1");
     let mut cluster = workspace.cluster.take().unwrap();
-    // Nodes with wrong peer addresses accept clients, but form no quorum.
-    let mut broken = cluster.topology.clone();
-    let wrong_address = broken.nodes[0].client_address.clone();
-    broken.nodes.iter_mut().for_each(|node| node.peer_address = wrong_address.clone());
-    for node in &mut cluster.nodes {
-        node.override_topology(&broken).unwrap();
-        node.kill().unwrap();
-    }
-    cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    stall_cluster(&mut cluster);
     let output = workspace.start_stream("cancel-all BTC-USD -a 1");
     std::thread::sleep(std::time::Duration::from_secs(3));
     for node in &mut cluster.nodes {
@@ -126,6 +141,22 @@ fn command_during_a_stall_uses_the_current_listing() {
     }
     output.assert_next(json!({"is_id_conflict": false}));
     workspace.assert_result("orders -a 1", json!({"open_orders": []}));
+}
+
+#[test]
+fn lookup_in_a_stalled_shard_is_reported_as_unavailable() {
+    let mut workspace = Workspace::start_funded_cluster();
+    stall_cluster(workspace.cluster.as_mut().unwrap());
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    let command = "refund-transfer 7 --from 0 -a 2 --timeout 1s";
+    // Until the nodes listen, the command fails before its lookup, with the same exit code.
+    loop {
+        let result = workspace.run_expecting(&format!("{command} --save-return return.json"), 6);
+        if result["error"]["message"].as_str().unwrap().starts_with("cannot read shard 0") {
+            break;
+        }
+        assert!(std::time::Instant::now() < deadline, "{result}");
+    }
 }
 
 #[test]
