@@ -94,6 +94,22 @@ function showOutcome(request, outcome, ...suffix) {
 }
 
 /**
+ * Shows the state of a cancellation's closed target. Returns whether the target is cancelled.
+ * @type {(request: TradingRequest, order: Order) => boolean}
+ */
+function showClosedTarget(request, order) {
+  const { status, filled_quantity, quantity } = order;
+  if (status === "cancelled") {
+    showOutcome(request, { order });
+    return true;
+  }
+  const warning = status === "replaced" ? " The order that replaced it may be open." : "";
+  const text = `Not cancelled: the order is ${status}, with ${filled_quantity} of ${quantity} traded.`;
+  resolveRequest(request, createSpan("error", text + warning));
+  return false;
+}
+
+/**
  * The venue records no cause for the cancelled remainder of an order that cannot rest.
  * @param {Order} order
  */
@@ -144,10 +160,7 @@ async function executeRequest(request) {
     // The venue rejects a copy of an executed cancellation, which the browser can send by itself.
     const target =
       request.targetId && receiptId && (await fetchJson(request.path).catch(toApiError));
-    if (target && target.open_quantity === "0") {
-      showOutcome(request, { order: target });
-      return true;
-    }
+    if (target && target.open_quantity === "0") return showClosedTarget(request, target);
     const isOutcome = receiptId && !target?.code;
     // The account feed may have delivered the outcome already.
     if (!isOutcome && !unresolvedRequests.has(request.id)) return false;
@@ -222,7 +235,7 @@ export async function refreshUnknownOrders() {
         : createSpan("degraded", "Unknown: the venue has no such request yet, but it may arrive.");
     const openStatus = createSpan("degraded", "The order is still open.");
     if (request.targetId) {
-      if (answer.open_quantity === "0") showOutcome(request, { order: answer });
+      if (answer.open_quantity === "0") showClosedTarget(request, answer);
       else if (!answer.code && !displayed.lastChild?.isEqualNode(openStatus))
         showStatus(request, openStatus);
     } else if (!answer.code && request.method === "POST") showOutcome(request, { order: answer });

@@ -97,6 +97,25 @@ test("the console's orders and activity", async (context) => {
     },
   );
 
+  await context.test(
+    "a cancellation of a replaced order is not shown as a success",
+    async (context) => {
+      await venue.placeOrder("replaced", "sell", "300", "1");
+      const { page, waitForText } = await openConsole(context, venue);
+      await page.route("**/v1/orders/*", async (route) => {
+        if (route.request().method() === "DELETE") {
+          const terms = { client_order_id: "replacement", price: "301", quantity: "1" };
+          await venue.sendRequest(SELLER, "POST", "orders/client:replaced/replace", terms);
+        }
+        await route.continue();
+      });
+      await page.click("#open-orders button");
+      await waitForText("#ticket-result", /replaced/i);
+      assert.match(await page.innerText("#ticket-result"), /Not cancelled: .*replaced/);
+      assert.equal(await page.locator("#ticket-result .error").count(), 1);
+    },
+  );
+
   await context.test("an update during a click on Next does not lose it", async (context) => {
     await repeatCall(venue, 101, "place_order", (index) =>
       createOrder(`page-${index}`, "sell", "400", "0.01"),
