@@ -6,7 +6,7 @@ Found by a model-run test of FIX. After 3,000 such requests per second for 20 s,
 
 **Fix.** The limit also applies to requests with an unknown target.
 
-**Still open.** At 3,000 per second, the cancellation now took at most 1.9 s in three runs. At 6,000 per second, it took 75 s in one run of a debug build on a busy machine. The cause of that delay is unknown.
+At 3,000 per second, the cancellation then took at most 1.9 s in three runs. The delay at 6,000 per second had [other causes](fix-answers-fall-behind-flood.md).
 
 **Cost.** Such a request beyond the limit gets no final report, [like one above the rate limit](fix-flood-stays-pending.md).
 

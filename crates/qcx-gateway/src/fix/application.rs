@@ -34,7 +34,8 @@ pub struct Application {
     pub principal: Arc<Principal>,
     sdk: Client,
     stream: ReportStream,
-    /// Each unanswered request holds a clone.
+    /// Each unanswered request holds a clone. A Pending one holds only a weak sender, because it
+    /// waits for as long as its shard stalls. Order entry limits the number of those.
     reply_sender: mpsc::UnboundedSender<Reply>,
     replies: mpsc::UnboundedReceiver<Reply>,
     /// The next reply, its message, and by shard the index of the last update that must precede it.
@@ -134,14 +135,14 @@ impl Application {
         echo.command = Some(Arc::new(command.clone()));
         let request = Request { client_order_id: Some(echo.client_order_id.clone()), command };
         let (target_order_id, sender) =
-            (echo.order_id, Mutex::new(Some(self.reply_sender.clone())));
+            (echo.order_id, Mutex::new(Some(self.reply_sender.downgrade())));
         let queue_reply = Arc::new(move |result: ApiResult<Completion>, is_late: bool| {
             let is_in_feed = match &result {
                 Ok(completion) => !completion.duplicate,
                 Err(error) => error.code == ErrorCode::Rejected && !error.duplicate,
             };
             let mut sender = sender.lock();
-            if let Some(sender) = sender.as_ref().filter(|_| !is_in_feed) {
+            if !is_in_feed && let Some(sender) = sender.as_ref().and_then(|weak| weak.upgrade()) {
                 let count = result.map(|result| result.cancelled_count.unwrap_or(0));
                 drop(sender.send((echo.clone(), count)));
             }
@@ -154,7 +155,11 @@ impl Application {
             late_reply: Some(Box::new(move |result| queue_late_reply(result, true))),
             ..Default::default()
         };
-        let reply = move |result| queue_reply(result, false);
+        let strong_sender = self.reply_sender.clone();
+        let reply = move |result| {
+            queue_reply(result, false);
+            drop(strong_sender);
+        };
         self.orders.submit_with_options(&self.principal, Protocol::Fix, request, options, reply);
     }
 

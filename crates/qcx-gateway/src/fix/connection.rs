@@ -12,6 +12,7 @@ use crate::error::{GatewayError, StoreError};
 use crate::listener::Socket;
 use crate::orders::OrderEntry;
 use crate::services::Services;
+use futures_util::FutureExt;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,6 +24,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 16 * 1024;
 const OUTPUT_QUEUE_CAPACITY: usize = 64;
+const OUTPUT_BATCH_BYTES: usize = 16 * 1024;
 
 /// An authenticated connection.
 pub struct Connection {
@@ -179,13 +181,26 @@ impl Driver<'_> {
             }
             match event {
                 Event::Input => self.process_input().await?,
-                Event::Reports => {
-                    let send = |message, origin| self.session.send_message(message, origin);
-                    self.application.deliver_messages(send);
-                }
+                Event::Reports => self.deliver_messages()?,
                 Event::ResendStep => self.session.continue_resend()?,
                 Event::Tick => self.session.check_timeouts(),
             }
+        }
+    }
+
+    /// Puts the messages that are ready into one `Output`. A reply waits for a commit, so one
+    /// `Output` per reply would limit the replies per commit to the queue's capacity.
+    fn deliver_messages(&mut self) -> Result<(), StoreError> {
+        loop {
+            let send = |message, origin| self.session.send_message(message, origin);
+            self.application.deliver_messages(send);
+            if self.session.count_output_bytes() >= OUTPUT_BATCH_BYTES {
+                return Ok(());
+            }
+            let Some(result) = self.application.wait_for_messages().now_or_never() else {
+                return Ok(());
+            };
+            result?;
         }
     }
 

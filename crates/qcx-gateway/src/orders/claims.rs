@@ -291,7 +291,7 @@ impl OrderEntry {
             }
             // With a backlog, `expire_requests` confirms them less often.
             if has_refusals && queue.waiting.is_empty() {
-                dispatcher.confirm_refusals();
+                dispatcher.confirm_refusals_without_backlog();
             }
         });
     }

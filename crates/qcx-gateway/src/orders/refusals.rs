@@ -31,6 +31,8 @@ const MAX_OVERLOADED_COUNT: usize = 1024;
 const MAX_FIX_OVERLOADED_COUNT: usize = 16_384;
 /// Behind this many records, a rejection gets none. A backlog would stop its connection's cancellations.
 const MAX_RECORDS_BEFORE_REJECTION: usize = 256;
+/// This many waiting refusals are confirmed only at the interval of `expire_requests`.
+const MIN_BACKLOG_COUNT: usize = 2048;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RefusalRecord {
@@ -186,6 +188,14 @@ impl Dispatcher<'_> {
         }
         self.state.queues.unregister_call(&call);
         self.confirm_refusal(RefusedCall { call, error, record: None });
+    }
+
+    /// Leaves a backlog to `expire_requests`. Reads follow each other without a pause, so a pass over
+    /// the backlog after each of them would hold the account's lock nearly all the time.
+    pub fn confirm_refusals_without_backlog(&mut self) {
+        if self.state.queues.refused.len() < MIN_BACKLOG_COUNT {
+            self.confirm_refusals();
+        }
     }
 
     pub fn confirm_refusals(&mut self) {

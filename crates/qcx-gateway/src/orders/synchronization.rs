@@ -90,7 +90,7 @@ impl OrderEntry {
             if !needs_retry {
                 read.latest = Some((started_at, result));
             }
-            dispatcher.confirm_refusals();
+            dispatcher.confirm_refusals_without_backlog();
         });
     }
 }

@@ -101,6 +101,10 @@ impl<'a, S: SessionStore> Session<'a, S> {
         &self.phase
     }
 
+    pub fn count_output_bytes(&self) -> usize {
+        self.output.len()
+    }
+
     pub fn take_output(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.output)
     }
