@@ -8,7 +8,7 @@ Found by a model-run test of FIX. Of 34,000 orders above the rate limit, 16,385 
 But a cancellation waits behind the whole excess. In a model-run test, a [backlog of the same records](fix-rejected-order-executes-on-repeat.md) from 6,000 orders per second for 20 s held one for 75 s, which is worse than a missing report.
 
 **Still open.** More records in flight [made cancellations expire](gateway-repeat-crosses-refusal.md) at the venue's rate limit. A final report without a record could deny an attempt that another gateway executes.
-A client that sends faster than refusals are recorded must therefore either wait or lose answers.
+A client that sends faster than refusals are recorded must therefore either wait or lose answers, or the gateway's memory must grow without a bound. A higher limit only lengthens the flood that it takes.
 
 **Cost.** None.
 

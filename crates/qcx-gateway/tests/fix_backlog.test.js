@@ -1,5 +1,6 @@
 /** A backlog of FIX requests delays no later cancellation. */
 
+import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { stallShard, startVenue } from "./cells.js";
@@ -72,4 +73,15 @@ test("Pending orders of a stalled shard delay no cancellation in another", async
     });
   });
   await waitUntil(() => reports.C.length > 0);
+});
+
+test("a flood of invalid FIX orders delays no cancellation", async (context) => {
+  const venue = await Venue.start(context);
+  const { client, reports } = await placeFixAsk(venue, "BTC-USD");
+  for (let index = 0; index < 2 * BACKLOG_COUNT; index++)
+    client.sendMessage("D", `${formatAsk(index, "BTC-USD")}.000000001`);
+  client.sendMessage("F", formatCancellation("valid", "ask", "BTC-USD"));
+  await waitUntil(() => reports[4].includes("valid"));
+  // Without a limit on waiting rejections, more than this many would have to end first.
+  assert(reports[8].length < BACKLOG_COUNT, `${reports[8].length} rejections came first`);
 });

@@ -1,6 +1,5 @@
 /** A FIX rejection also holds for a repetition that arrives after its cause has ended. */
 
-import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
@@ -43,17 +42,17 @@ test("a rejection for a pair, shard or price holds on every gateway", async (con
   for (const [id] of cases) await client.assertExchange("D", formatAsk(id), "150=0");
 });
 
-test("a flood of rejections does not wait for a record of each", async (context) => {
-  const [venue, orderCount] = [await Venue.start(context), 10_000];
-  const client = await logOn(venue);
-  for (let index = 0; index < orderCount; index++)
-    client.sendMessage("D", formatAsk(index, "BTC-USD", "100.001"));
-  await client.assertAnswers(...Array(orderCount).fill("150=8"));
-  const { receipt_id } = await venue.placeOrder("ask", "sell", "100", "1");
-  const receipt = JSON.stringify((await venue.verifyReceipt(SELLER, receipt_id)).update);
-  const tagCount = Number(receipt.match(/"tag_count":"?(\d+)/)[1]);
-  context.diagnostic(`the account has ${tagCount} tags`);
-  assert(tagCount > 1 && tagCount < orderCount);
+test("the rejections of a burst hold on every gateway", async (context) => {
+  const [venue, orderCount] = [await Venue.start(context), 2000];
+  const assertBurst = async (gateway, expectedAnswer) => {
+    const client = await logOn(gateway);
+    for (let index = 0; index < orderCount; index++)
+      client.sendMessage("D", formatAsk(index, "BTC-USD", "100.001"));
+    await client.assertAnswers(...Array(orderCount).fill(expectedAnswer));
+  };
+  await assertBurst(venue, "150=8|37=NONE");
+  venue.runCommand("admin set-tick-size BTC-USD 0.001");
+  await assertBurst(await venue.addGateway(context), "150=C|37=NONE");
 });
 
 test("a read_only client's rejections outlast that setting", async (context) => {

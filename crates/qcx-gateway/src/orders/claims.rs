@@ -58,10 +58,6 @@ impl State {
         Ok(self.store.read_bytes(Key::UnreadClaim(self.account, id), |_| ())?.is_some())
     }
 
-    pub fn count_waiting_records(&self) -> usize {
-        self.refusal_records.values().map(|queue| queue.waiting.len()).sum()
-    }
-
     fn get_claim_queues(&mut self, is_refusal: bool) -> &mut BTreeMap<ShardId, ClaimQueue> {
         if is_refusal { &mut self.refusal_records } else { &mut self.claims }
     }

@@ -6,7 +6,7 @@
 //! record, and a gateway that has read it sends none for the attempts that it covers.
 //!
 //! A FIX rejection covers only identical requests, so a corrected one may have the same ID. It is
-//! also kept in the store, because one for a missing permission or in a flood has no record.
+//! also kept in the store, because one for a missing permission has no record.
 
 use super::command::{Command, Source};
 use super::dispatch::Dispatcher;
@@ -29,8 +29,6 @@ use std::time::Instant;
 const MAX_OVERLOADED_COUNT: usize = 1024;
 /// A FIX request beyond the limit gets no final report, so this is half of its connection's limit.
 const MAX_FIX_OVERLOADED_COUNT: usize = 16_384;
-/// Behind this many records, a rejection gets none. A backlog would stop its connection's cancellations.
-const MAX_RECORDS_BEFORE_REJECTION: usize = 256;
 /// This many waiting refusals are confirmed only at the interval of `expire_requests`.
 const MIN_BACKLOG_COUNT: usize = 2048;
 
@@ -65,6 +63,13 @@ fn is_mass_cancel_step(call: &Call) -> bool {
 
 fn is_fix_request(call: &Call) -> bool {
     has_final_refusals(&call.source) && !is_mass_cancel_step(call)
+}
+
+/// A `read_only` client must not reserve the IDs of the account's other clients.
+fn is_recorded_rejection(call: &Call, code: ErrorCode) -> bool {
+    is_fix_request(call)
+        && is_rejection(&call.request.command, code)
+        && !call.principal.is_read_only
 }
 
 impl State {
@@ -179,6 +184,7 @@ impl Dispatcher<'_> {
             // One mass cancel has a part for each pair, and reports either answer as unknown.
             (ErrorCode::Overloaded, true) if is_mass_cancel_step(&call) => MAX_OVERLOADED_COUNT,
             (ErrorCode::Overloaded | ErrorCode::UnknownOrder, true) => MAX_FIX_OVERLOADED_COUNT,
+            (code, true) if is_recorded_rejection(&call, code) => MAX_FIX_OVERLOADED_COUNT,
             // The rate limit does not bound the calls that either code refuses.
             (ErrorCode::Overloaded | ErrorCode::Forbidden, false) => MAX_OVERLOADED_COUNT,
             _ => MAX_PENDING_COUNT,
@@ -242,13 +248,7 @@ impl Dispatcher<'_> {
         let fix_id = id.filter(|_| is_fix_request(call)).cloned();
         // A mass cancel reports such a refusal as unknown, because a repetition completes it.
         let needs_record = is_transient_refusal(error.code) && !is_mass_cancel_step(call);
-        // A `read_only` client must not reserve the IDs of the account's other clients.
-        let attempts_record = needs_record
-            || (fix_id.is_some()
-                && is_rejection(&call.request.command, error.code)
-                && !call.principal.is_read_only
-                && (refused.record.is_some()
-                    || self.state.count_waiting_records() < MAX_RECORDS_BEFORE_REJECTION));
+        let attempts_record = needs_record || is_recorded_rejection(call, error.code);
         if self.entry.sdk.genesis().get_group(shard).is_some() {
             ready!(self.poll_read(ReadTarget::Feed(shard), min_time)).map_err(to_unknown)?;
             if attempts_record && let Some(shard) = self.find_record_shard(shard, &fix_id)? {
