@@ -74,6 +74,18 @@ async def test_transfer_to_an_unregistered_shard_is_refunded_once(client, maker)
         assert await get_available_dollars(maker, SOURCE) == 1_000_000
 
 
+async def test_refund_that_the_source_rejects_is_incomplete(cluster, client, maker):
+    debit = wire.ActionTransferOut(1, client.venue.genesis.assets.index("USD"), 100)
+    await maker._submit_action(SOURCE, lambda _: debit, 1)
+    # With the remaining 999,900 USD, the refund would overflow the source's supply.
+    filler = f"{340_282_366_920_938_463_463 - 999_900} USD --pair {SOURCE} --account 2"
+    cluster.run_command(f"deposit {filler}")
+    with pytest.raises(qcx.UnknownOutcomeError, match="has returned the transfer") as caught:
+        await maker.refund_transfer(SOURCE, number=1)
+    cluster.run_command(f"account reverse-deposit {filler}")
+    assert (await maker.refund_transfer(SOURCE, number=caught.value.number)).reject_reason is None
+
+
 async def test_transfer_keeps_its_position_among_withdrawals(cluster, maker):
     cluster.run_command(f"deposit 1 USD --pair {DESTINATION} --account 1")
     for number in (10, 20):  # Only the first calls wait for the listing.

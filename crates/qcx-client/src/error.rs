@@ -38,6 +38,8 @@ pub enum ClientError {
          repeat the transfer with the same number to complete it"
     )]
     TransferIncomplete { number: OrderNumber, cause: Box<ClientError> },
+    #[error("the destination has returned the transfer, but the refund is not confirmed ({0})")]
+    RefundIncomplete(Box<ClientError>),
     #[error("the key lacks the withdraw scope in shard {0}, so it could not credit the transfer")]
     MissingWithdrawScope(ShardId),
     #[error("the account has another owner key in shard {0}, so the transfer was not sent")]
@@ -74,6 +76,7 @@ impl ClientError {
             self,
             Self::Stopped
                 | Self::TransferIncomplete { .. }
+                | Self::RefundIncomplete(_)
                 | Self::Submission {
                     failure: Unknown { .. } | OutcomeInaccessible | InsufficientApprovals { .. },
                     ..

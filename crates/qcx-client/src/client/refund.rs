@@ -10,7 +10,8 @@ impl Account {
     /// Credits the `TransferOut` that `receipt` certifies to its source, unless its destination has
     /// credited it. The destination needs neither the account nor the asset.
     ///
-    /// After a failure, call it again. If the refund was credited before, the outcome is
+    /// After a failure, call it again. Every failure after the destination's return is
+    /// `ClientError::RefundIncomplete`. If the refund was credited before, the outcome is
     /// `Rejected(TransferAlreadyCredited)`.
     pub async fn refund_transfer(&self, receipt: &Receipt) -> Result<Execution, ClientError> {
         let (shard, proof) = TransferProof::from_receipt(receipt)
@@ -23,7 +24,8 @@ impl Account {
         let execution = account.without_chaining().submit_action(shard, action).await?;
         match *execution.outcome() {
             Outcome::Rejected(reason) => Err(ClientError::TransferRejected { shard, reason }),
-            _ => account.credit_transfer(&execution.to_receipt()).await,
+            _ => (account.credit_transfer(&execution.to_receipt()).await)
+                .map_err(|cause| ClientError::RefundIncomplete(Box::new(cause))),
         }
     }
 }

@@ -65,6 +65,10 @@ fn execute_command(
         return Ok(Report::new(text, serde_json::json!({"path": path.to_string_lossy()})));
     }
     match account.refund_transfer(&debit.to_receipt()).wait() {
+        Err(error @ ClientError::RefundIncomplete(_)) => {
+            let message = format!("{error}; repeat the command");
+            Err(Failure::new(FailureKind::UnknownOutcome, message).into())
+        }
         Err(error)
             if error.is_outcome_unknown() || matches!(error, ClientError::ReadTimeout(_)) =>
         {
@@ -84,7 +88,8 @@ fn execute_command(
         Err(ClientError::Submission {
             failure: failure @ SubmissionFailure::Unauthorized, ..
         }) => bail!(
-            "{failure}. If the debit's signers have been retired, the custodians must run `qcx \
+            "{failure}. If a committee change has not reached the destination, repeat the command \
+             afterwards. If the debit's signers have been retired, the custodians must run `qcx \
              credit-transfer` with the debit's receipt, or for a returned transfer with the one from --save-return"
         ),
         result => Ok(describe_credit(session, &result?)),

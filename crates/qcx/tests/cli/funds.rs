@@ -80,6 +80,19 @@ fn a_transfer_to_a_shard_without_the_account_is_refunded_exactly_once() {
 }
 
 #[test]
+fn refund_that_the_source_rejects_is_incomplete() {
+    let workspace = Workspace::start_funded_cluster();
+    debit_transfer(&workspace);
+    // With the remaining 99,100 USD, the refund would overflow the source's supply.
+    let filler = format!("{} USD --shard 0 -a 1", 340_282_366_920_938_463_463_u128 - 99_100);
+    workspace.run_command(&format!("deposit {filler}"));
+    let command = "refund-transfer 5 --from 0 -a 2";
+    workspace.assert_error(command, 4, "the destination has returned the transfer");
+    workspace.run_command(&format!("account reverse-deposit {filler}"));
+    workspace.assert_result(command, json!({"status": "applied"}));
+}
+
+#[test]
 fn credit_that_was_approved_before_a_recovery_needs_new_approvals() {
     use crate::controls::{CUSTODIANS, approve_proposal};
     let mut workspace = Workspace::start_funded_cluster();
