@@ -11,7 +11,9 @@ mod object_directory;
 mod read_cache;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
-pub use backup::{Backup, CopySummary, Recoveries, create_backup, find_abandoned_height};
+pub use backup::{
+    Backup, CopySummary, JOIN_MARKER, Recoveries, create_backup, find_abandoned_height,
+};
 pub use catalog::{
     is_archive_imported, list_archived_heights, move_abandoned_files, replace_markers,
 };

@@ -289,6 +289,7 @@ fn open_replica(
     check_log_is_current(&disk, group, &recoveries)?;
     discard_abandoned_files(&disk, objects.as_ref(), &recoveries)?;
     disk.remove_file(TRUNCATION_MARKER)?;
+    disk.remove_file(qcx_archive::JOIN_MARKER)?;
     let lost_peer = take_lost_peer(&directory, &*disk)?;
     if let Some((archive, objects)) = config.archive.as_ref().zip(objects) {
         prepare_archive_import(&*disk, &objects, &recoveries)?;

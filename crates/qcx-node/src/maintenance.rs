@@ -141,6 +141,12 @@ impl StoppedNode {
             && has_current_batch(archive, height, &recoveries)?)
     }
 
+    /// Lets a backup accept the gaps below its checkpoint, until the node's next start.
+    pub fn write_join_markers(&self) -> std::io::Result<()> {
+        (self.stores.values())
+            .try_for_each(|(disk, _)| disk.open_writer(qcx_archive::JOIN_MARKER).map(drop))
+    }
+
     /// Refuses a directory or a new archive that a recovery without a record may have abandoned.
     pub fn check_stored_epochs(&self, config: &NodeConfig) -> Result<(), NodeError> {
         self.stores.iter().try_for_each(|(&group, (disk, archive))| {

@@ -17,6 +17,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+/// In a group's directory, from `disaster-recovery join` until the node's next start. No peer can
+/// repair the directory meanwhile, and its backup may be the only way to continue from its tip.
+pub const JOIN_MARKER: &str = "recovery.joined";
+
 /// Backs up the checkpoints, history, index and committee files of `disk`. `saved_log` is the
 /// verified write-ahead log of a stopped node, which holds the blocks that history does not have yet.
 /// `epoch` is that of the last batch or recovery on `disk`. Two calls for one `location` must not overlap.
@@ -29,6 +33,7 @@ pub fn create_backup(
 ) -> io::Result<CopySummary> {
     let mut writer = BackupWriter {
         location,
+        has_joined_recovery: disk.open_reader(JOIN_MARKER).is_ok(),
         objects: location.list_files()?,
         manifest: Manifest {
             format_version: FORMAT_VERSION,
@@ -79,6 +84,7 @@ impl FileReader for FilePrefix {
 
 struct BackupWriter<'a> {
     location: &'a ObjectDirectory,
+    has_joined_recovery: bool,
     /// The sizes of the objects that `location` had before this backup.
     objects: BTreeMap<String, u64>,
     manifest: Manifest,
@@ -130,6 +136,15 @@ impl BackupWriter<'_> {
         // The hash precedes the verification, so that later damage fails the upload's check.
         let hash = compute_hash(&*file)?;
         let verification = verify_file(name, file.clone())?;
+        // As in the plan, the segment then ends before its damaged record.
+        if let &FileName::OpenSegment { first_height } = name
+            && !verification.is_intact
+            && self.has_joined_recovery
+        {
+            let mut segment = RecordReader::new(file, first_height..first_height)?;
+            segment.continue_scan()?;
+            return self.add_intact_records(&segment);
+        }
         self.manifest.end_height = self.manifest.end_height.max(verification.end_height);
         match name {
             _ if verification.is_intact => {}
@@ -187,9 +202,11 @@ impl BackupWriter<'_> {
                 Some(FileName::Checkpoint { height, .. }) => Some(height),
                 _ => None,
             });
-        heights.extend(
-            list_marked_gaps(disk)?.into_iter().filter(|gap| Some(gap.end) <= replay_height),
-        );
+        let permanent_gaps = match self.has_joined_recovery {
+            true => Vec::from_iter(self.missing_heights.clone()),
+            false => list_marked_gaps(disk)?,
+        };
+        heights.extend(permanent_gaps.into_iter().filter(|gap| Some(gap.end) <= replay_height));
         heights.gaps(&(1..self.manifest.end_height)).next().map_or(Ok(()), |gap| {
             let cause = format!("the node's batch at height {} is missing or corrupt", gap.start);
             Err(describe_incomplete_source(cause))

@@ -10,7 +10,7 @@ mod create;
 mod manifest;
 mod restore;
 
-pub use create::create_backup;
+pub use create::{JOIN_MARKER, create_backup};
 pub use manifest::find_abandoned_height;
 pub use restore::Backup;
 
@@ -25,7 +25,7 @@ pub type Recoveries = BTreeMap<u64, u64>;
 pub struct CopySummary {
     pub file_count: u64,
     pub byte_count: u64,
-    /// In a backup, the batches that neither the node nor a peer has.
+    /// In a backup, the batches that the node lacks and cannot fetch from a peer.
     pub missing_batch_count: u64,
 }
 

@@ -421,3 +421,17 @@ fn restore_continues_above_an_archive_gap_from_a_retained_checkpoint() {
         backup.restore_files(&MemoryDisk::new(), Some(&archive), &Recoveries::new(), Some(20));
     assert_error(result, "pass --below-height 6");
 }
+
+#[test]
+fn backup_during_a_recovery_ends_before_a_torn_record() {
+    let (source, directory) = (create_replica(1..16), TempDir::new().unwrap());
+    let (location, mut contents) =
+        (open_objects(&directory), source.read_file(OPEN_SEGMENT).unwrap());
+    let offset = contents.len() - create_record(15).len() / 2;
+    contents[offset] ^= 1;
+    source.replace_file(OPEN_SEGMENT, contents);
+    assert_error(save_replica(&source, &location), "is damaged");
+    source.open_writer(JOIN_MARKER).unwrap();
+    save_replica(&source, &location).unwrap();
+    assert_restored(&location, None, 1..15);
+}

@@ -40,7 +40,7 @@ pub fn run(_: &Context, Arguments { target }: Arguments) -> Result<Report> {
     for (group, summary) in summaries.iter().filter(|(_, summary)| summary.missing_batch_count > 0)
     {
         print_notice(format_args!(
-            "warning: no node has {} old batches of group {group}; keep all earlier backups and archives",
+            "warning: the node lacks {} old batches of group {group}, and no peer can supply them; keep all earlier backups and archives",
             summary.missing_batch_count
         ));
     }

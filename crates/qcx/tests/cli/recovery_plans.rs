@@ -659,3 +659,36 @@ fn tip_above_a_gap_must_be_copied_to_a_second_node() {
     cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
     workspace.run_command(&format!("order sell 1 BTC-USD -p 100 -a 1 --timeout {TIMEOUT:?}"));
 }
+
+#[test]
+fn only_surviving_disk_is_copied_despite_an_old_damaged_batch() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    workspace.run_command(ORDER);
+    // A restart seals the first segment.
+    cluster.stop().unwrap();
+    cluster.start().unwrap();
+    crate::backup::place_orders(&workspace, 10..30, false);
+    cluster.stop().unwrap();
+    let directory = cluster.nodes[0].data_directory().join("group-0");
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.filter(|path| path.extension() == Some("history".as_ref())).min().unwrap();
+    let mut contents = fs::read(&path).unwrap();
+    contents[100] ^= 1;
+    fs::write(path, contents).unwrap();
+    cluster.nodes[1..].iter_mut().try_for_each(Node::wipe).unwrap();
+    let backup = format!("backup copy --config {}", cluster.nodes[0].config_path().display());
+    workspace.assert_error(&backup, 1, "height 1 is missing or corrupt");
+
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", "a backup of operator 0");
+    workspace.run_command(&backup);
+    let location = workspace.get_path(&format!("copy/{}", cluster.genesis.compute_cluster_id()));
+    fs::rename(location.join("operator-0"), location.join("operator-1")).unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[1..2], &["copy"]);
+    recover_venue(&workspace, &cluster.nodes);
+    // No node becomes ready, because each lacks the damaged batch.
+    cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
+    let orders = workspace.run_command(&format!("orders -a 1 --timeout {TIMEOUT:?}"));
+    assert_eq!(orders["orders"].as_array().unwrap().len(), 21);
+    assert!(!directory.join(qcx_archive::JOIN_MARKER).exists());
+}

@@ -178,6 +178,7 @@ impl Recovery {
         } else {
             self.add_participant(node, &chains)?;
         }
+        node.write_join_markers()?;
         self.export_blocks(&chains)
     }
 
