@@ -83,7 +83,7 @@ pub struct ChainTip {
     pub moved_shards: BTreeSet<ShardId>,
     /// The height and epoch of each intact checkpoint.
     pub checkpoints: BTreeSet<(Height, Epoch)>,
-    /// The highest height below `last_header` that history and the archive lack, or 0.
+    /// The highest height below `last_header` that history and the archive are known to lack, or 0.
     #[serde(default)]
     pub last_missing_height: Height,
 }
@@ -244,6 +244,16 @@ impl StoredChain {
         tip.height += log_blocks.len() as Height;
         tip.log_blocks = log_blocks.iter().map(|block| block.certificate.clone()).collect();
         tip.has_log &= voted_rank <= tip.get_rank();
+    }
+
+    /// Reads the batches above `height`, and returns the highest one that is missing or damaged.
+    pub fn find_last_missing_height(&self, height: Height) -> io::Result<Option<Height>> {
+        for height in (height + 1..=self.tip.get_stored_height()).rev() {
+            if self.store.read_record(height)?.is_none() {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the newest blocks above `height` whose encodings fit in `max_bytes`, in ascending order.

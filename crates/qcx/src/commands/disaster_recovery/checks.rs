@@ -6,7 +6,7 @@ use super::plan::{EncodedBlocks, describe_lost_move};
 use super::{Recovery, StoredChains};
 use anyhow::{Context as _, Result, bail, ensure};
 use qcx_node::maintenance::StoppedNode;
-use qcx_protocol::codec;
+use qcx_protocol::{QUORUM, codec};
 use qcx_replica::disaster_recovery::{ChainTip, UnbackedCredit};
 
 /// For all groups together. The hexadecimal form must fit in a JSON file.
@@ -35,6 +35,24 @@ impl Recovery {
             let blocks = chain
                 .export_blocks(height.unwrap_or(0), MAX_BLOCK_BYTES.saturating_sub(used_bytes))?;
             self.plan.blocks.insert(group, EncodedBlocks(codec::encode(&blocks)));
+        }
+        Ok(())
+    }
+
+    /// Only a read finds a damaged batch among those that a quorum needs in order to catch up.
+    pub(super) fn record_own_gaps(
+        &mut self,
+        node: &StoppedNode,
+        chains: &StoredChains,
+    ) -> Result<()> {
+        for (group, chain) in chains {
+            if let Some(&height) = self.plan.list_catch_up_heights(*group).get(QUORUM - 1)
+                && let Some(own) = self.plan.participants.get_mut(&node.operator)
+                && let Some(tip) = own.tips.get_mut(group)
+                && let Some(missing_height) = chain.find_last_missing_height(height)?
+            {
+                tip.last_missing_height = missing_height;
+            }
         }
         Ok(())
     }

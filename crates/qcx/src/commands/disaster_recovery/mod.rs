@@ -218,6 +218,7 @@ impl Recovery {
 
     fn approve_plan(&mut self, node: &StoppedNode) -> Result<()> {
         let chains = self.read_chains(node)?;
+        self.record_own_gaps(node, &chains)?;
         self.check_own_tips(&chains)?;
         self.check_own_archive(node)?;
         self.check_dependencies(&chains)?;

@@ -303,19 +303,25 @@ impl Plan {
         Ok(())
     }
 
-    /// A replica needs each later block from a peer, or else a checkpoint that two peers hold.
+    /// Returns, in descending order, the height from which each participant needs its peers' blocks:
+    /// that of its own history, or of a checkpoint that two participants hold.
+    pub fn list_catch_up_heights(&self, group: GroupId) -> Vec<Height> {
+        let is_common = |checkpoint: &&(Height, Epoch)| {
+            let holders = self.list_tips(group).filter(|tip| tip.checkpoints.contains(checkpoint));
+            holders.count() >= WEAK_QUORUM
+        };
+        let checkpoints = self.list_tips(group).flat_map(|tip| &tip.checkpoints);
+        let common_height = checkpoints.filter(is_common).max().map_or(0, |&(height, _)| height);
+        let heights = self.list_tips(group).map(|tip| tip.get_stored_height().max(common_height));
+        let mut heights = Vec::from_iter(heights);
+        heights.sort_by(|left, right| right.cmp(left));
+        heights
+    }
+
     fn check_gaps(&self, group: GroupId, tip: &ChainTip) -> Result<()> {
         let mut sources = Vec::from_iter(self.list_tips(group));
         sources.sort_by_key(|source| source.last_missing_height);
-        let is_common = |checkpoint: &&(Height, Epoch)| {
-            let holders = sources.iter().filter(|source| source.checkpoints.contains(checkpoint));
-            holders.count() >= WEAK_QUORUM
-        };
-        let checkpoints = sources.iter().flat_map(|source| &source.checkpoints);
-        let checkpoint_height =
-            checkpoints.filter(is_common).max().map_or(0, |&(height, _)| height);
-        let can_catch_up = |own: &&ChainTip| {
-            let mut height = own.get_stored_height().max(checkpoint_height);
+        let can_catch_up = |&(mut height): &Height| {
             for source in &sources {
                 if source.last_missing_height <= height {
                     height = height.max(source.get_stored_height());
@@ -323,7 +329,7 @@ impl Plan {
             }
             height >= tip.get_stored_height()
         };
-        let count = self.list_tips(group).filter(can_catch_up).count();
+        let count = self.list_catch_up_heights(group).into_iter().filter(can_catch_up).count();
         ensure!(
             count >= QUORUM,
             "only {count} of the operators can catch up to height {} of group {group}, because the other \
