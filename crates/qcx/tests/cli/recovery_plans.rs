@@ -636,14 +636,11 @@ fn surviving_height_omits_the_uncommitted_blocks_of_the_tip() {
 #[test]
 fn tip_above_a_gap_must_be_copied_to_a_second_node() {
     let (workspace, mut cluster) = crate::backup::start_cluster();
-    back_up_stopped_nodes(&workspace, &mut cluster, "older");
-    cluster.start().unwrap();
-    crate::backup::place_orders(&workspace, 1..2, false);
     crate::backup::archive_first_segments(&workspace, &mut cluster);
     back_up_stopped_nodes(&workspace, &mut cluster, "newer");
     fs::remove_dir_all(workspace.get_path("archive")).unwrap();
     fs::create_dir(workspace.get_path("archive")).unwrap();
-    restore_groups(&workspace, &mut cluster.nodes[..3], &["older"]);
+    cluster.nodes[..3].iter_mut().try_for_each(Node::wipe).unwrap();
     restore_groups(&workspace, &mut cluster.nodes[3..], &["newer"]);
     run_step(&workspace, &cluster.nodes, "join plan.json");
     let expected =
@@ -689,6 +686,6 @@ fn only_surviving_disk_is_copied_despite_an_old_damaged_batch() {
     // No node becomes ready, because each lacks the damaged batch.
     cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
     let orders = workspace.run_command(&format!("orders -a 1 --timeout {TIMEOUT:?}"));
-    assert_eq!(orders["orders"].as_array().unwrap().len(), 21);
+    assert_eq!(orders["open_orders"].as_array().unwrap().len(), 21);
     assert!(!directory.join(qcx_archive::JOIN_MARKER).exists());
 }
