@@ -581,9 +581,13 @@ fn audit_and_export_accept_batches_whose_epoch_only_the_committee_file_names() {
 #[test]
 fn first_restore_from_an_archive_that_missed_a_recovery_succeeds() {
     let (workspace, mut cluster) = start_cluster();
-    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
     archive_first_segments(&workspace, &mut cluster);
     cluster.stop().unwrap();
+    // The recovery abandons the last archived batch of node 0, and keeps the rest of its segment.
+    let prefix = format!("archive/{}/operator-0/group-0", cluster.genesis.compute_cluster_id());
+    let path = list_files_by_extension(&workspace.get_path(&prefix), "history").pop_last().unwrap();
+    let (_, end_height) = path.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
+    let lost_height = end_height.parse::<u64>().unwrap() - 1;
     run_on_nodes(&workspace, &cluster.nodes, "backup backups");
     let [archive, old_archive] = ["archive", "old-archive"].map(|name| workspace.get_path(name));
     let mut command = std::process::Command::new("cp");
