@@ -226,6 +226,25 @@ test("a request that expired gets its final answer, also after a reload", async 
   await new FixClient(venue).assertLogon(`34=${first.nextSequence}`, "35=A", "150=C|11=a");
 });
 
+test("another gateway's attempt resolves a Pending request after a reload", async (context) => {
+  const venue = await Venue.start(context);
+  const proxied = await addProxiedGateway(context, venue, (config) =>
+    config.replace(`${TIMEOUT_MS}`, "4000"),
+  );
+  await waitUntil(async () => (await proxied.placeOrder("a", "sell", "100", "1")).order);
+  const first = new FixClient(proxied);
+  await first.assertLogon("141=Y", "35=A");
+  proxied.proxy.setState("closed");
+  await first.assertExchange("F", "11=cancel|41=a|55=BTC-USD|54=2", "150=6");
+  const configPath = proxied.getPath("gateway/gateway.toml");
+  fs.writeFileSync(configPath, fs.readFileSync(configPath, "utf8").replace("= 50000", "= 40000"));
+  await first.waitUntilClosed();
+  await venue.sendRequest(SELLER, "DELETE", "orders/client:a?client_order_id=cancel");
+  proxied.proxy.setState("open");
+  const second = new FixClient(proxied);
+  await second.assertLogon(`34=${first.nextSequence}`, "35=A", "150=I|39=4|11=cancel");
+});
+
 test("a repetition that may have crossed an Expired report does not execute", async (context) => {
   const venue = await addProxiedGateway(context, await Venue.start(context), (config) =>
     config.replace(`${TIMEOUT_MS}`, "2000"),

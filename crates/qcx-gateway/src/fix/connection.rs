@@ -172,9 +172,13 @@ impl Driver<'_> {
                 }
                 () = tokio::task::yield_now(), if is_resending => Event::ResendStep,
                 _ = ticks.tick() => Event::Tick,
-                () = &mut revocation => return Ok("the client was removed or changed".into()),
+                () = &mut revocation => Event::Tick,
                 () = self.output.closed() => return Ok("a write failed or timed out".into()),
             };
+            // `select!` can choose another ready branch after a revocation.
+            if principal.check_not_revoked().is_err() {
+                return Ok("the client was removed or changed".into());
+            }
             self.session.now = read_clock();
             if !is_reading {
                 self.session.reset_receive_timeout();

@@ -7,6 +7,7 @@ use super::queue::{Call, ClientQueue, Reply};
 use super::report::Completion;
 use super::state::{State, describe_unknown_order, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
+use crate::clients::Protocol;
 use crate::error::{ApiResult, ErrorCode};
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
@@ -51,7 +52,11 @@ impl Dispatcher<'_> {
             .as_ref()
             .err()
             .is_none_or(|error| error.duplicate || error.code == ErrorCode::ClientOrderIdConflict);
-        if has_outcome && let Err(error) = call.principal.check_not_revoked() {
+        // A FIX answer goes to the client's current session, and not to the revoked connection.
+        if has_outcome
+            && call.source.protocol != Protocol::Fix
+            && let Err(error) = call.principal.check_not_revoked()
+        {
             result = Err(describe_unknown_outcome(error.message));
         }
         self.answers.extend(self.state.queues.take_reply(call).zip(Some(result)));
