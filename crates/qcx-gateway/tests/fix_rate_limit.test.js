@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { placeAsk, stallShard, startVenue } from "./cells.js";
 import { FixClient } from "./fix_client.js";
 import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
@@ -32,6 +33,30 @@ async function assertFinalReports(context, orderCount) {
   );
 }
 
+test("a FIX refusal holds in all shards while the refused order's shard stalls", async (context) => {
+  const venue = await startVenue(context);
+  const [limited, other] = [
+    await venue.addGateway(context, (config) =>
+      config.replace("= 50000", "= 1").replace("= 10000", "= 4000"),
+    ),
+    await venue.addGateway(context),
+  ];
+  await waitUntil(async () => (await placeAsk(other, "first", 0)).order);
+  await other.gateway.sendSignal("SIGTERM");
+  const client = new FixClient(limited);
+  await client.assertLogon("141=Y", "35=A");
+  let received = "";
+  client.socket.on("data", (data) => (received += `${data}`.replaceAll("\x0110=", "\n")));
+  for (let index = 0; index < 10; index++)
+    client.sendMessage("D", `11=ask-${index}|55=BTC-USD|54=2|40=2|44=100|38=1`);
+  const [, id] = await waitUntil(() => received.match(/\b150=8.*\b11=(ask-\d)\W/));
+  await stallShard(venue, 0, async () => {
+    await other.startGateway();
+    const { error } = await placeAsk(other, id, 1);
+    assert.match(`${error?.message}`, /refused over FIX/);
+  });
+});
+
 test("every FIX order of a burst gets a final report", (context) =>
   assertFinalReports(context, 1500));
 
@@ -48,9 +73,9 @@ test("the refusals of a FIX flood delay no WebSocket refusal", async (context) =
   await waitUntil(() => hasHeartbeat || countReports() > 500);
   const stream = await venue.openStream(SELLER);
   let index = 0;
-  const placeAsk = () =>
+  const sendAsk = () =>
     stream.callMethod("place_order", createOrder(`ask-${index++}`, "sell", "100", "0.01"));
-  const overload = waitUntil(async () => (await placeAsk()).error);
+  const overload = waitUntil(async () => (await sendAsk()).error);
   await waitUntil(() => countReports() > 2000);
   const answer = await stream.callMethod("cancel_order", { client_order_id: "c" }, "client:absent");
   assertIncludes(answer, { error: { code: "unknown_order" } });

@@ -101,19 +101,22 @@ test("a refused cancellation stays refused while the home shard stalls", async (
   const standby = await venue.addGateway(context);
   await waitUntil(async () => (await placeAsk(standby, "first", 0)).order);
   await standby.gateway.sendSignal("SIGTERM");
-  const assertRefusal = async (target) => {
+  const assertAnswer = async (target, expectedAnswer) => {
     const client = new FixClient(target);
     await client.assertLogon("141=Y", "35=A");
-    await client.assertExchange("F", "11=cancel|41=ask|55=BTC-USD|54=2", "35=9");
+    await client.assertExchange("F", "11=cancel|41=ask|55=BTC-USD|54=2", expectedAnswer);
     return client;
   };
-  const client = await assertRefusal(venue);
+  const client = await assertAnswer(venue, "35=9");
   await waitUntil(async () => (await placeAsk(venue, "ask", 0)).order);
+  let standbyClient;
   await stallShard(venue, 1, async () => {
     await standby.startGateway();
     await standby.sendRequest(SELLER, "GET", `orders?pair=${PAIRS[0]}`);
-    await assertRefusal(standby);
+    // Without the home shard, the standby cannot tell whether another request has used the ID.
+    standbyClient = await assertAnswer(standby, "150=6");
   });
+  await standbyClient.assertAnswers("35=9");
   await client.assertExchange("q", "11=cancel|530=7", "35=r|531=0");
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
 });

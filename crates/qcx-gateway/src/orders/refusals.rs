@@ -3,7 +3,8 @@
 //!
 //! If the cause need not apply to another attempt, the refusal is first recorded in the request's
 //! shard, as a tag with the same ID. The shard then skips the events that were built without that
-//! record, and a gateway that has read it sends none for the attempts that it covers.
+//! record, and a gateway that has read it sends none for the attempts that it covers. The record of
+//! a FIX refusal covers the whole ID, so it goes to the home shard unless the ID is claimed.
 //!
 //! A FIX rejection covers only identical requests, so a corrected one may have the same ID. It is
 //! also kept in the store, because one for a missing permission has no record.
@@ -240,10 +241,7 @@ impl Dispatcher<'_> {
         let to_unknown = |error: ApiError| describe_unknown_outcome(error.message);
         let shard = match self.state.find_command_shard(&self.entry.sdk, &call.request.command) {
             Some(shard) => shard,
-            None => {
-                let home_shard = ready!(self.poll_home_shard(call)).map_err(to_unknown)?;
-                id.map(|id| self.state.find_claim(id)).transpose()?.flatten().unwrap_or(home_shard)
-            }
+            None => ready!(self.poll_id_shard(call)).map_err(to_unknown)?,
         };
         let fix_id = id.filter(|_| is_fix_request(call)).cloned();
         // A mass cancel reports such a refusal as unknown, because a repetition completes it.
@@ -251,7 +249,13 @@ impl Dispatcher<'_> {
         let attempts_record = needs_record || is_recorded_rejection(call, error.code);
         if self.entry.sdk.genesis().get_group(shard).is_some() {
             ready!(self.poll_read(ReadTarget::Feed(shard), min_time)).map_err(to_unknown)?;
-            if attempts_record && let Some(shard) = self.find_record_shard(shard, &fix_id)? {
+            // A final record covers the ID's requests in all shards.
+            let record_shard = if needs_record && fix_id.is_some() {
+                Some(ready!(self.poll_id_shard(call)).map_err(to_unknown)?)
+            } else {
+                self.find_record_shard(shard, &fix_id)?
+            };
+            if attempts_record && let Some(shard) = record_shard {
                 let result = ready!(self.poll_record(shard, refused));
                 if needs_record {
                     result.map_err(to_unknown)?;
@@ -263,6 +267,13 @@ impl Dispatcher<'_> {
             self.state.save_fix_rejection(&source.client, &id, &request.command, &refused.error);
         }
         Poll::Ready(Err(refused.error.clone()))
+    }
+
+    /// Returns the only shard in which a request with the call's ID can execute or claim it next.
+    fn poll_id_shard(&mut self, call: &Call) -> Poll<ApiResult<ShardId>> {
+        let home_shard = ready!(self.poll_home_shard(call))?;
+        let Some(id) = &call.request.client_order_id else { return Poll::Ready(Ok(home_shard)) };
+        Poll::Ready(Ok(self.state.find_claim(id)?.unwrap_or(home_shard)))
     }
 
     /// If the account is not registered in `shard`, a later attempt there needs a claim first.
