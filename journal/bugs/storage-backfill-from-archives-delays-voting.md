@@ -22,18 +22,19 @@ builds at a load average of 167 on 32 cores, so they show only that an archive n
 | directory archive | 4.2 | 4.3 |
 | S3 mock with 30 ms latency | 11.8 | 5.5 |
 
-**Fix of the halt.** No rate suffices: a terabyte takes 5.5 hours at the default limit. So after `qcx recover`, the replica
-does not wait for its backfill while its peers have no quorum. The safety rules of a rejoin are unchanged.
+**The halt stays.** No rate removes it: a terabyte takes 5.5 hours at the default limit. With two disks lost, the quorum needs this replica, so either it serves without its history or the group halts.
+We built two exceptions and removed both:
 
-The first fix also ended the wait by itself, after 10 s without a quorum. That reopened K13: each replaced disk served as soon as the next node
-stopped, so four replacements lost history without any halt. A stopped peer does not say whether it is about to lose its disk, so that rule was removed.
-The group now halts until the backfill ends if a second replica fails during it, unless the operator runs `qcx recover`, whose procedure has both survivors audit their history.
+- The wait ended by itself after 10 s without a quorum. That reopened K13: each replaced disk served as soon as the next node
+  stopped, so four replacements lost history without any halt. A stopped peer does not say whether it is about to lose its disk.
+- The wait ended after `qcx recover`, while the peers had no quorum. A replaced disk then served with none of its history, so a serving replica was no longer a full copy.
+
+Now a replaced disk always fetches its history first, and the halt is the cost. The node's own archive or a restored backup shortens it.
 If the replaced node restarts during that halt, the end of its backfill no longer suffices: its new rejoin needs all three peers, or `qcx recover`.
 
-The same holds if two peers lack a batch and the third does not answer for it. The replica cannot tell a faulty peer from the holder of the last copy, so it waits
+The replica also waits if two peers lack a batch and the third does not answer for it. It cannot tell a faulty peer from the holder of the last copy
 (`backfill_ends_with_a_gap_only_if_every_peer_lacks_it`). The operators repair or replace that peer, or run `qcx recover` once it is stopped.
-
-No rule removes the remaining issue: with two disks lost, the quorum needs this replica, so either it serves without its history or the group halts. Both were built, as above.
+That declares the other two honest, so the backfill ends once each has answered 20 times in a row without a usable batch. A timeout does not count, and such a gap is not marked as permanent.
 
 **Failed attempt.** Skipping a peer after one
 timeout excluded it for a single lost message, which `retired_keys_cannot_forge_a_backfilled_batch` showed.
@@ -41,7 +42,7 @@ timeout excluded it for a single lost message, which `retired_keys_cannot_forge_
 **Cost.** Each of the three peers reads ahead, so together they read up to three times the backfill from their archives. Headers of retired
 committees are read in descending order, without read-ahead.
 
-**Test.** `qcx`, `cli`: `recovered_group_trades_before_the_backfill`, `replaced_disk_finishes_its_backfill_first_if_a_peer_stops`,
-`known_issue_replaced_disk_serves_without_history_if_a_quorum_needs_it`. `qcx-replica`:
+**Test.** `qcx`, `cli`: `recovered_group_trades_only_after_the_backfill`, `replaced_disk_finishes_its_backfill_first_if_a_peer_stops`.
+`qcx-simulator`: `replaced_disk_votes_only_after_its_backfill_also_after_two_lost_disks`. `qcx-replica`: `backfill_after_two_lost_disks_ends_with_a_gap_only_if_both_survivors_lack_it`,
 `backfill_response_waits_for_the_archive_until_a_timeout`, `a_stopped_peer_is_skipped_until_the_other_peers_fail`. `qcx-archive`:
 `only_consecutive_reads_are_fetched_ahead`. The case of two timeouts with three responsive peers has no test.

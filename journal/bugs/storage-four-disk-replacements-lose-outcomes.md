@@ -12,7 +12,7 @@ keep answering that they lack a gap, it votes anyway; otherwise a venue that has
 **Cost.** The group tolerates no other fault during the backfill: at least 6 minutes per 16 GiB at the default rate, and longer
 under load. A restart with an intact log is not delayed.
 
-The only [exception](storage-backfill-from-archives-delays-voting.md) is a start after `qcx recover`.
+A start after `qcx recover` [waits too](storage-backfill-from-archives-delays-voting.md).
 
 **Test.** `qcx`, `cli`: `replaced_disk_votes_only_after_its_backfill`. `qcx-replica`, `storage`:
 `backfill_ends_with_a_gap_only_if_every_peer_lacks_it`.

@@ -9,9 +9,15 @@ already committed those blocks, so it ignored the checkpoint and awaited no back
 **Fix.** Ordering records the height of every downloaded checkpoint, compares it with the height that history has reported, and also waits
 during a download. The order of those inputs no longer matters.
 
-**Remains.** From reading: a replica that catches up by blocks can begin to vote before ordering learns of a download. `/ready` still
-fails while a batch is missing.
+**Second cause.** Under load, real nodes still voted without most of their history. A replica that caught up by blocks alone awaited nothing, although ordering can be 200,000 events
+ahead of execution. A restart, or a checkpoint that arrived after the vote, then dropped those blocks, and the replica voted with a gap. We slowed the peers' checkpoints, ran the replaced node on one core,
+and killed it at its first vote: 5 of 6 starts had stored less than half of the history, and 2 had stored nothing.
 
-**Cost.** The group tolerates no further fault until the backfill ends.
+**Second fix.** When a rejoining replica could first vote, ordering notes its height and asks history to report once every batch up to it is durable. None of 18 starts then voted early.
+The height stays fixed, so the wait ends under any load. A dedicated group's replica does not wait while it has no state and only empty blocks, because nobody executes those before the move.
 
-**Test.** `qcx-replica`: `backfill_is_awaited_in_any_order_of_blocks_checkpoint_and_report`.
+**Safety.** The rule only postpones the first vote. `SafetyRules` evaluates the same conditions when it ends.
+
+**Cost.** The group tolerates no further fault until the backfill ends, and until the replica has executed and stored the blocks that it fetched.
+
+**Test.** `qcx-replica`: `backfill_is_awaited_in_any_order_of_blocks_checkpoint_and_report`. `qcx-simulator`: `replaced_disk_that_catches_up_by_blocks_votes_only_after_it_has_stored_them`.

@@ -64,6 +64,8 @@ pub struct Backfill {
     selected_peer: Option<OperatorId>,
     /// By peer, since the last success.
     empty_response_counts: [usize; OPERATOR_COUNT],
+    /// The same for all responses that arrived before their timeout.
+    response_counts: [usize; OPERATOR_COUNT],
     consecutive_failure_count: usize,
     backoff_until: Timestamp,
     limiter: RateLimiter,
@@ -86,6 +88,7 @@ impl Backfill {
             selected_peer: None,
             overdue: Default::default(),
             empty_response_counts: Default::default(),
+            response_counts: Default::default(),
             consecutive_failure_count: 0,
             backoff_until: Timestamp::ZERO,
             limiter: RateLimiter::new(bytes_per_second),
@@ -230,6 +233,7 @@ impl Backfill {
         };
         self.charges[peer.index()] += (now - request.sent_at).min(RESPONSE_TIMEOUT);
         self.has_timed_out[peer.index()] = false;
+        self.response_counts[peer.index()] += 1;
         Some(request.heights)
     }
 
@@ -264,7 +268,7 @@ impl Backfill {
 
     pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
         self.consecutive_failure_count = 0;
-        self.empty_response_counts = Default::default();
+        (self.empty_response_counts, self.response_counts) = Default::default();
         self.limiter.charge_bytes(byte_count, now);
         self.deferral_deadline = self.limiter.ready_at() + MAX_DEFERRAL;
     }
@@ -289,6 +293,14 @@ impl Backfill {
         self.peers
             .iter()
             .all(|peer| self.empty_response_counts[peer.index()] >= MAX_EMPTY_RESPONSE_COUNT)
+    }
+
+    /// Whether the other two peers, which `qcx recover` declares honest, have repeatedly answered
+    /// without a batch that this replica can verify.
+    pub fn is_exhausted_without(&self, lost_peer: OperatorId) -> bool {
+        self.peers.into_iter().all(|peer| {
+            peer == lost_peer || self.response_counts[peer.index()] >= MAX_EMPTY_RESPONSE_COUNT
+        })
     }
 
     pub fn record_failure(&mut self, peer: OperatorId, now: Timestamp) {

@@ -36,6 +36,12 @@ pub enum HistoryInput {
     /// From checkpoints: a peer's checkpoint is durable locally, so a restart needs no batch up to
     /// its header. The missing ones are backfilled.
     Installed(Box<Header>),
+    /// From ordering, in a rejoin. The answer is `OrderingInput::Backfilled` for at least `height`.
+    /// It does not wait for the answers of `lost_peer`, which is `OrderingConfig::lost_peer`.
+    AwaitBackfill {
+        height: Height,
+        lost_peer: Option<OperatorId>,
+    },
     /// From ordering: archived blocks to deallocate, which takes milliseconds under load.
     Free(Vec<std::sync::Arc<crate::ordering::CertifiedBlock>>),
     Peer(OperatorId, HistoryMessage),

@@ -38,6 +38,9 @@ pub struct HistoryStage {
     checkpoint_height: Height,
     /// Of the latest `OrderingInput::Backfilled`.
     backfilled_height: Height,
+    /// Both are of the latest `HistoryInput::AwaitBackfill`.
+    awaited_height: Height,
+    lost_peer: Option<OperatorId>,
     stored_epoch: Epoch,
     scrub: Option<Scrub>,
     /// The highest header from execution or a checkpoint.
@@ -82,6 +85,8 @@ impl HistoryStage {
             certified_height: stored_height,
             checkpoint_height: 0,
             backfilled_height: 0,
+            awaited_height: 0,
+            lost_peer: None,
             latest_header: None,
             local_chain_requests: Vec::new(),
             replay_reader: ReplayReader::default(),
@@ -154,6 +159,9 @@ impl HistoryStage {
             HistoryInput::Installed(header) => {
                 self.checkpoint_height = self.checkpoint_height.max(header.height);
                 self.record_header(*header, now);
+            }
+            HistoryInput::AwaitBackfill { height, lost_peer } => {
+                (self.awaited_height, self.lost_peer) = (height, lost_peer);
             }
             HistoryInput::LookupCounts { received_count, queued_count } => {
                 self.status.lookup_count = received_count;
@@ -309,10 +317,13 @@ impl HistoryStage {
 
     /// A gap that no peer can fill must not keep a rejoining replica from voting forever.
     fn report_backfill_end(&mut self, outbox: &mut Outbox) -> io::Result<()> {
-        let height = self.checkpoint_height;
+        let height = self.checkpoint_height.max(self.awaited_height);
         let has_gap =
             || self.store.records.stored_heights().gaps(&(1..height + 1)).next().is_some();
-        if height > self.backfilled_height && (self.backfill.is_exhausted() || !has_gap()) {
+        let is_exhausted = self.backfill.is_exhausted()
+            || self.lost_peer.is_some_and(|peer| self.backfill.is_exhausted_without(peer));
+        let is_due = self.backfilled_height < height && height <= self.certified_height;
+        if is_due && (is_exhausted || !has_gap()) {
             self.store.records.sync_data()?;
             self.backfilled_height = height;
             let input = ReplicaInput::Ordering(OrderingInput::Backfilled { height });

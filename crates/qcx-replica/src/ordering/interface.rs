@@ -47,7 +47,8 @@ pub enum OrderingInput {
     Stored {
         height: Height,
     },
-    /// From history: it has every batch that a peer has up to `height`, that of a checkpoint.
+    /// From history: it has every batch that a peer has up to `height`, that of a checkpoint or
+    /// of `HistoryInput::AwaitBackfill`.
     Backfilled {
         height: Height,
     },

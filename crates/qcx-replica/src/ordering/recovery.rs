@@ -9,8 +9,9 @@ use super::peer_health::PeerHealth;
 use super::safety_rules::Resumption;
 use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
+use crate::history::HistoryInput;
 use qcx_consensus::View;
-use qcx_protocol::{Timestamp, WEAK_QUORUM};
+use qcx_protocol::{Height, Timestamp};
 use std::time::Duration;
 
 /// Under load the commits never stand still, so this lag counts as caught up.
@@ -26,6 +27,8 @@ pub(super) struct Recovery {
     ready_view: Option<View>,
     /// Set while a rejoined replica votes but asks not to lead.
     leads_at: Option<Timestamp>,
+    /// Set while a rejoining replica waits for history to hold every batch up to this height.
+    rejoin_height: Option<Height>,
 }
 
 impl Recovery {
@@ -33,36 +36,51 @@ impl Recovery {
         self.leads_at.is_some()
     }
 
-    /// Returns whether the peers have no quorum after `qcx recover`. Only then does the replica vote
-    /// before the end of its backfill: both survivors have audited their history.
-    pub fn poll_quorum_loss(
-        &self,
-        env: &Environment,
-        health: &PeerHealth,
-        consensus: &Consensus,
+    /// Returns whether history holds the chain up to the height at which the rejoining replica
+    /// could first have voted. Blocks that only ordering holds are lost in a restart or a download.
+    fn poll_history(
+        &mut self,
+        env: &mut Environment,
+        chain: &CommittedChain,
+        consensus: &mut Consensus,
+        backfilled_height: Option<Height>,
     ) -> bool {
-        let is_stalled = consensus.pacemaker().list_timed_out().count() >= WEAK_QUORUM
-            || env.operator.peers().into_iter().any(|peer| !health[peer].is_responsive(env.now));
-        env.config.lost_peer.is_some() && is_stalled
+        // Until its shard moves, a dedicated group executes none of its empty blocks.
+        if chain.is_awaiting_final_state(env) && chain.count_unexecuted_events() == 0 {
+            return backfilled_height.is_some();
+        }
+        if self.rejoin_height.is_none() && consensus.poll_resumption_safety(env) {
+            let (height, lost_peer) = (chain.height(), env.config.lost_peer);
+            self.rejoin_height = Some(height);
+            let input = HistoryInput::AwaitBackfill { height, lost_peer };
+            env.deliver_input(ReplicaInput::History(input));
+        }
+        self.rejoin_height.is_some_and(|height| Some(height) <= backfilled_height)
     }
 
-    /// Returns whether the replica has begun to vote.
+    /// Returns whether the replica has begun to vote. `backfilled_height` is that of the latest
+    /// `OrderingInput::Backfilled`, or `None` while a later checkpoint has outdated it.
     pub fn try_resume_voting(
         &mut self,
         dependencies: &mut Dependencies,
         consensus: &mut Consensus,
+        chain: &CommittedChain,
         has_replayed_history: bool,
+        backfilled_height: Option<Height>,
     ) -> bool {
         let high_block = consensus.pacemaker().high_qc().block();
         let is_caught_up = has_replayed_history
             && consensus.get_view_lag() <= CAUGHT_UP_VIEW_LAG
-            && consensus.tree().find_path(high_block).is_some();
+            && consensus.tree().find_path(high_block).is_some()
+            && (!consensus.safety().is_rejoining()
+                || self.poll_history(dependencies.env, chain, consensus, backfilled_height));
         let Some(resumption) = consensus.try_resume_voting(dependencies, is_caught_up) else {
             return false;
         };
         if resumption == Resumption::Rejoined {
             self.leads_at = Some(dependencies.env.now + LEADERSHIP_DELAY);
         }
+        self.rejoin_height = None;
         self.ready_view = Some(high_block.view);
         true
     }

@@ -448,17 +448,14 @@ impl Ordering {
         }
     }
 
-    /// A replica that has lost its disk votes only once this is false, or after `qcx recover`.
+    /// A replica that has lost its disk votes only once this is false.
     fn is_backfill_pending(&self) -> bool {
         self.backfilled_height < self.checkpoint_height || self.sync.is_downloading_checkpoint()
     }
 
     fn poll_recovery(&mut self) {
-        let is_backfill_pending = self.is_backfill_pending();
+        let backfilled_height = (!self.is_backfill_pending()).then_some(self.backfilled_height);
         let Self { consensus, sync, recovery, .. } = self;
-        let awaits_backfill = consensus.safety().is_rejoining()
-            && is_backfill_pending
-            && !recovery.poll_quorum_loss(&self.env, &self.health, consensus);
         if consensus.is_voting() {
             if recovery.poll_leadership_delay(&mut self.env, &self.health, &self.chain) {
                 self.heartbeats.schedule_round(self.env.now);
@@ -466,7 +463,9 @@ impl Ordering {
         } else if recovery.try_resume_voting(
             borrow_dependencies!(self),
             consensus,
-            sync.has_replayed_history() && !awaits_backfill,
+            &self.chain,
+            sync.has_replayed_history(),
+            backfilled_height,
         ) {
             tracing::info!(group = %self.env.group, height = self.chain.height(), "voting");
             self.env.deliver_input(ReplicaInput::Checkpoint(CheckpointInput::RevokeSurvivorTrust));

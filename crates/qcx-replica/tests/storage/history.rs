@@ -462,6 +462,37 @@ fn backfill_ends_with_a_gap_only_if_every_peer_lacks_it() {
         assert_eq!(marked_gaps, Vec::from_iter(expected.then_some(1..HEIGHT + 1)));
     }
 }
+
+#[test]
+fn backfill_after_two_lost_disks_ends_with_a_gap_only_if_both_survivors_lack_it() {
+    for (answering_peer_count, expected) in [(1, false), (2, true)] {
+        let disk = MemoryDisk::new();
+        let mut history = open_history(&disk);
+        history.send_input(create_installation(HEIGHT));
+        let lost_peer = Some(OperatorId::ALL[3]);
+        history.send_input(HistoryInput::AwaitBackfill { height: HEIGHT, lost_peer });
+        let mut has_ended = false;
+        for _ in 0..300 {
+            for effect in history.advance_time(SECOND) {
+                match effect {
+                    Effect::SendToPeer(_, peer, _) if peer.index() <= answering_peer_count => {
+                        let response =
+                            HistoryMessage::Batches { first_height: 1, records: Vec::new() };
+                        history.send_input(HistoryInput::Peer(peer, response));
+                    }
+                    Effect::Deliver(
+                        _,
+                        ReplicaInput::Ordering(OrderingInput::Backfilled { .. }),
+                    ) => has_ended = true,
+                    _ => {}
+                }
+            }
+        }
+        assert_eq!(has_ended, expected);
+        assert_eq!(qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap(), []);
+    }
+}
+
 #[test]
 fn retired_keys_cannot_forge_a_backfilled_batch() {
     let context = create_context_after_two_seat_changes();

@@ -7,6 +7,7 @@ use qcx_protocol::{Committee, CommitteeChain, Digest, ShardId, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_replica::audit::audit_group;
 use qcx_replica::ordering::{Heartbeat, OrderingMessage};
+use qcx_storage::HistoryStore;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::cell::RefCell;
@@ -242,6 +243,59 @@ fn two_lost_disks_stall_until_one_operator_recovers_and_no_receipt_is_lost() -> 
         simulation.finish()?;
     }
     Ok(())
+}
+
+/// Runs until node 0 votes, and requires a durable history up to `expected_height` at that time.
+fn check_history_at_first_vote(simulation: &mut Simulation, expected_height: u64) -> TestResult {
+    let is_voting = |simulation: &Simulation| {
+        simulation.get_status(0).is_some_and(|status| status.ordering.is_voting)
+    };
+    assert!(simulation.run_until(20 * SECOND, is_voting)?, "node 0 does not vote");
+    let disk = simulation.get_disk(0).copy_contents();
+    disk.lose_power(0);
+    let history = HistoryStore::open(Arc::new(disk), u64::MAX).expect("the disk has no fault");
+    let missing_count = (1..=expected_height).filter(|&height| !history.contains_height(height));
+    assert_eq!(missing_count.count(), 0, "node 0 votes without some of {expected_height} batches");
+    Ok(())
+}
+
+/// Node 0 fetches the whole chain as blocks, and orders them long before it has executed them.
+#[test]
+fn replaced_disk_that_catches_up_by_blocks_votes_only_after_it_has_stored_them() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    commit_orders(&mut simulation, 20)?;
+    simulation.run_for(SECOND)?;
+    let expected_height = get_status(&simulation, 0).history.stored_height;
+    simulation.inject_fault(Fault::DamageDisk(0, DiskDamage::Wipe), Duration::ZERO);
+    assert!(simulation.run_until(SECOND, |simulation| simulation.get_status(0).is_some())?);
+    let (stage, extra_delay) = (StageKind::Execution, SECOND);
+    simulation.inject_fault(Fault::SlowStage { node: 0, stage, extra_delay }, 3 * SECOND);
+    check_history_at_first_vote(&mut simulation, expected_height)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn replaced_disk_votes_only_after_its_backfill_also_after_two_lost_disks() -> TestResult {
+    let config = SimulationConfig { checkpoint_interval: 10, ..SimulationConfig::new(0) };
+    let mut simulation = Simulation::start(config, None)?;
+    commit_orders(&mut simulation, 40)?;
+    simulation.run_for(SECOND)?;
+    let expected_height = get_status(&simulation, 0).history.stored_height;
+    simulation.inject_fault(Fault::DamageDisk(0, DiskDamage::Wipe), Duration::ZERO);
+    simulation.inject_fault(Fault::DamageDisk(1, DiskDamage::Wipe), 30 * SECOND);
+    // Node 0 gets a checkpoint, but no batch below it.
+    simulation.set_message_filter(|_, _, message| match message {
+        PeerMessage::Ordering(OrderingMessage::Chain { first_height, .. }) => *first_height > 1,
+        message => !matches!(message, PeerMessage::History(_)),
+    });
+    simulation.restart_without_peer(0, OperatorId::ALL[1]);
+    simulation.run_for(5 * SECOND)?;
+    let status = get_status(&simulation, 0);
+    assert!(status.history.missing_batch_count > 0 && !status.ordering.is_voting, "{status:?}");
+    simulation.set_message_filter(|_, _, _| true);
+    check_history_at_first_vote(&mut simulation, expected_height)?;
+    commit_orders(&mut simulation, 1)?;
+    simulation.finish().map(drop)
 }
 
 /// Only node 2 has a checkpoint that passes the retired committee's blocks.

@@ -62,33 +62,29 @@ fn replace_disk(node: &mut qcx_cluster::Node) {
     }
 }
 
-/// Returns the status of node 0 once it serves after `qcx recover`, with its backfill suspended.
-fn recover_without_backfill() -> Value {
-    let (workspace, mut cluster) = start_cluster_with_replaced_disk();
+#[test]
+fn recovered_group_trades_only_after_the_backfill() {
+    let (workspace, mut cluster) = start_cluster();
+    archive_first_segments(&workspace, &mut cluster);
+    replace_disk(&mut cluster.nodes[0]);
     cluster.nodes[3].stop().unwrap();
     let node = &mut cluster.nodes[0];
-    let config_path = node.config_path();
-    workspace.run_command(&format!(
-        "recover --group 0 --lost-operator 3 --config {}",
-        config_path.display()
-    ));
-    restart_node(node, i64::MAX);
-    wait_for_status(node, |status| status["ordering"]["is_voting"] == true);
+    let command =
+        format!("recover --group 0 --lost-operator 3 --config {}", node.config_path().display());
+    workspace.run_command(&command);
+    // An archive outage suspends the backfill.
+    let [mounted, unmounted] = ["archive", "unmounted"].map(|name| workspace.get_path(name));
+    std::fs::rename(&mounted, &unmounted).unwrap();
+    node.start().unwrap();
+    wait_for_status(node, |status| status["connected_peers"] == serde_json::json!([1, 2]));
+    let deadline = Instant::now() + std::time::Duration::from_secs(5);
+    wait_for_status(node, |status| {
+        assert_ne!(status["ordering"]["is_voting"], true, "it votes without its history");
+        Instant::now() > deadline
+    });
+    std::fs::rename(unmounted, mounted).unwrap();
+    node.wait_until_ready(TIMEOUT).unwrap();
     workspace.run_command("deposit 1 BTC -a 1");
-    wait_for_status(node, |status| status["is_serving"] == true)
-}
-
-#[test]
-fn recovered_group_trades_before_the_backfill() {
-    assert_eq!(recover_without_backfill()["is_ready"], false);
-}
-
-/// An operator who waits only for `is_serving` between replacements can delete the last copy.
-#[test]
-#[should_panic(expected = "a replaced disk serves without its history")]
-fn known_issue_replaced_disk_serves_without_history_if_a_quorum_needs_it() {
-    let missing_count = &recover_without_backfill()["history"]["missing_batch_count"];
-    assert_eq!(missing_count, 0, "a replaced disk serves without its history");
 }
 
 #[test]

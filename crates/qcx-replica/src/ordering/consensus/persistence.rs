@@ -90,6 +90,10 @@ impl Consensus {
         self.safety.record_answer(env.committees().latest(), sender, heartbeat)
     }
 
+    pub fn poll_resumption_safety(&mut self, env: &Environment) -> bool {
+        self.safety.poll_resumption_safety(&self.pacemaker, env.committees().epoch())
+    }
+
     pub fn try_resume_voting(
         &mut self,
         dependencies: &mut Dependencies,

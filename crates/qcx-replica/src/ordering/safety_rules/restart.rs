@@ -118,17 +118,12 @@ impl SafetyRules {
         })
     }
 
-    /// Begins to vote if that is safe and the replica `is_caught_up`. `epoch` is the latest one.
-    pub fn try_resume_voting(
-        &mut self,
-        pacemaker: &Pacemaker,
-        epoch: Epoch,
-        is_caught_up: bool,
-    ) -> Option<Resumption> {
+    /// Whether a replica that does not vote may begin to. `epoch` is the latest one.
+    pub fn poll_resumption_safety(&mut self, pacemaker: &Pacemaker, epoch: Epoch) -> bool {
         let answer_count = self.seats.iter().filter(|seat| seat.has_answered).count();
         let (high_qc, trusts_survivors) = (pacemaker.high_qc(), self.trusts_survivors());
-        let is_safe = match &mut self.phase {
-            Phase::Voting => return None,
+        match &mut self.phase {
+            Phase::Voting => false,
             Phase::Restarting => answer_count >= WEAK_QUORUM,
             Phase::Rejoining { .. } if trusts_survivors => true,
             Phase::Rejoining { rejoin_view } => {
@@ -138,10 +133,20 @@ impl SafetyRules {
                     // From this QC on, the votes of a predecessor in this seat no longer count.
                     && high_qc.statement.epoch == epoch
             }
-        };
-        if !is_safe || !is_caught_up {
+        }
+    }
+
+    /// Begins to vote if that is safe and the replica `is_caught_up`. `epoch` is the latest one.
+    pub fn try_resume_voting(
+        &mut self,
+        pacemaker: &Pacemaker,
+        epoch: Epoch,
+        is_caught_up: bool,
+    ) -> Option<Resumption> {
+        if !self.poll_resumption_safety(pacemaker, epoch) || !is_caught_up {
             return None;
         }
+        let (high_qc, trusts_survivors) = (pacemaker.high_qc(), self.trusts_survivors());
         self.lost_peer = None;
         if std::mem::replace(&mut self.phase, Phase::Voting) == Phase::Restarting {
             return Some(Resumption::Restarted);
