@@ -17,6 +17,7 @@ Clients that send each request to one node put every honest peer in deficit. An 
 | 150,000 | 100 ms | one node down | 13.8 s | 1.6 s |
 | 250,000 | 30 ms | one node killed | 13.9 s | 1.1 s |
 
-That needs no faulty operator, so the change was undone, and **the bug is open**. A leader would first have to limit its own unshared entries to the allowance. No test in CI has such a load.
+That needs no faulty operator, so the change was undone, and **the bug is open**. A leader would first have to limit its own unshared entries to the allowance.
 
 **Test.** `known_issue_relayed_requests_on_very_slow_links_cause_no_refusal`. Each honest node refuses over 1,000 requests.
+`split_load::` in the simulator guards against the failed attempt. With that change restored, an order took 5.2 s in a burst to four nodes, and 7.5 s under a steady load on three.

@@ -15,6 +15,7 @@ mod reputation;
 mod restarts;
 mod seeds;
 mod shard_move;
+mod split_load;
 mod wide_area;
 
 use qcx_client::OperatorSet;
