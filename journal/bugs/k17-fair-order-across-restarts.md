@@ -24,7 +24,9 @@
 - **A shard's move.** The source skips the requests behind the move, and their clients sign them again for the new group. We made the SDK resend each request a fixed delay after its first send, which restores the spacing.
   With a move of 250 ms, a delay of 500 ms kept the order of the eight requests, and one of 100 ms did not. It was dropped: a request that is first sent after the announcement would overtake all the delayed ones,
   as would a client that ignores the delay. Carrying the requests in the final state covers only those before the freeze. A fix needs a certified stream from the source group to the new one, which was not built.
-- **An operator that races a nearby trader** stays within the promise, because the honest timestamps overlap. Only sealed orders would prevent it, and they are a new feature.
+- **An operator that races a nearby trader** stays within the promise, because the honest timestamps overlap. We tried to [equalize the arrival times](../byzantine-defences.md#narrowing-the-race-window), and the racer defeated that by answering pings late.
+  No ordering rule excludes every race. An operator that reads A, and has faster links than the trader, can deliver its own B to all honest replicas before A arrives at any. They cannot tell that from a B that was sent first, for which the promise requires that B executes first.
+  So the operator must not be able to read A. That needs sealed orders, which are a new feature.
 
 **Tests.** `fair_order::` in the simulator, which includes `known_issue_power_loss_of_all_nodes_reorders_unsynced_requests` and
 `known_issue_shard_move_reorders_the_requests_in_flight`, and `known_issue_operator_overtakes_a_nearby_trader`.

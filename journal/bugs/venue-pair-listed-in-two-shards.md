@@ -11,7 +11,8 @@ and they and the gateway refuse a name that they have seen in two. `qcx admin de
 While a shard is unavailable, that first use waits 1 s, and so does every `qcx` command for such a pair. In Python, the account's later calls in the pair's shard wait with a trading call.
 A name stays refused after a delisting, because a repeated order could otherwise execute in the other shard. The gateway's mass cancel of all pairs omits it, and fails if an order is open there.
 
-**Still open.** A program can submit approved listings without the check, and a shard does not know the names that another has listed. Its input is the same whether or not the other listing exists, so no rule of one shard can refuse only the second.
+**Still open.** A program can submit approved listings without the check, and a shard does not know the names that another has listed. The [proof for registrations](venue-account-number-gets-two-owners.md) holds with a name in place of the number:
+each listing must succeed alone, and neither its shard nor its submitter can tell the race from that run.
 No funds reach another owner: an order signs its shard and pair ID, and trades against that shard's escrow.
 
 A client still uses one listing if the other's shard does not answer within 1 s, for which only the SDKs log a warning, or if the other is listed after its first use. A gateway does until it has polled both shards.

@@ -10,4 +10,7 @@
 **Not built.** Ending a lag only for a fill near its order's expiry gives any account the same power. A record with the block's time would be exact, but needs a new rules version,
 and released clients could not decode the updates that have it.
 
+No change outside the rules can help. Replicas must reproduce every stored header, so a rules version fixes which header holds a result, and that header's time. Neither the header nor the update names the block that caused the fill,
+so two runs that match it in different blocks of one lag can give the same update, and a verifier cannot compute the earlier time.
+
 **Test.** `known_issue_receipt_time_of_a_fill_exceeds_the_expiry_of_its_order`.
