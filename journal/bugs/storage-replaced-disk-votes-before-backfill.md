@@ -16,7 +16,10 @@ and killed it at its first vote: 5 of 6 starts had stored less than half of the 
 **Second fix.** When a rejoining replica could first vote, ordering notes its height and asks history to report once every batch up to it is durable. None of 18 starts then voted early.
 The height stays fixed, so the wait ends under any load. A dedicated group's replica does not wait while it has no state and only empty blocks, because nobody executes those before the move.
 
-**Safety.** The rule only postpones the first vote. `SafetyRules` evaluates the same conditions when it ends.
+**Safety.** The rule only makes `is_caught_up` false for longer. `SafetyRules` fixes its rejoin view at the same moment as before, and evaluates the same conditions when the wait ends.
+To its peers, the replica is one whose catch-up is slow, which the safety argument allows. The same holds for the wait [after `qcx recover`](storage-backfill-from-archives-delays-voting.md):
+the skipped views count from the view of the first vote, and no forgotten vote is later than the disk's loss.
+The wait needs no new block. A committed block's header needs the signatures of this replica and two peers, who sign it without voting.
 
 **Cost.** The group tolerates no further fault until the backfill ends, and until the replica has executed and stored the blocks that it fetched.
 
