@@ -18,7 +18,7 @@ An account that has different owner keys on purpose cannot transfer between thos
 
 1. The product requires that A succeeds if it runs alone, and likewise B: an account can be opened in any shard, without an account elsewhere.
 2. A shard's outcome is a function of the genesis and its own ordered requests. No request of A reaches shard 1, and none of B reaches shard 0.
-3. Now run both, and delay each registration in the network until both have been sent. Up to then nothing was written, and a read leaves no trace, so each submitter has seen exactly what it saw alone.
+3. Now run both, and delay each registration in the network until both have been sent. Up to then nothing was written, and a read changes no account, so each submitter has seen exactly what it saw alone.
 4. Each shard then receives the input of the run in which its submitter was alone, and accepts.
 
 This covers every engine rule and every check that a submitter can make by reading. A second read afterwards would only detect the two owners, which deposits and transfers already do.
