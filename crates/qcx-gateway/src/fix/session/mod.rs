@@ -282,9 +282,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
                 (self.inbound_queue.first_entry()?, self.store.get_next_inbound());
             let sequence = *entry.key();
             if sequence > expected {
-                if self.requested_gap.is_none() {
-                    self.request_resend(sequence);
-                }
+                self.request_resend();
                 break;
             }
             let message = entry.remove();
@@ -364,7 +362,14 @@ impl<'a, S: SessionStore> Session<'a, S> {
         Ok(())
     }
 
-    fn request_resend(&mut self, end: u64) {
+    /// Requests the messages before the queued ones, unless that request is open. It waits for the
+    /// end of a resend: QuickFIX does not queue a ResendRequest above its own gap, and would then
+    /// wait for that number.
+    fn request_resend(&mut self) {
+        let Some((&end, _)) = self.inbound_queue.first_key_value() else { return };
+        if self.requested_gap.is_some() || self.resend.is_active() {
+            return;
+        }
         self.requested_gap = Some(RequestedGap { end, last_progress: self.now.monotonic });
         let request = Builder::new(RESEND_REQUEST)
             .add_field(BEGIN_SEQ_NO, self.store.get_next_inbound())
@@ -413,6 +418,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
             &mut self.output,
         )?;
         self.answer_logout();
+        self.request_resend();
         Ok(())
     }
 
@@ -459,10 +465,8 @@ impl<'a, S: SessionStore> Session<'a, S> {
             }
             _ => {}
         }
-        if let Some(gap) = self.requested_gap.take_if(|gap| now - gap.last_progress >= interval * 2)
-        {
-            self.request_resend(gap.end);
-        }
+        self.requested_gap.take_if(|gap| now - gap.last_progress >= interval * 2);
+        self.request_resend();
         if !self.is_resending() && self.confirmation_deadline.take_if(|time| now >= *time).is_some()
         {
             let index = self.store.get_next_index();

@@ -448,6 +448,51 @@ fn logout_is_answered_after_the_resend() {
     assert_eq!(answers.last().unwrap().get_type(), LOGOUT);
 }
 
+/// Returns a session that has sent a part of a resend, and the number of its next inbound message.
+fn start_long_resend() -> (Fixture, u64) {
+    let (mut fixture, end) = (Fixture::log_on(), 8 * MAX_LOOKUPS_PER_STEP);
+    for sequence in 2..end {
+        fixture.receive_bytes(&encode_message(&format!("35=D|34={sequence}|11={sequence}")));
+    }
+    fixture.receive_bytes(&encode_message(&format!("35=2|34={end}|7=2|16=0")));
+    fixture.take_answers();
+    (fixture, end + 1)
+}
+
+#[track_caller]
+fn assert_request_follows_resend(mut fixture: Fixture, first_missing: u64) {
+    assert!(fixture.session.is_resending());
+    while fixture.session.is_resending() {
+        fixture.session.continue_resend().unwrap();
+    }
+    fixture.session.check_timeouts();
+    let answers = fixture.take_answers();
+    let index = answers.iter().position(|answer| answer.get_type() == RESEND_REQUEST).unwrap();
+    assert_eq!(answers[index].find_number(BEGIN_SEQ_NO), Some(first_missing));
+    assert!(!answers[index..].iter().any(|answer| answer.has_flag(POSS_DUP_FLAG)));
+}
+
+#[test]
+fn resend_request_follows_the_resend() {
+    let (mut fixture, next) = start_long_resend();
+    fixture.receive_bytes(&encode_message(&format!("35=0|34={}", next + 1)));
+    assert_request_follows_resend(fixture, next);
+}
+
+#[test]
+fn repeated_resend_request_follows_the_resend() {
+    let (mut fixture, next) = start_long_resend();
+    while fixture.session.is_resending() {
+        fixture.session.continue_resend().unwrap();
+    }
+    fixture.receive_bytes(&encode_message(&format!("35=0|34={}", next + 1)));
+    fixture.take_answers();
+    fixture.session.now.monotonic += Duration::from_secs(20);
+    fixture.receive_bytes(&encode_message(&format!("35=2|34={}|7=2|16=0", next + 2)));
+    fixture.session.check_timeouts();
+    assert_request_follows_resend(fixture, next);
+}
+
 #[test]
 fn unknown_session_cannot_be_resumed() {
     let mut fixture = Fixture::connect(MemoryStore::default());
