@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
-import { BUYER, SELLER, Venue, assertIncludes } from "./harness.js";
+import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 
 /** Only `BUYER`, the last client, may withdraw. */
 function permitWithdrawals(config) {
@@ -74,9 +74,9 @@ test("transfers that a kill interrupts are credited once when repeated", async (
   assert.deepEqual(await listAvailableAmounts(venue), ["999979", "1021"]);
 });
 
-async function assertRefundIsReported(context, shouldEndOverflow) {
-  const venue = await Venue.start(context, permitWithdrawals);
-  // The credit overflows the destination's supply.
+/** Returns a transfer that is debited, and whose credit overflows the destination's supply. */
+async function startIncompleteTransfer(context, editConfig = (text) => text) {
+  const venue = await Venue.start(context, (config) => editConfig(permitWithdrawals(config)));
   venue.runCommand(`deposit 340282366920938463463 USD --shard 1 -a ${BUYER}`);
   const body = {
     client_order_id: "t",
@@ -85,12 +85,27 @@ async function assertRefundIsReported(context, shouldEndOverflow) {
     asset: "USD",
     amount: "10",
   };
-  const transferEscrow = () => venue.sendRequest(BUYER, "POST", "transfers", body);
+  const transferEscrow = (changes) =>
+    venue.sendRequest(BUYER, "POST", "transfers", { ...body, ...changes });
   const { code, receipt_id } = (await transferEscrow()).error;
   assert.equal(code, "unknown");
   const { records } = (await venue.verifyReceipt(BUYER, receipt_id)).update;
-  venue.runCommand(`refund-transfer ${records[0].executed.event.number} --from 0 -a ${BUYER}`);
-  if (shouldEndOverflow) venue.runCommand(`withdraw 1000 USD --shard 1 --to a -a ${BUYER}`);
+  const refundTransfer = () =>
+    venue.runCommand(`refund-transfer ${records[0].executed.event.number} --from 0 -a ${BUYER}`);
+  const endOverflow = () => venue.runCommand(`withdraw 1000 USD --shard 1 --to a -a ${BUYER}`);
+  return { venue, receipt_id, transferEscrow, refundTransfer, endOverflow };
+}
+
+async function startPrunedTransfer(context) {
+  const transfer = await startIncompleteTransfer(context, (config) =>
+    config.replace(/history_retention_s.*/, "history_retention_s = 1"),
+  );
+  // A different request with the ID is a conflict until the transfer is pruned.
+  await waitUntil(async () => (await transfer.transferEscrow({ amount: "1" })).httpStatus === 410);
+  return transfer;
+}
+
+async function assertRefundIsReported({ receipt_id, transferEscrow }) {
   const answer = await transferEscrow();
   assertIncludes(answer, {
     error: { code: "rejected", reason: "transfer_returned", receipt_id, duplicate: true },
@@ -98,11 +113,35 @@ async function assertRefundIsReported(context, shouldEndOverflow) {
   assert.match(answer.error.message, /qcx refund-transfer/);
 }
 
-test("a repeated transfer that has been refunded is rejected", (context) =>
-  assertRefundIsReported(context, true));
+test("a repeated transfer that has been refunded is rejected", async (context) => {
+  const transfer = await startIncompleteTransfer(context);
+  transfer.refundTransfer();
+  transfer.endOverflow();
+  await assertRefundIsReported(transfer);
+});
 
-test(
-  "known issue: a refund is reported while the destination cannot take the credit",
-  { todo: true },
-  (context) => assertRefundIsReported(context, false),
-);
+test("a refund is reported while the destination cannot take the credit", async (context) => {
+  const transfer = await startIncompleteTransfer(context);
+  const repeatOther = () => transfer.transferEscrow({ client_order_id: "other" });
+  assertIncludes(await repeatOther(), { error: { code: "unknown" } });
+  transfer.refundTransfer();
+  await assertRefundIsReported(transfer);
+  assertIncludes(await repeatOther(), { error: { code: "unknown", duplicate: true } });
+});
+
+test("a pruned transfer that has been refunded is rejected", async (context) => {
+  const transfer = await startPrunedTransfer(context);
+  transfer.refundTransfer();
+  transfer.endOverflow();
+  await assertRefundIsReported(transfer);
+});
+
+test("a pruned transfer is unknown until it is credited", async (context) => {
+  const { venue, receipt_id, transferEscrow, endOverflow } = await startPrunedTransfer(context);
+  assertIncludes(await transferEscrow(), {
+    error: { code: "unknown", receipt_id, duplicate: true },
+  });
+  endOverflow();
+  assertIncludes(await transferEscrow(), { error: { code: "expired", receipt_id } });
+  assert.deepEqual(await listAvailableAmounts(venue), ["999990", "340282366920938462473"]);
+});

@@ -173,13 +173,9 @@ impl Application {
             return Ok(());
         };
         let directory = self.sdk.get_directory();
-        // A change of the tick size gives the name a new pair ID.
-        let names = [
-            echo.symbol.as_ref().and_then(|symbol| directory.find_pair(symbol).ok()),
-            directory.get_pair(id.shard, order.pair),
-        ]
-        .map(|pair| pair.map(|pair| &pair.name));
-        let field = if names[0].is_none() || names[0] != names[1] {
+        // Several listings can have the name, in the order's shard or in others.
+        let names = echo.symbol.as_ref().zip(directory.get_pair(id.shard, order.pair));
+        let field = if !names.is_some_and(|(symbol, pair)| pair.name.eq_ignore_ascii_case(symbol)) {
             "Symbol(55)"
         } else if echo.side != Some(order.side) {
             "Side(54)"

@@ -3,12 +3,16 @@
 use super::extractors::{Authenticated, Json, SharedServices};
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
-use crate::orders::{Command, Completion, Request, RequestOptions, check_client_order_id};
+use crate::orders::{
+    Command, Completion, Key, OrderEntry, Request, RequestOptions, check_client_order_id,
+};
 use crate::services::Services;
 use crate::values::ReceiptId;
 use qcx_client::ClientError;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::query::QueryError;
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -94,39 +98,53 @@ pub async fn transfer_escrow(
         result.map_err(|error| describe_refusal(account, &transfer, error))
     };
     let (_, answer_deadline) = services.orders.compute_deadlines(Instant::now());
-    // The credit continues after the deadline.
-    let credit_transfer = async |id| {
-        principal.check_withdrawal_permission()?;
-        let services = Arc::clone(&services);
-        let credit = tokio::spawn(async move { credit_transfer(&services, account, id).await });
-        match timeout_at(answer_deadline.into(), credit).await {
-            Ok(Ok(result)) => result,
-            _ => Err(ErrorCode::Unknown.with_message("no receipt arrived")),
-        }
-    };
     let command = Command::Transfer { source, destination, asset: asset.clone(), amount };
     let result = execute_debit(&services, &principal, client_order_id, command, check_shards).await;
-    if let Err(ApiError { code: ErrorCode::Expired, receipt_id: Some(id), .. }) = result
-        && let Err(error) = credit_transfer(id).await
-    {
-        tracing::warn!(%account, receipt_id = %id, error.message, "cannot credit a pruned request");
-    }
-    let debit = result?;
-    let credit = credit_transfer(debit.receipt_id).await;
+    let (debit_id, duplicate) = match &result {
+        Ok(debit) => (debit.receipt_id, debit.duplicate),
+        &Err(ApiError { code: ErrorCode::Expired, receipt_id: Some(id), .. }) => (id, true),
+        Err(error) => return Err(error.clone()),
+    };
+    let is_pruned = result.is_err();
+    let services = Arc::clone(&services);
+    // The credit continues after the deadline.
+    let credit = tokio::spawn(async move {
+        let receipt = match services.orders.get_receipt(account, debit_id).await {
+            Err(error) if is_pruned && error.code == ErrorCode::NotFound => return Ok(None),
+            receipt => receipt?,
+        };
+        // The ID of a pruned request may belong to a different request.
+        let is_same_transfer =
+            TransferProof::from_receipt(&receipt).is_some_and(|(shard, proof)| {
+                (proof.source, shard, proof.amount) == (source, destination, amount)
+                    && proof.asset_name.eq_ignore_ascii_case(&asset)
+            });
+        if is_pruned && !is_same_transfer {
+            return Ok(None);
+        }
+        principal.check_withdrawal_permission()?;
+        credit_transfer(&services, account, &receipt).await
+    });
+    let credit = match timeout_at(answer_deadline.into(), credit).await {
+        Ok(Ok(result)) => result,
+        _ => Err(ErrorCode::Unknown.with_message("no receipt arrived")),
+    };
     let credit_receipt_id = credit.map_err(|mut error| {
         // After any other failure, a later credit can succeed.
         if error.reason != Some(RejectReason::TransferReturned) {
+            let debit = if is_pruned { "the ID is used" } else { "the debit is final" };
             error = ErrorCode::Unknown.with_message(format!(
-                "the debit is final, but the credit is not confirmed ({}); repeat the request with \
-                 the same client_order_id",
+                "{debit}, but the credit is not confirmed ({}); repeat the request with the same \
+                 client_order_id",
                 error.message
             ));
         } else {
             error.message +=
                 "; if `qcx refund-transfer` was interrupted, repeat it to complete the refund";
         }
-        ApiError { receipt_id: Some(debit.receipt_id), duplicate: debit.duplicate, ..error }
+        ApiError { receipt_id: Some(debit_id), duplicate, ..error }
     })?;
+    let debit = result?;
     Ok(Json(json!({
         "receipt_id": debit.receipt_id,
         "credit_receipt_id": credit_receipt_id,
@@ -157,10 +175,34 @@ fn describe_refusal(
 async fn credit_transfer(
     services: &Services,
     account: AccountId,
-    debit_id: ReceiptId,
+    receipt: &Receipt,
 ) -> ApiResult<Option<ReceiptId>> {
-    let receipt = services.orders.get_receipt(account, debit_id).await?;
-    let credit = services.orders.get_account(account).credit_transfer(&receipt).await?;
+    let credit = match services.orders.get_account(account).credit_transfer(receipt).await {
+        // The destination checks the key, the asset and its supply before the return.
+        Err(error)
+            if !matches!(
+                error,
+                ClientError::TransferRejected { reason: RejectReason::TransferReturned, .. }
+            ) && is_returned(&services.orders, account, receipt).await =>
+        {
+            return Err(RejectReason::TransferReturned.into());
+        }
+        result => result?,
+    };
     let id = ReceiptId::from_update(&credit.update().update);
     Ok(id.filter(|_| !matches!(credit.outcome(), Outcome::Rejected(_))))
+}
+
+/// Whether a feed proves that the destination has returned the transfer of the debit's `receipt`.
+async fn is_returned(orders: &OrderEntry, account: AccountId, receipt: &Receipt) -> bool {
+    let Some((destination, proof)) = TransferProof::from_receipt(receipt) else { return false };
+    let key = Key::ReturnedTransfer(account, proof.source, proof.sequence);
+    for shard in [proof.source, destination] {
+        // The other shard's feed can still have the proof.
+        let _ = orders.synchronize_shard(account, shard).await;
+        if let Ok(Some(())) = orders.read_record(account, key) {
+            return true;
+        }
+    }
+    false
 }

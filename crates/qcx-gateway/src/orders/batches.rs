@@ -19,6 +19,7 @@ use qcx_protocol::outcome::SkipCause;
 use qcx_protocol::{AccountId, ShardId, codec};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -145,6 +146,13 @@ impl Dispatcher<'_> {
         self.state.check_not_refused(call)?;
         // Until then, the directory may have only the genesis listings.
         if feed.start_index.get().is_none() {
+            return Poll::Pending;
+        }
+        // Another shard may list a name that the genesis lacks.
+        if !entry.accounts[&account].has_searched_listings.load(SeqCst)
+            && let Some(name) = call.request.command.get_pair()
+            && entry.sdk.get_resolved_shard(name).is_none()
+        {
             return Poll::Pending;
         }
         if feed.get_index() == 0 {

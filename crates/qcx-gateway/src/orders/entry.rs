@@ -75,6 +75,8 @@ pub(super) struct AccountEntry {
     pub account: Mutex<Account>,
     /// Whether the feeds of the reachable shards have been read once.
     pub is_started: watch::Sender<bool>,
+    /// Whether every shard has sent its listings once, or the timeout for that has passed.
+    pub has_searched_listings: AtomicBool,
     /// The shards that have revoked or replaced `key`.
     pub forbidden_shards: watch::Sender<BTreeSet<ShardId>>,
     pub state: Mutex<State>,

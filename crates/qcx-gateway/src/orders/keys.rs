@@ -1,7 +1,7 @@
 //! The keys of the order store.
 
 use crate::values::{OrderId, ReceiptId, Time};
-use qcx_protocol::{AccountId, OrderNumber, ShardId, Timestamp};
+use qcx_protocol::{AccountId, OrderNumber, Sequence, ShardId, Timestamp};
 
 /// A flush or compaction briefly blocks the reads of its keyspace. The keyspaces that requests
 /// read are therefore kept apart from the larger history.
@@ -45,6 +45,8 @@ pub enum Key<'a> {
     FixRejection(AccountId, &'a str, u64),
     /// `()`: the client order ID is an order's, but the home shard's feed has not shown its claim.
     UnreadClaim(AccountId, &'a str),
+    /// `()`: the destination has returned the transfer with this source shard and debit sequence.
+    ReturnedTransfer(AccountId, ShardId, Sequence),
     /// `HomeShard`.
     HomeShard(AccountId),
     /// The same ID.
@@ -120,6 +122,7 @@ impl<'a> Key<'a> {
             Self::UnreadClaim(account, id) => (0x07, account, no_shard, 0, id),
             Self::FixRejection(account, text, hash) => (0x08, account, no_shard, hash, text),
             Self::Rejections(account, id) => (0x09, account, no_shard, 0, id),
+            Self::ReturnedTransfer(account, shard, debit) => (0x0a, account, shard, debit, ""),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),

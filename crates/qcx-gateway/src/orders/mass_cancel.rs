@@ -288,7 +288,10 @@ impl OrderEntry {
         let is_omitted =
             |order: &OrderState| !pairs.contains(&(order.order_id.shard, order.pair_id));
         self.list_open_orders(account, None, 1, is_omitted).first().map_or(Ok(()), |order| {
-            let message = format!("{}: the gateway had not read the pair's listing", order.pair);
+            let message = match self.sdk.get_directory().find_pair(&order.pair) {
+                Ok(_) => format!("{}: the gateway had not read the pair's listing", order.pair),
+                Err(error) => format!("{error}, so cancel each of its orders"),
+            };
             Err(describe_unknown_outcome(message))
         })
     }

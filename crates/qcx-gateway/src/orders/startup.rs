@@ -18,6 +18,7 @@ use qcx_protocol::{AccountId, SecretKey};
 use qcx_storage::disk::{DirectoryDisk, make_private_directory};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tokio::sync::{broadcast, mpsc, watch};
 
@@ -95,6 +96,7 @@ impl OrderEntry {
             account: self.sdk.open_account(id, key.clone()).into(),
             key: watch::Sender::new(key),
             is_started: Default::default(),
+            has_searched_listings: Default::default(),
             forbidden_shards: Default::default(),
             state: state.into(),
             updates: broadcast::Sender::new(UPDATE_QUEUE_CAPACITY),
@@ -154,6 +156,8 @@ impl OrderEntry {
         };
         select_all(wait_for_answers()).await;
         let _ = tokio::time::timeout(SHARD_ANSWER_TIMEOUT, join_all(wait_for_answers())).await;
+        self.accounts[&account].has_searched_listings.store(true, SeqCst);
+        self.dispatch_calls(account, |_| ());
         for feed in feeds {
             feed.wait_until(|index| Some(&index) >= feed.start_index.get()).await;
         }

@@ -14,6 +14,7 @@ use crate::values::{OrderId, ReceiptId, Time, scale_step};
 use qcx_client::MarketDirectory;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
+use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
 use qcx_protocol::{Amount, OrderNumber, PairId};
 use std::collections::VecDeque;
 
@@ -326,12 +327,30 @@ impl<'a> Tracker<'a> {
                 }
             }
             (action, _) => {
+                self.record_returned_transfer(action, outcome);
                 let funds =
                     FundsChange::from_action(action, self.update.receipt_id.shard, self.directory);
                 self.add_report(ReportKind::Other, None).funds = funds.map(Box::new);
             }
         }
         Ok(())
+    }
+
+    /// `action` has succeeded. Both the return of a transfer and its refund prove the return.
+    fn record_returned_transfer(&mut self, action: &Action, outcome: &Outcome) {
+        let (source, transfer_index) = match (action, outcome) {
+            (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof), _) => {
+                (self.update.receipt_id.shard, proof.transfer_index)
+            }
+            (
+                &Action::TransferBack { source, .. },
+                &Outcome::TransferredOut { transfer_index, .. },
+            ) => (source, transfer_index),
+            _ => return,
+        };
+        if let Some(debit) = transfer_index.checked_sub(REFUND_INDEX_OFFSET) {
+            self.state.store.insert(Key::ReturnedTransfer(self.state.account, source, debit), &());
+        }
     }
 
     fn describe_rejection(
