@@ -137,20 +137,36 @@ test("a mass cancel with a refused ID executes nothing while the home shard stal
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
 });
 
-test("a standby that is cut off from the home shard cancels in no pair with an unread claim", async (context) => {
+test("a standby that is cut off from the home shard cancels only in pairs whose claims it has read", async (context) => {
   const venue = await startVenue(context);
+  venue.runCommand(`deposit 1000 ETH --pair ETH-USD -a ${SELLER}`);
   const standby = await addProxiedGateway(context, venue, undefined, [4, 5, 6, 7]);
   await waitUntil(async () => (await placeAsk(standby, "own", 0)).order);
+  await waitUntil(
+    async () =>
+      (await standby.placeOrder("other-pair", "sell", "100", "1", { pair: "ETH-USD" })).order,
+  );
   standby.proxy.setState("closed");
   const client = new FixClient(venue);
   await client.assertLogon("141=Y", "35=A");
   await client.assertExchange("F", "11=all|41=absent|55=BTC-USD|54=2", "35=9");
   await waitUntil(async () => (await placeAsk(venue, "newer", 0)).order);
-  await sendMassCancel(standby, "all");
-  for (const id of ["own", "newer"])
-    assertIncludes(await venue.sendRequest(SELLER, "GET", `orders/client:${id}`), {
-      status: "open",
-    });
+  const standbyClient = new FixClient(standby);
+  await standbyClient.assertLogon("141=Y", "35=A");
+  const cancelAllPairs = async (id) => {
+    const [answer] = await standbyClient.assertExchange("q", `11=${id}|530=7`, "35=j|380=4");
+    return answer[58];
+  };
+  const assertStatus = async (id, status) =>
+    assertIncludes(await venue.sendRequest(SELLER, "GET", `orders/client:${id}`), { status });
+  assert.match(await cancelAllPairs("new"), /^orders may remain in BTC-USD, SOL-USD; /);
+  await assertStatus("other-pair", "cancelled");
+  await cancelAllPairs("all");
+  for (const id of ["own", "newer"]) await assertStatus(id, "open");
+  // The omitted pair's orders can be cancelled without an ID.
+  await standby.sendRequest(SELLER, "DELETE", "orders/client:own");
+  await assertStatus("own", "cancelled");
+  await assertStatus("newer", "open");
 });
 
 test("a restarted gateway cancels in all pairs while the home shard stalls", async (context) => {
@@ -237,6 +253,6 @@ test("a mass cancel names each pair that it omits while the home shard stalls", 
   await client.assertLogon("141=Y", "35=A");
   await stallShard(venue, 1, async () => {
     const [answer] = await client.assertExchange("q", "11=all|530=7", "35=j|380=4");
-    assert.match(answer[58], /cancels nothing in BTC-USD, ETH-USD/);
+    assert.match(answer[58], /^orders may remain in BTC-USD, ETH-USD, SOL-USD; /);
   });
 });

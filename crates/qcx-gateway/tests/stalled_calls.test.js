@@ -73,7 +73,7 @@ test("a mass cancel that timed out gets a final answer", async (context) => {
   };
   await waitUntil(async () => (await venue.placeOrder("ask", "sell", "100", "1")).order);
   assertIncludes(await cancelDuringStall("first", "35=j|380=4"), {
-    58: "the request expired without cancelling in BTC-USD; repeat it",
+    58: "orders may remain in BTC-USD; the request expired; repeat it",
   });
   await client.assertExchange("q", "11=first|530=7", "35=r|531=7|533=1");
   await cancelDuringStall("second", "35=r|531=7|533=0");
@@ -122,6 +122,44 @@ test("a mass cancel gets a final answer if a stall begins after its last part", 
   venue.proxy.setState("open");
 
   await waitUntil(async () => (await venue.placeOrder("later", "sell", "100", "1")).order);
-  await waitUntil(() => received.includes("531=7"));
+  await Promise.race([waitUntil(() => received.includes("531=7")), sleep(2000)]);
+  assert(received.includes("531=7"), "no OrderMassCancelReport followed the stall within 2 s");
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:later"), { status: "open" });
+});
+
+test("a mass cancel names every halted pair", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 1 SOL -a ${SELLER}`);
+  await venue.placeOrder("ask", "sell", "100", "1");
+  for (const pair of ["BTC-USD", "SOL-USD"])
+    venue.runCommand(`admin set-rules ${pair} --status halted`);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  const [report] = await client.assertExchange("q", "11=all|530=7", "35=r|531=0");
+  assert.match(report[58], /^orders may remain in BTC-USD, SOL-USD; .*halted/);
+});
+
+test("an expired mass cancel names each of 200 pairs that keep their orders", async (context) => {
+  const bases = ["BTC", ...Array.from({ length: 200 }, (_, index) => `COIN${100 + index}`)];
+  const rows = bases.map((base) => `${base}-USD,${base},USD,1,1,0`);
+  const markets = ["pair,base,quote,tick_size,lot_size,shard", ...rows].join("\n");
+  const direct = await Venue.start(context, undefined, markets);
+  const pairs = bases.slice(1).map((base) => `${base}-USD`);
+  await Promise.all(pairs.map((pair) => direct.placeOrder(pair, "buy", "1", "1", { pair })));
+  const venue = await addProxiedGateway(context, direct, (config) =>
+    config.replace(`${TIMEOUT_MS}`, "2000"),
+  );
+  await waitUntil(
+    async () => (await venue.placeOrder("last", "buy", "1", "1", { pair: pairs[0] })).order,
+  );
+  const client = new FixClient(venue, BUYER);
+  await client.assertLogon("141=Y", "35=A");
+  venue.proxy.setState("closed");
+  await client.assertExchange("q", "11=all|530=7", "35=j|380=4");
+  venue.proxy.setState("open");
+  const [answer] = await client.assertAnswers("35=j|380=4");
+  assert.equal(
+    answer[58],
+    `orders may remain in ${pairs.join(", ")}; the request expired; repeat it`,
+  );
 });

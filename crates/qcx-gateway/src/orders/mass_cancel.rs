@@ -58,24 +58,6 @@ impl Drop for IdReservation {
     }
 }
 
-/// Adds the pairs whose parts are `NotExecuted` to the message of an `Unknown` result.
-fn add_omitted_pairs(
-    mut result: ApiResult<u64>,
-    parts: &[(Pair, ApiResult<u64>)],
-) -> ApiResult<u64> {
-    let names: Vec<_> = parts
-        .iter()
-        .filter(|(_, part)| matches!(part, Err(ApiError { code: ErrorCode::NotExecuted, .. })))
-        .map(|(pair, _)| &pair.name[..])
-        .collect();
-    if let Err(ApiError { code: ErrorCode::Unknown, message, .. }) = &mut result
-        && !names.is_empty()
-    {
-        *message = format!("this attempt cancels nothing in {}; {message}", names.join(", "));
-    }
-    result
-}
-
 impl OrderEntry {
     /// Submits all parts before it returns, so they keep their order among the client's requests.
     /// `reply` receives the number of cancelled orders. If a step times out, it receives `Unknown`,
@@ -123,6 +105,24 @@ impl OrderEntry {
         tokio::spawn(async move {
             let (entry, mut results, mut late_results) =
                 (&reservation.entry, Vec::new(), Vec::new());
+            let reply = |mut result: ApiResult<u64>, parts: &[(Pair, ApiResult<u64>)]| {
+                if let Err(ApiError {
+                    code: ErrorCode::Unknown | ErrorCode::Rejected,
+                    message,
+                    ..
+                }) = &mut result
+                {
+                    // Only the rate limit bounds the memory of the waiting lists.
+                    let names = match admission {
+                        Ok(()) => entry.format_remaining_pairs(principal.account, parts),
+                        Err(_) => "all pairs".to_owned(),
+                    };
+                    if !names.is_empty() {
+                        *message = format!("orders may remain in {names}; {message}");
+                    }
+                }
+                reply(result);
+            };
             for (pair, result, late_result) in parts {
                 let result = result.await.map(get_count);
                 if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unknown) {
@@ -135,7 +135,7 @@ impl OrderEntry {
                 let result = entry
                     .finish_mass_cancel(&principal, protocol, id.clone(), results.clone())
                     .await;
-                reply(add_omitted_pairs(result, &results));
+                reply(result, &results);
             }
             for (index, late_result) in late_results {
                 let Ok(result) = late_result.await else { return };
@@ -144,7 +144,7 @@ impl OrderEntry {
             if let Err(error) =
                 entry.complete_expired_parts(principal.account, last_serial, &mut results)
             {
-                return reply(add_omitted_pairs(Err(error), &results));
+                return reply(Err(error), &results);
             }
             while !(has_replied && reservation.has_repetition()) {
                 match entry
@@ -153,15 +153,42 @@ impl OrderEntry {
                 {
                     Err(error) if error.code == ErrorCode::Unavailable => {
                         if !std::mem::replace(&mut has_replied, true) {
-                            reply(Err(describe_unknown_outcome(error.message)));
+                            reply(Err(describe_unknown_outcome(error.message)), &results);
                         }
                         tokio::time::sleep(RETRY_INTERVAL).await;
                     }
                     _ if has_replied && reservation.has_repetition() => return,
-                    result => return reply(add_omitted_pairs(result, &results)),
+                    result => return reply(result, &results),
                 }
             }
         });
+    }
+
+    /// Names the pairs whose parts have failed, and those with an open order that no part has covered.
+    fn format_remaining_pairs(
+        &self,
+        account: AccountId,
+        parts: &[(Pair, ApiResult<u64>)],
+    ) -> String {
+        let (mut names, mut cancelled_pairs) = (BTreeSet::new(), BTreeSet::new());
+        for (pair, result) in parts {
+            match result {
+                Ok(_) => _ = cancelled_pairs.insert((pair.shard, pair.pair)),
+                Err(ApiError { reason: Some(RejectReason::PairDelisted), .. }) => {}
+                Err(error) if self.is_missing_registration(account, pair, error) => {}
+                Err(_) => _ = names.insert(&pair.name[..]),
+            }
+        }
+        let state = self.lock_state(account);
+        let orders = state.open_orders.values();
+        let omitted = orders
+            .filter(|order| !cancelled_pairs.contains(&(order.order_id.shard, order.pair_id)));
+        names.extend(omitted.map(|order| &*order.pair));
+        Vec::from_iter(names).join(", ")
+    }
+
+    fn is_missing_registration(&self, account: AccountId, pair: &Pair, error: &ApiError) -> bool {
+        error.code == ErrorCode::Forbidden && !self.is_registered(account, pair.shard)
     }
 
     /// Counts the parts that never executed as done. Fails if the pair of one has an open order, or
@@ -180,16 +207,18 @@ impl OrderEntry {
             batches.flat_map(|batch| &batch.calls).any(|sent| sent.call.serial <= last_serial)
                 || state.iter_open_orders(pair.shard).any(|order| order.pair_id == pair.pair)
         };
-        let mut names = Vec::new();
+        let mut outcome = Ok(());
         for (pair, result) in results {
             if result.as_ref().is_err_and(|error| error.message == describe_timeout().message) {
-                names.extend(may_have_order(pair).then_some(&pair.name[..]));
-                *result = Ok(0);
+                if may_have_order(pair) {
+                    outcome =
+                        Err(ErrorCode::Unknown.with_message("the request expired; repeat it"));
+                } else {
+                    *result = Ok(0);
+                }
             }
         }
-        let names = names.join(", ");
-        let message = format!("the request expired without cancelling in {names}; repeat it");
-        names.is_empty().then_some(()).ok_or(ErrorCode::Unknown.with_message(message))
+        outcome
     }
 
     /// Fails with `Unavailable` if a shard stalls after the parts.
@@ -218,8 +247,8 @@ impl OrderEntry {
                 Err(error) if error.code == ErrorCode::Rejected => rejection = Some(error),
                 Err(error) if error.code == ErrorCode::Unknown => return Err(error),
                 Err(error) => {
-                    let is_unregistered = error.code == ErrorCode::Forbidden
-                        && !self.is_registered(principal.account, pair.shard);
+                    let is_unregistered =
+                        self.is_missing_registration(principal.account, &pair, &error);
                     *if is_unregistered { &mut missing_registration } else { &mut refusal } =
                         Some(error);
                     continue;
