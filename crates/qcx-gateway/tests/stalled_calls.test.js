@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { placeAsk, stallShard, startVenue } from "./cells.js";
 import { FixClient } from "./fix_client.js";
 import {
   BUYER,
@@ -162,4 +163,58 @@ test("an expired mass cancel names each of 200 pairs that keep their orders", as
     answer[58],
     `orders may remain in ${pairs.join(", ")}; the request expired; repeat it`,
   );
+});
+
+test("an order that full disks refuse lets the later cancellations execute", async (context) => {
+  const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "20000"));
+  for (const id of ["a", "b"]) await venue.placeOrder(id, "sell", "100", "1");
+  await venue.placeOrder("first", "sell", "100", "1");
+  venue.runCommand("cluster down");
+  const limit = `\n[replica.history]\nmin_free_bytes = ${10 ** 15}\n`;
+  for (const node of fs.readdirSync(venue.getPath("nodes")))
+    fs.appendFileSync(venue.getPath(`nodes/${node}/node.toml`), limit);
+  venue.runCommand("cluster up");
+  await waitUntil(
+    async () => (await venue.sendRequest(SELLER, "DELETE", "orders/client:first")).order,
+  );
+  const stream = await venue.openStream(SELLER);
+  const placeAsk = (id) => stream.sendCall("place_order", createOrder(id, "sell", "100", "1"));
+  const answers = await waitForAnswers(stream, [
+    placeAsk("refused"),
+    stream.sendCall("cancel_order", { client_order_id: "cancel" }, "client:a"),
+    placeAsk("queued"),
+    stream.sendCall("cancel_all_orders", { pair: "BTC-USD" }),
+  ]);
+  const refusal = { error: { code: "not_executed" } };
+  assertIncludes(answers, [
+    refusal,
+    { type: "result" },
+    refusal,
+    { result: { cancelled_count: 1 } },
+  ]);
+  assert.match(answers[0].error.message, /disk is nearly full/);
+});
+
+test("a shard that stalls during a restart withholds no FIX report of another", async (context) => {
+  const venue = await startVenue(context);
+  await waitUntil(async () => (await placeAsk(venue, "first", 1)).order);
+  const earlier = new FixClient(venue);
+  await earlier.assertLogon("141=Y", "35=A");
+  await earlier.assertExchange("D", "11=old|55=SOL-USD|54=2|40=2|44=100|38=1", "150=0");
+  await earlier.assertExchange("5", "58=done", "35=5");
+  await earlier.waitUntilClosed();
+  await venue.sendRequest(SELLER, "DELETE", "orders/client:old");
+  // This order has no client order ID, and its update waits behind the unreported cancellation.
+  venue.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
+  await venue.sendRequest(SELLER, "GET", "orders");
+  await venue.gateway.sendSignal("SIGTERM");
+  await stallShard(venue, 0, async () => {
+    await venue.startGateway();
+    const client = new FixClient(venue);
+    let received = "";
+    client.socket.on("data", (data) => (received += data));
+    client.sendMessage("A", `141=Y|98=0|108=300|554=${client.token}`);
+    client.sendMessage("D", "11=new|55=SOL-USD|54=2|40=2|44=100|38=1");
+    await waitUntil(() => ["150=4", "11=new"].every((field) => received.includes(field)));
+  });
 });

@@ -99,6 +99,17 @@ test("the unreported fill of a pruned order of release 0.1.0 reaches its client"
   await new Initiator(context, pruned, SELLER).assertExchange(null, "150=0", "150=F|11=fix-ask");
 });
 
+test("cached reports reach their client during an outage of a venue of 0.1.0", async (context) => {
+  const venue = await startFixture(context, "0.1.0-pruned-fill");
+  // This order has no client order ID, and its update waits behind the unreported fill.
+  venue.runCommand(`order sell 1 BTC-USD --price 900 -a ${SELLER}`);
+  await venue.sendRequest(SELLER, "DELETE", "orders?pair=BTC-USD");
+  await venue.gateway.sendSignal("SIGTERM");
+  venue.runCommand("cluster down");
+  await venue.startGateway();
+  await new Initiator(context, venue, SELLER).assertExchange(null, "150=F|11=fix-ask", "150=4");
+});
+
 test("a gateway directory of release 0.2.0 keeps its outcomes and FIX session", async (context) => {
   const venue = await startFixture(context, "0.2.0");
   const exchanges = JSON.parse(fs.readFileSync(`${venue.directory}/exchanges.json`));

@@ -5,7 +5,7 @@
 //! return to the front of the queue, and are built again from the current feed. An event therefore
 //! never passes an earlier one, and never targets a number that its order did not get.
 
-use super::command::Command;
+use super::command::{Command, Request};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::queue::{Batch, Call, QueueKey, SentCall, ShardQueue};
@@ -14,7 +14,8 @@ use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
 use qcx_client::{ClientError, PendingEvent, SubmissionFailure};
-use qcx_protocol::event::{Action, Event};
+use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::message::RefusalCause;
 use qcx_protocol::outcome::SkipCause;
 use qcx_protocol::{AccountId, ShardId, codec};
 use std::collections::VecDeque;
@@ -29,6 +30,25 @@ const MAX_BATCH_BYTES: usize = 28_000;
 /// A call with less time left is not sent. A batch expires with its oldest call, so after an outage
 /// every batch would otherwise expire on its way.
 const MIN_EVENT_LIFETIME: Duration = Duration::from_secs(1);
+/// A batch with an order is built again after a third of the timeout, but not before this time.
+/// The cancellations behind it therefore have time left if the nodes keep refusing it.
+const MIN_ORDER_BATCH_LIFETIME: Duration = Duration::from_secs(3);
+
+fn is_order(Call { request: Request { command, .. }, .. }: &Call) -> bool {
+    !command.is_cancellation() && command.get_authorizer() == Authorizer::Account
+}
+
+/// Returns the cause if the nodes have refused an expired event, but would admit a cancellation.
+fn find_order_refusal(error: &ClientError) -> Option<RefusalCause> {
+    match *error {
+        ClientError::Submission {
+            failure: SubmissionFailure::Expired { last_refusal, .. },
+            ..
+        } => last_refusal
+            .filter(|cause| matches!(cause, RefusalCause::DiskFull | RefusalCause::Overloaded)),
+        _ => None,
+    }
+}
 
 impl Dispatcher<'_> {
     pub fn advance_shard_queue(&mut self, shard: ShardId, queue: &mut ShardQueue) {
@@ -44,6 +64,7 @@ impl Dispatcher<'_> {
         };
         let Some((ended_at, results)) = &batch.results else { return Poll::Pending };
         let (account, executed_count) = (self.state.account, results.len() - batch.calls.len());
+        let refusal = results[executed_count].as_ref().err().and_then(find_order_refusal);
         match &results[executed_count] {
             Ok(index) if self.entry.get_feed(account, shard).get_index() < *index => {
                 return Poll::Pending;
@@ -63,6 +84,15 @@ impl Dispatcher<'_> {
             }
         }
         batch.calls.drain(..).rev().for_each(|sent| queue.waiting.push_front(sent.call));
+        if let Some(cause) = refusal
+            && queue.waiting.iter().any(|call| call.request.command.is_cancellation())
+        {
+            let error = ErrorCode::NotExecuted
+                .with_message(format!("{cause}, and the order was delaying a cancellation"));
+            let (orders, others) = queue.waiting.drain(..).partition(is_order);
+            queue.waiting = others;
+            orders.into_iter().for_each(|call| self.refuse_call(call, error.clone()));
+        }
         Poll::Ready(())
     }
 
@@ -71,7 +101,11 @@ impl Dispatcher<'_> {
         let id = OrderId { shard, number: events.first()?.number };
         self.state.drafts.clear();
         self.state.draft_ids.clear();
-        let deadline = calls.iter().map(|sent| sent.call.deadline).min()?;
+        let mut deadline = calls.iter().map(|sent| sent.call.deadline).min()?;
+        if calls.iter().any(|sent| is_order(&sent.call)) {
+            let lifetime = MIN_ORDER_BATCH_LIFETIME.max(self.entry.timeout / 3);
+            deadline = deadline.min(Instant::now() + lifetime);
+        }
         let (account, key) = (self.state.account, calls[0].call.get_queue_key());
         let results = self.entry.create_sender(account, deadline).submit_events(shard, events);
         tokio::spawn(self.entry.clone().record_results(account, key, id, results));

@@ -13,6 +13,7 @@ use qcx_client::{CertifiedUpdate, ClientError, MarketDirectory};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::QueryError;
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, Sequence, ShardId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -132,6 +133,9 @@ impl OrderEntry {
         state.store.insert(Key::Update(account, id), &update);
         state.index_update(&update);
         state.store.insert(Key::FeedIndex(account, id.shard), &id.feed_index);
+        if let Some(start_index) = feed.start_index.get().filter(|&&start| start > id.feed_index) {
+            state.store.insert(Key::CatchUpIndex(account, id.shard), start_index);
+        }
         // Under the lock, so that no order state is visible before the reports that led to it.
         feed.set_index(id.feed_index);
         drop(state);
@@ -161,7 +165,8 @@ impl OrderEntry {
     }
 
     /// An imported client order ID follows its order's updates in the feed. An update with an
-    /// unlabelled order is therefore loaded again once the feed has been read.
+    /// unlabelled order is therefore loaded again once the feed has been read. An earlier process's
+    /// complete read suffices, because the wait for a stalled shard delays all of a session's reports.
     pub async fn complete_labels(
         &self,
         account: AccountId,
@@ -170,11 +175,13 @@ impl OrderEntry {
         let (id, feed) = (update.receipt_id, self.get_feed(account, update.receipt_id.shard));
         let mut orders = update.reports.iter().flat_map(|report| &report.order);
         if orders.all(|order| order.client_order_id.is_some())
+            || self.sdk.genesis().get_initial_rules() > RulesVersion::V1
             || feed.start_index.get().is_some_and(|&start| id.feed_index > start)
         {
             return Ok(update.clone());
         }
-        feed.wait_until(|_| feed.has_caught_up()).await;
+        let end_index = self.read_record(account, Key::CatchUpIndex(account, id.shard))?;
+        feed.wait_until(|index| Some(index) >= end_index).await;
         self.lock_state(account).load_update(id).map(Arc::new)
     }
 

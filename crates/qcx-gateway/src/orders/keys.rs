@@ -65,6 +65,8 @@ pub enum Key<'a> {
     Order(AccountId, OrderId),
     /// The index of the last update applied.
     FeedIndex(AccountId, ShardId),
+    /// The last `ShardFeed::start_index` that was ahead of an applied update.
+    CatchUpIndex(AccountId, ShardId),
     /// `Vec<ReceiptId>`: the feed's first update after each disaster recovery.
     Recoveries(AccountId, ShardId),
     /// The index of the last update pruned.
@@ -123,6 +125,7 @@ impl<'a> Key<'a> {
             Self::FixRejection(account, text, hash) => (0x08, account, no_shard, hash, text),
             Self::Rejections(account, id) => (0x09, account, no_shard, 0, id),
             Self::ReturnedTransfer(account, shard, debit) => (0x0a, account, shard, debit, ""),
+            Self::CatchUpIndex(account, shard) => (0x0b, account, shard, 0, ""),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),
