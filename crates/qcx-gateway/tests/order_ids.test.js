@@ -190,6 +190,37 @@ test("gateways agree on the home shard if a shard's clock lags", async (context)
   assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
 });
 
+test("gateways agree on the home shard if an event precedes a registration", async (context) => {
+  const venue = startCluster(context);
+  const depositArguments = `deposit 1000 BTC -a ${SELLER}`;
+  venue.runCommand(`${depositArguments} --propose deposit.json`);
+  const keys = fs
+    .readdirSync(venue.getPath("keys"))
+    .filter((name) => /^custodian-.*key$/.test(name));
+  for (const key of keys)
+    venue.runCommand(`approve deposit.json --key qcx-local/keys/${key} --yes`);
+  assert.throws(() => venue.runCommand(`submit deposit.json --key qcx-local/keys/${keys[0]}`), {
+    stdout: /unknown_account/,
+  });
+  await sleep(1500);
+  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+  venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
+  await venue.startGateway();
+  // This needs the home shard, and writes no tag that would name it.
+  const findHomeShard = (target) => target.sendRequest(SELLER, "DELETE", "orders/client:absent");
+  await findHomeShard(venue);
+  venue.runCommand(depositArguments);
+  const other = await venue.addGateway(context);
+  await findHomeShard(other);
+  // Only an order outside the home shard has a claim, which is a second tag.
+  assertIncludes(await placeAsk(other, "ask", 0), { httpStatus: 200 });
+  assert.equal((await listRecords(venue)).filter(({ tagged }) => tagged).length, 2);
+  const answers = await Promise.all(
+    [other, venue].map((target, shard) => placeAsk(target, "same", shard)),
+  );
+  assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
+});
+
 test("a revoked shard may have IDs without claims, unless a tag rules that out", async (context) => {
   const venue = startCluster(context);
   venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);

@@ -101,13 +101,26 @@ test("the unreported fill of a pruned order of release 0.1.0 reaches its client"
 
 test("cached reports reach their client during an outage of a venue of 0.1.0", async (context) => {
   const venue = await startFixture(context, "0.1.0-pruned-fill");
-  // This order has no client order ID, and its update waits behind the unreported fill.
+  venue.runCommand("admin activate-rules");
+  const seller = await new Initiator(context, venue, SELLER).waitForLogon();
+  await seller.assertExchange(null, "150=F|11=fix-ask");
+  for (const id of ["a", "b"])
+    await seller.assertExchange(`35=D|11=${id}|55=BTC-USD|54=2|40=2|44=900|38=1`, "150=0");
+  await seller.sendSignal("SIGKILL");
+  await venue.gateway.sendSignal("SIGTERM");
+  await venue.startGateway();
+  await venue.sendRequest(SELLER, "DELETE", "orders/client:a");
+  // This order has no client order ID, and its update waits behind the unreported cancellation.
   venue.runCommand(`order sell 1 BTC-USD --price 900 -a ${SELLER}`);
-  await venue.sendRequest(SELLER, "DELETE", "orders?pair=BTC-USD");
+  await venue.sendRequest(SELLER, "DELETE", "orders/client:b");
   await venue.gateway.sendSignal("SIGTERM");
   venue.runCommand("cluster down");
   await venue.startGateway();
-  await new Initiator(context, venue, SELLER).assertExchange(null, "150=F|11=fix-ask", "150=4");
+  const client = new FixClient(venue);
+  let received = "";
+  client.socket.on("data", (data) => (received += data));
+  client.sendMessage("A", `141=Y|98=0|108=300|554=${client.token}`);
+  await waitUntil(() => received.match(/\D150=4/g)?.length === 2);
 });
 
 test("a gateway directory of release 0.2.0 keeps its outcomes and FIX session", async (context) => {

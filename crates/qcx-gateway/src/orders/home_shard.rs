@@ -5,9 +5,11 @@ use super::entry::OrderEntry;
 use super::keys::Key;
 use super::state::{State, describe_unknown_outcome};
 use crate::error::{ApiResult, ErrorCode, StoreError};
-use crate::values::{ReceiptId, iter_shards};
+use crate::values::{ReceiptId, Time, iter_shards};
 use futures_util::future::{join_all, try_join_all};
 use qcx_client::ClientError;
+use qcx_protocol::event::Action;
+use qcx_protocol::outcome::{Outcome, Record};
 use qcx_protocol::{AccountId, ShardId, Timestamp, compute_recovery_epoch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -24,7 +26,30 @@ pub struct HomeShard {
     pub has_all_ids: bool,
 }
 
+/// The first such record of a feed is the registration. Rejections and freezes can precede it.
+fn sets_owner_key(record: &Record) -> bool {
+    matches!(record, Record::Executed { event, outcome: Outcome::Applied, .. } if matches!(
+        event.action.get_untagged(),
+        Action::Register { .. } | Action::SetOwnerKey { .. }
+    ))
+}
+
 impl State {
+    /// `records` are those of the update `id`.
+    pub fn record_registration(
+        &mut self,
+        id: ReceiptId,
+        time: Time,
+        records: &[Record],
+    ) -> Result<(), StoreError> {
+        let key = Key::RegistrationTime(self.account, id.shard);
+        let time = records.iter().any(sets_owner_key).then_some(time);
+        if id.feed_index == 1 || (time.is_some() && self.store.get(key)? == Some(None::<Time>)) {
+            self.store.insert(key, &time);
+        }
+        Ok(())
+    }
+
     pub fn set_home_shard(&mut self, home: HomeShard) {
         if self.home.replace(home) != Some(home) {
             self.store.insert(Key::HomeShard(self.account), &home);
@@ -143,20 +168,29 @@ impl OrderEntry {
     ) -> ApiResult<BTreeMap<ShardId, Timestamp>> {
         let mut times = BTreeMap::new();
         for &shard in shards {
-            let id = ReceiptId::new(shard, 1);
-            let update = self.lock_state(account).load_update(id);
-            let time = match update {
+            let time = match self.read_record(account, Key::RegistrationTime(account, shard))? {
+                Some(Some(Time(time))) => time,
                 // An only registration is compared with no other, so an upper bound suffices.
-                Err(_) if shards.len() == 1 => {
-                    self.get_account(account).get_summary(shard).await?.time
-                }
-                Err(StoreError::Pruned(_) | StoreError::MissingRecord) => {
-                    self.get_receipt(account, id).await?.certificate.header.time
-                }
-                update => update?.time.0,
+                _ if shards.len() == 1 => self.get_account(account).get_summary(shard).await?.time,
+                _ => self.fetch_registration_time(account, shard).await?,
             };
             times.insert(shard, time);
         }
         Ok(times)
+    }
+
+    async fn fetch_registration_time(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> ApiResult<Timestamp> {
+        let mut id = ReceiptId::new(shard, 1);
+        loop {
+            let receipt = self.get_receipt(account, id).await?;
+            if receipt.update.records.iter().any(sets_owner_key) {
+                return Ok(receipt.certificate.header.time);
+            }
+            id.feed_index += 1;
+        }
     }
 }

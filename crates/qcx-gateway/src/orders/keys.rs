@@ -47,6 +47,9 @@ pub enum Key<'a> {
     UnreadClaim(AccountId, &'a str),
     /// `()`: the destination has returned the transfer with this source shard and debit sequence.
     ReturnedTransfer(AccountId, ShardId, Sequence),
+    /// `Option<Time>`, which is `None` until the registration. Absent if an earlier release has
+    /// applied the feed's first update.
+    RegistrationTime(AccountId, ShardId),
     /// `HomeShard`.
     HomeShard(AccountId),
     /// The same ID.
@@ -126,6 +129,7 @@ impl<'a> Key<'a> {
             Self::Rejections(account, id) => (0x09, account, no_shard, 0, id),
             Self::ReturnedTransfer(account, shard, debit) => (0x0a, account, shard, debit, ""),
             Self::CatchUpIndex(account, shard) => (0x0b, account, shard, 0, ""),
+            Self::RegistrationTime(account, shard) => (0x0c, account, shard, 0, ""),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),

@@ -72,6 +72,7 @@ impl<'a> Tracker<'a> {
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
         self.update.recovery_epoch = self.update.receipt_id.recovery_epoch.try_into().ok();
         self.state.record_recovery(self.update.receipt_id)?;
+        self.state.record_registration(self.update.receipt_id, self.update.time, records)?;
         self.update.reports.reserve(records.len());
         records.iter().try_for_each(|record| self.apply_record(record))?;
         let account = self.state.account;
