@@ -20,7 +20,7 @@ A gateway that starts with an empty disk during the stall has no claims, and can
 The gateway [cannot tell it from a new ID](gateway-claim-blocks-cancel-and-switch.md), and refusing both would leave a FIX client no way to cancel.
 
 **Tests.** In `home_shard_stall.test.js`: "a mass cancel with a refused ID executes nothing while the home shard stalls",
-"a standby that is cut off from the home shard cancels in no pair with an unread claim", "a restarted gateway cancels in all pairs while the home shard stalls"
+"a standby that is cut off from the home shard cancels only in pairs whose claims it has read", "a restarted gateway cancels in all pairs while the home shard stalls"
 and "known issue: a mass cancel with a used ID cancels nothing while the home shard stalls".
 
 The first reproduction of a mass cancel that executed twice now stops in its setup, which waits for the removed cancellation of single orders. A second model-run test confirmed that cause, and its own reproduction passes.

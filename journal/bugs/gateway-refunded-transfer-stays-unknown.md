@@ -6,7 +6,11 @@
 
 **Fix.** `transfer_returned` is final, so the answer is `rejected` with that reason.
 
-**Open.** That fix failed its first test. The shard reports an overflow before it looks for the return, so the answer stays `unknown` while the credit would still overflow.
+That fix failed its first test. The shard reports an overflow before it looks for the return, so the answer stayed `unknown` while the credit would still overflow.
 Another order of those checks would change stored outcomes, and so needs a new rules version.
 
-**Cost.** None. **Tests.** "a repeated transfer that has been refunded is rejected" and "known issue: a refund is reported while the destination cannot take the credit" in `funds.test.js`.
+**Second fix.** The account's feeds have the return and the refund, and both state the debit's sequence number. The cache records it, and the gateway looks it up after any failure of the credit.
+
+**Cost.** A read of both shards after a failed credit. A cache has no record of the refunds that an earlier build has read, so those depend on the shard's answer until it is rebuilt.
+
+**Tests.** "a repeated transfer that has been refunded is rejected" and "a refund is reported while the destination cannot take the credit" in `funds.test.js`.

@@ -15,10 +15,10 @@ A name stays refused after a delisting, because a repeated order could otherwise
 each listing must succeed alone, and neither its shard nor its submitter can tell the race from that run.
 No funds reach another owner: an order signs its shard and pair ID, and trades against that shard's escrow.
 
-A client still uses one listing if the other's shard does not answer within 1 s, for which only the SDKs log a warning, or if the other is listed after its first use. A gateway does until it has polled both shards.
+A client still uses one listing if the other's shard does not answer within 1 s, for which only the SDKs log a warning, or if the other is listed after its first use. A running gateway learns of it with its next poll of that shard.
 
 **Failed attempt.** `find_pair` required every shard's answer. The name was then refused during an outage too, but so was every pair that was listed after genesis, including its cancellations:
 `unavailable_shard_blocks_no_revocation_and_no_other_pair` failed. It was undone. A client receives the same answers whatever an unavailable shard lists, so it cannot refuse only the duplicate.
 
 **Tests.** `pending_proposals_do_not_list_one_name_in_two_shards`, `name_in_two_shards_is_refused_and_each_listing_can_be_delisted`, `test_name_in_two_shards_is_refused`,
-`known_issue_shards_accept_different_pairs_of_one_name` and `known_issue_name_in_two_shards_resolves_while_one_is_unavailable`. The gateway's refusal has no test of its own.
+`known_issue_shards_accept_different_pairs_of_one_name` and `known_issue_name_in_two_shards_resolves_while_one_is_unavailable`. The gateway's refusal is in `pair_names.test.js`.
