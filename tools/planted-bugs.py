@@ -194,7 +194,7 @@ FIRST_TESTS = {
     "voter-needs-expired-request": f"{COMPONENTS} vote_needs_no_request",
     "client-signs-without-a-session": "--workspace --test scripted client_without_a_session",
     "next-record-counts-as-synced": f"{COMPONENTS} safety_rules",
-    "empty-disk-votes-at-once": f"{SIMULATION} empty_disk_does_not_vote",
+    "empty-disk-votes-at-once": f"{SIMULATION} every_seat_changes",
     "skipped-views-not-durable": f"{SIMULATION} no_vote_in_the_skipped_views",
     "retired-qc-accepted": f"{SIMULATION} retired_keys",
     "retired-clock-counts": f"{SIMULATION} clock_of_a_retired_key",
