@@ -73,11 +73,16 @@ impl OrderEntry {
     /// Like `get_receipt`, for an ID that a client may have kept from before a disaster recovery.
     pub async fn get_exact_receipt(&self, account: AccountId, id: ReceiptId) -> ApiResult<Receipt> {
         let receipt = self.get_receipt(account, id).await?;
-        // The first build of release 0.3.0 stored and reported IDs without their epochs.
-        let is_stored_id =
-            || self.lock_state(account).load_update(id).is_ok_and(|update| update.receipt_id == id);
+        // An update that has only a tag is stored with its predecessor's epoch, which can be higher.
+        let is_stored_id = |actual: ReceiptId| {
+            actual.recovery_epoch < id.recovery_epoch
+                && self
+                    .lock_state(account)
+                    .load_update(id)
+                    .is_ok_and(|update| update.receipt_id == id)
+        };
         match self.identify_update(&receipt.update) {
-            Some(actual) if actual != id && !is_stored_id() => Err(ErrorCode::NotFound.with_message(format!(
+            Some(actual) if actual != id && !is_stored_id(actual) => Err(ErrorCode::NotFound.with_message(format!(
                 "receipt {id} does not exist; since a disaster recovery, {actual} has its feed_index"
             ))),
             _ => Ok(receipt),
