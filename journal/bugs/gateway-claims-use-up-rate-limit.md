@@ -16,7 +16,16 @@ The claims of later orders therefore take the tokens that the earlier orders nee
 
 N = 32 passes the test, but limits every client outside its home shard to 32 requests with IDs per round trip, cancellations included. With 50 ms per round trip,
 that would be 640 per second, so bursts that succeed at the default limit would expire. N has to shrink only when the nodes refuse requests, and the SDK's results
-do not show the refusals that it retries. That design is untried.
+do not show the refusals that it retries.
+
+A second build started each queue at N = 32, and added one for each call that it sent. Each figure is again one run, at 50/s.
+
+| N | accepted of 2,000 orders at once | accepted of 1,500 orders, 20 ms apart |
+| --- | --- | --- |
+| unlimited | 4 | 486 |
+| 32, growing | 132 | 358 |
+
+It passes the test, but accepted fewer orders in a lasting overload. It also adds round trips to every burst of more than 32 requests at the default limit, cancellations included, so it was dropped.
 
 **Workaround.** Pace requests with IDs outside the home shard below half of `account_limit`.
 

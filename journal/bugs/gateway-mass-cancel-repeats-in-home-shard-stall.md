@@ -17,7 +17,11 @@ the last 100 ms, which made the tests with a stopped standby depend on timing.
 A gateway that starts with an empty disk during the stall has no claims, and cancels only without an ID.
 
 **Open.** A mass cancel whose ID a different request has used, in an update that this gateway has not read, still cancels the older orders. Its answer is never a success.
-The gateway [cannot tell it from a new ID](gateway-claim-blocks-cancel-and-switch.md), and refusing both would leave a FIX client no way to cancel.
+A gateway that cannot read the home shard receives the same messages whether or not that shard has recorded the ID, so it [must execute both or neither](gateway-claim-blocks-cancel-and-switch.md).
+
+A build that made the parts wait for the home shard passed the known issue's test. It failed "a restarted gateway cancels in all pairs while the home shard stalls" and
+"requests that wait for a stalled home shard delay no cancellation without a claim". Every FIX request has an ID, so a FIX client could then cancel nothing in a healthy shard while its orders kept filling.
+That is worse than the cancellation of a client's own orders under an ID that it has reused, so the change was dropped.
 
 **Tests.** In `home_shard_stall.test.js`: "a mass cancel with a refused ID executes nothing while the home shard stalls",
 "a standby that is cut off from the home shard cancels only in pairs whose claims it has read", "a restarted gateway cancels in all pairs while the home shard stalls"
