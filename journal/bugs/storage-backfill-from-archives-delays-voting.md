@@ -34,7 +34,7 @@ If the replaced node restarts during that halt, the end of its backfill no longe
 
 The replica also waits if two peers lack a batch and the third does not answer for it. It cannot tell a faulty peer from the holder of the last copy
 (`backfill_ends_with_a_gap_only_if_every_peer_lacks_it`). The operators repair or replace that peer, or run `qcx recover` once it is stopped.
-That declares the other two honest, so the backfill ends once each has answered 20 times in a row without a usable batch. A timeout does not count, and such a gap is not marked as permanent.
+That declares the other two honest, so the backfill ends once each has answered 20 times for every missing height without a usable batch. A timeout does not count, and such a gap is not marked as permanent.
 On real nodes with two lost disks, we deleted both survivors' archives. The replaced node waited. After the survivors had restarted with empty archives, it voted in 67 s with the 20 batches that were left, and an order executed.
 
 **Failed attempt.** Skipping a peer after one

@@ -5,6 +5,7 @@ Found by a model-run test of [the fix for one gap](storage-backfill-stops-at-per
 **Cause.** The requests alternate between the gaps. The empty responses for one gap cleared `has_header_gap` before a request for the other gap had used it.
 
 **Fix.** An empty response clears the flag only if it is for the header chain's target height. A batch still needs two peers.
+That failed for uneven gaps, and [a later fix](storage-backfill-omits-batches-between-uneven-gaps.md) removed the flag.
 
 **Cost.** None.
 

@@ -5,8 +5,8 @@ would have deleted all history from the gap to the checkpoint.
 
 **Cause.** Every request began at the start of the replica's own gap. A peer that lacks that height answers with nothing, which counted for the whole gap.
 
-**Fix.** Such a peer first names its next stored height, in an empty `Headers` message, which earlier builds ignore. The replica asks it for that height next. It does so only if a second
-peer has answered with nothing too, and never twice in a row, so one faulty peer can neither scatter nor monopolize the requests. A chain of headers that stops at a gap gives the same information.
+**Fix.** Such a peer first names its next stored height, in an empty `Headers` message, which earlier builds ignore. The replica asks it for that height next. It does so only if the other
+peers have answered with nothing too, or timed out, so one faulty peer cannot scatter the requests. [A later fix](storage-backfill-omits-batches-between-uneven-gaps.md) tracks those answers by height.
 
 **Rejected.** Probing by bisection needs no message, but misses the batches between two gaps.
 

@@ -3,6 +3,9 @@
 //! Each peer is charged the time that its responses take, and a whole timeout for a useless one.
 //! The next request goes to the peer with the lowest charge, so a Byzantine or stalling peer gets at
 //! most a third of the time, or half of it while another one is suspended after two timeouts.
+//!
+//! A pass visits every missing height. It moves past one only after each peer has answered for that
+//! height or has been excluded, and a pass that has excluded a peer proves nothing about that peer.
 
 use super::HistoryMessage;
 use super::header_chain::HeaderChain;
@@ -12,6 +15,7 @@ use crate::transfer::RateLimiter;
 use bytes::Bytes;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::{Digest, Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use rangemap::RangeSet;
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -21,7 +25,12 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OVERDUE_REQUEST_COUNT: usize = 64;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
 /// A peer that lacks a batch may be about to fetch it.
-const MAX_EMPTY_RESPONSE_COUNT: usize = 20;
+const REQUIRED_PASS_COUNT: usize = 20;
+/// A peer is excluded after this many useless responses, so that it cannot delay the other gaps.
+/// The limit doubles with each pass without a success, so an honest peer eventually stays below it.
+const INITIAL_USELESS_RESPONSE_LIMIT: u64 = 64;
+/// A success restarts an older pass, so that a long backfill returns to the gaps of higher priority.
+const PASS_RESTART_INTERVAL: Duration = Duration::from_secs(30);
 /// Bounds the signature verification that one response causes.
 const MAX_BATCHES_PER_REQUEST: u64 = 128;
 /// A batch that is larger, decompressed or decoded, needs two peers that send one of its size.
@@ -30,14 +39,37 @@ const MAX_UNCONFIRMED_BATCH_BYTES: usize = 16 << 20;
 const MAX_UNCONFIRMED_EXPANSION: usize = 8;
 /// The longest time by which new batches postpone a request.
 const MAX_DEFERRAL: Duration = Duration::from_millis(200);
-const BACKOFF_STEP: Duration = Duration::from_millis(20);
-const MAX_BACKOFF_STEP_COUNT: usize = 50;
+/// Follows a response whose verification was useless, which limits the CPU time that one peer costs.
+const REJECTION_BACKOFF: Duration = Duration::from_millis(20);
+/// The backoff after a pass grows by this step.
+const BACKOFF_STEP: Duration = Duration::from_millis(180);
+const MAX_BACKOFF_STEP_COUNT: u32 = 16;
 
-struct PendingRequest {
+pub struct PendingRequest {
     peer: OperatorId,
     /// Empty for a request of headers, so that no batch answers it.
-    heights: Range<Height>,
+    pub heights: Range<Height>,
+    /// The heights that the peer lacks if its response is empty.
+    absent_heights: Range<Height>,
     sent_at: Timestamp,
+}
+
+#[derive(Default)]
+struct Pass {
+    started_at: Option<Timestamp>,
+    visited_heights: RangeSet<Height>,
+    /// By peer: the heights for which its latest response had no usable batch.
+    skipped_heights: [Range<Height>; OPERATOR_COUNT],
+    /// By peer: the latest height at which it did not extend `Backfill::header_chain`.
+    absent_header_heights: [Option<Height>; OPERATOR_COUNT],
+    /// By peer, since the last success.
+    useless_response_counts: [u64; OPERATOR_COUNT],
+    /// By peer: whether it receives no request until the next success.
+    is_excluded: [bool; OPERATOR_COUNT],
+    /// By peer: whether it was excluded at any time.
+    is_incomplete: [bool; OPERATOR_COUNT],
+    /// Whether a response was invalid or too large, so that its sender may hold a skipped batch.
+    has_rejected_response: bool,
 }
 
 pub struct Backfill {
@@ -50,23 +82,25 @@ pub struct Backfill {
     suspension: Option<(OperatorId, Timestamp)>,
     /// The height and decompressed size of the latest large batch of each peer.
     declared_sizes: [(Height, usize); OPERATOR_COUNT],
-    /// By peer: whether a gap in its history has stopped `header_chain`. It is then asked for batches.
-    has_header_gap: [bool; OPERATOR_COUNT],
-    /// By peer: the header digests of its latest batches below such a gap, which await a second peer.
+    /// By peer: the height after its highest batch of a retired committee that was not authenticated.
+    retired_end_heights: [Height; OPERATOR_COUNT],
+    /// By peer: the header digests of its latest batches that `header_chain` does not reach.
     unconfirmed_digests: [BTreeMap<Height, Digest>; OPERATOR_COUNT],
     pending: Option<PendingRequest>,
     /// The requests that have timed out, newest first. A batch is one message of any size, so their
     /// responses are still accepted.
     overdue: VecDeque<PendingRequest>,
-    /// The first height after a gap of that peer, which the next request asks it for.
-    gap_end: Option<(OperatorId, Height)>,
-    /// The peer of the latest request, unless `gap_end` chose it. So no peer keeps the requests to itself.
-    selected_peer: Option<OperatorId>,
+    /// In order of priority.
+    gaps: Vec<Range<Height>>,
+    pass: Pass,
+    /// The passes over `gaps` since the last success.
+    pass_count: u32,
+    /// Those of them in which all peers answered for every height, with no rejected response.
+    complete_pass_count: usize,
+    /// By peer: those of them in which the other two peers answered for every height.
+    pass_counts_without: [usize; OPERATOR_COUNT],
     /// By peer, since the last success.
-    empty_response_counts: [usize; OPERATOR_COUNT],
-    /// The same for all responses that arrived before their timeout.
-    response_counts: [usize; OPERATOR_COUNT],
-    consecutive_failure_count: usize,
+    has_empty_response: [bool; OPERATOR_COUNT],
     backoff_until: Timestamp,
     limiter: RateLimiter,
     deferral_deadline: Timestamp,
@@ -81,15 +115,16 @@ impl Backfill {
             has_timed_out: Default::default(),
             suspension: None,
             declared_sizes: Default::default(),
-            has_header_gap: Default::default(),
+            retired_end_heights: Default::default(),
             unconfirmed_digests: Default::default(),
             pending: None,
-            gap_end: None,
-            selected_peer: None,
             overdue: Default::default(),
-            empty_response_counts: Default::default(),
-            response_counts: Default::default(),
-            consecutive_failure_count: 0,
+            gaps: Vec::new(),
+            pass: Pass::default(),
+            pass_count: 0,
+            complete_pass_count: 0,
+            pass_counts_without: Default::default(),
+            has_empty_response: Default::default(),
             backoff_until: Timestamp::ZERO,
             limiter: RateLimiter::new(bytes_per_second),
             deferral_deadline: Timestamp::ZERO,
@@ -104,88 +139,129 @@ impl Backfill {
         }
     }
 
-    /// `gaps` is in order of priority and not empty.
-    pub fn create_request(
-        &mut self,
-        gaps: &[Range<Height>],
-        now: Timestamp,
-    ) -> Option<(OperatorId, HistoryMessage)> {
+    /// `gaps` is in order of priority. Earlier passes prove nothing about different gaps.
+    pub fn set_gaps(&mut self, gaps: Vec<Range<Height>>) {
+        if gaps != self.gaps {
+            self.gaps = gaps;
+            self.reset_pass_counts();
+        }
+        if self.gaps.is_empty() {
+            self.pass = Pass::default();
+        }
+    }
+
+    fn reset_pass_counts(&mut self) {
+        (self.pass_count, self.complete_pass_count, self.pass_counts_without) = Default::default();
+        self.backoff_until = Timestamp::ZERO;
+    }
+
+    pub fn create_request(&mut self, now: Timestamp) -> Option<(OperatorId, HistoryMessage)> {
         if now < self.get_deadline() {
             return None;
         }
         if let Some(expired) = self.pending.take() {
-            self.record_failure(expired.peer, now);
-            if std::mem::replace(&mut self.has_timed_out[expired.peer.index()], true) {
-                self.suspension = Some((expired.peer, now + SUSPENSION_DURATION));
-            }
-            self.overdue.truncate(MAX_OVERDUE_REQUEST_COUNT - 1);
-            self.overdue.push_front(expired);
+            self.record_timeout(expired, now);
         }
+        let gaps = &self.gaps;
         self.overdue.retain(|request| gaps.iter().any(|gap| gap.contains(&request.heights.start)));
-        if let Some((peer, height)) = self.gap_end.take()
-            && self.is_absent_elsewhere(peer)
-            && let Some(gap) = gaps.iter().find(|gap| gap.contains(&height))
-        {
-            self.selected_peer = None;
-            return Some(self.request_batches(peer, height..gap.end, now));
-        }
-        let peer = self.select_peer(now)?;
-        self.selected_peer = Some(peer);
-        // A gap that no peer can fill must not block the other gaps.
-        let gap = &gaps[self.consecutive_failure_count / self.peers.len() % gaps.len()];
-        let target_height = self.header_chain.target_height;
-        if gap.contains(&target_height)
-            && let Some(last_height) = self.header_chain.find_nearest_height()
-            && last_height > target_height
-        {
-            if self.has_header_gap(peer) {
-                return Some(self.request_batches(peer, target_height..gap.end, now));
+        self.pass.started_at.get_or_insert(now);
+        while let Some(heights) = self.find_unvisited_heights() {
+            let request = self.request_headers(heights.start, now);
+            if let Some(request) = request.or_else(|| self.request_batches(&heights, now)) {
+                return Some(request);
             }
-            let first_height = target_height + 1;
-            self.pending =
-                Some(PendingRequest { peer, heights: first_height..first_height, sent_at: now });
-            return Some((peer, HistoryMessage::HeaderRequest { first_height, last_height }));
+            let ends =
+                self.list_included_peers().map(|peer| self.get_skip_end(peer, heights.start));
+            let end_height = ends.fold(heights.end, Height::min);
+            self.pass.visited_heights.insert(heights.start..end_height);
         }
-        Some(self.request_batches(peer, gap.clone(), now))
+        self.finish_pass(now);
+        None
+    }
+
+    fn find_unvisited_heights(&self) -> Option<Range<Height>> {
+        self.gaps.iter().find_map(|gap| self.pass.visited_heights.gaps(gap).next())
+    }
+
+    fn list_included_peers(&self) -> impl Iterator<Item = OperatorId> {
+        self.peers.into_iter().filter(|peer| !self.pass.is_excluded[peer.index()])
+    }
+
+    /// The lowest height from `height` on for which `peer` has not answered.
+    fn get_skip_end(&self, peer: OperatorId, height: Height) -> Height {
+        let skipped = &self.pass.skipped_heights[peer.index()];
+        if skipped.contains(&height) { skipped.end } else { height }
+    }
+
+    fn finish_pass(&mut self, now: Timestamp) {
+        let Pass { is_incomplete, has_rejected_response, .. } = std::mem::take(&mut self.pass);
+        let incomplete_count = is_incomplete.into_iter().filter(|&flag| flag).count();
+        self.complete_pass_count += usize::from(incomplete_count == 0 && !has_rejected_response);
+        for (count, is_incomplete) in self.pass_counts_without.iter_mut().zip(is_incomplete) {
+            *count += usize::from(incomplete_count == usize::from(is_incomplete));
+        }
+        self.pass_count = self.pass_count.saturating_add(1);
+        // The timeouts of a pass already limit the rate of its requests.
+        if incomplete_count < self.peers.len() {
+            self.backoff_until = now + BACKOFF_STEP * self.pass_count.min(MAX_BACKOFF_STEP_COUNT);
+        }
+    }
+
+    fn list_header_sources(&self) -> impl Iterator<Item = OperatorId> {
+        let height = self.header_chain.find_nearest_height();
+        self.list_included_peers().filter(move |peer| {
+            height.is_some() && self.pass.absent_header_heights[peer.index()] != height
+        })
+    }
+
+    /// Whether no peer extends `header_chain`. A batch below it then needs two peers.
+    pub fn is_header_chain_blocked(&self) -> bool {
+        self.list_header_sources().next().is_none()
+    }
+
+    fn request_headers(
+        &mut self,
+        height: Height,
+        now: Timestamp,
+    ) -> Option<(OperatorId, HistoryMessage)> {
+        let (first_height, last_height) = (height + 1, self.header_chain.find_nearest_height()?);
+        if height != self.header_chain.target_height || height == last_height {
+            return None;
+        }
+        let peer = self.select_peer(self.list_header_sources().collect(), now)?;
+        let (heights, absent_heights) = (first_height..first_height, last_height..last_height + 1);
+        self.pending = Some(PendingRequest { peer, heights, absent_heights, sent_at: now });
+        Some((peer, HistoryMessage::HeaderRequest { first_height, last_height }))
     }
 
     fn request_batches(
         &mut self,
-        peer: OperatorId,
-        gap: Range<Height>,
+        gap: &Range<Height>,
         now: Timestamp,
-    ) -> (OperatorId, HistoryMessage) {
+    ) -> Option<(OperatorId, HistoryMessage)> {
         let (first_height, end_height) =
             (gap.start, gap.end.min(gap.start + MAX_BATCHES_PER_REQUEST));
-        self.pending =
-            Some(PendingRequest { peer, heights: first_height..end_height, sent_at: now });
-        (peer, HistoryMessage::BatchRequest { first_height, end_height })
+        let candidates = (self.list_included_peers())
+            .filter(|&peer| self.get_skip_end(peer, first_height) == first_height);
+        let peer = self.select_peer(candidates.collect(), now)?;
+        let (heights, absent_heights) = (first_height..end_height, gap.clone());
+        self.pending = Some(PendingRequest { peer, heights, absent_heights, sent_at: now });
+        Some((peer, HistoryMessage::BatchRequest { first_height, end_height }))
     }
 
     /// Whether a peer other than `peer` has sent an empty response since the last success.
     fn is_absent_elsewhere(&self, peer: OperatorId) -> bool {
-        self.peers
-            .iter()
-            .any(|&other| other != peer && self.empty_response_counts[other.index()] > 0)
+        self.peers.iter().any(|&other| other != peer && self.has_empty_response[other.index()])
     }
 
-    pub fn record_gap_end(&mut self, peer: OperatorId, height: Height) {
-        if self.selected_peer == Some(peer) {
-            self.gap_end = Some((peer, height));
-        }
-    }
-
-    /// Headers arrive in descending order, so the peer's gap ends where the chain has stopped.
-    pub fn record_absent_header(&mut self, peer: OperatorId, now: Timestamp) {
-        if let Some(height) = self.header_chain.find_nearest_height() {
-            self.record_gap_end(peer, height + 1);
-        }
-        self.record_empty_response(peer, self.header_chain.target_height, now);
-        self.has_header_gap[peer.index()] = true;
-    }
-
-    pub fn has_header_gap(&self, peer: OperatorId) -> bool {
-        self.has_header_gap[peer.index()]
+    /// Returns whether `height` can be the next stored height of `peer` for the pending request.
+    pub fn record_gap_end(&mut self, peer: OperatorId, height: Height) -> bool {
+        let request = self.pending.as_mut().filter(|request| {
+            request.peer == peer && !request.heights.is_empty() && request.heights.start < height
+        });
+        let Some(PendingRequest { absent_heights, .. }) = request else { return false };
+        absent_heights.end = absent_heights.end.min(height);
+        true
     }
 
     /// Returns whether another peer has sent the same header. One of two current members is honest.
@@ -195,20 +271,23 @@ impl Backfill {
         digests.insert(height, digest);
         let matches =
             self.unconfirmed_digests.iter().filter(|digests| digests.get(&height) == Some(&digest));
-        self.has_header_gap(peer) && matches.count() >= WEAK_QUORUM
+        matches.count() >= WEAK_QUORUM
     }
 
     /// Two peers include an honest one only if both answered as members of one committee.
     pub fn discard_unconfirmed_responses(&mut self) {
         (self.unconfirmed_digests, self.pending, self.overdue) = Default::default();
+        (self.pass, self.retired_end_heights) = Default::default();
+        self.reset_pass_counts();
     }
 
-    /// Skips the suspended peer, unless the requests to the other peers fail too.
-    fn select_peer(&mut self, now: Timestamp) -> Option<OperatorId> {
-        let is_failing = self.consecutive_failure_count >= self.peers.len();
-        let skipped_peer =
-            self.suspension.filter(|&(_, end)| now < end && !is_failing).map(|(peer, _)| peer);
-        let candidates = self.peers.into_iter().filter(|&peer| Some(peer) != skipped_peer);
+    /// Skips the suspended peer, unless it is the only candidate.
+    fn select_peer(&mut self, candidates: Vec<OperatorId>, now: Timestamp) -> Option<OperatorId> {
+        let skipped_peer = self
+            .suspension
+            .filter(|&(_, end)| now < end && candidates.len() > 1)
+            .map(|(peer, _)| peer);
+        let candidates = candidates.into_iter().filter(|&peer| Some(peer) != skipped_peer);
         let peer = candidates.min_by_key(|peer| self.charges[peer.index()])?;
         // With a much lower charge, it would receive every request after its suspension.
         if let Some(index) = skipped_peer.map(OperatorId::index) {
@@ -217,24 +296,23 @@ impl Backfill {
         Some(peer)
     }
 
-    /// Returns the requested heights if the response answers the pending or an overdue request.
+    /// Returns the pending or overdue request that the response answers.
     pub fn accept_response(
         &mut self,
         peer: OperatorId,
         first_height: Height,
         now: Timestamp,
-    ) -> Option<Range<Height>> {
+    ) -> Option<PendingRequest> {
         let is_answered = |request: &mut PendingRequest| {
             request.peer == peer && request.heights.start == first_height
         };
         let Some(request) = self.pending.take_if(is_answered) else {
             let index = self.overdue.iter_mut().position(is_answered)?;
-            return self.overdue.remove(index).map(|request| request.heights);
+            return self.overdue.remove(index);
         };
         self.charges[peer.index()] += (now - request.sent_at).min(RESPONSE_TIMEOUT);
         self.has_timed_out[peer.index()] = false;
-        self.response_counts[peer.index()] += 1;
-        Some(request.heights)
+        Some(request)
     }
 
     /// Returns `None` for a large batch that no other peer has sent. Decoding precedes verification,
@@ -267,8 +345,12 @@ impl Backfill {
     }
 
     pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
-        self.consecutive_failure_count = 0;
-        (self.empty_response_counts, self.response_counts) = Default::default();
+        self.reset_pass_counts();
+        self.has_empty_response = Default::default();
+        (self.pass.useless_response_counts, self.pass.is_excluded) = Default::default();
+        if self.pass.started_at.is_some_and(|start| start + PASS_RESTART_INTERVAL <= now) {
+            self.pass = Pass::default();
+        }
         self.limiter.charge_bytes(byte_count, now);
         self.deferral_deadline = self.limiter.ready_at() + MAX_DEFERRAL;
     }
@@ -280,36 +362,92 @@ impl Backfill {
         }
     }
 
-    pub fn record_empty_response(&mut self, peer: OperatorId, height: Height, now: Timestamp) {
-        self.empty_response_counts[peer.index()] += 1;
-        // A response for another gap must not clear the flag before a request has used it.
-        let keeps_flag = self.has_header_gap(peer) && height != self.header_chain.target_height;
-        self.record_failure(peer, now);
-        self.has_header_gap[peer.index()] |= keeps_flag;
+    pub fn record_empty_response(&mut self, request: &PendingRequest) {
+        self.has_empty_response[request.peer.index()] = true;
+        self.skip_heights(request, request.absent_heights.clone());
     }
 
-    /// Whether every peer has repeatedly answered that it lacks the requested batches.
-    pub fn is_exhausted(&self) -> bool {
-        self.peers
-            .iter()
-            .all(|peer| self.empty_response_counts[peer.index()] >= MAX_EMPTY_RESPONSE_COUNT)
+    /// The response was invalid or too large at `height`.
+    pub fn record_rejected_response(
+        &mut self,
+        request: &PendingRequest,
+        height: Height,
+        now: Timestamp,
+    ) {
+        self.backoff_until = now + REJECTION_BACKOFF;
+        self.pass.has_rejected_response = true;
+        self.skip_heights(request, height..height + 1);
     }
 
-    /// Whether the other two peers, which `qcx recover` declares honest, have repeatedly answered
-    /// without a batch that this replica can verify.
-    pub fn is_exhausted_without(&self, lost_peer: OperatorId) -> bool {
-        self.peers.into_iter().all(|peer| {
-            peer == lost_peer || self.response_counts[peer.index()] >= MAX_EMPTY_RESPONSE_COUNT
-        })
+    /// The batches below `end_height` are of a retired committee, and nothing authenticates them.
+    pub fn record_retired_batches(
+        &mut self,
+        request: &PendingRequest,
+        end_height: Height,
+        now: Timestamp,
+    ) {
+        self.backoff_until = now + REJECTION_BACKOFF;
+        let (peer, height) = (request.peer, request.heights.start);
+        if !self.is_header_chain_blocked() {
+            return self.record_useless_response(peer);
+        }
+        let retired_end = self.retired_end_heights[peer.index()].max(end_height);
+        self.retired_end_heights[peer.index()] = retired_end;
+        // An earlier pass has read them, and no other peer or header can authenticate them now.
+        let others = self.list_included_peers().filter(|&other| other != peer);
+        let unverifiable_end = (others.map(|other| self.get_skip_end(other, height)))
+            .chain(self.header_chain.find_nearest_height())
+            .fold(retired_end, Height::min);
+        self.skip_heights(request, height..end_height.max(unverifiable_end));
     }
 
-    pub fn record_failure(&mut self, peer: OperatorId, now: Timestamp) {
+    fn skip_heights(&mut self, request: &PendingRequest, heights: Range<Height>) {
+        let index = request.peer.index();
+        if request.heights.is_empty() {
+            self.pass.absent_header_heights[index] = Some(request.absent_heights.start);
+        } else {
+            self.pass.skipped_heights[index] = heights;
+        }
+        self.record_useless_response(request.peer);
+    }
+
+    fn record_useless_response(&mut self, peer: OperatorId) {
         self.charges[peer.index()] += RESPONSE_TIMEOUT;
-        self.consecutive_failure_count += 1;
-        // No other peer confirms its batches, but it may have filled its gap since.
-        self.has_header_gap[peer.index()] &= self.consecutive_failure_count <= self.peers.len();
-        let step_count = self.consecutive_failure_count.min(MAX_BACKOFF_STEP_COUNT);
-        self.backoff_until = now + BACKOFF_STEP * step_count as u32;
+        let count = &mut self.pass.useless_response_counts[peer.index()];
+        *count += 1;
+        if *count >= INITIAL_USELESS_RESPONSE_LIMIT << self.pass_count.min(32) {
+            self.exclude_peer(peer);
+        }
+    }
+
+    fn record_timeout(&mut self, mut request: PendingRequest, now: Timestamp) {
+        let peer = request.peer;
+        self.skip_heights(&request, Range::default());
+        self.exclude_peer(peer);
+        if std::mem::replace(&mut self.has_timed_out[peer.index()], true) {
+            self.suspension = Some((peer, now + SUSPENSION_DURATION));
+        }
+        // `record_gap_end` applies only to the pending request.
+        request.absent_heights.end = request.absent_heights.start + 1;
+        self.overdue.truncate(MAX_OVERDUE_REQUEST_COUNT - 1);
+        self.overdue.push_front(request);
+    }
+
+    fn exclude_peer(&mut self, peer: OperatorId) {
+        self.pass.is_excluded[peer.index()] = true;
+        self.pass.is_incomplete[peer.index()] = true;
+    }
+
+    /// Whether, for each missing height, every peer has repeatedly answered that it lacks the batch
+    /// or has sent one of a retired committee that nothing authenticates.
+    pub fn is_exhausted(&self) -> bool {
+        self.complete_pass_count >= REQUIRED_PASS_COUNT
+    }
+
+    /// Whether, for each missing height, the other two peers, which `qcx recover` declares honest,
+    /// have repeatedly answered without a batch that this replica can verify.
+    pub fn is_exhausted_without(&self, lost_peer: OperatorId) -> bool {
+        self.pass_counts_without[lost_peer.index()] >= REQUIRED_PASS_COUNT
     }
 }
 
@@ -322,14 +460,15 @@ mod tests {
         let [operator, stopped_peer, ..] = OperatorId::ALL;
         let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
         let mut now = Timestamp::ZERO;
+        backfill.set_gaps(Vec::from_iter(std::iter::once(1..2)));
         let mut send_request = |is_response_empty| {
             now = now.max(backfill.get_deadline());
-            let (peer, _) = backfill.create_request(std::slice::from_ref(&(1..2)), now).unwrap();
+            let (peer, _) = backfill.create_request(now).unwrap();
             if peer != stopped_peer {
                 now = now + Duration::from_millis(50);
-                backfill.accept_response(peer, 1, now).unwrap();
+                let request = backfill.accept_response(peer, 1, now).unwrap();
                 if is_response_empty {
-                    backfill.record_empty_response(peer, 1, now);
+                    backfill.record_empty_response(&request);
                 } else {
                     backfill.record_success(0, now);
                 }

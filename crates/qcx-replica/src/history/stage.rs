@@ -1,6 +1,6 @@
 //! Appends batches as they arrive. All other work runs in `poll`, in steps of bounded size.
 
-use super::backfill::Backfill;
+use super::backfill::{Backfill, PendingRequest};
 use super::index_maintenance::IndexMaintenance;
 use super::peer_server::PeerServer;
 use super::replay_reader::ReplayReader;
@@ -21,7 +21,6 @@ use qcx_protocol::{Epoch, Height, OperatorId, SignedRequest, Timestamp};
 use qcx_storage::Disk;
 use qcx_storage::gap_markers::GapMarkers;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -182,8 +181,8 @@ impl HistoryStage {
                 self.peer_server.batch_requests.push_request(peer, first_height..end_height);
             }
             HistoryInput::Peer(peer, HistoryMessage::Batches { first_height, records }) => {
-                if let Some(heights) = self.backfill.accept_response(peer, first_height, now) {
-                    self.store_backfill(peer, heights, &records, now)?;
+                if let Some(request) = self.backfill.accept_response(peer, first_height, now) {
+                    self.store_backfill(peer, &request, &records, now)?;
                 }
             }
             HistoryInput::Peer(
@@ -195,13 +194,19 @@ impl HistoryStage {
                     .push_request(peer, first_height..last_height.saturating_add(1));
             }
             HistoryInput::Peer(peer, HistoryMessage::Headers { first_height, headers }) => {
+                if headers.is_empty() && self.backfill.record_gap_end(peer, first_height) {
+                    return Ok(());
+                }
                 match self.backfill.accept_response(peer, first_height, now) {
                     Some(_) if self.backfill.header_chain.follow_parents(&headers) => {
                         self.backfill.record_success(0, now)
                     }
-                    Some(_) if headers.is_empty() => self.backfill.record_absent_header(peer, now),
-                    Some(_) => self.backfill.record_failure(peer, now),
-                    None if headers.is_empty() => self.backfill.record_gap_end(peer, first_height),
+                    Some(request) if headers.is_empty() && request.heights.is_empty() => {
+                        self.backfill.record_empty_response(&request)
+                    }
+                    Some(request) => {
+                        self.backfill.record_rejected_response(&request, first_height, now)
+                    }
                     None => {}
                 }
             }
@@ -225,46 +230,53 @@ impl HistoryStage {
     fn store_backfill(
         &mut self,
         peer: OperatorId,
-        heights: Range<Height>,
+        request: &PendingRequest,
         records: &[Bytes],
         now: Timestamp,
     ) -> io::Result<()> {
-        let (initial_bytes, first_height) = (self.store.appended_bytes, heights.start);
-        let mut next_height = first_height;
-        let mut is_useful = !records.is_empty() && !heights.is_empty();
-        for (height, record) in heights.zip(records) {
-            match self.verify_record(peer, height, record) {
-                Ok(Some(batch)) if height == next_height => self.store.append_batch(&batch)?,
-                Ok(_) => {
-                    is_useful = next_height > first_height;
-                    // A second peer's response can then confirm all of this one.
-                    if self.backfill.has_header_gap(peer) {
-                        continue;
-                    }
-                    break;
-                }
+        let (initial_bytes, first_height) = (self.store.appended_bytes, request.heights.start);
+        let (mut stored_end, mut retired_end) = (first_height, first_height);
+        for (height, record) in request.heights.clone().zip(records) {
+            let batch = match self.verify_record(peer, height, record) {
+                Ok(Some(batch)) => batch,
+                Ok(None) => break,
                 Err(error) => {
                     tracing::warn!(%peer, height, %error, "peer sent an invalid batch");
                     self.status.invalid_response_count += 1;
-                    is_useful = false;
-                    break;
+                    self.backfill.record_rejected_response(request, stored_end, now);
+                    return Ok(());
                 }
+            };
+            if !self.authenticate_header(peer, &batch.certificate.header, height == stored_end) {
+                retired_end = height + 1;
+                // A second peer's response can then confirm all of this one.
+                if stored_end == first_height && self.backfill.is_header_chain_blocked() {
+                    continue;
+                }
+                break;
             }
-            next_height += 1;
+            if height != stored_end {
+                break;
+            }
+            self.store.append_batch(&batch)?;
+            self.backfill.header_chain.remove_digest(height);
+            stored_end += 1;
             self.status.backfilled_batch_count += 1;
             self.schedule_sync(height, now);
         }
-        if is_useful {
+        if stored_end > first_height {
             self.backfill.record_success((self.store.appended_bytes - initial_bytes) as usize, now);
+        } else if retired_end > first_height {
+            self.backfill.record_retired_batches(request, retired_end, now);
         } else if records.is_empty() {
-            self.backfill.record_empty_response(peer, first_height, now);
+            self.backfill.record_empty_response(request);
         } else {
-            self.backfill.record_failure(peer, now);
+            self.backfill.record_rejected_response(request, first_height, now);
         }
         Ok(())
     }
 
-    /// Returns `None` if the batch needs a second peer's record, or the headers above it.
+    /// Returns `None` if the batch is so large that it needs a second peer's record.
     fn verify_record(
         &mut self,
         peer: OperatorId,
@@ -274,23 +286,35 @@ impl HistoryStage {
         let Some(batch) = self.backfill.decode_record(peer, height, record)? else {
             return Ok(None);
         };
-        let (committees, header) = (self.context.committees.get_chain(), &batch.certificate.header);
-        verify_batch(&batch, &committees, self.context.group, height)?;
+        verify_batch(&batch, &self.context.committees.get_chain(), self.context.group, height)?;
         match self.backfill.header_chain.get_digest(height) {
-            Some(digest) if digest != header.compute_digest() => {
-                return Err(BatchError::Mismatch("header digest"));
+            Some(digest) if digest != batch.certificate.header.compute_digest() => {
+                Err(BatchError::Mismatch("header digest"))
             }
-            None if header.epoch < committees.find_oldest_trusted_epoch(committees.epoch()) => {
-                if !self.backfill.has_header_gap(peer) {
-                    self.start_header_chain(height);
-                }
-                let is_confirmed =
-                    self.backfill.confirm_digest(peer, height, header.compute_digest());
-                return Ok(is_confirmed.then_some(batch));
-            }
-            _ => self.backfill.header_chain.remove_digest(height),
+            _ => Ok(Some(batch)),
         }
-        Ok(Some(batch))
+    }
+
+    /// `header` has passed `verify_record`. Returns false if it needs the headers above it or a
+    /// second peer. If `is_next_height`, it then becomes the target of the header chain.
+    fn authenticate_header(
+        &mut self,
+        peer: OperatorId,
+        header: &Header,
+        is_next_height: bool,
+    ) -> bool {
+        let committees = self.context.committees.get_chain();
+        if header.epoch >= committees.find_oldest_trusted_epoch(committees.epoch())
+            || self.backfill.header_chain.get_digest(header.height).is_some()
+        {
+            return true;
+        }
+        let is_confirmed =
+            self.backfill.confirm_digest(peer, header.height, header.compute_digest());
+        if !is_confirmed && is_next_height {
+            self.start_header_chain(header.height);
+        }
+        is_confirmed
     }
 
     /// Starts from the stored batch above the gap, or else from `latest_header`.
@@ -408,19 +432,22 @@ impl HistoryStage {
         outbox: &mut Outbox,
     ) -> io::Result<Option<Timestamp>> {
         let heights = 1..self.certified_height + 1;
-        let mut gaps: Vec<_> = self.store.records.stored_heights().gaps(&heights).collect();
+        let gaps: Vec<_> = self.store.records.stored_heights().gaps(&heights).collect();
         self.status.missing_batch_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
+        // The newest gap comes first, because it may be what holds back `stored_height`.
+        let mut ordered_gaps = Vec::from_iter(gaps.iter().rev().cloned());
+        let next_height = self.status.stored_height.max(self.checkpoint_height) + 1;
+        if let Some(gap) = gaps.last().filter(|gap| (gap.start + 1..gap.end).contains(&next_height))
+        {
+            ordered_gaps.splice(..1, [next_height..gap.end, gap.start..next_height]);
+        }
+        self.backfill.set_gaps(ordered_gaps);
         self.gap_markers.update_markers(&*self.disk, &gaps, self.backfill.is_exhausted())?;
+        self.report_backfill_end(outbox)?;
         if gaps.is_empty() || self.status.is_disk_full {
             return Ok(None);
         }
-        // The newest gap comes first, because it may be what holds back `stored_height`.
-        gaps.reverse();
-        gaps[0].start = match self.status.stored_height.max(self.checkpoint_height) + 1 {
-            next_height if gaps[0].contains(&next_height) => next_height,
-            _ => gaps[0].start,
-        };
-        if let Some((peer, message)) = self.backfill.create_request(&gaps, now) {
+        if let Some((peer, message)) = self.backfill.create_request(now) {
             outbox.push(Effect::SendToPeer(
                 self.context.group,
                 peer,
@@ -458,7 +485,6 @@ impl HistoryStage {
             self.sync_batches(outbox)?;
         }
         self.serve_local_chain(outbox);
-        self.report_backfill_end(outbox)?;
         // Reads precede backfill and indexing, which repair the damage that the reads find.
         let deadlines = [
             self.sync_at,

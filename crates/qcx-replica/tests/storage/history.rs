@@ -12,6 +12,7 @@ use qcx_replica::{
     ConnectionId, Effect, PeerMessage, ReplicaContext, ReplicaInput, SharedCommittees,
 };
 use qcx_storage::{Disk, MemoryDisk};
+use rand::{RngExt, SeedableRng};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -750,25 +751,43 @@ fn list_gaps_after_backfill(
     gaps: &[Range<Height>],
     change_batches: impl Fn(usize, &mut Vec<CertifiedBatch>),
 ) -> Vec<Range<Height>> {
-    let mut servers = OperatorId::ALL.map(|peer| {
-        let (mut batches, mut server) = (BATCHES.clone(), open_history(&MemoryDisk::new()));
+    let peer_batches = OperatorId::ALL.map(|peer| {
+        let mut batches = BATCHES.clone();
         batches
             .retain(|batch| !gaps.iter().any(|gap| gap.contains(&batch.certificate.header.height)));
         change_batches(peer.index(), &mut batches);
-        append_batches(&mut server, &batches);
+        batches
+    });
+    let disk = backfill_empty_disk(context, &peer_batches, create_installation(HEIGHT), None);
+    qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap()
+}
+
+/// Returns the disk at the end of the backfill. `lost_peer` does not answer.
+fn backfill_empty_disk(
+    context: ReplicaContext,
+    peer_batches: &[Vec<CertifiedBatch>; OPERATOR_COUNT],
+    installation: HistoryInput,
+    lost_peer: Option<OperatorId>,
+) -> MemoryDisk {
+    let mut servers = peer_batches.each_ref().map(|batches| {
+        let mut server = open_history(&MemoryDisk::new());
+        append_batches(&mut server, batches);
         server
     });
     let disk = MemoryDisk::new();
     let mut history = open_history_with_context(&disk, context);
-    history.send_input(create_installation(HEIGHT));
+    history.send_input(installation);
+    history.send_input(HistoryInput::AwaitBackfill { height: HEIGHT, lost_peer });
     for _ in 0..30_000 {
         for effect in history.advance_time(20 * TICK) {
             match effect {
-                Effect::SendToPeer(_, peer, PeerMessage::History(request)) => {
+                Effect::SendToPeer(_, peer, PeerMessage::History(request))
+                    if Some(peer) != lost_peer =>
+                {
                     servers[peer.index()].send_input(HistoryInput::Peer(peer, request));
                 }
                 Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Backfilled { .. })) => {
-                    return qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap();
+                    return disk;
                 }
                 _ => {}
             }
@@ -877,4 +896,80 @@ fn digest_of_a_replaced_member_confirms_no_batch() {
     }
     let store = qcx_storage::HistoryStore::open_read_only(Arc::new(disk)).unwrap();
     assert!(!store.contains_height(1), "the forged batch was stored");
+}
+
+/// Returns `BATCHES` with epoch 1 from `epoch_heights[0]` on, and epoch 2 from `epoch_heights[1]` on.
+fn create_batches_of_three_epochs(
+    committees: &CommitteeChain,
+    epoch_heights: [Height; 2],
+) -> Vec<CertifiedBatch> {
+    let mut batches = BATCHES.clone();
+    let mut parent = batches[0].certificate.header.parent;
+    for CertifiedBatch { certificate, block, .. } in &mut batches {
+        let header = &mut certificate.header;
+        let epoch = epoch_heights.partition_point(|&height| height <= header.height);
+        let mut chain = CommitteeChain::from_genesis(&CONTEXTS[0].genesis);
+        chain.apply_changes(&committees.changes()[..epoch]).unwrap();
+        (header.epoch, header.parent) = (chain.epoch(), parent);
+        parent = header.compute_digest();
+        let signers = &OperatorId::ALL[..QUORUM];
+        certificate.signatures = testing::sign_as_test_committee(&chain, signers, header);
+        let vote = &mut Arc::make_mut(block).certificate;
+        vote.statement.epoch = chain.epoch();
+        vote.signatures = testing::sign_as_test_committee(&chain, signers, &vote.statement);
+    }
+    batches
+}
+
+fn check_backfill_with_random_gaps(seed: u64, lost_peer: Option<OperatorId>) {
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+    let context = create_context_after_two_seat_changes();
+    let trusted_height = random.random_range(100..280);
+    let epoch_heights = [trusted_height, trusted_height + 10];
+    let batches = create_batches_of_three_epochs(&context.committees.get_chain(), epoch_heights);
+    let shared_heights =
+        Vec::from_iter((0..random.random_range(1..12)).map(|_| random.random_range(1..HEIGHT)));
+    let peer_gaps = OperatorId::ALL.map(|_| {
+        let own_heights = [(); 3].map(|()| random.random_range(1..HEIGHT));
+        Vec::from_iter(shared_heights.iter().chain(&own_heights).map(|&height| {
+            let max_length = if random.random_ratio(1, 10) { 60 } else { 6 };
+            height.saturating_sub(random.random_range(0..max_length))
+                ..height + random.random_range(1..max_length)
+        }))
+    });
+    let has_batch = |peer: OperatorId, height| {
+        Some(peer) != lost_peer && !peer_gaps[peer.index()].iter().any(|gap| gap.contains(&height))
+    };
+    let peer_batches = OperatorId::ALL.map(|peer| {
+        let stored =
+            batches.iter().filter(|batch| has_batch(peer, batch.certificate.header.height));
+        Vec::from_iter(stored.cloned())
+    });
+    // The checkpoint's header or a stored successor authenticates a retired batch of one peer.
+    let (mut expected, mut has_successor) = (Vec::new(), true);
+    for height in (1..=HEIGHT).rev() {
+        let peers = context.operator.peers().into_iter();
+        let copy_count = peers.filter(|&peer| has_batch(peer, height)).count();
+        has_successor = copy_count >= if has_successor || height >= trusted_height { 1 } else { 2 };
+        expected.splice(..0, (!has_successor).then_some(height));
+    }
+    let installation =
+        HistoryInput::Installed(Box::new(batches.last().unwrap().certificate.header));
+    let disk = backfill_empty_disk(context, &peer_batches, installation, lost_peer);
+    let marked_gaps = qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap();
+    let store = qcx_storage::HistoryStore::open_read_only(Arc::new(disk)).unwrap();
+    let missing_heights = (1..=HEIGHT).filter(|&height| !store.contains_height(height));
+    assert_eq!(Vec::from_iter(missing_heights), expected, "seed {seed}");
+    expected.retain(|_| lost_peer.is_none());
+    assert_eq!(Vec::from_iter(marked_gaps.into_iter().flatten()), expected, "seed {seed}");
+}
+
+#[test]
+fn backfill_fetches_every_verifiable_batch_between_uneven_gaps() {
+    (0..12).for_each(|seed| check_backfill_with_random_gaps(seed, None));
+}
+
+#[test]
+fn backfill_after_two_lost_disks_fetches_every_verifiable_batch_between_uneven_gaps() {
+    (0..12).for_each(|seed| check_backfill_with_random_gaps(seed, Some(OperatorId::ALL[3])));
 }
