@@ -5,13 +5,13 @@ The plan reported that height as surviving, so nobody would have settled the rec
 
 **Cause.** The surviving height was that of the tip, which is certified but need not be committed.
 
-**Fix.** The chain continues from the same tip, so no vote or anchor changes. The plan shows, and `recoveries.toml` records, the highest height that a header or
-the commit rule proves for a participant of the tip's epoch. The lost chain has one committed block at each height, and the highest QC extends all of them. So both chains agree up to that height.
-Above it, a batch of the lost chain is renamed as abandoned, and the replica fetches the tip's block instead. A participant keeps its own batches, because a plan's holder could omit their headers.
+**Fix.** The plan shows, and `recoveries.toml` records, the highest height that a header or
+the commit rule proves for a participant. The lost chain has one committed block at each height, and the highest QC extends all of them. So both chains agree up to that height.
+Above it, a batch of the lost chain is renamed as abandoned, and the replica fetches [any surviving block](operator-uncommitted-tip-reuses-sequences.md) instead. A participant keeps its own batches, because a plan's holder could omit their headers.
 
 **Rejected.** Counting the whole tip if three disks are stopped ones: nothing shows whether those nodes ran again.
 
-**Cost.** The surviving height is usually one lower. The tip's blocks above it keep their former epoch, so an archive with a segment that ends exactly there looks abandoned:
+**Cost.** The surviving height is usually one lower. With three stopped disks, the blocks between it and the anchor keep their former epoch, so an archive with a segment that ends exactly there looks abandoned:
 a new disk then fetches those batches from its peers, and a restore from that archive's location is refused.
 
 **Test.** `qcx`, `cli`: `surviving_height_omits_the_uncommitted_blocks_of_the_tip`. `qcx-replica`, `storage`: `log_block_is_committed_only_by_a_descendant_in_the_view_after_its_parents`.

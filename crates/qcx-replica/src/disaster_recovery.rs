@@ -26,7 +26,7 @@ use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::event::Action;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
-use qcx_protocol::{Epoch, Genesis, GroupId, Height, ShardId, Timestamp, codec};
+use qcx_protocol::{Epoch, Genesis, GroupId, Height, QUORUM, ShardId, Timestamp, codec};
 use qcx_sequencer::{RequestKey, Segment, Sequencer};
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
 use qcx_storage::{CheckpointStore, Disk, HistoryStore, WriteAheadLog, is_data_loss};
@@ -71,7 +71,10 @@ pub struct ChainTip {
     pub certificate: QuorumCertificate,
     /// The last header in history. The blocks above it are in the write-ahead log.
     pub last_header: Option<SignedHeader>,
-    /// The QCs of those blocks. The lost chain can have other blocks at their heights.
+    /// The QC of that header's block. A plan of an earlier build lacks it.
+    #[serde(default)]
+    pub stored_certificate: Option<QuorumCertificate>,
+    /// The QCs of the log's blocks. The lost chain can have other blocks at their heights.
     pub log_blocks: Vec<QuorumCertificate>,
     /// Whether the disk is that of a stopped node, and the tip is the highest certified block that
     /// the node voted for.
@@ -153,6 +156,7 @@ impl StoredChain {
             height: 0,
             certificate: QuorumCertificate::genesis(group),
             last_header: None,
+            stored_certificate: None,
             log_blocks: Vec::new(),
             has_log: false,
             source_height: (FinalState::read_from_disk(&**disk).ok())
@@ -192,6 +196,7 @@ impl StoredChain {
             tip.last_missing_height =
                 store.stored_heights().gaps(&(1..tip.height)).last().map_or(0, |gap| gap.end - 1);
         }
+        tip.stored_certificate = Some(tip.certificate.clone());
         Ok(())
     }
 
@@ -333,6 +338,41 @@ impl ChainTip {
         self.get_stored_height() + committed_count as Height
     }
 
+    /// Returns the QC at `height`, which is from `get_stored_height` to the tip's.
+    fn get_certificate(&self, height: Height) -> Option<&QuorumCertificate> {
+        match height.checked_sub(self.get_stored_height() + 1) {
+            Some(index) => self.log_blocks.get(index as usize),
+            None => self.stored_certificate.as_ref(),
+        }
+    }
+
+    /// Omits the last blocks that no receipt is known to need. They would execute before the anchor's
+    /// step, and the lost chain may have given their sequence numbers to other events.
+    /// `self` has the highest rank among `tips`, so it extends every committed block.
+    pub fn select_anchor_parent(&self, tips: &[&Self]) -> Self {
+        let committed_ranks =
+            tips.iter().map(|tip| tip.get_certificate(tip.get_committed_height()));
+        let Some(mut ranks) =
+            committed_ranks.map(|qc| qc.map(rank_certificate)).collect::<Option<Vec<_>>>()
+        else {
+            return self.clone();
+        };
+        // Any quorum of stopped disks has an honest one with the QC of the last committed block.
+        let mut stopped_ranks =
+            Vec::from_iter(tips.iter().filter(|tip| tip.has_log).map(|tip| tip.get_rank()));
+        stopped_ranks.sort();
+        ranks.extend(stopped_ranks.get(QUORUM - 1));
+        let (min_rank, mut parent) = (ranks.into_iter().max(), self.clone());
+        while !parent.log_blocks.is_empty()
+            && let Some(previous) = self.get_certificate(parent.height - 1)
+            && Some(rank_certificate(previous)) >= min_rank
+        {
+            parent.log_blocks.pop();
+            (parent.height, parent.certificate) = (parent.height - 1, previous.clone());
+        }
+        parent
+    }
+
     /// Whether `log_blocks` lead from `last_header` to `certificate` at `height`, which no QC
     /// covers. The caller verifies the signatures.
     pub fn is_height_proven(&self) -> bool {
@@ -343,6 +383,7 @@ impl ChainTip {
             (actual.digest == parent && block != BlockId::GENESIS).then_some(block.digest)
         });
         last == Some(self.certificate.block().digest)
+            && self.stored_certificate.as_ref().is_none_or(|qc| qc.block().digest == first)
             && header.is_none_or(|header| header.group == self.certificate.statement.group)
             && self.height.checked_sub(self.log_blocks.len() as Height)
                 == Some(self.get_stored_height())

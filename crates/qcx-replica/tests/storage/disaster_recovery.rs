@@ -157,19 +157,46 @@ fn approval_does_not_need_the_last_seconds_of_a_lost_archive() {
     assert_eq!(find_credit_without_debit(&stored).unwrap(), None);
 }
 
+/// Its history has the views 1 to 3, and its log has `views`.
+fn create_tip(views: &[u64], has_log: bool) -> ChainTip {
+    let disk = Chain::new(3).write_history();
+    let mut tip =
+        ChainTip { has_log, ..ChainTip::read(&CONTEXTS[0].genesis, GROUP, &disk).unwrap() };
+    for &view in views {
+        tip.certificate.statement.parent = tip.certificate.block();
+        tip.certificate.statement.block.view = view;
+        tip.log_blocks.push(tip.certificate.clone());
+        tip.height += 1;
+    }
+    tip
+}
+
 #[test]
 fn log_block_is_committed_only_by_a_descendant_in_the_view_after_its_parents() {
-    let stored =
-        ChainTip::read(&CONTEXTS[0].genesis, GROUP, &Chain::new(3).write_history()).unwrap();
     for (views, expected) in
         [(&[][..], 3), (&[4], 3), (&[4, 5], 4), (&[4, 6], 3), (&[5, 7, 8], 5), (&[4, 5, 7], 4)]
     {
-        let mut tip = stored.clone();
-        for &view in views {
-            tip.certificate.statement.parent = tip.certificate.block();
-            tip.certificate.statement.block.view = view;
-            tip.log_blocks.push(tip.certificate.clone());
-        }
-        assert_eq!(tip.get_committed_height(), expected, "{views:?}");
+        assert_eq!(create_tip(views, true).get_committed_height(), expected, "{views:?}");
+    }
+}
+
+#[test]
+fn anchor_extends_only_the_blocks_that_are_committed_or_that_three_stopped_disks_leave_open() {
+    let highest = create_tip(&[4, 7, 9], true);
+    let [restored, empty_log] = [false, true].map(|has_log| create_tip(&[], has_log));
+    let [first, committed, sibling] =
+        [&[4][..], &[4, 5], &[4, 6]].map(|views| create_tip(views, true));
+    for (others, expected_views) in [
+        ([&restored, &restored, &restored], &[][..]),
+        ([&first, &restored, &restored], &[]),
+        ([&committed, &restored, &restored], &[4]),
+        ([&empty_log, &empty_log, &restored], &[4, 7, 9]),
+        ([&empty_log, &empty_log, &empty_log], &[]),
+        ([&first, &empty_log, &empty_log], &[4]),
+        ([&sibling, &empty_log, &empty_log], &[4, 7]),
+        ([&highest, &empty_log, &empty_log], &[4, 7, 9]),
+    ] {
+        let parent = highest.select_anchor_parent(&[&others[..], &[&highest]].concat());
+        assert_eq!(parent, create_tip(expected_views, true), "{expected_views:?}");
     }
 }

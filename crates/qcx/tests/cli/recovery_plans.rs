@@ -612,15 +612,9 @@ fn approval_reads_no_old_credit_whose_source_group_has_no_checkpoint() {
     recover_venue(&workspace, &cluster.nodes);
 }
 
-/// The first plan's anchor is a certified block that nothing has committed.
 #[test]
 fn surviving_height_omits_the_uncommitted_blocks_of_the_tip() {
-    let (workspace, mut cluster) = crate::backup::start_cluster();
-    workspace.run_command(ORDER);
-    cluster.stop().unwrap();
-    for step in ["join", "approve", "apply"] {
-        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
-    }
+    let (workspace, mut cluster) = create_uncommitted_tip();
     let height = recover_venue(&workspace, &cluster.nodes)["groups"][0]["surviving_height"].take();
     let plan: Value = workspace.read_file("plan.json").parse().unwrap();
     let tip_height = &plan["participants"]["0"]["tips"]["0"]["height"];
@@ -688,4 +682,57 @@ fn only_surviving_disk_is_copied_despite_an_old_damaged_batch() {
     let orders = workspace.run_command(&format!("orders -a 1 --timeout {TIMEOUT:?}"));
     assert_eq!(orders["open_orders"].as_array().unwrap().len(), 21);
     assert!(!directory.join(qcx_archive::JOIN_MARKER).exists());
+}
+
+/// Leaves a certified but uncommitted block, the anchor of a first plan, in each stopped node's log.
+fn create_uncommitted_tip() -> (Workspace, Cluster) {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    workspace.run_command(ORDER);
+    cluster.stop().unwrap();
+    for step in ["join", "approve", "apply"] {
+        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
+    }
+    (workspace, cluster)
+}
+
+/// Completes the second plan. Only its anchor keeps later events from reusing lost sequence numbers.
+fn assert_anchor_follows_surviving_height(workspace: &Workspace, cluster: &mut Cluster) {
+    run_step(workspace, &cluster.nodes, "approve plan.json");
+    let result = run_step(workspace, &cluster.nodes, "apply plan.json");
+    let height = result["groups"][0]["surviving_height"].as_u64().unwrap();
+    cluster.start().unwrap();
+    workspace.assert_result(ORDER, json!({"is_resubmission": true}));
+    cluster.stop().unwrap();
+    run_on_nodes(workspace, &cluster.nodes, "audit");
+    let directory = cluster.nodes[0].data_directory();
+    let mut disks =
+        qcx_node::maintenance::open_directory_read_only(&directory, &cluster.genesis).unwrap();
+    let (group, disk) = disks.pop_first().unwrap();
+    let mut history =
+        qcx_replica::audit::CertifiedHistory::open(&cluster.genesis, group, disk).unwrap();
+    let epoch = history.read_header(height + 1).unwrap().unwrap().epoch;
+    assert_eq!(epoch, 8, "an uncommitted block executed before the anchor");
+}
+
+#[test]
+fn uncommitted_tip_of_two_stopped_disks_does_not_execute() {
+    let (workspace, mut cluster) = create_uncommitted_tip();
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    for seat in ["2", "3"] {
+        plan["participants"][seat]["tips"]["0"]["has_log"] = json!(false);
+    }
+    workspace.write_file("plan.json", plan.to_string());
+    assert_anchor_follows_surviving_height(&workspace, &mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "an uncommitted block executed before the anchor")]
+fn known_issue_uncommitted_tip_of_backups_executes_although_their_nodes_ran_again() {
+    let (workspace, mut cluster) = create_uncommitted_tip();
+    back_up_stopped_nodes(&workspace, &mut cluster, "backups");
+    cluster.start().unwrap();
+    restore_groups(&workspace, &mut cluster.nodes, &["backups"]);
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    assert_anchor_follows_surviving_height(&workspace, &mut cluster);
 }

@@ -8,6 +8,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use qcx_node::maintenance::StoppedNode;
 use qcx_protocol::{QUORUM, codec};
 use qcx_replica::disaster_recovery::{ChainTip, UnbackedCredit};
+use std::collections::BTreeMap;
 
 /// For all groups together. The hexadecimal form must fit in a JSON file.
 const MAX_BLOCK_BYTES: usize = 96 << 20;
@@ -64,12 +65,13 @@ impl Recovery {
             let tip = tips
                 .get(group)
                 .with_context(|| format!("no node of group {group} has joined the plan"))?;
+            let height = self.plan.find_anchor_parent(*group).map_or(0, |parent| parent.height);
             ensure!(
-                chain.tip.get_rank() <= tip.get_rank(),
-                "this node holds height {} of group {group}, but the plan continues from height {}. \
+                chain.tip.get_rank() <= tip.get_rank()
+                    && chain.tip.get_committed_height() <= height,
+                "this node holds height {} of group {group}, but the plan continues from height {height}. \
                  Start a new plan that this node joins",
-                chain.tip.height,
-                tip.height
+                chain.tip.height
             );
             ensure!(
                 chain.tip.last_header.is_none() || self.plan.keeps_batches(*group),
@@ -89,7 +91,7 @@ impl Recovery {
                 .get_dedicated_shard()
                 .is_some_and(|shard| tips.values().any(|tip| tip.moved_shards.contains(&shard)));
             let height = match self.plan.keeps_batches(group) {
-                true => self.plan.get_surviving_height(group, tips[&group]).saturating_add(1),
+                true => self.plan.get_surviving_height(group).saturating_add(1),
                 false if has_move => 1,
                 false => continue,
             };
@@ -130,13 +132,15 @@ impl Recovery {
             return Ok(());
         }
         let tips = self.select_surviving_tips()?;
+        let parents = self.plan.list_anchor_parents(&tips);
+        let parents = BTreeMap::from_iter(parents.iter().map(|(&group, parent)| (group, parent)));
         let committee = self.chain.get_committee(self.plan.previous_epoch)?;
         let reported_debits = list_reported_debits(&self.plan, committee);
         for (&group, chain) in chains {
             let (tip, blocks) = (tips[&group], self.plan.blocks.get(&group));
             let blocks: Option<Vec<_>> = blocks.and_then(|blocks| codec::decode(&blocks.0).ok());
             let describe_group = || format!("group {group}");
-            let surviving = chain.extend_to_tip(tip, &blocks.unwrap_or_default());
+            let surviving = chain.extend_to_tip(parents[&group], &blocks.unwrap_or_default());
             let Some(surviving) = surviving.with_context(describe_group)? else {
                 bail!(
                     "this node cannot check group {group}, because the plan lacks the blocks from its \
@@ -155,7 +159,7 @@ impl Recovery {
                 }
             }
             if let Some(UnbackedCredit { height, source, source_height }) = surviving
-                .find_unbacked_credit(&tips, &reported_debits, &self.chain)
+                .find_unbacked_credit(&parents, &reported_debits, &self.chain)
                 .with_context(describe_group)?
             {
                 bail!(

@@ -225,7 +225,7 @@ impl Recovery {
         self.check_new_epoch(&node.list_recovery_epochs(&self.config)?)?;
         self.export_blocks(&chains)?;
         let new_key = self.load_new_key(node)?.context("this operator has not joined the plan")?;
-        let tips = self.select_surviving_tips()?.into_iter();
+        let tips = self.plan.list_anchor_parents(&self.select_surviving_tips()?).into_iter();
         let anchors =
             BTreeMap::from_iter(tips.map(|(group, tip)| {
                 (group, tip.create_anchor_statement(self.plan.get_new_epoch()))
@@ -313,7 +313,7 @@ impl Recovery {
 
     fn apply_plan(&mut self, node: &StoppedNode) -> Result<()> {
         self.chain.apply_changes(&self.plan.list_signed_changes()).context("too few approvals")?;
-        let tips = self.select_surviving_tips()?;
+        let tips = self.plan.list_anchor_parents(&self.select_surviving_tips()?);
         for (&group, tip) in &tips {
             let (qc, tc) = self.plan.create_anchor_certificates(group, tip);
             (qc.verify(&self.chain, group).and(tc.verify(&self.chain, group, qc.statement.epoch)))
@@ -326,7 +326,7 @@ impl Recovery {
         let heights = BTreeMap::from_iter(tips_with_batches.map(|(&group, tip)| {
             // Whoever passes the plan on could omit a header whose batch only this node holds.
             let own_height = chains.get(&group).map_or(0, |chain| chain.tip.get_stored_height());
-            (group, self.plan.get_surviving_height(group, tip).max(own_height.min(tip.height)))
+            (group, self.plan.get_surviving_height(group).max(own_height.min(tip.height)))
         }));
         // The approvals of two groups can come from different versions of the plan.
         let own = self.plan.participants.get(&node.operator);
@@ -335,7 +335,7 @@ impl Recovery {
         self.install_keys(|| {
             node.discard_abandoned_history(&self.config, self.plan.get_new_epoch(), &heights)?;
             for (group, disk) in &node.disks {
-                let (qc, tc) = self.plan.create_anchor_certificates(*group, tips[group]);
+                let (qc, tc) = self.plan.create_anchor_certificates(*group, &tips[group]);
                 tips[group].install_anchor(disk.clone(), qc, tc)?;
             }
             Ok(())

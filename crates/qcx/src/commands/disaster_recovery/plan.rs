@@ -136,7 +136,7 @@ impl Plan {
         let anchors = BTreeMap::from_iter(groups.filter_map(|&group| {
             Some((
                 group,
-                self.find_surviving_tip(group)?.create_anchor_statement(self.get_new_epoch()),
+                self.find_anchor_parent(group)?.create_anchor_statement(self.get_new_epoch()),
             ))
         }));
         for Participant { operator, anchor_votes, .. } in self.participants.values_mut() {
@@ -175,7 +175,9 @@ impl Plan {
             self.previous_epoch
         );
         for (&group, tip) in self.participants.values().flat_map(|participant| &participant.tips) {
-            for certificate in tip.log_blocks.iter().chain([&tip.certificate]) {
+            for certificate in
+                tip.log_blocks.iter().chain([&tip.certificate]).chain(&tip.stored_certificate)
+            {
                 certificate.verify(chain, group)?;
             }
             ensure!(
@@ -212,12 +214,22 @@ impl Plan {
         self.list_tips(group).max_by_key(|tip| (tip.get_rank(), tip.get_stored_height()))
     }
 
-    /// Every batch of the lost chain up to this height is also one of the new chain. The surviving
-    /// `tip` can be higher, but the lost chain may have committed other blocks there.
-    pub fn get_surviving_height(&self, group: GroupId, tip: &ChainTip) -> Height {
-        // Within one epoch, the highest certified block extends every committed one.
-        let tips = self.list_tips(group).filter(|other| other.get_rank().0 == tip.get_rank().0);
-        tips.map(ChainTip::get_committed_height).max().unwrap_or(0)
+    /// Returns the block from which the group continues.
+    pub fn find_anchor_parent(&self, group: GroupId) -> Option<ChainTip> {
+        let tips = Vec::from_iter(self.list_tips(group));
+        Some(self.find_surviving_tip(group)?.select_anchor_parent(&tips))
+    }
+
+    /// Returns `find_anchor_parent` for each group of `tips`.
+    pub fn list_anchor_parents(&self, tips: &SurvivingTips) -> BTreeMap<GroupId, ChainTip> {
+        tips.keys().filter_map(|&group| Some((group, self.find_anchor_parent(group)?))).collect()
+    }
+
+    /// Every batch of the lost chain up to this height is also one of the new chain, because the
+    /// anchor's parent extends every committed block.
+    pub fn get_surviving_height(&self, group: GroupId) -> Height {
+        let committed_height = self.list_tips(group).map(ChainTip::get_committed_height).max();
+        committed_height.min(self.find_anchor_parent(group).map(|tip| tip.height)).unwrap_or(0)
     }
 
     pub fn has_approval(&self) -> bool {
@@ -259,7 +271,7 @@ impl Plan {
         tips.iter().try_for_each(|(&group, tip)| self.check_forks(group, tip))?;
         tips.iter().try_for_each(|(&group, tip)| self.check_catch_up(chain, group, tip))?;
         tips.iter().try_for_each(|(&group, tip)| self.check_gaps(group, tip))?;
-        self.check_moves(genesis, &tips).map(|()| tips)
+        self.check_moves(genesis, &self.list_anchor_parents(&tips)).map(|()| tips)
     }
 
     /// The anchor of a plan that only some operators applied outranks the chain that the others kept.
@@ -367,7 +379,7 @@ impl Plan {
     }
 
     /// A shard whose move is lost would trade in two groups.
-    fn check_moves(&self, genesis: &Genesis, tips: &BTreeMap<GroupId, &ChainTip>) -> Result<()> {
+    fn check_moves(&self, genesis: &Genesis, tips: &BTreeMap<GroupId, ChainTip>) -> Result<()> {
         for (&group, tip) in tips {
             let Some(shard) = group.get_dedicated_shard() else { continue };
             let source = genesis.shard_groups[usize::from(shard.0)];
@@ -413,10 +425,10 @@ impl Plan {
 
     pub fn describe(&self, genesis: &Genesis) -> Report {
         let rows = genesis.list_possible_groups().into_iter().filter_map(|group| {
-            let tip = self.find_surviving_tip(group)?;
+            let tip = &self.find_anchor_parent(group)?;
             Some(json!({
                 "group": group,
-                "surviving_height": self.get_surviving_height(group, tip),
+                "surviving_height": self.get_surviving_height(group),
                 "last_header_time": format_time(tip.get_time()),
                 "stopped_disks": self.list_tips(group).filter(|tip| tip.has_log).count(),
                 "approvals": self.create_anchor_certificates(group, tip).0.signatures.len(),
