@@ -14,12 +14,14 @@ and lost their disks. After the recovery, the withdrawal's ID belonged to anothe
 requires that its own committed blocks survive. A committed block has three voters that hold its QC, and any three stopped disks include an honest one of them, so they still lose no receipt.
 With fewer, only committed blocks execute before the anchor. Those have the same sequence numbers in both chains. The credit and move checks use the shortened chain.
 
-**Rejected.** Taking the step before the uncommitted blocks changes what the engine computes, and the IDs of their receipts. Treating a surviving return like a credit leaves the reused IDs.
+**Rejected.** Taking the step before the uncommitted blocks changes what the engine computes, and the IDs of their receipts. Only checking the surviving returns leaves the reused IDs.
 
 **Cost.** With fewer than three stopped disks, a block is lost if only the lost disks knew of its commit. It is above the surviving height.
 
 **Remains.** Three stopped disks can be backups of nodes that ran again and dropped their last certified block. Their files equal those of nodes that never ran again, where that block
 may have receipts and must execute. Only the operators know which holds, and the manual gives the restore for that case. With four stopped disks, a block that only one holds is omitted.
+IDs can then be reused, but a refund creates no money: a holder of the group's last batch refuses the plan if an uncommitted block survives and any participant reports a refund of a later sequence number.
 
-**Test.** `qcx`, `cli`: `uncommitted_tip_of_two_stopped_disks_does_not_execute`, `known_issue_uncommitted_tip_of_backups_executes_although_their_nodes_ran_again`.
+**Test.** `qcx`, `cli`: `uncommitted_tip_of_two_stopped_disks_does_not_execute`, `refund_does_not_survive_beside_an_uncommitted_block_of_its_source`,
+`known_issue_uncommitted_tip_of_backups_executes_although_their_nodes_ran_again`.
 `qcx-replica`, `storage`: `anchor_extends_only_the_blocks_that_are_committed_or_that_three_stopped_disks_leave_open`.

@@ -26,7 +26,8 @@ use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::event::Action;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
-use qcx_protocol::{Epoch, Genesis, GroupId, Height, QUORUM, ShardId, Timestamp, codec};
+use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
+use qcx_protocol::{Epoch, Genesis, GroupId, Height, QUORUM, Sequence, ShardId, Timestamp, codec};
 use qcx_sequencer::{RequestKey, Segment, Sequencer};
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
 use qcx_storage::{CheckpointStore, Disk, HistoryStore, WriteAheadLog, is_data_loss};
@@ -113,6 +114,8 @@ pub struct CheckpointTransfers {
     credits: TransferSet,
     /// The waiting requests' actions, and each executed move. No header may cover them yet.
     pending_actions: Vec<(ShardId, Action)>,
+    /// By shard that has not moved away: no stored event has a higher sequence number.
+    sequences: BTreeMap<ShardId, Sequence>,
 }
 
 impl CheckpointTransfers {
@@ -122,6 +125,7 @@ impl CheckpointTransfers {
             let snapshot = engine.create_snapshot();
             let (shard, limit) =
                 (snapshot.shard(), MAX_DEBIT_RANGE_COUNT / genesis.shard_groups.len());
+            transfers.sequences.insert(shard, engine.sequence());
             let events = snapshot.iter_waiting_requests().flat_map(|request| &request.events);
             let actions = events.map(|event| event.action.clone());
             let actions = actions.chain(engine.is_frozen().then_some(Action::MoveShard));
@@ -142,6 +146,15 @@ impl CheckpointTransfers {
             }
         }
         transfers
+    }
+
+    /// Returns the shard and sequence number of a refund in `debits` whose transfer this group
+    /// executed after its last stored batch.
+    pub fn find_later_refund(&self, debits: &TransferSet) -> Option<(ShardId, Sequence)> {
+        debits.iter_ranges().find_map(|TransferRange { destination, indexes, .. }| {
+            let sequence = indexes.end().checked_sub(REFUND_INDEX_OFFSET)?;
+            (sequence > *self.sequences.get(&destination)?).then_some((destination, sequence))
+        })
     }
 }
 
@@ -169,6 +182,7 @@ impl StoredChain {
         let (log_blocks, records) = (Vec::new(), read_wal_records(&**disk)?);
         let mut chain = Self { tip, store, sequencer, log_blocks, records, transfers };
         chain.replay_history()?;
+        chain.transfers.sequences.retain(|shard, _| !chain.tip.moved_shards.contains(shard));
         chain.extend_from_log();
         // A power loss can tear the last batch, whose block is then still in the log.
         if chain.tip.height < chain.store.get_last_height() {
@@ -188,6 +202,9 @@ impl StoredChain {
                 list_applied_actions(&batch).filter(|(_, action)| *action == Action::MoveShard);
             tip.moved_shards.extend(moves.map(|(shard, _)| shard));
             list_debits(&batch).for_each(|range| transfers.debits.insert_range(range));
+            for (shard, sequence, ..) in list_outcomes(&batch) {
+                transfers.sequences.entry(shard).and_modify(|last| *last = sequence.max(*last));
+            }
         }
         if tip.height > 0 {
             let batch = read_batch(store, tip.height)?;
@@ -303,7 +320,9 @@ impl ChainTip {
         disk: &Arc<dyn Disk>,
     ) -> io::Result<(Sequencer, CheckpointTransfers)> {
         let (store, mut sequencer) = (CheckpointStore::open(disk.clone())?, Sequencer::default());
-        let (group, mut transfers) = (self.certificate.statement.group, Default::default());
+        let (group, mut transfers) =
+            (self.certificate.statement.group, CheckpointTransfers::default());
+        transfers.sequences.extend(genesis.list_shards(group).into_iter().map(|shard| (shard, 0)));
         for height in store.list_heights() {
             let file = store.open_checkpoint(height);
             let Snapshot { ordering, execution } =
@@ -473,14 +492,14 @@ pub fn clear_saved_voting_state(disk: &Arc<dyn Disk>) -> Result<(), ReplicaError
 
 /// Returns the actions whose outcome in `batch` is `Outcome::Applied`, with their shards.
 fn list_applied_actions(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId, Action)> {
-    list_outcomes(batch).filter_map(|(shard, action, outcome)| {
+    list_outcomes(batch).filter_map(|(shard, _, action, outcome)| {
         (outcome == Outcome::Applied).then(|| (shard, action.get_untagged().clone()))
     })
 }
 
 /// A transfer's index implies all lower ones. Refunds have no such order.
 fn list_debits(batch: &CertifiedBatch) -> impl Iterator<Item = TransferRange> {
-    list_outcomes(batch).filter_map(|(source, action, outcome)| {
+    list_outcomes(batch).filter_map(|(source, _, action, outcome)| {
         let Outcome::TransferredOut { transfer_index, .. } = outcome else { return None };
         let (destination, first_index) = match *action.get_untagged() {
             Action::TransferOut { destination, .. } => (destination, 1),
@@ -491,14 +510,18 @@ fn list_debits(batch: &CertifiedBatch) -> impl Iterator<Item = TransferRange> {
     })
 }
 
-fn list_outcomes(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId, Action, Outcome)> {
+fn list_outcomes(
+    batch: &CertifiedBatch,
+) -> impl Iterator<Item = (ShardId, Sequence, Action, Outcome)> {
     let updates = batch.leaves.iter().filter_map(|leaf| match codec::decode(leaf) {
         Ok(Leaf::Account(update)) => Some(update),
         _ => None,
     });
     updates.flat_map(|update| {
         update.records.into_iter().filter_map(move |record| match record {
-            Record::Executed { event, outcome, .. } => Some((update.shard, event.action, outcome)),
+            Record::Executed { sequence, event, outcome } => {
+                Some((update.shard, sequence, event.action, outcome))
+            }
             _ => None,
         })
     })

@@ -3,7 +3,7 @@
 use crate::committee::rotate_keys;
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::harness::*;
-use crate::shard_move::start_dedicated_nodes;
+use crate::shard_move::{start_dedicated_nodes, wait_for_status};
 use qcx_cluster::{Cluster, Node};
 use qcx_protocol::codec;
 use qcx_replica::disaster_recovery::MAX_OUTCOME_DELAY;
@@ -343,6 +343,7 @@ fn recovery_with_a_refunded_transfer_creates_no_funds() {
 
     // The return survives without its debit, and a new debit takes the same ID and index.
     restore_groups(&workspace, &mut cluster.nodes, &["older", "newer"]);
+    omit_restored_logs(&workspace, &cluster, "older");
     recover_venue(&workspace, &cluster.nodes);
     cluster.start().unwrap();
     workspace.assert_error(refund, 1, "no transfer with ID 5");
@@ -566,6 +567,18 @@ fn lost_move_leaves_no_final_state_although_earlier_blocks_survive() {
     for step in ["join", "approve", "apply"] {
         run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
     }
+    // A log shows a commit only from the next vote on.
+    let start_time = Instant::now();
+    while run_step(&workspace, &cluster.nodes, "join probe.json")["groups"][2]["surviving_height"]
+        == 0
+    {
+        assert!(start_time.elapsed() < TIMEOUT, "no log of the dedicated group shows a commit");
+        cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
+        for node in &cluster.nodes[4..] {
+            wait_for_status(node, |status| status.ordering.committed_height > 0);
+        }
+        cluster.stop().unwrap();
+    }
     back_up_stopped_nodes(&workspace, &mut cluster, "older");
     cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
     cluster.nodes[..4].iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
@@ -574,9 +587,10 @@ fn lost_move_leaves_no_final_state_although_earlier_blocks_survive() {
     back_up_stopped_nodes(&workspace, &mut cluster, "newer");
     cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
     run_on_nodes(&workspace, &cluster.nodes, "restore older");
-    recover_venue(&workspace, &cluster.nodes);
-    let plan: Value = workspace.read_file("plan.json").parse().unwrap();
-    assert_eq!(plan["participants"]["0"]["tips"]["10000"]["height"], 1);
+    assert!(
+        recover_venue(&workspace, &cluster.nodes)["groups"][2]["surviving_height"].as_u64()
+            >= Some(1)
+    );
 
     cluster.nodes[7].wipe().unwrap();
     run_on_nodes(&workspace, &cluster.nodes[7..], "restore newer");
@@ -630,11 +644,12 @@ fn surviving_height_omits_the_uncommitted_blocks_of_the_tip() {
 #[test]
 fn tip_above_a_gap_must_be_copied_to_a_second_node() {
     let (workspace, mut cluster) = crate::backup::start_cluster();
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
     crate::backup::archive_first_segments(&workspace, &mut cluster);
     back_up_stopped_nodes(&workspace, &mut cluster, "newer");
     fs::remove_dir_all(workspace.get_path("archive")).unwrap();
     fs::create_dir(workspace.get_path("archive")).unwrap();
-    cluster.nodes[..3].iter_mut().try_for_each(Node::wipe).unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[..3], &["older --below-height 2"]);
     restore_groups(&workspace, &mut cluster.nodes[3..], &["newer"]);
     run_step(&workspace, &cluster.nodes, "join plan.json");
     let expected =
@@ -658,7 +673,8 @@ fn only_surviving_disk_is_copied_despite_an_old_damaged_batch() {
     // A restart seals the first segment.
     cluster.stop().unwrap();
     cluster.start().unwrap();
-    crate::backup::place_orders(&workspace, 10..30, false);
+    let order = "order sell 0.01 BTC-USD -p 100 -a 1";
+    let heights = [(); 20].map(|()| workspace.run_command(order)["height"].as_u64());
     cluster.stop().unwrap();
     let directory = cluster.nodes[0].data_directory().join("group-0");
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
@@ -670,17 +686,25 @@ fn only_surviving_disk_is_copied_despite_an_old_damaged_batch() {
     let backup = format!("backup copy --config {}", cluster.nodes[0].config_path().display());
     workspace.assert_error(&backup, 1, "height 1 is missing or corrupt");
 
+    run_step(&workspace, &cluster.nodes[1..], "join late.json");
+    run_step(&workspace, &cluster.nodes[..1], "join late.json");
+    assert_refusal(&workspace, &cluster.nodes[1], "approve late.json", "a backup of operator 0");
     run_step(&workspace, &cluster.nodes, "join plan.json");
     assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", "a backup of operator 0");
     workspace.run_command(&backup);
     let location = workspace.get_path(&format!("copy/{}", cluster.genesis.compute_cluster_id()));
     fs::rename(location.join("operator-0"), location.join("operator-1")).unwrap();
     restore_groups(&workspace, &mut cluster.nodes[1..2], &["copy"]);
-    recover_venue(&workspace, &cluster.nodes);
+    let height =
+        recover_venue(&workspace, &cluster.nodes)["groups"][0]["surviving_height"].as_u64();
+    // Node 0 may have stopped before it stored the last orders.
+    let surviving_count = heights.iter().filter(|&&other| other <= height).count();
     // No node becomes ready, because each lacks the damaged batch.
     cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
     let orders = workspace.run_command(&format!("orders -a 1 --timeout {TIMEOUT:?}"));
-    assert_eq!(orders["open_orders"].as_array().unwrap().len(), 21);
+    assert!(
+        surviving_count > 0 && orders["open_orders"].as_array().unwrap().len() > surviving_count
+    );
     assert!(!directory.join(qcx_archive::JOIN_MARKER).exists());
 }
 
@@ -735,4 +759,66 @@ fn known_issue_uncommitted_tip_of_backups_executes_although_their_nodes_ran_agai
     restore_groups(&workspace, &mut cluster.nodes, &["backups"]);
     run_step(&workspace, &cluster.nodes, "join plan.json");
     assert_anchor_follows_surviving_height(&workspace, &mut cluster);
+}
+
+#[test]
+fn move_at_an_uncommitted_height_counts_as_lost() {
+    let (workspace, mut cluster) = create_uncommitted_tip();
+    cluster.add_node(0, qcx_protocol::GroupId(10_000)).unwrap();
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    // A final state names the height of the source group's tip.
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    let mut tip = plan["participants"]["0"]["tips"]["10000"].clone();
+    for participant in plan["participants"].as_object_mut().unwrap().values_mut() {
+        tip["source_height"] = participant["tips"]["0"]["height"].clone();
+        participant["tips"]["10000"] = tip.clone();
+    }
+    workspace.write_file("plan.json", plan.to_string());
+    assert_refusal(&workspace, &cluster.nodes[4], "approve plan.json", "may have lost the move");
+}
+
+#[test]
+fn refund_does_not_survive_beside_an_uncommitted_block_of_its_source() {
+    let (mut workspace, mut cluster) = start_two_groups();
+    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
+    cluster.stop().unwrap();
+    for step in ["join", "approve", "apply"] {
+        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
+    }
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.start().unwrap();
+    workspace.cluster = Some(cluster);
+    crate::funds::debit_transfer(&workspace);
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("refund-transfer 5 --from 0 -a 2");
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    restore_groups(&workspace, &mut cluster.nodes, &["older", "newer"]);
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    let holder = find_newest_node(&workspace, &cluster, "plan.json");
+    assert_refusal(&workspace, holder, "approve plan.json", "an uncommitted block could use again");
+    omit_restored_logs(&workspace, &cluster, "older");
+    run_step(&workspace, &cluster.nodes, "join next.json");
+    run_step(&workspace, &cluster.nodes, "approve next.json");
+}
+
+/// Restores group 0 from `location` again, up to each node's last stored batch.
+fn omit_restored_logs(workspace: &Workspace, cluster: &Cluster, location: &str) {
+    for nodes in cluster.nodes.chunks(1) {
+        let height =
+            run_on_nodes(workspace, nodes, "audit --group 0")["groups"][0]["height"].as_u64();
+        fs::remove_dir_all(nodes[0].data_directory().join("group-0")).unwrap();
+        let command =
+            format!("restore {location} --group 0 --below-height {}", height.unwrap() + 1);
+        run_on_nodes(workspace, nodes, &command);
+    }
+}
+
+/// Returns a node with the highest stored batch of group 0 in the plan at `path`.
+fn find_newest_node<'a>(workspace: &Workspace, cluster: &'a Cluster, path: &str) -> &'a Node {
+    let plan: Value = workspace.read_file(path).parse().unwrap();
+    let get_height = |seat: &usize| {
+        plan["participants"][seat.to_string()]["tips"]["0"]["last_header"]["header"]["height"]
+            .as_u64()
+    };
+    &cluster.nodes[(0..4).max_by_key(get_height).unwrap()]
 }

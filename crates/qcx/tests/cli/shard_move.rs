@@ -30,7 +30,7 @@ fn start_group_nodes(workspace: &Workspace, cluster: &mut Cluster, group: GroupI
 }
 
 #[track_caller]
-fn wait_for_status(node: &Node, condition: impl Fn(&GroupStatus) -> bool) -> GroupStatus {
+pub fn wait_for_status(node: &Node, condition: impl Fn(&GroupStatus) -> bool) -> GroupStatus {
     let started_at = Instant::now();
     loop {
         let text = qcx_cluster::fetch_endpoint(&node.info.status_address.to_string(), "/status");

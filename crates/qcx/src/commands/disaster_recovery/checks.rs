@@ -151,6 +151,21 @@ impl Recovery {
                     self.plan.describe_copy_procedure(group, tip)
                 );
             };
+            // Such a refund shows that the group ran again. The anchor's step would not skip its number.
+            let stored_height = chain.tip.get_stored_height();
+            if parents[&group].height > self.plan.get_surviving_height(group)
+                && self.plan.list_tips(group).all(|tip| tip.get_stored_height() <= stored_height)
+                && let Some((shard, sequence)) = reported_debits
+                    .iter()
+                    .find_map(|debits| chain.transfers.find_later_refund(debits))
+            {
+                bail!(
+                    "a refund survives for sequence number {sequence} of shard {shard}, which an uncommitted \
+                     block could use again. Restore a newer backup, or restore group {group} on all nodes \
+                     with --below-height {}, and start a new plan. Back up each intact directory first",
+                    stored_height + 1
+                );
+            }
             for &other in tips.keys().filter(|&&other| self.plan.has_shard_state(other)) {
                 if let Some(shard) = other.get_dedicated_shard()
                     && self.genesis.get_group(shard) == Some(group)

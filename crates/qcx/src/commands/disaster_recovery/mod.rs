@@ -177,6 +177,7 @@ impl Recovery {
             self.check_own_tips(&chains)?;
         } else {
             self.add_participant(node, &chains)?;
+            self.record_own_gaps(node, &chains)?;
         }
         node.write_join_markers()?;
         self.export_blocks(&chains)

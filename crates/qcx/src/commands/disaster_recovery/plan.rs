@@ -271,7 +271,7 @@ impl Plan {
         tips.iter().try_for_each(|(&group, tip)| self.check_forks(group, tip))?;
         tips.iter().try_for_each(|(&group, tip)| self.check_catch_up(chain, group, tip))?;
         tips.iter().try_for_each(|(&group, tip)| self.check_gaps(group, tip))?;
-        self.check_moves(genesis, &self.list_anchor_parents(&tips)).map(|()| tips)
+        self.check_moves(genesis, &tips).map(|()| tips)
     }
 
     /// The anchor of a plan that only some operators applied outranks the chain that the others kept.
@@ -365,7 +365,12 @@ impl Plan {
         let limit =
             tip.log_blocks.is_empty().then(|| format!(" with --below-height {}", tip.height + 1));
         let limit = limit.unwrap_or_default();
-        format!("restore group {group} from a backup of {holders}{limit}, and join again")
+        let next_step = if self.has_approval() {
+            "abandon this plan, and start a new one"
+        } else {
+            "and join again"
+        };
+        format!("restore group {group} from a backup of {holders}{limit}, {next_step}")
     }
 
     /// Whether a disk of the dedicated `group` holds its shard.
@@ -379,7 +384,7 @@ impl Plan {
     }
 
     /// A shard whose move is lost would trade in two groups.
-    fn check_moves(&self, genesis: &Genesis, tips: &BTreeMap<GroupId, ChainTip>) -> Result<()> {
+    fn check_moves(&self, genesis: &Genesis, tips: &SurvivingTips) -> Result<()> {
         for (&group, tip) in tips {
             let Some(shard) = group.get_dedicated_shard() else { continue };
             let source = genesis.shard_groups[usize::from(shard.0)];
@@ -388,8 +393,8 @@ impl Plan {
             let claims = self.list_tips(source).filter(|tip| tip.moved_shards.contains(&shard));
             ensure!(
                 claims.count() >= WEAK_QUORUM
-                    || move_height
-                        .map_or(tip.last_header.is_none(), |height| height <= tips[&source].height),
+                    || move_height.map_or(tip.last_header.is_none(), |height| height
+                        <= self.get_surviving_height(source)),
                 describe_lost_move(source, shard)
             );
         }
