@@ -11,7 +11,8 @@ Above it, a batch of the lost chain is renamed as abandoned, and the replica fet
 
 **Rejected.** Counting the whole tip if three disks are stopped ones: nothing shows whether those nodes ran again.
 
-**Cost.** The surviving height is usually one lower. With three stopped disks, the blocks between it and the anchor keep their former epoch, so an archive with a segment that ends exactly there looks abandoned:
-a new disk then fetches those batches from its peers, and a restore from that archive's location is refused.
+**Cost.** The surviving height is usually one lower. With three stopped disks, the blocks between it and the anchor keep their former epoch, so a segment that ends exactly there looks abandoned.
+That at first made a restore from the archive's location fail with "two chains"; the restore now follows the headers to the anchor. While such a segment is the archive's last one, a new disk fetches those batches from its peers.
 
-**Test.** `qcx`, `cli`: `surviving_height_omits_the_uncommitted_blocks_of_the_tip`. `qcx-replica`, `storage`: `log_block_is_committed_only_by_a_descendant_in_the_view_after_its_parents`.
+**Test.** `qcx`, `cli`: `surviving_height_omits_the_uncommitted_blocks_of_the_tip`, `archive_with_a_segment_that_ends_before_the_anchor_is_restored`.
+`qcx-replica`, `storage`: `log_block_is_committed_only_by_a_descendant_in_the_view_after_its_parents`.

@@ -12,4 +12,6 @@ operator adds the `owner.toml` of the data directory that it came from. **Cost.*
 
 **Remains.** `known_issue_group_directory_that_was_replaced_before_the_upgrade_is_adopted`. No file of an earlier release's group names its operator, and two
 operators' files can be equal: a log holds views and the quorum's blocks and certificates, and checkpoints are the same on all replicas. So any check that refuses
-every such directory also refuses some node's own. Distrusting all such logs would halt a group whose nodes upgrade together.
+every such directory also refuses some node's own. 
+**Failed attempt.** The upgrade set every such log aside, so that its replica rejoined as one that may have forgotten its votes. All nodes upgrade together, so no quorum was left:
+in `nodes_resume_from_stored_data_directories` and `first_release_upgrades_to_the_latest_rules`, no node was ready after 120 s. The earlier release adopts such a directory too.

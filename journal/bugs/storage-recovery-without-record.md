@@ -33,6 +33,13 @@ An audit and an export also refuse a history whose last batch a recorded recover
 **Not covered.** Two chains that 0.2.0 has already mixed on one disk stay there, and the audit reports them
 (`known_issue_abandoned_batches_of_an_earlier_release_are_not_replaced`). The first attempt above failed on them. The check needs a current `committee.toml`.
 
+On processes, 0.2.0 recovered beside a slow, newer archive, and traded until it had archived the new chain too. After the upgrade, the resubmission of an executed order got "never executed".
+That release never stored the new chain's batches at those heights, so no fix can restore the outcome; it can only answer that it is unknown.
+
+**Attempt that was not kept.** With an entry in `recoveries.toml`, the first start also renamed each segment above the surviving height whose last batch has a former epoch, locally and in the archive, and rebuilt the index.
+The answer became unknown, and the venue traded, but no node was ready again. By reading, it is unsafe for every other recovered venue: a handwritten entry with a low height, or without a group, would
+remove intact history from all nodes at once, and the start reads every archived segment since the recovery. It also leaves the archived index files and retained checkpoints of the lost chain.
+
 **Test.** `qcx`, `cli`: `node_without_the_recovery_record_refuses_an_abandoned_directory_backup_or_archive`, `restore_needs_the_record_of_a_later_recovery`,
 `audit_and_export_refuse_the_directory_of_an_abandoned_chain`,
 `backup_restores_after_rotations_that_resemble_a_recovery`, `record_does_not_truncate_a_later_backup_without_a_manifest`. `qcx-replica`, `storage`:

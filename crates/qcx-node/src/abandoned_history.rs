@@ -18,6 +18,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// Bounds the search for an anchor. A tip has one uncommitted block, and one more for each failed view.
+const MAX_UNCOMMITTED_BLOCK_COUNT: usize = 64;
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RecoveryFile {
@@ -205,6 +208,29 @@ pub(crate) fn read_batch_epoch(record: &[u8]) -> io::Result<u64> {
     Ok(decode_batch(record)?.block.certificate.statement.epoch.into())
 }
 
+/// Like `read_batch_epoch`, but a batch between a surviving height and its anchor has the anchor's
+/// epoch if `location` holds the headers that lead from it to the anchor.
+pub(crate) fn find_surviving_epoch(
+    record: &[u8],
+    location: &HistoryStore,
+    recoveries: &Recoveries,
+) -> io::Result<u64> {
+    let mut header = decode_batch(record)?.certificate.header;
+    for _ in 0..MAX_UNCOMMITTED_BLOCK_COUNT {
+        let abandoned_height = find_abandoned_height(recoveries, header.epoch.into());
+        if abandoned_height.is_none_or(|height| header.height < height) {
+            return Ok(header.epoch.into());
+        }
+        let Some(next) = location.read_record(header.height + 1)? else { break };
+        let next = decode_batch(&next)?.certificate.header;
+        if next.parent != header.compute_digest() {
+            break;
+        }
+        header = next;
+    }
+    read_batch_epoch(record)
+}
+
 /// Returns the epoch of the last intact batch, or 0.
 fn read_last_epoch(disk: Arc<dyn Disk>) -> io::Result<u64> {
     let store = HistoryStore::open_read_only(disk)?;
@@ -267,7 +293,7 @@ fn rename_abandoned_file(disk: &dyn Disk, name: &str, epoch: u64) -> io::Result<
     }
 }
 
-fn open_archived_files(archive: &ObjectDirectory) -> io::Result<Arc<dyn Disk>> {
+pub(crate) fn open_archived_files(archive: &ObjectDirectory) -> io::Result<Arc<dyn Disk>> {
     Ok(Arc::new(ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?))
 }
 

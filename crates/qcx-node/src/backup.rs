@@ -2,8 +2,8 @@
 
 use crate::abandoned_history::{
     check_recoveries_are_recorded, check_segments_agree, check_stored_epochs,
-    discard_abandoned_files, load_recoveries, prepare_archive_import, read_batch_epoch,
-    read_chain_epoch,
+    discard_abandoned_files, find_surviving_epoch, load_recoveries, open_archived_files,
+    prepare_archive_import, read_chain_epoch,
 };
 use crate::data_directory::{
     OWNER_FILE, RESTORE_MARKER, TRUNCATION_MARKER, check_group_directory, claim_directory,
@@ -19,7 +19,7 @@ use qcx_replica::disaster_recovery::clear_saved_voting_state;
 use qcx_replica::wal_writer::WalRecord;
 use qcx_storage::names::FileName;
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
-use qcx_storage::{DirectoryDisk, Disk, MemoryDisk, WriteAheadLog};
+use qcx_storage::{DirectoryDisk, Disk, HistoryStore, MemoryDisk, WriteAheadLog};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -96,14 +96,17 @@ pub fn restore_backup(
     check_groups_are_hosted(&identity, groups)?;
     let mut backups = BTreeMap::new();
     for &group in if groups.is_empty() { &identity.groups } else { groups } {
-        let mut backup = Backup::open(open_objects(location, &identity, group)?)
+        let objects = open_objects(location, &identity, group)?;
+        let mut backup = Backup::open(objects.clone())
             .map_err(describe_failure(group))?
             .ok_or_else(|| NodeError::MissingBackup { location: location.clone(), group })?;
         let source = format!("the backup of group {group}");
         check_recoveries_are_recorded(config, &identity, &source, backup.get_committee_epoch())?;
         let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+        let batches = HistoryStore::open_read_only(open_archived_files(&objects)?)?;
+        let read_epoch = |record: &[u8]| find_surviving_epoch(record, &batches, &recoveries);
         backup
-            .identify_chain(&recoveries, end_height, read_batch_epoch)
+            .identify_chain(&recoveries, end_height, read_epoch)
             .map_err(describe_failure(group))?;
         backups.insert(group, backup);
     }

@@ -822,3 +822,23 @@ fn find_newest_node<'a>(workspace: &Workspace, cluster: &'a Cluster, path: &str)
     };
     &cluster.nodes[(0..4).max_by_key(get_height).unwrap()]
 }
+
+/// The block between the surviving height and the anchor keeps its former epoch.
+#[test]
+fn archive_with_a_segment_that_ends_before_the_anchor_is_restored() {
+    let (workspace, mut cluster) = create_uncommitted_tip();
+    cluster.nodes[0]
+        .override_config(&"replica.history.segment_bytes = 1".parse().unwrap())
+        .unwrap();
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    crate::backup::place_orders(&workspace, 10..20, false);
+    cluster.stop().unwrap();
+    let expected = run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
+    let mirror =
+        workspace.get_path(&format!("mirror/{}/operator-0", cluster.genesis.compute_cluster_id()));
+    fs::create_dir_all(&mirror).unwrap();
+    fs::rename(cluster.nodes[0].data_directory().join("group-0"), mirror.join("group-0")).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..1], "restore mirror");
+    assert_eq!(run_on_nodes(&workspace, &cluster.nodes[..1], "audit"), expected);
+}
