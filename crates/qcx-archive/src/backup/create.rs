@@ -136,7 +136,7 @@ impl BackupWriter<'_> {
         // The hash precedes the verification, so that later damage fails the upload's check.
         let hash = compute_hash(&*file)?;
         let verification = verify_file(name, file.clone())?;
-        // As in the plan, the segment then ends before its damaged record.
+        // `check_completeness` decides whether the gaps are acceptable.
         if let &FileName::OpenSegment { first_height } = name
             && !verification.is_intact
             && self.has_joined_recovery
@@ -194,14 +194,22 @@ impl BackupWriter<'_> {
     fn check_completeness(&mut self, disk: &dyn Disk) -> io::Result<()> {
         let mut heights = list_archived_heights(disk)?;
         heights.extend(self.intact_heights.clone());
-        self.missing_heights = heights.gaps(&(1..self.manifest.end_height)).collect();
-        self.summary.missing_batch_count =
-            self.missing_heights.iter().map(|gap| gap.end - gap.start).sum();
         let replay_height =
             self.manifest.files.keys().rev().find_map(|name| match FileName::parse(name) {
                 Some(FileName::Checkpoint { height, .. }) => Some(height),
                 _ => None,
             });
+        // `join` has found the blocks from such a gap on in the log, as after a torn write.
+        if self.has_joined_recovery
+            && let Some(gap) = heights
+                .gaps(&(1..self.manifest.end_height))
+                .find(|gap| gap.start > replay_height.unwrap_or(0))
+        {
+            self.omit_later_files(gap.start);
+        }
+        self.missing_heights = heights.gaps(&(1..self.manifest.end_height)).collect();
+        self.summary.missing_batch_count =
+            self.missing_heights.iter().map(|gap| gap.end - gap.start).sum();
         let permanent_gaps = match self.has_joined_recovery {
             true => Vec::from_iter(self.missing_heights.clone()),
             false => list_marked_gaps(disk)?,
@@ -211,6 +219,16 @@ impl BackupWriter<'_> {
             let cause = format!("the node's batch at height {} is missing or corrupt", gap.start);
             Err(describe_incomplete_source(cause))
         })
+    }
+
+    /// Ends the backup before `missing_height`, which no segment of it holds.
+    fn omit_later_files(&mut self, missing_height: u64) {
+        self.manifest.end_height = missing_height;
+        self.intact_heights.remove(missing_height..u64::MAX);
+        self.manifest.files.retain(|name, _| match FileName::parse(name) {
+            Some(FileName::OpenSegment { first_height }) => first_height < missing_height,
+            file => file.is_none_or(|file| file.is_below(missing_height)),
+        });
     }
 
     /// Of a backup without a manifest.

@@ -79,7 +79,7 @@ fn damaged_source_does_not_replace_the_previous_backup() {
         let (source, _directory, location) = create_saved_replica(1..16);
         source.corrupt_byte(name, 150_000);
         assert_error(save_replica(&source, &location), expected);
-        // A restart seals the intact prefix of an open segment.
+        // A restart seals the intact records of an open segment.
         HistoryStore::open(source.clone(), SEGMENT_BYTES).unwrap();
         assert_error(save_replica(&source, &location), "previous backup");
         assert_restored(&location, None, 1..16);
@@ -434,4 +434,19 @@ fn backup_during_a_recovery_ends_before_a_torn_record() {
     source.open_writer(JOIN_MARKER).unwrap();
     save_replica(&source, &location).unwrap();
     assert_restored(&location, None, 1..15);
+}
+
+#[test]
+fn backup_during_a_recovery_omits_the_records_behind_a_torn_one() {
+    for has_restarted in [false, true] {
+        let (source, directory) = (create_replica(1..16), TempDir::new().unwrap());
+        source.corrupt_byte(OPEN_SEGMENT, 150_000);
+        if has_restarted {
+            HistoryStore::open(source.clone(), SEGMENT_BYTES).unwrap();
+        }
+        let location = open_objects(&directory);
+        source.open_writer(JOIN_MARKER).unwrap();
+        save_replica(&source, &location).unwrap();
+        assert_restored(&location, None, 1..12);
+    }
 }

@@ -668,23 +668,35 @@ fn tip_above_a_gap_must_be_copied_to_a_second_node() {
 
 #[test]
 fn only_surviving_disk_is_copied_despite_an_old_damaged_batch() {
+    recover_from_damaged_disk("history", "height 1 is missing or corrupt");
+}
+
+#[test]
+fn only_surviving_disk_is_copied_despite_damage_in_its_open_segment() {
+    recover_from_damaged_disk("open", "open is damaged");
+}
+
+/// Damages the first batch, which is in a segment with `extension`.
+fn recover_from_damaged_disk(extension: &str, backup_error: &str) {
     let (workspace, mut cluster) = crate::backup::start_cluster();
     workspace.run_command(ORDER);
-    // A restart seals the first segment.
-    cluster.stop().unwrap();
-    cluster.start().unwrap();
+    if extension == "history" {
+        // A restart seals the first segment.
+        cluster.stop().unwrap();
+        cluster.start().unwrap();
+    }
     let order = "order sell 0.01 BTC-USD -p 100 -a 1";
     let heights = [(); 20].map(|()| workspace.run_command(order)["height"].as_u64());
     cluster.stop().unwrap();
     let directory = cluster.nodes[0].data_directory().join("group-0");
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.filter(|path| path.extension() == Some("history".as_ref())).min().unwrap();
+    let path = paths.filter(|path| path.extension() == Some(extension.as_ref())).min().unwrap();
     let mut contents = fs::read(&path).unwrap();
     contents[100] ^= 1;
     fs::write(path, contents).unwrap();
     cluster.nodes[1..].iter_mut().try_for_each(Node::wipe).unwrap();
     let backup = format!("backup copy --config {}", cluster.nodes[0].config_path().display());
-    workspace.assert_error(&backup, 1, "height 1 is missing or corrupt");
+    workspace.assert_error(&backup, 1, backup_error);
 
     run_step(&workspace, &cluster.nodes[1..], "join late.json");
     run_step(&workspace, &cluster.nodes[..1], "join late.json");
