@@ -82,6 +82,38 @@ fn cancellation_overtakes_only_the_refused_orders_that_it_does_not_depend_on() {
 }
 
 #[test]
+fn cancellation_overtakes_a_refused_event_of_the_other_authorizer() {
+    for is_queued_before_refusal in [false, true] {
+        let config = ClientConfig { chains_across_authorizers: true, ..Default::default() };
+        let mut venue = Venue::with_config(config);
+        venue.submit_event(create_buy(1));
+        venue.run_milliseconds(5);
+        set_refusal(&mut venue, Some(RefusalCause::DiskFull));
+        let action = Action::RevokeKey { key: derive_test_key("api", 0).public_key() };
+        let refused = venue.submit_event(Event { number: OrderNumber(2), action });
+        if !is_queued_before_refusal {
+            venue.run_milliseconds(5);
+        }
+        let order = venue.submit_event(create_buy(3));
+        let [dependent, independent] = [(4, 3), (5, 1)]
+            .map(|(number, target)| submit_cancellation(&mut venue, number, target));
+        let later = venue.submit_event(create_buy(6));
+        venue.run_milliseconds(20);
+        let is_sent = |number| {
+            let events =
+                venue.replicas[0].received_requests.iter().flat_map(|request| &request.events);
+            events.map(|event| event.number).any(|sent| sent == OrderNumber(number))
+        };
+        assert_eq!([3, 4, 5, 6].map(is_sent), [false, false, true, false]);
+        set_refusal(&mut venue, None);
+        venue.run_milliseconds(4000);
+        let get_sequence = |id| venue.get_execution(id).sequence();
+        assert!([refused, order, dependent, later].map(get_sequence).is_sorted());
+        assert!(get_sequence(independent) < get_sequence(later));
+    }
+}
+
+#[test]
 fn later_order_waits_for_an_overtaking_cancellation_that_is_lost() {
     let mut venue = Venue::new();
     set_refusal(&mut venue, Some(RefusalCause::Overloaded));
