@@ -95,7 +95,16 @@ impl SenderArguments {
         pair_name: &str,
         create_action: impl Fn(&Pair, Option<&Action>) -> Result<Action>,
     ) -> Result<Report> {
-        let market = session.resolve_market(pair_name)?;
+        self.submit_market_action(session, session.resolve_market(pair_name)?, create_action)
+    }
+
+    /// Like `submit_pair_action`, for the current listing `market`.
+    pub fn submit_market_action(
+        &self,
+        session: &Session,
+        market: Pair,
+        create_action: impl Fn(&Pair, Option<&Action>) -> Result<Action>,
+    ) -> Result<Report> {
         let directory = session.client.get_directory();
         let list_actions = |executed: Option<&Action>| -> Vec<_> {
             let listings = directory.iter_listings(&market);

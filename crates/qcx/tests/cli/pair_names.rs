@@ -58,12 +58,31 @@ fn known_issue_name_in_two_shards_resolves_while_one_is_unavailable() {
 }
 
 #[test]
+fn cancellation_by_a_name_in_two_shards_needs_an_id_that_only_one_has_used() {
+    let workspace = Workspace::start_funded_cluster();
+    list_name(&workspace, &[1]);
+    workspace.run_command("deposit 2 BTC --pair NEW-USD -a 1");
+    for id in [5, 6] {
+        workspace.run_command(&format!("order sell 1 NEW-USD -p 1 -a 1 --id {id}"));
+    }
+    list_name(&workspace, &[0]);
+    workspace.run_command("cancel-all BTC-USD -a 1 --id 6");
+    workspace.assert_error("cancel 6 NEW-USD -a 1", 1, "ID 6 is used in 2 of them");
+    workspace.assert_error("cancel 7 NEW-USD -a 1", 1, "ID 7 is used in 0 of them");
+    for is_resubmission in [false, true] {
+        let expected = json!({"shard": 1, "is_resubmission": is_resubmission});
+        workspace.assert_result("cancel 5 new-usd -a 1 --id 8", expected);
+    }
+    workspace.assert_result("orders -a 1", json!({"open_orders": [{"id": 6}]}));
+}
+
+#[test]
 #[should_panic(expected = "the order cannot be cancelled by its pair's name")]
 fn known_issue_name_in_two_shards_blocks_cancellations() {
     let workspace = Workspace::start_funded_cluster();
     list_name(&workspace, &[0]);
     workspace.run_command("order sell 1 NEW-USD -p 1 -a 1 --id 5");
     list_name(&workspace, &[1]);
-    let status = workspace.create_command("cancel 5 NEW-USD -a 1").output().unwrap().status;
+    let status = workspace.create_command("cancel-all NEW-USD -a 1").output().unwrap().status;
     assert!(status.success(), "the order cannot be cancelled by its pair's name");
 }
