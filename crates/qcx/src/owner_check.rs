@@ -182,7 +182,12 @@ pub async fn check_repeated_deposit(
         }
     };
     let id = event.number;
-    let message = format!("an equal deposit has executed under ID {id}, but {cause}");
+    let (sequence, height) =
+        (execution.sequence(), execution.to_receipt().certificate.header.height);
+    let message = format!(
+        "an equal deposit has executed under ID {id}, certified as sequence {sequence} of shard \
+         {shard} at height {height}, but {cause}"
+    );
     Err(Failure { kind: FailureKind::UnknownOutcome, message, id: Some(id) })
 }
 

@@ -205,12 +205,29 @@ fn deposit_counts_as_a_repeat_only_for_the_current_owner_key() {
             "{text}"
         );
     };
-    workspace.run_command(&deposit(&first_key));
+    let original = workspace.run_command(&deposit(&first_key));
+    let [sequence, height] = ["sequence", "height"].map(|field| original[field].as_u64().unwrap());
+    let execution = format!("sequence {sequence} of shard 0 at height {height}");
+    workspace.assert_error(&deposit(&second_key), 4, &execution);
     assert_repeat(&first_key, &second_key);
     workspace.run_command(&format!("account set-owner-key {second_key} -a 1"));
     assert_repeat(&second_key, &first_key);
     let balances = json!({"balances": [{"available": "5"}]});
     workspace.assert_result("balance -a 1 --shard 0 --key 2.key", balances);
+}
+
+#[test]
+#[should_panic(expected = "the repetition has no outcome")]
+fn known_issue_deposit_for_an_owner_key_returns_its_outcome_after_that_key_is_replaced() {
+    let workspace = Workspace::start_cluster();
+    let [first_key, second_key] = ["1.key", "2.key"].map(|name| workspace.generate_key(name));
+    workspace.run_command(&format!("register {first_key} -a 1 --shard 0"));
+    let deposit = format!("deposit 5 USD -a 1 --shard 0 --id 5 --owner-key {first_key}");
+    workspace.run_command(&deposit);
+    workspace.run_command(&format!("account set-owner-key {second_key} -a 1"));
+    let status = workspace.create_command(&deposit).output().unwrap().status;
+    assert!(status.success(), "the repetition has no outcome");
+    workspace.assert_result(&deposit, json!({"is_resubmission": true}));
 }
 
 #[test]
