@@ -6,6 +6,7 @@
 
 **Fix.** A batch with an order expires after a third of `request_timeout_ms`, or after 3 s if that is longer, and is then built again. If the nodes last refused it for a full disk or an overload,
 and a cancellation waits, the queue's orders get `not_executed` with that cause. The call order holds, because the shard has certified the batch's expiry first.
+The first version took a dead-man renewal for a cancellation. The nodes refuse it like an order, so it blocked the queue in the same way.
 
 Letting the cancellation pass, as the SDK does, was not tried: a refused order could then execute after a mass cancel.
 

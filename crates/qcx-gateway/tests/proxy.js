@@ -9,6 +9,8 @@ import { waitUntil } from "./harness.js";
 class NodeProxy {
   /** The number of bytes that the nodes have sent. */
   replyByteCount = 0;
+  /** Maps a node's port to another one, for later connections. */
+  redirects = new Map();
   #state = "open";
   /** Whether each socket leads to a node. */
   #sockets = new Map();
@@ -16,7 +18,8 @@ class NodeProxy {
   /** Returns the port that forwards to `targetPort`. */
   async forwardPort(context, targetPort) {
     const server = net.createServer({ noDelay: true }, (client) => {
-      const node = net.connect({ port: targetPort, host: "127.0.0.1", noDelay: true });
+      const port = this.redirects.get(targetPort) ?? targetPort;
+      const node = net.connect({ port, host: "127.0.0.1", noDelay: true });
       this.#copyBytes(client, node, false);
       this.#copyBytes(node, client, true);
       this.setState(this.#state);

@@ -193,6 +193,11 @@ test("an order that full disks refuse lets the later cancellations execute", asy
     { result: { cancelled_count: 1 } },
   ]);
   assert.match(answers[0].error.message, /disk is nearly full/);
+  const ids = [
+    stream.sendCall("set_dead_man_switch", { shard: 0, timeout_ms: 60_000 }),
+    stream.sendCall("cancel_all_orders", { client_order_id: "all", pair: "BTC-USD" }),
+  ];
+  assertIncludes(await waitForAnswers(stream, ids), [refusal, { type: "result" }]);
 });
 
 test("a shard that stalls during a restart withholds no FIX report of another", async (context) => {

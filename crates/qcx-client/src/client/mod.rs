@@ -20,6 +20,7 @@ pub use transfer::Transfer;
 use crate::*;
 use futures_channel::oneshot;
 use numbers::NumberAllocator;
+use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::controls::ShardControls;
 use qcx_protocol::market_data::Depth;
 use qcx_protocol::message::FeedReader;
@@ -73,6 +74,8 @@ pub struct ClientStatus {
     /// Whether three nodes of every shard are connected.
     pub is_ready: bool,
     pub committee: Committee,
+    /// The changes that lead to `committee`, for `ClientConfig::committee_changes`.
+    pub committee_changes: Vec<CertifiedCommitteeChange>,
     /// The group of each shard, as far as the client has learned of moves.
     pub shard_groups: Vec<GroupId>,
     /// The needed nodes that are not connected, each with the cause.
@@ -214,6 +217,7 @@ impl Client {
             let status = ClientStatus {
                 is_ready: core.is_ready(),
                 committee: core.committee().clone(),
+                committee_changes: core.committee_changes().to_vec(),
                 shard_groups: core.list_shard_groups(),
                 disconnected_nodes: disconnected.collect(),
                 statistics: core.statistics(),

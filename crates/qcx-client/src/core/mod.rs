@@ -44,6 +44,7 @@ use feeds::Feeds;
 use lookups::Lookups;
 use outcomes::{DetachCause, DetachedSubmission};
 use pipeline::{ApprovedEvents, REQUEST_OVERHEAD_BYTES, Submission};
+use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::query::{Query, Read};
@@ -492,6 +493,10 @@ impl ClientCore {
     /// The committee of the latest known epoch.
     pub fn committee(&self) -> &Committee {
         self.context.verifier.committees.latest()
+    }
+
+    pub fn committee_changes(&self) -> &[CertifiedCommitteeChange] {
+        self.context.verifier.committees.changes()
     }
 
     /// After `set_topology`, a removed node remains as an entry without groups.

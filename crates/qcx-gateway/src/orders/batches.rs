@@ -34,8 +34,14 @@ const MIN_EVENT_LIFETIME: Duration = Duration::from_secs(1);
 /// The cancellations behind it therefore have time left if the nodes keep refusing it.
 const MIN_ORDER_BATCH_LIFETIME: Duration = Duration::from_secs(3);
 
-fn is_order(Call { request: Request { command, .. }, .. }: &Call) -> bool {
-    !command.is_cancellation() && command.get_authorizer() == Authorizer::Account
+/// Whether the nodes admit the call's event as a cancellation.
+fn is_cancellation(Call { request: Request { command, .. }, .. }: &Call) -> bool {
+    command.is_cancellation() && !matches!(command, Command::SetDeadManSwitch { .. })
+}
+
+/// The nodes refuse a dead-man switch like an order.
+fn is_order(call: &Call) -> bool {
+    !is_cancellation(call) && call.request.command.get_authorizer() == Authorizer::Account
 }
 
 /// Returns the cause if the nodes have refused an expired event, but would admit a cancellation.
@@ -85,10 +91,10 @@ impl Dispatcher<'_> {
         }
         batch.calls.drain(..).rev().for_each(|sent| queue.waiting.push_front(sent.call));
         if let Some(cause) = refusal
-            && queue.waiting.iter().any(|call| call.request.command.is_cancellation())
+            && queue.waiting.iter().any(is_cancellation)
         {
             let error = ErrorCode::NotExecuted
-                .with_message(format!("{cause}, and the order was delaying a cancellation"));
+                .with_message(format!("{cause}, and the request was delaying a cancellation"));
             let (orders, others) = queue.waiting.drain(..).partition(is_order);
             queue.waiting = others;
             orders.into_iter().for_each(|call| self.refuse_call(call, error.clone()));

@@ -35,8 +35,11 @@ impl Receipts {
         let fetch_receipt = async {
             let _permit = self.lookup_permits.acquire().await;
             let topology = orders.sdk.get_topology().await?;
+            // The keys that have retired since the start must not authenticate a node.
+            let committee_changes = orders.sdk.get_status().await?.committee_changes;
+            let config = ClientConfig { committee_changes, ..self.sdk_config.clone() };
             // A subscription on the shared client would rewind the account's live feed.
-            let sdk = Client::new(orders.sdk.genesis(), &topology, self.sdk_config.clone())?;
+            let sdk = Client::new(orders.sdk.genesis(), &topology, config)?;
             let key = orders.get_key(account);
             let account = sdk.with_timeout(self.timeout).open_account(account, key);
             let mut feed = account
