@@ -4,12 +4,14 @@
 
 **Cause.** A client's calls keep their order, and the SDK retried the refused batch until its deadline. The calls behind it then had too little time left.
 
-**Fix.** A batch with an order expires after a third of `request_timeout_ms`, or after 3 s if that is longer, and is then built again. If the nodes last refused it for a full disk or an overload,
+**Fix.** A batch with an order expires after a quarter of `request_timeout_ms`, or after 3 s if that is longer, and is then built again. If two in a row were refused for a full disk or an overload,
 and a cancellation waits, the queue's orders get `not_executed` with that cause. The call order holds, because the shard has certified the batch's expiry first.
-The first version took a dead-man renewal for a cancellation. The nodes refuse it like an order, so it blocked the queue in the same way.
+
+**Failed attempts.** A model-run test found two faults in the first version. It took a dead-man renewal for a cancellation, although the nodes refuse it like an order.
+It also acted on one expiry, which one node's full disk and a short stall caused as well. That expiry is certified only once the shard is live again, so the second batch then executes.
 
 Letting the cancellation pass, as the SDK does, was not tried: a refused order could then execute after a mass cancel.
 
-**Cost.** The cancellation still waits for that third, so a `request_timeout_ms` of 4 s or less gains nothing. An order that outlasts it in a stall takes two more round trips.
+**Cost.** The cancellation waits for one or two batches, 3 or 6 s by default, so it can still expire with a `request_timeout_ms` of 7 s or less. An order that outlasts a batch in a stall takes two more round trips.
 
-**Test.** "an order that full disks refuse lets the later cancellations execute" in `stalled_calls.test.js`.
+**Tests.** "a request that full disks refuse lets the later cancellations execute" and "one full disk and a stall refuse no order" in `stalled_calls.test.js`.

@@ -165,39 +165,77 @@ test("an expired mass cancel names each of 200 pairs that keep their orders", as
   );
 });
 
-test("an order that full disks refuse lets the later cancellations execute", async (context) => {
-  const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "20000"));
-  for (const id of ["a", "b"]) await venue.placeOrder(id, "sell", "100", "1");
-  await venue.placeOrder("first", "sell", "100", "1");
+async function startWithFullDisks(context, nodeIndexes, timeoutMs) {
+  const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, timeoutMs));
+  for (const id of ["first", "a", "b"]) await venue.placeOrder(id, "sell", "100", "1");
   venue.runCommand("cluster down");
   const limit = `\n[replica.history]\nmin_free_bytes = ${10 ** 15}\n`;
-  for (const node of fs.readdirSync(venue.getPath("nodes")))
-    fs.appendFileSync(venue.getPath(`nodes/${node}/node.toml`), limit);
+  for (const index of nodeIndexes)
+    fs.appendFileSync(venue.getPath(`nodes/node-${index}/node.toml`), limit);
   venue.runCommand("cluster up");
   await waitUntil(
     async () => (await venue.sendRequest(SELLER, "DELETE", "orders/client:first")).order,
   );
+  return venue;
+}
+
+test("a request that full disks refuse lets the later cancellations execute", async (context) => {
+  const venue = await startWithFullDisks(context, [0, 1, 2, 3], 20_000);
   const stream = await venue.openStream(SELLER);
-  const placeAsk = (id) => stream.sendCall("place_order", createOrder(id, "sell", "100", "1"));
-  const answers = await waitForAnswers(stream, [
-    placeAsk("refused"),
+  const [, cancellation] = await waitForAnswers(stream, [
+    stream.sendCall("set_dead_man_switch", { shard: 0, timeout_ms: 600_000 }),
     stream.sendCall("cancel_order", { client_order_id: "cancel" }, "client:a"),
-    placeAsk("queued"),
-    stream.sendCall("cancel_all_orders", { pair: "BTC-USD" }),
   ]);
-  const refusal = { error: { code: "not_executed" } };
-  assertIncludes(answers, [
-    refusal,
-    { type: "result" },
-    refusal,
-    { result: { cancelled_count: 1 } },
-  ]);
-  assert.match(answers[0].error.message, /disk is nearly full/);
+  assertIncludes(cancellation, { result: { order: { status: "cancelled" } } });
+  // The nodes admit a batch that includes a cancellation, so these orders exceed one batch.
+  const placeAsk = (_, index) =>
+    stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "0.01"));
   const ids = [
-    stream.sendCall("set_dead_man_switch", { shard: 0, timeout_ms: 60_000 }),
-    stream.sendCall("cancel_all_orders", { client_order_id: "all", pair: "BTC-USD" }),
+    ...Array.from({ length: 300 }, placeAsk),
+    stream.sendCall("cancel_all_orders", { pair: "BTC-USD" }),
   ];
-  assertIncludes(await waitForAnswers(stream, ids), [refusal, { type: "result" }]);
+  const answers = await waitForAnswers(stream, ids);
+  assertIncludes(answers.pop(), { result: { cancelled_count: 1 } });
+  for (const { error } of answers) {
+    assert.equal(error.code, "not_executed");
+    assert.match(error.message, /disk is nearly full/);
+  }
+});
+
+test("one full disk and a stall refuse no order", async (context) => {
+  const venue = await startWithFullDisks(context, [0], 20_000);
+  const stream = await venue.openStream(SELLER);
+  let ids;
+  [2, 3].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+  try {
+    ids = [
+      stream.sendCall("place_order", createOrder("new", "sell", "100", "1")),
+      stream.sendCall("cancel_order", {}, "client:a"),
+    ];
+    // The order's batch expires after 5 s, and the proof of that can take 3 s.
+    await sleep(7000);
+  } finally {
+    [2, 3].forEach((index) => venue.signalNode(index, "SIGCONT"));
+  }
+  assertIncludes(await waitForAnswers(stream, ids), [{ type: "result" }, { type: "result" }]);
+});
+
+test("the records of rejected FIX orders starve no batch of cancellations", async (context) => {
+  const { venue, stream, placeAsk } = await startThrottledVenue(context);
+  const ids = Array.from({ length: 100 }, (_, index) => `ask-${index}`);
+  await waitForAnswers(stream, ids.map(placeAsk));
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  const orderCount = 10_000;
+  for (let index = 0; index < orderCount; index++)
+    client.sendMessage("D", `11=${index}|55=BTC-USD|54=2|40=2|44=100.001|38=1`);
+  await waitUntil(() => client.lastReceivedSequence > 500);
+  const cancellations = ids.map((id) => stream.sendCall("cancel_order", {}, `client:${id}`));
+  assertIncludes(
+    await waitForAnswers(stream, cancellations),
+    ids.map(() => ({ type: "result" })),
+  );
+  assert(client.lastReceivedSequence < 2000, `${client.lastReceivedSequence} reports came first`);
 });
 
 test("a shard that stalls during a restart withholds no FIX report of another", async (context) => {

@@ -30,7 +30,7 @@ const MAX_BATCH_BYTES: usize = 28_000;
 /// A call with less time left is not sent. A batch expires with its oldest call, so after an outage
 /// every batch would otherwise expire on its way.
 const MIN_EVENT_LIFETIME: Duration = Duration::from_secs(1);
-/// A batch with an order is built again after a third of the timeout, but not before this time.
+/// A batch with an order is built again after a quarter of the timeout, but not before this time.
 /// The cancellations behind it therefore have time left if the nodes keep refusing it.
 const MIN_ORDER_BATCH_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -66,6 +66,7 @@ impl Dispatcher<'_> {
     /// Is ready once no event of the queue's batch can execute any more.
     fn settle_batch(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Poll<()> {
         let Some(batch) = queue.batch.as_mut().filter(|batch| !batch.calls.is_empty()) else {
+            queue.was_refused = false;
             return Poll::Ready(());
         };
         let Some((ended_at, results)) = &batch.results else { return Poll::Pending };
@@ -90,7 +91,9 @@ impl Dispatcher<'_> {
             }
         }
         batch.calls.drain(..).rev().for_each(|sent| queue.waiting.push_front(sent.call));
-        if let Some(cause) = refusal
+        // One node's refusal and a stall have the same result, but the next batch then executes.
+        if std::mem::replace(&mut queue.was_refused, refusal.is_some())
+            && let Some(cause) = refusal
             && queue.waiting.iter().any(is_cancellation)
         {
             let error = ErrorCode::NotExecuted
@@ -109,13 +112,13 @@ impl Dispatcher<'_> {
         self.state.draft_ids.clear();
         let mut deadline = calls.iter().map(|sent| sent.call.deadline).min()?;
         if calls.iter().any(|sent| is_order(&sent.call)) {
-            let lifetime = MIN_ORDER_BATCH_LIFETIME.max(self.entry.timeout / 3);
+            let lifetime = MIN_ORDER_BATCH_LIFETIME.max(self.entry.timeout / 4);
             deadline = deadline.min(Instant::now() + lifetime);
         }
         let (account, key) = (self.state.account, calls[0].call.get_queue_key());
         let results = self.entry.create_sender(account, deadline).submit_events(shard, events);
         tokio::spawn(self.entry.clone().record_results(account, key, id, results));
-        Some(Batch { id, calls, results: None })
+        Some(Batch { id, sent_at: Instant::now(), calls, results: None })
     }
 
     fn build_batch(

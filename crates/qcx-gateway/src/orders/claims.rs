@@ -24,6 +24,9 @@ use std::time::{Duration, Instant};
 const MAX_CLAIMS_IN_FLIGHT: usize = 1024;
 /// Records use the account's rate limit at the venue, so its other events wait behind this many.
 const MAX_RECORDS_IN_FLIGHT: usize = 32;
+/// A batch needs all its tokens of that limit at once, and records take each one as it appears.
+/// A shard therefore gets no further record while one of its batches is older than this.
+const RECORD_PAUSE_DELAY: Duration = Duration::from_millis(250);
 /// A cancellation that has waited this long checks whether the home shard stalls.
 const STALL_CHECK_DELAY: Duration = Duration::from_millis(200);
 
@@ -56,6 +59,12 @@ impl State {
 
     pub fn has_unread_claim(&mut self, id: &str) -> Result<bool, StoreError> {
         Ok(self.store.read_bytes(Key::UnreadClaim(self.account, id), |_| ())?.is_some())
+    }
+
+    fn has_delayed_batch(&self, shard: ShardId) -> bool {
+        let clients = self.queues.clients.values();
+        let mut batches = clients.filter_map(|client| client.shards.get(&shard)?.batch.as_ref());
+        batches.any(|batch| batch.sent_at.elapsed() > RECORD_PAUSE_DELAY)
     }
 
     fn get_claim_queues(&mut self, is_refusal: bool) -> &mut BTreeMap<ShardId, ClaimQueue> {
@@ -196,9 +205,12 @@ impl Dispatcher<'_> {
             [(false, MAX_CLAIMS_IN_FLIGHT), (true, MAX_RECORDS_IN_FLIGHT)]
         {
             let mut queues = std::mem::take(self.state.get_claim_queues(is_refusal));
-            queues
-                .iter_mut()
-                .for_each(|(&shard, queue)| self.send_shard_claims(shard, queue, max_count));
+            for (&shard, queue) in queues.iter_mut().filter(|(_, queue)| !queue.waiting.is_empty())
+            {
+                if !(is_refusal && self.state.has_delayed_batch(shard)) {
+                    self.send_shard_claims(shard, queue, max_count);
+                }
+            }
             *self.state.get_claim_queues(is_refusal) = queues;
         }
     }

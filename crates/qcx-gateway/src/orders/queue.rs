@@ -87,6 +87,7 @@ pub struct SentCall {
 /// The events of one signed request. Each executes only directly after the previous one.
 pub struct Batch {
     pub id: OrderId,
+    pub sent_at: Instant,
     /// The calls whose events the feed has not shown.
     pub calls: VecDeque<SentCall>,
     /// When the SDK stopped sending, and its result for each event: the index of the update that
@@ -98,6 +99,8 @@ pub struct Batch {
 pub struct ShardQueue {
     pub batch: Option<Batch>,
     pub waiting: VecDeque<Call>,
+    /// Whether the previous batch has expired after a refusal that spares cancellations.
+    pub was_refused: bool,
 }
 
 /// The calls with one `QueueKey`.
