@@ -1,6 +1,7 @@
 """A FIX 4.4 initiator that resets its sequence numbers only for a new data directory."""
 
 import asyncio
+import re
 from contextlib import AsyncExitStack
 from enum import IntEnum
 from typing import TypeAlias
@@ -61,6 +62,7 @@ class Tag(IntEnum):
 
 
 DUPLICATE_ID_REASON = "6"
+MESSAGE_END = re.compile(rb"(?<=\x0110=\d{3})\x01")
 PENDING_STATES = ("A", "6", "E")
 TRANSMISSION_TAGS = (
     Tag.BODY_LENGTH,
@@ -71,6 +73,13 @@ TRANSMISSION_TAGS = (
     Tag.POSS_DUP_FLAG,
     Tag.ORIG_SENDING_TIME,
 )
+
+
+def parse_fields(message: bytes) -> Fields:
+    """A new gateway repeats all reports, for which `simplefix.FixParser` is too slow under load."""
+    assert message.startswith(b"8=FIX.4.4\x01"), message
+    pairs = (field.split("=", 1) for field in message.decode().split("\x01"))
+    return {int(tag): value for tag, value in pairs}
 
 
 def create_message(request: Request) -> tuple[str, Fields]:
@@ -145,15 +154,13 @@ class FixAdapter(Adapter):
             Tag.RESET_SEQ_NUM_FLAG: "N" if session else "Y",
             Tag.PASSWORD: self.venue.get_token(self.account),
         }
-        parser = simplefix.FixParser()
+        remainder = b""
         try:
             await self._send_message("A", logon)
             while data := await asyncio.wait_for(reader.read(1 << 16), GATEWAY_TIMEOUT_S):
-                parser.append_buffer(data)
-                while (message := parser.get_message()) is not None:
-                    await self._check_sequence(
-                        {int(tag): text.decode() for tag, text in message.pairs}
-                    )
+                *messages, remainder = MESSAGE_END.split(remainder + data)
+                for message in messages:
+                    await self._check_sequence(parse_fields(message))
         finally:
             self._is_logged_on = False
             self._writer.close()
