@@ -5,11 +5,13 @@
 **Cause.** The run had two limits: 60 s until a node votes, and then 60 s without progress in its backfill, whose duration grows with the history.
 [The fix of K13](storage-four-disk-replacements-lose-outcomes.md) moved the backfill before the vote, and so under the first limit. No implementation meets a fixed limit for every length of history.
 
-**Fix.** Each wait has 60 s plus 1 ms for each batch that the awaited node backfills, up to the length of the history when the wait began.
+**Fix.** Each wait has 60 s. After `wipe`, `rollback` and `corrupt`, and before `/ready`, it has 1 ms for each backfilled batch if that is more, up to the length of the history when the wait began.
 A node that fetches nothing has 60 s, as before, and so does one whose backfill stops. The wait for `/ready`, which had no upper bound, now has one.
 
 **First attempt.** Both waits shared only the limit on progress. A model-run review found that less strict: any change of the counter was progress, so a very slow or endlessly repeated
 backfill would hang the run instead of failing it. It also tolerated a failed status request before an erasure, which is an error again.
+
+**Second attempt.** The allowance was added to the 60 s, after every fault. A second model-run review found that less strict too, and specified the present rule.
 
 **Cost.** None in the product. The run shows the cost of K13's fix: on a busy machine, a replaced disk without an archive was out of the quorum for 4 to 11% of the history's age.
 

@@ -125,10 +125,14 @@ impl Nemesis {
             State::Pending(_) => self.state = State::Healthy { until: now },
             State::Faulty(episode) if !may_inject || now >= episode.healed_at => {
                 heal_fault(testbed, &episode)?;
-                self.state = State::Recovering(
-                    Episode { healed_at: now, ..episode },
-                    start_deadline(testbed, now),
-                );
+                let deadline = match episode.fault {
+                    // Only a node that has lost its log backfills before it votes.
+                    ChaosFault::Wipe | ChaosFault::Rollback | ChaosFault::Corrupt => {
+                        start_deadline(testbed, now)
+                    }
+                    _ => RecoveryDeadline::new(0, now),
+                };
+                self.state = State::Recovering(Episode { healed_at: now, ..episode }, deadline);
             }
             State::Recovering(episode, deadline) => {
                 self.check_recovery(testbed, episode, deadline, now)?

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 const RECOVERY_TIMEOUT: f64 = 60.0;
 const MIN_BACKFILLED_BATCHES_PER_SECOND: f64 = 1000.0;
 
-/// Each backfilled batch extends the timeout, up to one copy of the history.
+/// A wait may exceed the timeout only for a backfill at the minimum rate, of at most one history.
 #[derive(Clone, Copy)]
 pub(super) struct RecoveryDeadline {
     started_at: f64,
@@ -45,7 +45,7 @@ impl RecoveryDeadline {
             "nothing was backfilled for {RECOVERY_TIMEOUT} s"
         );
         let batch_count = self.backfilled_batch_count.min(self.history_batch_count);
-        let timeout = RECOVERY_TIMEOUT + batch_count as f64 / MIN_BACKFILLED_BATCHES_PER_SECOND;
+        let timeout = RECOVERY_TIMEOUT.max(batch_count as f64 / MIN_BACKFILLED_BATCHES_PER_SECOND);
         ensure!(
             now - self.started_at <= timeout,
             "a recovery that backfilled {} of {} batches exceeded {timeout:.0} s",
@@ -78,7 +78,7 @@ mod tests {
 
     #[test]
     fn slow_backfill_times_out() {
-        assert_eq!(find_timeout(|second| (1, second * 10)), Some(61));
+        assert_eq!(find_timeout(|second| (1, second * 900)), Some(61));
     }
 
     #[test]
@@ -88,6 +88,6 @@ mod tests {
 
     #[test]
     fn repeated_backfill_times_out_after_one_history() {
-        assert_eq!(find_timeout(|second| (1, second * 3000)), Some(361));
+        assert_eq!(find_timeout(|second| (1, second * 3000)), Some(301));
     }
 }
