@@ -50,6 +50,36 @@ impl State {
         Ok(())
     }
 
+    /// The account is registered in `shard`, and its feed is applied up to `last_index`.
+    /// Returns `None` if the cache does not prove the time.
+    fn find_registration_time(
+        &mut self,
+        shard: ShardId,
+        last_index: u64,
+    ) -> Result<Option<Time>, StoreError> {
+        if let Some(time) = self.store.get(Key::RegistrationTime(self.account, shard))? {
+            return Ok(time);
+        }
+        // An earlier release reports a registration like a freeze. Funds and orders need one, so
+        // the feed's first success is the registration unless the second could be it.
+        let mut first_time = None;
+        for feed_index in 1..=last_index {
+            let update = match self.load_update(ReceiptId::new(shard, feed_index)) {
+                Err(StoreError::Pruned(_) | StoreError::MissingRecord) => return Ok(None),
+                update => update?,
+            };
+            for report in update.reports.iter().filter(|report| report.reject_reason.is_none()) {
+                if first_time.is_some() {
+                    return Ok(
+                        first_time.filter(|_| report.funds.is_some() || report.order.is_some())
+                    );
+                }
+                first_time = Some(update.time);
+            }
+        }
+        Ok(first_time)
+    }
+
     pub fn set_home_shard(&mut self, home: HomeShard) {
         if self.home.replace(home) != Some(home) {
             self.store.insert(Key::HomeShard(self.account), &home);
@@ -168,8 +198,10 @@ impl OrderEntry {
     ) -> ApiResult<BTreeMap<ShardId, Timestamp>> {
         let mut times = BTreeMap::new();
         for &shard in shards {
-            let time = match self.read_record(account, Key::RegistrationTime(account, shard))? {
-                Some(Some(Time(time))) => time,
+            let last_index = self.get_feed(account, shard).get_index();
+            let cached_time = self.lock_state(account).find_registration_time(shard, last_index)?;
+            let time = match cached_time {
+                Some(Time(time)) => time,
                 // An only registration is compared with no other, so an upper bound suffices.
                 _ if shards.len() == 1 => self.get_account(account).get_summary(shard).await?.time,
                 _ => self.fetch_registration_time(account, shard).await?,
@@ -191,6 +223,52 @@ impl OrderEntry {
                 return Ok(receipt.certificate.header.time);
             }
             id.feed_index += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::database::Database;
+    use super::super::feed::tests::create_market_directory;
+    use super::super::tracker::Tracker;
+    use super::*;
+    use qcx_protocol::event::Event;
+    use qcx_protocol::outcome::RejectReason;
+    use qcx_protocol::{Amount, AssetId, OrderNumber, SecretKey};
+    use std::sync::Arc;
+
+    #[test]
+    fn earlier_cache_gives_the_registration_time_if_its_reports_prove_it() {
+        let owner_key = SecretKey::from_seed(&[1; 32]).public_key();
+        let registration = &(Action::Register { owner_key }, Outcome::Applied);
+        let deposit = &(Action::Deposit { asset: AssetId(0), amount: Amount(1) }, Outcome::Applied);
+        let rejection = &(deposit.0.clone(), Outcome::Rejected(RejectReason::UnknownAccount));
+        let (source, asset, amount) = (ShardId(1), AssetId(0), Amount(1));
+        let outcome = Outcome::TransferredOut { transfer_index: 1, asset_name: "USD".into() };
+        let transfer_return = &(Action::TransferBack { source, asset, amount }, outcome);
+        for (events, expected_time) in [
+            (vec![registration], Some(1)),
+            (vec![registration, deposit], Some(1)),
+            (vec![rejection, registration, deposit], Some(2)),
+            (vec![transfer_return, registration, deposit], None),
+        ] {
+            let data_directory = tempfile::tempdir().unwrap();
+            let database = Arc::new(Database::open(data_directory.path()).unwrap());
+            let (account, shard, directory) = (AccountId(1), ShardId(0), create_market_directory());
+            let mut state = State::open_committed(&database, account);
+            for ((action, outcome), index) in events.iter().zip(1..) {
+                let id = ReceiptId::new(shard, index);
+                let event = Event { number: OrderNumber(index), action: action.clone() };
+                let record = Record::Executed { sequence: index, event, outcome: outcome.clone() };
+                let mut tracker = Tracker::new(&mut state, &directory, id, Time(Timestamp(index)));
+                tracker.apply_records(&[record]).unwrap();
+                let update = tracker.update;
+                state.store.insert(Key::Update(account, id), &update);
+            }
+            state.store.remove(Key::RegistrationTime(account, shard));
+            let time = state.find_registration_time(shard, events.len() as u64).unwrap();
+            assert_eq!(time.map(|time| time.0.0), expected_time);
         }
     }
 }
