@@ -12,6 +12,7 @@ and lost their disks. After the recovery, the withdrawal's ID belonged to anothe
 
 **Safety.** The plan is then equal to one whose disks never received the later blocks, as with older backups, so no voting rule changes. The anchor's votes name its parent, and each approver
 requires that its own committed blocks survive. A committed block has three voters that hold its QC, and any three stopped disks include an honest one of them, so they still lose no receipt.
+That needs each honest tip to be authentic, which this fix first [overlooked](operator-altered-plan-drops-receipt.md).
 With fewer, only committed blocks execute before the anchor. Those have the same sequence numbers in both chains. The credit and move checks use the shortened chain.
 
 **Rejected.** Taking the step before the uncommitted blocks changes what the engine computes, and the IDs of their receipts. Only checking the surviving returns leaves the reused IDs.

@@ -6,9 +6,10 @@ use crate::harness::*;
 use crate::shard_move::{start_dedicated_nodes, wait_for_status};
 use qcx_cluster::{Cluster, Node};
 use qcx_protocol::codec;
-use qcx_replica::disaster_recovery::MAX_OUTCOME_DELAY;
+use qcx_protocol::committee::{CommitteeChange, Operator};
+use qcx_replica::disaster_recovery::{ChainTip, MAX_OUTCOME_DELAY};
 use qcx_replica::ordering::CertifiedBlock;
-use serde_json::{Value, json};
+use serde_json::{Value, from_value, json};
 use std::fs;
 use std::time::Instant;
 
@@ -24,6 +25,29 @@ fn assert_refusal(workspace: &Workspace, node: &Node, arguments: &str, expected_
 
 fn run_step(workspace: &Workspace, nodes: &[Node], arguments: &str) -> Value {
     run_on_nodes(workspace, nodes, &format!("disaster-recovery {arguments}"))
+}
+
+/// Writes `plan` as if each participant had reported its entries.
+fn write_signed_plan(workspace: &Workspace, path: &str, plan: &Value) {
+    let mut signed = plan.clone();
+    let cluster_id = from_value(plan["cluster_id"].clone()).unwrap();
+    for (seat, participant) in plan["participants"].as_object().unwrap() {
+        let key_path = workspace.get_path(&format!("qcx-local/keys/operator-{seat}-signing.key"));
+        let key = qcx_config::KeyFile::load(&key_path).unwrap().to_secret_key();
+        for (group, tip) in participant["tips"].as_object().unwrap() {
+            let tip = serde_json::to_string(&from_value::<ChainTip>(tip.clone()).unwrap()).unwrap();
+            let (id, epoch) = (&plan["id"], &plan["previous_epoch"]);
+            let name = format!("tip [{id},{epoch},{group},{tip},{}]", participant["debits"][group]);
+            let claim = CommitteeChange {
+                epoch: 0,
+                seat: seat.parse::<u8>().unwrap().try_into().unwrap(),
+                operator: Operator { name, ..from_value(participant["operator"].clone()).unwrap() },
+            };
+            signed["participants"][seat]["tip_signatures"][group] =
+                json!(key.sign(&cluster_id, &claim));
+        }
+    }
+    workspace.write_file(path, signed.to_string());
 }
 
 fn back_up_stopped_nodes(workspace: &Workspace, cluster: &mut Cluster, location: &str) {
@@ -368,11 +392,11 @@ fn move_survives_although_the_final_state_has_a_lost_header() {
     for participant in plan["participants"].as_object_mut().unwrap().values_mut() {
         participant["tips"]["10000"]["source_height"] = json!(1_000_000);
     }
-    workspace.write_file("plan.json", plan.to_string());
+    write_signed_plan(&workspace, "plan.json", &plan);
     for seat in ["1", "2", "3"] {
         plan["participants"][seat]["tips"]["0"]["moved_shards"] = json!([]);
     }
-    workspace.write_file("single.json", plan.to_string());
+    write_signed_plan(&workspace, "single.json", &plan);
     assert_refusal(&workspace, &cluster.nodes[4], "approve single.json", "may have lost the move");
     run_step(&workspace, &cluster.nodes, "approve plan.json");
 }
@@ -525,7 +549,7 @@ fn search_for_credits_ends_only_where_two_signed_reports_cover_the_checkpoint() 
             let pointer = format!("/participants/{seat}/debits/0/{field}");
             *plan.pointer_mut(&pointer).unwrap() = newer.pointer(&pointer).unwrap().clone();
         }
-        workspace.write_file("plan.json", plan.to_string());
+        write_signed_plan(&workspace, "plan.json", &plan);
         assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", &expected);
     }
     let mut plan = join_plan(&mut cluster, "newer");
@@ -536,10 +560,10 @@ fn search_for_credits_ends_only_where_two_signed_reports_cover_the_checkpoint() 
         }
     }
     for seat in ["1", "2", "3"] {
-        workspace.write_file("two.json", plan.to_string());
+        write_signed_plan(&workspace, "two.json", &plan);
         plan["participants"][seat]["debits"] = json!({});
     }
-    workspace.write_file("one.json", plan.to_string());
+    write_signed_plan(&workspace, "one.json", &plan);
     assert_refusal(&workspace, &cluster.nodes[0], "approve one.json", "history lacks the batch");
     run_step(&workspace, &cluster.nodes[1..], "approve one.json");
     run_step(&workspace, &cluster.nodes, "approve two.json");
@@ -753,12 +777,15 @@ fn assert_anchor_follows_surviving_height(workspace: &Workspace, cluster: &mut C
 #[test]
 fn uncommitted_tip_of_two_stopped_disks_does_not_execute() {
     let (workspace, mut cluster) = create_uncommitted_tip();
-    run_step(&workspace, &cluster.nodes, "join plan.json");
-    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
-    for seat in ["2", "3"] {
-        plan["participants"][seat]["tips"]["0"]["has_log"] = json!(false);
+    // Another operator's backup has the same tip, but is no stopped disk.
+    run_on_nodes(&workspace, &cluster.nodes[..2], "backup copy");
+    let location = workspace.get_path(&format!("copy/{}", cluster.genesis.compute_cluster_id()));
+    for (source, destination) in [("operator-0", "operator-2"), ("operator-1", "operator-3")] {
+        fs::rename(location.join(source), location.join(destination)).unwrap();
     }
-    workspace.write_file("plan.json", plan.to_string());
+    restore_groups(&workspace, &mut cluster.nodes[2..], &["copy"]);
+    let result = run_step(&workspace, &cluster.nodes, "join plan.json");
+    assert_eq!(result["groups"][0]["stopped_disks"], 2);
     assert_anchor_follows_surviving_height(&workspace, &mut cluster);
 }
 
@@ -774,6 +801,59 @@ fn known_issue_uncommitted_tip_of_backups_executes_although_their_nodes_ran_agai
 }
 
 #[test]
+fn plan_with_an_altered_entry_of_another_operator_is_refused() {
+    let (workspace, mut cluster) = create_uncommitted_tip();
+    run_step(&workspace, &cluster.nodes, "join other.json");
+    cluster.nodes[3].wipe().unwrap();
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    let [plan, other] =
+        ["plan.json", "other.json"].map(|path| workspace.read_file(path).parse::<Value>().unwrap());
+    for (field, value) in [
+        ("/tips/0", plan["participants"]["3"]["tips"]["0"].clone()),
+        ("/tips/0/has_log", json!(false)),
+        ("/debits", json!({})),
+        ("", other["participants"]["1"].clone()),
+    ] {
+        let mut altered = plan.clone();
+        *altered.pointer_mut(&format!("/participants/1{field}")).unwrap() = value;
+        workspace.write_file("altered.json", altered.to_string());
+        for step in ["approve", "join", "apply"] {
+            let arguments = format!("{step} altered.json");
+            assert_refusal(&workspace, &cluster.nodes[2], &arguments, "operator 1 for group 0");
+        }
+    }
+    run_step(&workspace, &cluster.nodes[..1], "abandon altered.json");
+}
+
+#[test]
+fn signed_tip_without_its_stored_certificate_is_refused() {
+    let (workspace, cluster) = create_uncommitted_tip();
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    plan["participants"]["1"]["tips"]["0"]["stored_certificate"].take();
+    write_signed_plan(&workspace, "plan.json", &plan);
+    assert_refusal(&workspace, &cluster.nodes[2], "approve plan.json", "operator 1 for group 0");
+}
+
+#[test]
+fn approver_refuses_a_plan_without_its_current_entry() {
+    let (workspace, cluster) = create_uncommitted_tip();
+    let directory = cluster.nodes[3].data_directory().join("group-0");
+    fs::rename(&directory, workspace.get_path("saved")).unwrap();
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(workspace.get_path("saved"), &directory).unwrap();
+    assert_refusal(&workspace, &cluster.nodes[3], "approve plan.json", "does not list the tip");
+
+    run_step(&workspace, &cluster.nodes[3..], "join plan.json");
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    plan["participants"]["3"]["tips"] = json!({});
+    workspace.write_file("removed.json", plan.to_string());
+    assert_refusal(&workspace, &cluster.nodes[3], "approve removed.json", "does not list the tip");
+    run_step(&workspace, &cluster.nodes, "approve plan.json");
+}
+
+#[test]
 fn move_at_an_uncommitted_height_counts_as_lost() {
     let (workspace, mut cluster) = create_uncommitted_tip();
     cluster.add_node(0, qcx_protocol::GroupId(10_000)).unwrap();
@@ -785,7 +865,7 @@ fn move_at_an_uncommitted_height_counts_as_lost() {
         tip["source_height"] = participant["tips"]["0"]["height"].clone();
         participant["tips"]["10000"] = tip.clone();
     }
-    workspace.write_file("plan.json", plan.to_string());
+    write_signed_plan(&workspace, "plan.json", &plan);
     assert_refusal(&workspace, &cluster.nodes[4], "approve plan.json", "may have lost the move");
 }
 

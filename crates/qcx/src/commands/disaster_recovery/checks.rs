@@ -81,6 +81,25 @@ impl Recovery {
         Ok(())
     }
 
+    /// A signature does not show that an entry was removed, or replaced with that of an earlier `join`.
+    pub(super) fn check_own_entries(
+        &self,
+        node: &StoppedNode,
+        chains: &StoredChains,
+    ) -> Result<()> {
+        let get_state = |tip: &ChainTip| (tip.get_rank(), tip.has_log);
+        let own = self.plan.participants.get(&node.operator);
+        for (group, chain) in chains {
+            ensure!(
+                own.and_then(|own| own.tips.get(group)).map(get_state)
+                    == Some(get_state(&chain.tip)),
+                "the plan does not list the tip that this node's directory of group {group} holds now. \
+                 Let no node apply it. Join again, or start a new plan if this one has an approval"
+            );
+        }
+        Ok(())
+    }
+
     /// Only a restore adds archived batches to a directory, and so to the plan.
     pub(super) fn check_own_archive(&self, node: &StoppedNode) -> Result<()> {
         let Some(archive) = &self.config.archive else { return Ok(()) };

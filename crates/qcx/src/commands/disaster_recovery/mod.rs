@@ -79,6 +79,10 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
     let chain = qcx_config::load_committees(&committee_path, &genesis)?;
     let is_new = step == Step::Join && !plan_path.try_exists()?;
     let plan = if is_new { Plan::new(&chain) } else { Plan::load(&plan_path, &chain)? };
+    // `abandon` uses no tip.
+    if step != Step::Abandon {
+        plan.verify_tips(&chain)?;
+    }
     let mut recovery = Recovery { config, genesis, topology, chain, plan, faulty_operator };
     // A second use of a plan on a restored disk would make the node forget its later votes.
     let applied_path = config_path.with_extension(format!("recovery-{}.json", recovery.plan.id));
@@ -178,6 +182,7 @@ impl Recovery {
         } else {
             self.add_participant(node, &chains)?;
             self.record_own_gaps(node, &chains)?;
+            self.sign_own_tips(node)?;
         }
         node.write_join_markers()?;
         self.export_blocks(&chains)
@@ -211,9 +216,28 @@ impl Recovery {
                 DebitReport::new(committee, node.operator, &former_key, group, chain),
             );
         }
-        let participant =
-            Participant { operator, key_signature, tips, debits, anchor_votes: BTreeMap::new() };
+        let participant = Participant {
+            operator,
+            key_signature,
+            tips,
+            debits,
+            tip_signatures: previous.map(|own| own.tip_signatures.clone()).unwrap_or_default(),
+            anchor_votes: BTreeMap::new(),
+        };
         self.plan.participants.insert(node.operator, participant);
+        Ok(())
+    }
+
+    /// The node's operator must be a participant.
+    fn sign_own_tips(&mut self, node: &StoppedNode) -> Result<()> {
+        let former_key = KeyFile::load(&self.config.signing_key_file)?.to_secret_key();
+        for &group in node.disks.keys() {
+            let claim = self.plan.create_tip_claim(node.operator, group)?;
+            let signature = former_key.sign(&self.plan.cluster_id, &claim);
+            self.plan.participants.entry(node.operator).and_modify(|own| {
+                own.tip_signatures.insert(group, signature);
+            });
+        }
         Ok(())
     }
 
@@ -226,6 +250,8 @@ impl Recovery {
         self.check_new_epoch(&node.list_recovery_epochs(&self.config)?)?;
         self.export_blocks(&chains)?;
         let new_key = self.load_new_key(node)?.context("this operator has not joined the plan")?;
+        self.check_own_entries(node, &chains)?;
+        self.sign_own_tips(node)?;
         let tips = self.plan.list_anchor_parents(&self.select_surviving_tips()?).into_iter();
         let anchors =
             BTreeMap::from_iter(tips.map(|(group, tip)| {

@@ -57,6 +57,9 @@ pub struct Participant {
     pub tips: BTreeMap<GroupId, ChainTip>,
     #[serde(default)]
     pub debits: BTreeMap<GroupId, DebitReport>,
+    /// The former key's signatures of `Plan::create_tip_claim`. A plan of 0.3.0 lacks them.
+    #[serde(default)]
+    pub tip_signatures: BTreeMap<GroupId, Signature>,
     pub anchor_votes: BTreeMap<GroupId, AnchorSignatures>,
 }
 
@@ -188,6 +191,34 @@ impl Plan {
             );
             if let Some(signed) = &tip.last_header {
                 chain.find_signers(signed.header.epoch, |signers| signed.verify_quorum(signers))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Covers all that the participant `seat` reports about `group`. Its name makes it invalid as a key claim.
+    pub fn create_tip_claim(&self, seat: OperatorId, group: GroupId) -> Result<CommitteeChange> {
+        let Participant { operator, tips, debits, .. } = &self.participants[&seat];
+        let (tip, debits) = (tips.get(&group), debits.get(&group));
+        let report = serde_json::to_string(&(self.id, self.previous_epoch, group, tip, debits))?;
+        Ok(create_key_claim(seat, &Operator { name: format!("tip {report}"), ..*operator }))
+    }
+
+    /// The anchor and the reported loss depend on each tip, and tolerate only one operator's false ones.
+    pub fn verify_tips(&self, chain: &CommitteeChain) -> Result<()> {
+        let committee = chain.get_committee(self.previous_epoch)?;
+        for (&seat, Participant { tips, tip_signatures, .. }) in &self.participants {
+            for (&group, tip) in tips {
+                let claim = self.create_tip_claim(seat, group)?;
+                let is_signed = tip_signatures.get(&group).is_some_and(|signature| {
+                    committee.verify_signature(seat, &claim, signature).is_ok()
+                });
+                ensure!(
+                    is_signed && tip.stored_certificate.is_some(),
+                    "the entry of operator {seat} for group {group} is incomplete or lacks that operator's \
+                     signature, so the plan was altered or is from an earlier build. Use an unaltered copy, \
+                     or start a new plan. If this one has an approval, abandon it first"
+                );
             }
         }
         Ok(())
