@@ -19,7 +19,8 @@ The height stays fixed, so the wait ends under any load. A dedicated group's rep
 **Safety.** The rule only makes `is_caught_up` false for longer. `SafetyRules` fixes its rejoin view at the same moment as before, and evaluates the same conditions when the wait ends.
 To its peers, the replica is one whose catch-up is slow, which the safety argument allows. The same holds for the wait [after `qcx recover`](storage-backfill-from-archives-delays-voting.md):
 the skipped views count from the view of the first vote, and no forgotten vote is later than the disk's loss.
-The wait needs no new block. A committed block's header needs the signatures of this replica and two peers, who sign it without voting.
+The wait needs no new block: it ends at a block that a known QC commits, heartbeats carry that QC to the peers, and they sign its header without voting.
+At first it also covered blocks that only order votes had committed, [which could halt the group](storage-rejoin-waits-for-uncommitted-header.md).
 The simulator passed seeds 0 to 9,999 plain, with `--twins` and with `--move-shard`.
 
 **Cost.** The group tolerates no further fault until the backfill ends, and until the replica has executed and stored the blocks that it fetched.

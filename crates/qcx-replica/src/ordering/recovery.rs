@@ -50,7 +50,10 @@ impl Recovery {
             return backfilled_height.is_some();
         }
         if self.rejoin_height.is_none() && consensus.poll_resumption_safety(env) {
-            let (height, lost_peer) = (chain.height(), env.config.lost_peer);
+            // Order votes may have committed a later block only here. The peers sign its header only
+            // after a QC commits it, and that QC may need this replica's vote.
+            let height = chain.find_height_at_view(consensus.pacemaker().commit_target().view);
+            let lost_peer = env.config.lost_peer;
             self.rejoin_height = Some(height);
             let input = HistoryInput::AwaitBackfill { height, lost_peer };
             env.deliver_input(ReplicaInput::History(input));

@@ -274,6 +274,49 @@ fn replaced_disk_that_catches_up_by_blocks_votes_only_after_it_has_stored_them()
     simulation.finish().map(drop)
 }
 
+/// Node 1 fails during the catch-up of node 0, and only node 0 receives its last order vote.
+#[test]
+fn replaced_disk_votes_if_it_alone_has_committed_the_last_block() -> TestResult {
+    let is_catch_up = |message: &PeerMessage| {
+        use OrderingMessage::{Block, Chain};
+        matches!(
+            message,
+            PeerMessage::Ordering(Chain { .. } | Block(..)) | PeerMessage::Checkpoint(_)
+        )
+    };
+    for seed in 0..4 {
+        let mut simulation = start_simulation(seed)?;
+        commit_orders(&mut simulation, 5)?;
+        simulation.run_for(SECOND)?;
+        let expected_height = get_status(&simulation, 0).history.stored_height;
+        simulation.inject_fault(Fault::DamageDisk(0, DiskDamage::Wipe), Duration::ZERO);
+        simulation.set_message_filter(move |_, recipient, message| {
+            recipient != 0 || !is_catch_up(message)
+        });
+        simulation.run_for(SECOND)?;
+        commit_orders(&mut simulation, 5)?;
+        let mut has_failed = false;
+        simulation.set_message_filter(move |sender, recipient, message| {
+            let is_order_vote =
+                matches!(message, PeerMessage::Ordering(OrderingMessage::OrderVote { .. }));
+            has_failed |= sender == 1 && is_order_vote;
+            if sender == 1 && has_failed {
+                return recipient == 0 && is_order_vote;
+            }
+            recipient != 0 || !is_catch_up(message)
+        });
+        simulation.submit_order(0, OperatorSet::ALL);
+        simulation.run_for(SECOND)?;
+        simulation.inject_fault(Fault::Kill(1), 60 * SECOND);
+        simulation.set_message_filter(|sender, _, _| sender != 1);
+        check_history_at_first_vote(&mut simulation, expected_height)?;
+        commit_orders(&mut simulation, 1)?;
+        simulation.set_message_filter(|_, _, _| true);
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn replaced_disk_votes_only_after_its_backfill_also_after_two_lost_disks() -> TestResult {
     let config = SimulationConfig { checkpoint_interval: 10, ..SimulationConfig::new(0) };

@@ -13,7 +13,7 @@ use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
 use checkpoint_schedule::CheckpointSchedule;
 use foldhash::HashMap;
-use qcx_consensus::{Block, QuorumCertificate, StoredBlock};
+use qcx_consensus::{Block, QuorumCertificate, StoredBlock, View};
 use qcx_protocol::{Height, SignedRequest, Timestamp};
 use qcx_sequencer::{Cut, RequestKey, Sequencer};
 use std::collections::VecDeque;
@@ -104,6 +104,12 @@ impl CommittedChain {
     /// Whether the pool held all requests of the latest block that sequenced any.
     pub fn was_latest_block_pooled(&self) -> bool {
         self.was_latest_block_pooled
+    }
+
+    /// The last height whose block is certified and stored, or has a view of at most `view`.
+    pub fn find_height_at_view(&self, view: View) -> Height {
+        let blocks = self.list_recent_above(self.stored_height.min(self.certified_height));
+        self.height - blocks.filter(|block| block.certified.block.view > view).count() as Height
     }
 
     /// The height of the block tree's root.
