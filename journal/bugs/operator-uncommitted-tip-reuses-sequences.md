@@ -19,9 +19,10 @@ With fewer, only committed blocks execute before the anchor. Those have the same
 
 **Cost.** With fewer than three stopped disks, a block is lost if only the lost disks knew of its commit. It is above the surviving height.
 
-**Remains.** Three stopped disks can be backups of nodes that ran again and dropped their last certified block. Their files equal those of nodes that never ran again, where that block
+**Remains.** The three stopped disks can include backups of nodes that ran again and dropped the last certified block. Their files equal those of nodes that never ran again, where that block
 may have receipts and must execute. Only the operators know which holds, and the manual gives the restore for that case. With four stopped disks, a block that only one holds is omitted.
-IDs can then be reused, but a refund creates no money: a holder of the group's last batch refuses the plan if an uncommitted block survives and any participant reports a refund of a later sequence number.
+IDs can then be reused, but a holder of the group's last batch refuses the plan if an uncommitted block survives and any participant reports a refund of a later sequence number.
+Such a refund creates money only if the operators also skip the manual's restore, and the faulty operator is the only holder of that batch or of the refund. A lagging node cannot make this check, because it would refuse plans that lose nothing.
 
 **Test.** `qcx`, `cli`: `uncommitted_tip_of_two_stopped_disks_does_not_execute`, `refund_does_not_survive_beside_an_uncommitted_block_of_its_source`,
 `known_issue_uncommitted_tip_of_backups_executes_although_their_nodes_ran_again`.

@@ -367,21 +367,12 @@ impl ChainTip {
 
     /// Omits the last blocks that no receipt is known to need. They would execute before the anchor's
     /// step, and the lost chain may have given their sequence numbers to other events.
-    /// `self` has the highest rank among `tips`, so it extends every committed block.
+    /// `self` has the highest rank among `tips`, so it extends every committed block. Each tip must
+    /// have its `stored_certificate`.
     pub fn select_anchor_parent(&self, tips: &[&Self]) -> Self {
-        let committed_ranks =
-            tips.iter().map(|tip| tip.get_certificate(tip.get_committed_height()));
-        let Some(mut ranks) =
-            committed_ranks.map(|qc| qc.map(rank_certificate)).collect::<Option<Vec<_>>>()
-        else {
-            return self.clone();
-        };
         // Any quorum of stopped disks has an honest one with the QC of the last committed block.
-        let mut stopped_ranks =
-            Vec::from_iter(tips.iter().filter(|tip| tip.has_log).map(|tip| tip.get_rank()));
-        stopped_ranks.sort();
-        ranks.extend(stopped_ranks.get(QUORUM - 1));
-        let (min_rank, mut parent) = (ranks.into_iter().max(), self.clone());
+        let stopped_rank = list_stopped_ranks(tips).get(QUORUM - 1).copied();
+        let (min_rank, mut parent) = (find_committed_rank(tips).max(stopped_rank), self.clone());
         while !parent.log_blocks.is_empty()
             && let Some(previous) = self.get_certificate(parent.height - 1)
             && Some(rank_certificate(previous)) >= min_rank
@@ -476,6 +467,23 @@ impl ChainTip {
         WriteAheadLog::reset(disk.clone())?.write_group(&[(0, &codec::encode(&merged))])?;
         Ok(disk.remove_file(SAVED_WAL_FILE_NAME)?)
     }
+}
+
+/// Of the highest block that one of `tips` proves to be committed.
+fn find_committed_rank(tips: &[&ChainTip]) -> Option<(Epoch, View)> {
+    let certificates =
+        tips.iter().filter_map(|tip| tip.get_certificate(tip.get_committed_height()));
+    certificates.map(rank_certificate).max()
+}
+
+/// Returns the ranks of the stopped disks in ascending order. Three nodes held the QC of a committed
+/// block, so only one disk below it can be that of a node that did not run again.
+pub fn list_stopped_ranks(tips: &[&ChainTip]) -> Vec<(Epoch, View)> {
+    let mut ranks = Vec::from_iter(tips.iter().filter(|tip| tip.has_log).map(|tip| tip.get_rank()));
+    ranks.sort();
+    let committed_rank = find_committed_rank(tips);
+    let lagging_count = ranks.partition_point(|&rank| Some(rank) < committed_rank);
+    ranks.split_off(lagging_count.saturating_sub(1))
 }
 
 /// Ends a restored log with a record without a voting state. Another operator's log supplies blocks,

@@ -200,3 +200,19 @@ fn anchor_extends_only_the_blocks_that_are_committed_or_that_three_stopped_disks
         assert_eq!(parent, create_tip(expected_views, true), "{expected_views:?}");
     }
 }
+
+#[test]
+fn only_one_disk_below_a_committed_block_counts_as_stopped() {
+    let highest = create_tip(&[4, 5, 7], true);
+    let [restored, lagging] = [false, true].map(|has_log| create_tip(&[], has_log));
+    let voter = create_tip(&[4], true);
+    for (others, expected_views) in [
+        ([&lagging, &lagging, &restored], &[4][..]),
+        ([&lagging, &lagging, &lagging], &[4]),
+        ([&lagging, &voter, &restored], &[4, 5, 7]),
+        ([&lagging, &lagging, &voter], &[4, 5, 7]),
+    ] {
+        let parent = highest.select_anchor_parent(&[&others[..], &[&highest]].concat());
+        assert_eq!(parent, create_tip(expected_views, true), "{expected_views:?}");
+    }
+}

@@ -15,7 +15,9 @@ use qcx_protocol::{
     CommitteeChain, Digest, Epoch, Genesis, GroupId, Height, OperatorId, QUORUM, ShardId,
     Signature, WEAK_QUORUM,
 };
-use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc, create_anchor_timeout};
+use qcx_replica::disaster_recovery::{
+    ChainTip, create_anchor_tc, create_anchor_timeout, list_stopped_ranks,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -466,7 +468,7 @@ impl Plan {
                 "group": group,
                 "surviving_height": self.get_surviving_height(group),
                 "last_header_time": format_time(tip.get_time()),
-                "stopped_disks": self.list_tips(group).filter(|tip| tip.has_log).count(),
+                "stopped_disks": list_stopped_ranks(&Vec::from_iter(self.list_tips(group))).len(),
                 "approvals": self.create_anchor_certificates(group, tip).0.signatures.len(),
             }))
         });
