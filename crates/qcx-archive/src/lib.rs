@@ -13,6 +13,7 @@ mod read_cache;
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
 pub use backup::{
     Backup, CopySummary, JOIN_MARKER, Recoveries, create_backup, find_abandoned_height,
+    write_join_marker,
 };
 pub use catalog::{
     is_archive_imported, list_archived_heights, move_abandoned_files, replace_markers,

@@ -141,10 +141,10 @@ impl StoppedNode {
             && has_current_batch(archive, height, &recoveries)?)
     }
 
-    /// Lets a backup accept the gaps below its checkpoint, until the node's next start.
-    pub fn write_join_markers(&self) -> std::io::Result<()> {
-        (self.stores.values())
-            .try_for_each(|(disk, _)| disk.open_writer(qcx_archive::JOIN_MARKER).map(drop))
+    /// Lets a backup accept the gaps below its checkpoint, until the node's next start. `height` is that of
+    /// the last batch in the node's tip of the hosted `group`.
+    pub fn write_join_marker(&self, group: GroupId, height: Height) -> std::io::Result<()> {
+        qcx_archive::write_join_marker(&*self.stores[&group].0, height)
     }
 
     /// Refuses a directory or a new archive that a recovery without a record may have abandoned.

@@ -11,7 +11,7 @@ use qcx_storage::names::FileName;
 use qcx_storage::truncation::copy_prefix;
 use qcx_storage::verification::verify_file;
 use qcx_storage::wal::SAVED_WAL_FILE_NAME;
-use qcx_storage::{MemoryDisk, RecordReader, is_data_loss};
+use qcx_storage::{MemoryDisk, RecordReader, is_data_loss, parse_frame, write_frame_file};
 use rangemap::RangeSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -20,6 +20,17 @@ use std::sync::Arc;
 /// In a group's directory, from `disaster-recovery join` until the node's next start. No peer can
 /// repair the directory meanwhile, and its backup may be the only way to continue from its tip.
 pub const JOIN_MARKER: &str = "recovery.joined";
+
+/// `height` is that of the last batch that `join` has read. A backup must reach it.
+pub fn write_join_marker(disk: &dyn Disk, height: u64) -> io::Result<()> {
+    write_frame_file(disk, JOIN_MARKER, 0, &height.to_le_bytes())
+}
+
+/// A damaged marker counts as none.
+fn read_joined_height(disk: &dyn Disk) -> Option<u64> {
+    let bytes = disk.read_file(JOIN_MARKER).ok()?;
+    Some(u64::from_le_bytes(parse_frame(&bytes, 0).ok()?.try_into().ok()?))
+}
 
 /// Backs up the checkpoints, history, index and committee files of `disk`. `saved_log` is the
 /// verified write-ahead log of a stopped node, which holds the blocks that history does not have yet.
@@ -33,7 +44,7 @@ pub fn create_backup(
 ) -> io::Result<CopySummary> {
     let mut writer = BackupWriter {
         location,
-        has_joined_recovery: disk.open_reader(JOIN_MARKER).is_ok(),
+        joined_height: read_joined_height(disk),
         objects: location.list_files()?,
         manifest: Manifest {
             format_version: FORMAT_VERSION,
@@ -84,7 +95,7 @@ impl FileReader for FilePrefix {
 
 struct BackupWriter<'a> {
     location: &'a ObjectDirectory,
-    has_joined_recovery: bool,
+    joined_height: Option<u64>,
     /// The sizes of the objects that `location` had before this backup.
     objects: BTreeMap<String, u64>,
     manifest: Manifest,
@@ -139,7 +150,7 @@ impl BackupWriter<'_> {
         // `check_completeness` decides whether the gaps are acceptable.
         if let &FileName::OpenSegment { first_height } = name
             && !verification.is_intact
-            && self.has_joined_recovery
+            && self.joined_height.is_some()
         {
             let mut segment = RecordReader::new(file, first_height..first_height)?;
             segment.continue_scan()?;
@@ -200,22 +211,23 @@ impl BackupWriter<'_> {
                 _ => None,
             });
         // `join` has found the blocks from such a gap on in the log, as after a torn write.
-        if self.has_joined_recovery
-            && let Some(gap) = heights
-                .gaps(&(1..self.manifest.end_height))
-                .find(|gap| gap.start > replay_height.unwrap_or(0))
+        if let Some(joined_height) = self.joined_height
+            && let Some(gap) =
+                heights.gaps(&(1..self.manifest.end_height)).find(|gap| gap.start > joined_height)
         {
             self.omit_later_files(gap.start);
         }
-        self.missing_heights = heights.gaps(&(1..self.manifest.end_height)).collect();
+        let joined_end_height = self.joined_height.map_or(0, |height| height.saturating_add(1));
+        let expected_heights = 1..self.manifest.end_height.max(joined_end_height);
+        self.missing_heights = heights.gaps(&expected_heights).collect();
         self.summary.missing_batch_count =
             self.missing_heights.iter().map(|gap| gap.end - gap.start).sum();
-        let permanent_gaps = match self.has_joined_recovery {
+        let permanent_gaps = match self.joined_height.is_some() {
             true => Vec::from_iter(self.missing_heights.clone()),
             false => list_marked_gaps(disk)?,
         };
         heights.extend(permanent_gaps.into_iter().filter(|gap| Some(gap.end) <= replay_height));
-        heights.gaps(&(1..self.manifest.end_height)).next().map_or(Ok(()), |gap| {
+        heights.gaps(&expected_heights).next().map_or(Ok(()), |gap| {
             let cause = format!("the node's batch at height {} is missing or corrupt", gap.start);
             Err(describe_incomplete_source(cause))
         })

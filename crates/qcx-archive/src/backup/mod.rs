@@ -10,7 +10,7 @@ mod create;
 mod manifest;
 mod restore;
 
-pub use create::{JOIN_MARKER, create_backup};
+pub use create::{JOIN_MARKER, create_backup, write_join_marker};
 pub use manifest::find_abandoned_height;
 pub use restore::Backup;
 

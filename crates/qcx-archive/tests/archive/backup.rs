@@ -431,7 +431,9 @@ fn backup_during_a_recovery_ends_before_a_torn_record() {
     contents[offset] ^= 1;
     source.replace_file(OPEN_SEGMENT, contents);
     assert_error(save_replica(&source, &location), "is damaged");
-    source.open_writer(JOIN_MARKER).unwrap();
+    write_join_marker(&*source, 15).unwrap();
+    assert_error(save_replica(&source, &location), "height 15 is missing or corrupt");
+    write_join_marker(&*source, 14).unwrap();
     save_replica(&source, &location).unwrap();
     assert_restored(&location, None, 1..15);
 }
@@ -445,7 +447,9 @@ fn backup_during_a_recovery_omits_the_records_behind_a_torn_one() {
             HistoryStore::open(source.clone(), SEGMENT_BYTES).unwrap();
         }
         let location = open_objects(&directory);
-        source.open_writer(JOIN_MARKER).unwrap();
+        write_join_marker(&*source, 15).unwrap();
+        assert_error(save_replica(&source, &location), "height 12 is missing or corrupt");
+        write_join_marker(&*source, 11).unwrap();
         save_replica(&source, &location).unwrap();
         assert_restored(&location, None, 1..12);
     }

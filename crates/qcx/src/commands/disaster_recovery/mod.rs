@@ -184,7 +184,9 @@ impl Recovery {
             self.record_own_gaps(node, &chains)?;
             self.sign_own_tips(node)?;
         }
-        node.write_join_markers()?;
+        for (&group, chain) in &chains {
+            node.write_join_marker(group, chain.tip.get_stored_height())?;
+        }
         self.export_blocks(&chains)
     }
 
