@@ -141,7 +141,7 @@ impl Dispatcher<'_> {
             Poll::Pending if self.has_detected_stall(shard, call) => {}
             Poll::Pending => return Poll::Pending,
         }
-        let orders = self.state.iter_open_orders(shard).filter(|order| order.pair_id == pair);
+        let orders = self.state.iter_open_orders(shard, pair);
         for id in Vec::from_iter(orders.map(|order| order.client_order_id.clone())) {
             if id.map_or(Ok(true), |id| self.state.has_unread_claim(&id))? {
                 return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(

@@ -180,11 +180,21 @@ impl OrderEntry {
             }
         }
         let state = self.lock_state(account);
-        let orders = state.open_orders.values();
+        let orders = state.iter_first_open_orders();
         let omitted = orders
             .filter(|order| !cancelled_pairs.contains(&(order.order_id.shard, order.pair_id)));
         names.extend(omitted.map(|order| &*order.pair));
         Vec::from_iter(names).join(", ")
+    }
+
+    /// Returns the name of a pair whose first open order satisfies `is_match`.
+    fn find_open_pair(
+        &self,
+        account: AccountId,
+        is_match: impl Fn(&OrderState) -> bool,
+    ) -> Option<Arc<str>> {
+        let state = self.lock_state(account);
+        state.iter_first_open_orders().find(|order| is_match(order)).map(|order| order.pair.clone())
     }
 
     fn is_missing_registration(&self, account: AccountId, pair: &Pair, error: &ApiError) -> bool {
@@ -205,7 +215,7 @@ impl OrderEntry {
             let batches =
                 clients.filter_map(|client| client.shards.get(&pair.shard)?.batch.as_ref());
             batches.flat_map(|batch| &batch.calls).any(|sent| sent.call.serial <= last_serial)
-                || state.iter_open_orders(pair.shard).any(|order| order.pair_id == pair.pair)
+                || state.iter_open_orders(pair.shard, pair.pair).next().is_some()
         };
         let mut outcome = Ok(());
         for (pair, result) in results {
@@ -299,8 +309,8 @@ impl OrderEntry {
         }
         // A pair's part executes once, so it never reaches the listing after a tick change.
         let is_relisted = |order: &OrderState| delisted_names.contains(&*order.pair);
-        if let Some(order) = self.list_open_orders(principal.account, None, 1, is_relisted).pop() {
-            let message = format!("{}: the pair has a new listing; send a new request", order.pair);
+        if let Some(name) = self.find_open_pair(principal.account, is_relisted) {
+            let message = format!("{name}: the pair has a new listing; send a new request");
             return Err(ErrorCode::Rejected.with_message(message));
         }
         rejection.map_or(Ok(cancelled_count), Err)
@@ -316,9 +326,9 @@ impl OrderEntry {
         self.read_all_feeds(account).await?;
         let is_omitted =
             |order: &OrderState| !pairs.contains(&(order.order_id.shard, order.pair_id));
-        self.list_open_orders(account, None, 1, is_omitted).first().map_or(Ok(()), |order| {
-            let message = match self.sdk.get_directory().find_pair(&order.pair) {
-                Ok(_) => format!("{}: the gateway had not read the pair's listing", order.pair),
+        self.find_open_pair(account, is_omitted).map_or(Ok(()), |name| {
+            let message = match self.sdk.get_directory().find_pair(&name) {
+                Ok(_) => format!("{name}: the gateway had not read the pair's listing"),
                 Err(error) => format!("{error}, so cancel each of its orders"),
             };
             Err(describe_unknown_outcome(message))

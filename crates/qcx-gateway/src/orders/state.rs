@@ -13,7 +13,7 @@ use super::synchronization::{ReadTarget, SharedRead};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId};
 use qcx_protocol::event::{Action, Event, Order};
-use qcx_protocol::{AccountId, Amount, OrderNumber, Quantity, ShardId};
+use qcx_protocol::{AccountId, Amount, OrderNumber, PairId, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -94,6 +94,8 @@ pub struct State {
     pub account: AccountId,
     pub store: Store,
     pub open_orders: BTreeMap<OrderId, Box<OrderState>>,
+    /// The keys of `open_orders`, by shard and pair.
+    open_order_ids: BTreeMap<(ShardId, PairId), BTreeSet<OrderId>>,
     pub home: Option<HomeShard>,
     /// The shards that have had no disaster recovery, so that their tags can name `home`.
     pub unrecovered_shards: BTreeSet<ShardId>,
@@ -122,6 +124,7 @@ impl State {
         state.home = state.store.get(Key::HomeShard(account))?;
         for id in state.store.list_open_orders()? {
             let order = state.find_order(id)?.ok_or(StoreError::MissingRecord)?;
+            state.open_order_ids.entry((id.shard, order.pair_id)).or_default().insert(id);
             state.open_orders.insert(id, Box::new(order));
         }
         Ok(state)
@@ -133,6 +136,7 @@ impl State {
             account,
             store: Store::new(database, account),
             open_orders: BTreeMap::new(),
+            open_order_ids: BTreeMap::new(),
             home: None,
             unrecovered_shards: BTreeSet::new(),
             queues: Default::default(),
@@ -162,7 +166,11 @@ impl State {
     pub fn save_order(&mut self, order: &OrderState) {
         let id = order.order_id;
         self.store.insert(Key::Order(self.account, id), order);
+        if let Some(previous) = self.open_orders.get(&id) {
+            self.open_order_ids.entry((id.shard, previous.pair_id)).or_default().remove(&id);
+        }
         if order.is_open() {
+            self.open_order_ids.entry((id.shard, order.pair_id)).or_default().insert(id);
             if self.open_orders.insert(id, Box::new(order.clone())).is_none() {
                 self.store.insert(Key::OpenOrder(self.account, id), &id);
             }
@@ -171,10 +179,18 @@ impl State {
         }
     }
 
-    pub fn iter_open_orders(&self, shard: ShardId) -> impl Iterator<Item = &OrderState> {
-        let [first, last] =
-            [0, u64::MAX].map(|number| OrderId { shard, number: OrderNumber(number) });
-        self.open_orders.range(first..=last).map(|(_, order)| &**order)
+    pub fn iter_open_orders(
+        &self,
+        shard: ShardId,
+        pair: PairId,
+    ) -> impl Iterator<Item = &OrderState> {
+        let ids = self.open_order_ids.get(&(shard, pair)).into_iter().flatten();
+        ids.map(|id| &*self.open_orders[id])
+    }
+
+    /// Yields one open order of each pair that has any.
+    pub fn iter_first_open_orders(&self) -> impl Iterator<Item = &OrderState> {
+        self.open_order_ids.values().filter_map(BTreeSet::first).map(|id| &*self.open_orders[id])
     }
 
     pub fn load_update(&mut self, id: ReceiptId) -> Result<FeedUpdate, StoreError> {

@@ -321,8 +321,7 @@ impl<'a> Tracker<'a> {
             (Action::CancelAll { pair }, Outcome::CancelledAll { order_count }) => {
                 self.add_report(ReportKind::CancelledAll, None).cancelled_count =
                     Some(*order_count);
-                let orders = self.state.iter_open_orders(self.update.receipt_id.shard);
-                let orders = orders.filter(|order| order.pair_id == *pair);
+                let orders = self.state.iter_open_orders(self.update.receipt_id.shard, *pair);
                 for number in orders.map(|order| order.order_id.number).collect::<Vec<_>>() {
                     self.close_order(number, OrderStatus::Cancelled, ReportKind::Cancelled)?;
                 }
