@@ -18,7 +18,10 @@ The table has the valid cancellation's delay, with one value per run, from debug
 | Both | 0.3, 0.3 and 0.5 s, and up to 2.5 s in a run of 40 s | 17 s |
 | Both, and no poll of a refusal whose record is outstanding | not run | 11 s |
 
-The last change was dropped, because it delays the outcome of another attempt that has executed. A client that sends faster than the gateway can answer still waits behind its own requests.
+The last change was dropped, because it delays the outcome of another attempt that has executed.
+
+**Still open.** A client that sends faster than the gateway can answer waits behind its own requests. In later runs on a busy machine, the valid cancellation took 1.7, 2.8 and 4.3 s
+after 20,000/s for 20 s, and 8 to 11 s after a burst of 200,000. The test "known issue: a burst of unknown cancellations delays no valid one" sends that burst.
 
 **Cost.** Behind 2,048 refusals, another one takes up to 250 ms longer for its read and again for its record. A slow reader's output queue holds up to 2 MiB of small messages.
 

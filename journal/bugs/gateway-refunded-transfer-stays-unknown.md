@@ -11,6 +11,6 @@ Another order of those checks would change stored outcomes, and so needs a new r
 
 **Second fix.** The account's feeds have the return and the refund, and both state the debit's sequence number. The cache records it, and the gateway looks it up after any failure of the credit.
 
-**Cost.** A read of both shards after a failed credit. A cache has no record of the refunds that an earlier build has read, so those depend on the shard's answer until it is rebuilt.
+**Cost.** A read of both shards after a failed credit. A cache has no record of the refunds that an earlier build has read, so those [depend on the shard's answer](gateway-old-cache-hides-refund.md) until it is rebuilt.
 
 **Tests.** "a repeated transfer that has been refunded is rejected" and "a refund is reported while the destination cannot take the credit" in `funds.test.js`.

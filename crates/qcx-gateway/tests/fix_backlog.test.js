@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import fs from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { stallShard, startVenue } from "./cells.js";
 import { FixClient, parseFields } from "./fix_client.js";
-import { SELLER, Venue, waitUntil } from "./harness.js";
+import { SELLER, TIMEOUT_MS, Venue, waitUntil } from "./harness.js";
 
 /** Exceeds the 32,768 unanswered requests at which a connection is not read. */
 const BACKLOG_COUNT = 33_000;
@@ -19,17 +21,18 @@ extern "C" int fdatasync(int file) { return fsync(file); }
 const formatAsk = (id, pair) => `11=${id}|55=${pair}|54=2|40=2|44=100|38=1`;
 const formatCancellation = (id, target, pair) => `11=${id}|41=${target}|55=${pair}|54=2`;
 
-/** Logs on and places the order `ask`. `reports` has the later IDs by ExecType. */
+/** Logs on and places the order `ask`. `reports` has the later IDs by ExecType or MsgType. */
 async function placeFixAsk(venue, pair) {
   const client = new FixClient(venue);
   await client.assertLogon("141=Y", "35=A");
   await client.assertExchange("D", formatAsk("ask", pair), "150=0");
-  const reports = { 4: [], 8: [], A: [], C: [] };
+  const reports = { 0: [], 4: [], 8: [], A: [], C: [], r: [] };
   let partialMessage = "";
   client.socket.removeAllListeners("data").on("data", (data) => {
     const messages = (partialMessage + data).split("\x0110=");
     partialMessage = messages.pop();
-    for (const fields of messages.map(parseFields)) reports[fields[150]]?.push(fields[11]);
+    for (const fields of messages.map(parseFields))
+      reports[fields[150] ?? fields[35]]?.push(fields[11]);
   });
   return { client, reports };
 }
@@ -85,3 +88,89 @@ test("a flood of invalid FIX orders delays no cancellation", async (context) => 
   // Without a limit on waiting rejections, more than this many would have to end first.
   assert(reports[8].length < BACKLOG_COUNT, `${reports[8].length} rejections came first`);
 });
+
+test("the CPU time of a mass cancel is independent of the orders that it leaves", async (context) => {
+  const [orderCount, massCancelCount] = [30_000, 300];
+  const venue = await Venue.start(context);
+  const { client, reports } = await placeFixAsk(venue, "BTC-USD");
+  function readCpuTicks() {
+    const fields = fs.readFileSync(`/proc/${venue.gateway.child.pid}/stat`, "utf8").split(" ");
+    return Number(fields[13]) + Number(fields[14]);
+  }
+  async function measureMassCancels(prefix) {
+    venue.runCommand("admin set-rules BTC-USD --status halted");
+    const [startTicks, expectedCount] = [readCpuTicks(), reports.r.length + massCancelCount];
+    for (let index = 0; index < massCancelCount; index++)
+      client.sendMessage("q", `11=${prefix}-${index}|530=7`);
+    await waitUntil(() => reports.r.length === expectedCount);
+    return readCpuTicks() - startTicks;
+  }
+  const baselineTicks = await measureMassCancels("few");
+  venue.runCommand("admin set-rules BTC-USD --status open");
+  for (let index = 0; index < orderCount; index++)
+    client.sendMessage("D", `11=${index}|55=BTC-USD|54=2|40=2|44=100|38=0.001`);
+  await waitUntil(() => reports[0].length === orderCount);
+  const ticks = await measureMassCancels("many");
+  // A scan of the orders multiplies the time by about 30. The constant covers the store's compactions.
+  assert(ticks < 3 * baselineTicks + 50, `${ticks} ticks, and ${baselineTicks} with one order`);
+});
+
+async function assertTimelyCancellation({ client, reports }, pair, timeoutMs = 2000) {
+  const deadline = performance.now() + timeoutMs;
+  client.sendMessage("F", formatCancellation("valid", "ask", pair));
+  await waitUntil(() => reports[4].includes("valid") || performance.now() > deadline);
+  assert(reports[4].includes("valid"), `no cancellation within ${timeoutMs} ms`);
+}
+
+test(
+  "known issue: a burst for a stalled shard delays no cancellation in another",
+  { todo: true },
+  async (context) => {
+    const venue = await startVenue(context);
+    const { client, reports } = await placeFixAsk(venue, "SOL-USD");
+    await stallShard(venue, 0, async () => {
+      for (let index = 0; index < BACKLOG_COUNT; index++)
+        client.sendMessage("D", `${formatAsk(index, "BTC-USD")}|59=3`);
+      client.sendMessage("F", formatCancellation("valid", "ask", "SOL-USD"));
+      await waitUntil(() => reports[4].includes("valid") || reports.A.length > 0);
+      assert.equal(reports.A.length, 0, "the cancellation waited for the orders' timeout");
+    });
+  },
+);
+
+test(
+  "known issue: a burst of unknown cancellations delays no valid one",
+  { todo: true },
+  async (context) => {
+    const session = await placeFixAsk(await Venue.start(context), "BTC-USD");
+    for (let index = 0; index < 200_000; index++)
+      session.client.sendMessage("F", formatCancellation(index, `absent-${index}`, "BTC-USD"));
+    await assertTimelyCancellation(session, "BTC-USD");
+  },
+);
+
+test(
+  "known issue: claims of orders that full disks refuse block no cancellation",
+  { todo: true },
+  async (context) => {
+    const pair = "SOL-USD";
+    const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "10000"));
+    venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+    await venue.placeOrder("first", "sell", "100", "1", { pair });
+    const session = await placeFixAsk(venue, pair);
+    venue.runCommand("cluster down");
+    const limit = `\n[replica.history]\nmin_free_bytes = ${10 ** 15}\n`;
+    for (const node of fs.readdirSync(venue.getPath("nodes")))
+      fs.appendFileSync(venue.getPath(`nodes/${node}/node.toml`), limit);
+    venue.runCommand("cluster up");
+    await waitUntil(
+      async () => (await venue.sendRequest(SELLER, "DELETE", "orders/client:first")).order,
+    );
+    // These orders exceed the 10,000 cancellations, and 1,000 per second, that a full disk admits.
+    for (let index = 0; index < 30_000; index++) {
+      session.client.sendMessage("D", formatAsk(index, pair));
+      if (index % 600 === 0) await sleep(100);
+    }
+    await assertTimelyCancellation(session, pair, 10_000);
+  },
+);

@@ -4,6 +4,8 @@
  * In 0.1.0-pruned-fill.tar.gz, a FIX order filled and was pruned while its client was logged out.
  * In a71d7ba-recovered.tar.gz, of that commit, a disaster recovery lost an order with receipt ID 0-3,
  * and the order "new" then got its feed index.
+ * In 84111f2-refunded.tar.gz, the transfer "t" overflowed its destination's supply, was refunded, and
+ * was pruned.
  */
 
 import assert from "node:assert/strict";
@@ -234,4 +236,24 @@ test("a lost receipt ID is refused once the cache of a71d7ba is deleted", async 
   fs.rmSync(venue.getPath("gateway/data/cache"), { recursive: true });
   await venue.startGateway();
   await assertLostIdIsRefused(venue);
+});
+
+async function assertRefundIsReported(venue) {
+  const shards = { source_shard: 0, destination_shard: 1 };
+  const transfer = { client_order_id: "t", ...shards, asset: "USD", amount: "10" };
+  assertIncludes(await venue.sendRequest(BUYER, "POST", "transfers", transfer), {
+    error: { code: "rejected", reason: "transfer_returned" },
+  });
+}
+
+test("known issue: a cache of 84111f2 reports a refund", { todo: true }, async (context) =>
+  assertRefundIsReported(await startFixture(context, "84111f2-refunded")),
+);
+
+test("a refund is reported once the cache of 84111f2 is deleted", async (context) => {
+  const venue = await startFixture(context, "84111f2-refunded");
+  await venue.gateway.sendSignal("SIGKILL");
+  fs.rmSync(venue.getPath("gateway/data/cache"), { recursive: true });
+  await venue.startGateway();
+  await assertRefundIsReported(venue);
 });
