@@ -1,7 +1,8 @@
+import assert from "node:assert/strict";
 import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
-import { SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 import { addProxiedGateway } from "./proxy.js";
 
 const SEATS = [0, 1, 2, 3];
@@ -47,6 +48,16 @@ async function rotateKeys(venue, seat) {
   venue.runCommand("cluster up");
 }
 
+async function redirectNewConnections(venue, direct, fork) {
+  await waitUntil(
+    async () => (await venue.sendRequest(SELLER, "GET", "health")).status === "healthy",
+  );
+  const forkPorts = listClientPorts(fork);
+  listClientPorts(direct).forEach((port, index) =>
+    venue.proxy.redirects.set(port, forkPorts[index]),
+  );
+}
+
 test("nodes whose keys have retired since the gateway's start serve no receipt", async (context) => {
   const direct = await Venue.start(context);
   await direct.gateway.sendSignal("SIGKILL");
@@ -65,12 +76,33 @@ test("nodes whose keys have retired since the gateway's start serve no receipt",
   for (const seat of SEATS) await rotateKeys(direct, seat);
   const readReceipt = () => venue.sendRequest(SELLER, "GET", `receipts/${receipt_id}`);
   await waitUntil(async () => (await readReceipt()).update);
-  await waitUntil(
-    async () => (await venue.sendRequest(SELLER, "GET", "health")).status === "healthy",
-  );
-  const forkPorts = listClientPorts(fork);
-  listClientPorts(direct).forEach((port, index) =>
-    venue.proxy.redirects.set(port, forkPorts[index]),
-  );
+  await redirectNewConnections(venue, direct, fork);
   assertIncludes(await readReceipt(), { error: { code: "unavailable" } });
+});
+
+test("nodes whose keys have retired since the gateway's start serve no earlier trade", async (context) => {
+  const direct = await Venue.start(context);
+  await direct.gateway.sendSignal("SIGKILL");
+  const fork = await startFork(context, direct);
+  for (const [target, price] of [
+    [direct, 100],
+    [fork, 1],
+  ]) {
+    target.runCommand(`order sell 1 BTC-USD --price ${price} -a ${SELLER}`);
+    target.runCommand(`order buy 1 BTC-USD --price ${price} -a ${BUYER}`);
+  }
+  const venue = await addProxiedGateway(context, direct, (config) =>
+    config.replace(/request_timeout_ms.*/, "request_timeout_ms = 5000"),
+  );
+  const readMarket = (target) => venue.sendRequest(SELLER, "GET", `markets/BTC-USD/${target}`);
+  // A read of the book waits for the live market feed, but starts no backfill.
+  await waitUntil(async () => (await readMarket("book")).asks);
+  for (const seat of SEATS) await rotateKeys(direct, seat);
+  direct.runCommand(`order sell 1 BTC-USD --price 200 -a ${SELLER}`);
+  await waitUntil(async () => (await readMarket("book")).asks?.length);
+  await redirectNewConnections(venue, direct, fork);
+  assert.deepEqual(await waitUntil(async () => (await readMarket("trades")).trades), []);
+  venue.proxy.redirects.clear();
+  const trade = await waitUntil(async () => (await readMarket("trades")).trades?.[0]);
+  assert.equal(trade.price, "100");
 });

@@ -19,8 +19,7 @@ pub struct FeedReader {
     pub sdk: Client,
     /// On `sdk`, market feeds would delay the verification of receipts.
     pub live_sdk: Client,
-    /// On `live_sdk`, a backfill would rewind the live feed.
-    backfill_sdk: Client,
+    sdk_config: ClientConfig,
     pub files: HistoryFiles,
     pub timeout: Duration,
     range_permits: Semaphore,
@@ -38,7 +37,7 @@ impl FeedReader {
         Ok(Self {
             live_sdk: Client::new(sdk.genesis(), topology, sdk_config.clone())?
                 .with_timeout(timeout),
-            backfill_sdk: Client::new(sdk.genesis(), topology, sdk_config)?,
+            sdk_config,
             files: HistoryFiles::open(data_directory, sdk.cluster_id())?,
             sdk,
             timeout,
@@ -47,16 +46,21 @@ impl FeedReader {
     }
 
     pub async fn set_topology(&self, topology: Topology) -> Result<(), ClientError> {
-        self.live_sdk.set_topology(topology.clone()).await?;
-        self.backfill_sdk.set_topology(topology).await
+        self.live_sdk.set_topology(topology).await
     }
 
     pub async fn read_range(&self, shard: ShardId, indexes: Range<u64>) -> ApiResult<TradeHistory> {
         let _permit = self.range_permits.acquire().await;
         let started_at = Instant::now();
-        let mut feed = self
-            .backfill_sdk
-            .subscribe_market(shard, qcx_client::FeedCursor::new_unchecked(indexes.start));
+        // On `live_sdk`, a backfill would rewind the live feed. A client that stays unconnected
+        // until its first range would not learn of the keys that have retired since the start.
+        let topology = self.sdk.get_topology().await?;
+        let committee_changes = self.sdk.get_status().await?.committee_changes;
+        let config =
+            ClientConfig { committee_changes, seed: rand::random(), ..self.sdk_config.clone() };
+        let sdk = Client::new(self.sdk.genesis(), &topology, config)?;
+        let mut feed =
+            sdk.subscribe_market(shard, qcx_client::FeedCursor::new_unchecked(indexes.start));
         let mut history = None;
         while feed.next_index() < indexes.end {
             let update = timeout(self.timeout, feed.next_update()).await.map_err(|_| {
@@ -66,7 +70,7 @@ impl FeedReader {
             let create_history = || TradeHistory::new(indexes.start, feed.time());
             history.get_or_insert_with(create_history).append_update(&update, feed.time());
         }
-        drop(feed);
+        drop((feed, sdk));
         if indexes.start > 1 {
             // A duty cycle of 50% leaves the nodes' history threads time for other lookups.
             sleep(started_at.elapsed()).await;
