@@ -667,13 +667,23 @@ fn surviving_height_omits_the_uncommitted_blocks_of_the_tip() {
 
 #[test]
 fn tip_above_a_gap_must_be_copied_to_a_second_node() {
+    recover_from_tip_above_a_gap(&["older --below-height 2"]);
+}
+
+#[test]
+fn tip_above_a_gap_must_be_copied_to_an_empty_node() {
+    recover_from_tip_above_a_gap(&[]);
+}
+
+/// The first three nodes restore `locations`.
+fn recover_from_tip_above_a_gap(locations: &[&str]) {
     let (workspace, mut cluster) = crate::backup::start_cluster();
     back_up_stopped_nodes(&workspace, &mut cluster, "older");
     crate::backup::archive_first_segments(&workspace, &mut cluster);
     back_up_stopped_nodes(&workspace, &mut cluster, "newer");
     fs::remove_dir_all(workspace.get_path("archive")).unwrap();
     fs::create_dir(workspace.get_path("archive")).unwrap();
-    restore_groups(&workspace, &mut cluster.nodes[..3], &["older --below-height 2"]);
+    restore_groups(&workspace, &mut cluster.nodes[..3], locations);
     restore_groups(&workspace, &mut cluster.nodes[3..], &["newer"]);
     run_step(&workspace, &cluster.nodes, "join plan.json");
     let expected =
@@ -711,6 +721,7 @@ fn recover_from_damaged_disk(extension: &str, backup_error: &str) {
     }
     let order = "order sell 0.01 BTC-USD -p 100 -a 1";
     let heights = [(); 20].map(|()| workspace.run_command(order)["height"].as_u64());
+    wait_for_status(&cluster.nodes[0], |status| Some(status.history.stored_height) >= heights[19]);
     cluster.stop().unwrap();
     let directory = cluster.nodes[0].data_directory().join("group-0");
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
@@ -733,14 +744,11 @@ fn recover_from_damaged_disk(extension: &str, backup_error: &str) {
     restore_groups(&workspace, &mut cluster.nodes[1..2], &["copy"]);
     let height =
         recover_venue(&workspace, &cluster.nodes)["groups"][0]["surviving_height"].as_u64();
-    // Node 0 may have stopped before it stored the last orders.
-    let surviving_count = heights.iter().filter(|&&other| other <= height).count();
+    assert!(height >= heights[19], "{height:?} is below the last order");
     // No node becomes ready, because each lacks the damaged batch.
     cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
     let orders = workspace.run_command(&format!("orders -a 1 --timeout {TIMEOUT:?}"));
-    assert!(
-        surviving_count > 0 && orders["open_orders"].as_array().unwrap().len() > surviving_count
-    );
+    assert_eq!(orders["open_orders"].as_array().unwrap().len(), 21);
     assert!(!directory.join(qcx_archive::JOIN_MARKER).exists());
 }
 
@@ -891,6 +899,45 @@ fn refund_does_not_survive_beside_an_uncommitted_block_of_its_source() {
     omit_restored_logs(&workspace, &cluster, "older");
     run_step(&workspace, &cluster.nodes, "join next.json");
     run_step(&workspace, &cluster.nodes, "approve next.json");
+}
+
+#[test]
+fn refund_of_a_surviving_transfer_survives_beside_an_uncommitted_block() {
+    let (mut workspace, cluster) = start_two_groups();
+    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
+    workspace.cluster = Some(cluster);
+    crate::funds::debit_transfer(&workspace);
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("refund-transfer 5 --from 0 -a 2");
+    wait_for_stored_batches(&workspace, &cluster);
+    cluster.stop().unwrap();
+    // The first plan's anchor is the uncommitted block.
+    for step in ["join", "approve", "apply"] {
+        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
+    }
+    assert_eq!(recover_venue(&workspace, &cluster.nodes)["groups"][0]["stopped_disks"], 4);
+    cluster.start().unwrap();
+    let balances = json!([{"shard": 0, "available": "1000"}]);
+    workspace.assert_result("balance -a 2 --shard 0", json!({"balances": balances}));
+}
+
+/// Waits until each node of two groups has stored every batch with a receipt.
+fn wait_for_stored_batches(workspace: &Workspace, cluster: &Cluster) {
+    let start_time = Instant::now();
+    for shard in 0..2 {
+        let deposit = format!("deposit 1 USD --shard {shard} -a 1");
+        let height = workspace.run_command(&deposit)["height"].as_u64();
+        let has_stored = |node: &Node| {
+            let text =
+                qcx_cluster::fetch_endpoint(&node.info.status_address.to_string(), "/status");
+            let status: Value = text.unwrap().parse().unwrap();
+            status["groups"][shard]["history"]["archived_height"].as_u64() >= height
+        };
+        while !cluster.nodes.iter().all(has_stored) {
+            assert!(start_time.elapsed() < TIMEOUT, "group {shard} has not stored {height:?}");
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    }
 }
 
 /// Restores group 0 from `location` again, up to each node's last stored batch.
