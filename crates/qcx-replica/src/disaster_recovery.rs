@@ -22,12 +22,16 @@ use qcx_consensus::{
     Block, BlockId, Certificates, QuorumCertificate, SafetyState, TimeoutCertificate, TimeoutShare,
     TimeoutStatement, View, VoteStatement, select_leader,
 };
+use qcx_engine::{ShardEngine, ShardSnapshot, Venue};
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::event::Action;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
-use qcx_protocol::{Epoch, Genesis, GroupId, Height, QUORUM, Sequence, ShardId, Timestamp, codec};
+use qcx_protocol::{
+    Epoch, Genesis, GroupId, Height, QUORUM, RECOVERY_SEQUENCE_STEP, Sequence, ShardId, Timestamp,
+    codec,
+};
 use qcx_sequencer::{RequestKey, Segment, Sequencer};
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
 use qcx_storage::{CheckpointStore, Disk, HistoryStore, WriteAheadLog, is_data_loss};
@@ -114,7 +118,7 @@ pub struct CheckpointTransfers {
     credits: TransferSet,
     /// The waiting requests' actions, and each executed move. No header may cover them yet.
     pending_actions: Vec<(ShardId, Action)>,
-    /// By shard that has not moved away: no stored event has a higher sequence number.
+    /// By shard that has not moved away: a sequence number that it has reached. No stored event has a higher one.
     sequences: BTreeMap<ShardId, Sequence>,
 }
 
@@ -202,6 +206,11 @@ impl StoredChain {
                 list_applied_actions(&batch).filter(|(_, action)| *action == Action::MoveShard);
             tip.moved_shards.extend(moves.map(|(shard, _)| shard));
             list_debits(&batch).for_each(|range| transfers.debits.insert_range(range));
+            if batch.block.block.skips_lost_sequences() {
+                let step =
+                    u64::from(batch.block.certificate.statement.epoch) * RECOVERY_SEQUENCE_STEP;
+                transfers.sequences.values_mut().for_each(|last| *last = step.max(*last));
+            }
             for (shard, sequence, ..) in list_outcomes(&batch) {
                 transfers.sequences.entry(shard).and_modify(|last| *last = sequence.max(*last));
             }
@@ -323,6 +332,13 @@ impl ChainTip {
         let (group, mut transfers) =
             (self.certificate.statement.group, CheckpointTransfers::default());
         transfers.sequences.extend(genesis.list_shards(group).into_iter().map(|shard| (shard, 0)));
+        let venue = Venue::new(genesis);
+        if let Ok(state) = FinalState::read_from_disk(&**disk)
+            && let Ok(snapshot) = ShardSnapshot::decode(&venue, &state.snapshot)
+        {
+            let engine = ShardEngine::restore(&venue, snapshot);
+            transfers.sequences.insert(engine.shard(), engine.sequence());
+        }
         for height in store.list_heights() {
             let file = store.open_checkpoint(height);
             let Snapshot { ordering, execution } =

@@ -899,23 +899,72 @@ fn refund_does_not_survive_beside_an_uncommitted_block_of_its_source() {
     omit_restored_logs(&workspace, &cluster, "older");
     run_step(&workspace, &cluster.nodes, "join next.json");
     run_step(&workspace, &cluster.nodes, "approve next.json");
+
+    // The anchor has skipped the refund's sequence number, although shard 0 has no later event.
+    run_step(&workspace, &cluster.nodes, "apply next.json");
+    fs::remove_file(workspace.get_path("plan.json")).unwrap();
+    cluster.start().unwrap();
+    let plan: Value = workspace.read_file("next.json").parse().unwrap();
+    let tips = plan["participants"].as_object().unwrap().values();
+    let height = tips.filter_map(|participant| participant["tips"]["0"]["height"].as_u64()).max();
+    for node in &cluster.nodes {
+        wait_for_status(node, |status| Some(status.history.stored_height) > height);
+    }
+    recover_twice(&workspace, &mut cluster);
 }
 
-#[test]
-fn refund_of_a_surviving_transfer_survives_beside_an_uncommitted_block() {
+/// The first plan's anchor is an uncommitted block in the second one.
+fn recover_twice(workspace: &Workspace, cluster: &mut Cluster) {
+    cluster.stop().unwrap();
+    for step in ["join", "approve", "apply"] {
+        run_step(workspace, &cluster.nodes, &format!("{step} previous.json"));
+    }
+    let result = recover_venue(workspace, &cluster.nodes);
+    assert!(result["groups"].as_array().unwrap().iter().all(|row| row["stopped_disks"] == 4));
+}
+
+/// Account 2 has 1,000 USD in shard 0 again. Each node has stored the refund.
+fn start_with_refund() -> (Workspace, Cluster) {
     let (mut workspace, cluster) = start_two_groups();
     workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
     workspace.cluster = Some(cluster);
     crate::funds::debit_transfer(&workspace);
-    let mut cluster = workspace.cluster.take().unwrap();
+    let cluster = workspace.cluster.take().unwrap();
     workspace.run_command("refund-transfer 5 --from 0 -a 2");
     wait_for_stored_batches(&workspace, &cluster);
+    (workspace, cluster)
+}
+
+#[test]
+fn earlier_refund_does_not_block_the_recovery_of_a_dedicated_group_before_its_move() {
+    let (workspace, mut cluster) = start_with_refund();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    recover_twice(&workspace, &mut cluster);
+}
+
+#[test]
+fn earlier_refund_does_not_block_the_recovery_of_a_moved_shard_without_an_event() {
+    let (workspace, mut cluster) = start_with_refund();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+    cluster.start().unwrap();
     cluster.stop().unwrap();
-    // The first plan's anchor is the uncommitted block.
+    let get_path = |node: &Node| node.data_directory().join("group-10000/00000000000000.state");
+    let states = Vec::from_iter(cluster.nodes[4..].iter().map(|node| fs::read(get_path(node))));
     for step in ["join", "approve", "apply"] {
         run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
     }
-    assert_eq!(recover_venue(&workspace, &cluster.nodes)["groups"][0]["stopped_disks"], 4);
+    // As if each node had fetched the final state again, but had not committed the anchor.
+    for (node, state) in cluster.nodes[4..].iter().zip(states) {
+        fs::write(get_path(node), state.unwrap()).unwrap();
+    }
+    assert_eq!(recover_venue(&workspace, &cluster.nodes)["groups"][2]["stopped_disks"], 4);
+}
+
+#[test]
+fn refund_of_a_surviving_transfer_survives_beside_an_uncommitted_block() {
+    let (workspace, mut cluster) = start_with_refund();
+    recover_twice(&workspace, &mut cluster);
     cluster.start().unwrap();
     let balances = json!([{"shard": 0, "available": "1000"}]);
     workspace.assert_result("balance -a 2 --shard 0", json!({"balances": balances}));

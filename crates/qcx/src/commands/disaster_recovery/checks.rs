@@ -172,7 +172,9 @@ impl Recovery {
             };
             // Such a refund shows that the group ran again. The anchor's step would not skip its number.
             let stored_height = chain.tip.get_stored_height();
-            if parents[&group].height > self.plan.get_surviving_height(group)
+            // Until a shard moves, this check of its source group covers it.
+            if (self.plan.keeps_batches(group) || self.plan.has_move(group))
+                && parents[&group].height > self.plan.get_surviving_height(group)
                 && self.plan.list_tips(group).all(|tip| tip.get_stored_height() <= stored_height)
                 && let Some((shard, sequence)) = reported_debits
                     .iter()

@@ -411,6 +411,12 @@ impl Plan {
         self.list_tips(group).any(|tip| tip.source_height.is_some() || tip.last_header.is_some())
     }
 
+    /// Whether a participant reports the move of a shard to `group`.
+    pub fn has_move(&self, group: GroupId) -> bool {
+        let tips = self.participants.values().flat_map(|participant| participant.tips.values());
+        tips.flat_map(|tip| &tip.moved_shards).any(|shard| shard.to_dedicated_group() == group)
+    }
+
     /// A dedicated group's blocks can precede its shard's move, but their batches depend on it.
     pub fn keeps_batches(&self, group: GroupId) -> bool {
         group.get_dedicated_shard().is_none() || self.has_shard_state(group)
