@@ -2,6 +2,7 @@
 
 Found by a model-run test of [the fix for several gaps](storage-backfill-stalls-between-gaps.md). After two key rotations, with gaps whose limits differed between the peers,
 a replaced disk voted without 372 of 456 batches that all peers held, and marked them as lost.
+Another test found the same cause with one common gap and unreachable archives: the replica voted and marked the heights whose requests had only timed out.
 
 **Cause.** The backfill counted empty responses by peer, not by height. Twenty of them, for any gap, marked every gap. The gaps also took turns with one header chain and one set of
 unconfirmed digests, so a gap that needed several requests lost its progress to the next one. The exception after `qcx recover` counted in the same way.
@@ -19,4 +20,5 @@ A peer that times out, or sends 64 useless responses, is excluded until the next
 **Still open.** [Retired batches that one peer holds below a common gap](storage-backfill-stops-at-permanent-gap.md) cannot be told from a forgery, and are marked with that gap.
 
 **Test.** `qcx-replica`, `storage`: `backfill_fetches_every_verifiable_batch_between_uneven_gaps` and `backfill_after_two_lost_disks_fetches_every_verifiable_batch_between_uneven_gaps`
-compare the stored heights and the markers with a model, for random gaps in three epochs. Each runs 12 seeds, and passed 600 once.
+compare the stored heights and the markers with a model, for random gaps in three epochs. Each runs 12 seeds, and passed 600 once. `backfill_waits_for_unanswered_heights_above_a_gap` covers the timeouts.
+The simulator passed seeds 0 to 9,999 plain, with `--twins` and with `--move-shard`.

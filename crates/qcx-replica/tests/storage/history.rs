@@ -973,3 +973,37 @@ fn backfill_fetches_every_verifiable_batch_between_uneven_gaps() {
 fn backfill_after_two_lost_disks_fetches_every_verifiable_batch_between_uneven_gaps() {
     (0..12).for_each(|seed| check_backfill_with_random_gaps(seed, Some(OperatorId::ALL[3])));
 }
+
+/// All peers lack heights 1 to 4, and do not answer for later ones, as in an outage of their archives.
+#[test]
+fn backfill_waits_for_unanswered_heights_above_a_gap() {
+    let disk = MemoryDisk::new();
+    let mut history = open_history(&disk);
+    history.send_input(create_installation(HEIGHT));
+    let mut unanswered_count = 0;
+    for _ in 0..600 {
+        for effect in history.advance_time(SECOND) {
+            match effect {
+                Effect::SendToPeer(
+                    _,
+                    peer,
+                    PeerMessage::History(HistoryMessage::BatchRequest { first_height: 1, .. }),
+                ) => {
+                    for response in [
+                        HistoryMessage::Headers { first_height: 5, headers: Vec::new() },
+                        HistoryMessage::Batches { first_height: 1, records: Vec::new() },
+                    ] {
+                        history.send_input(HistoryInput::Peer(peer, response));
+                    }
+                }
+                Effect::SendToPeer(..) => unanswered_count += 1,
+                Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Backfilled { .. })) => {
+                    panic!("the backfill ended without an answer for height 5")
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(unanswered_count > 0);
+    assert_eq!(qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap(), []);
+}

@@ -80,6 +80,7 @@ fn recovered_group_trades_only_after_the_backfill() {
     let deadline = Instant::now() + std::time::Duration::from_secs(5);
     wait_for_status(node, |status| {
         assert_ne!(status["ordering"]["is_voting"], true, "it votes without its history");
+        assert_eq!(status["is_ready"], false, "it is ready without its history");
         Instant::now() > deadline
     });
     std::fs::rename(unmounted, mounted).unwrap();
