@@ -10,7 +10,8 @@
 
 **Open.** `qcx cancel-all` has no target that selects a shard. The SDK's `find_pair` and Python resolve a name before they know the action, and Python's call order needs the shard before any read of an order.
 No change was tried for those. Their refusal is clear and changes nothing. `qcx dead-man-switch arm 1ms --shard N` cancels the account's orders in that shard, and `qcx admin delist --shard N` those of all accounts in the pair.
+A model-run test of the fix found that `qcx cancel` also fails if the account is not registered in the other shard, whose refusal of the read is not a proof. No change was tried for that either.
 
 **Cost.** For such a name, `qcx cancel` needs every shard's answer and a key that may read.
 
-**Test.** `cancellation_by_a_name_in_two_shards_needs_an_id_that_only_one_has_used`, and `known_issue_name_in_two_shards_blocks_cancellations` for the rest.
+**Test.** `cancellation_by_a_name_in_two_shards_needs_an_id_that_only_one_has_used`, and `known_issue_name_in_two_shards_blocks_cancellations` and `known_issue_name_in_a_shard_without_the_account_blocks_its_cancellation` for the rest.

@@ -90,14 +90,12 @@ impl Submissions {
         space: NumberSpace,
         submission: Submission,
     ) {
-        let is_linked_chain_refused =
-            self.get_linked_pipeline(space).is_some_and(Pipeline::is_chain_refused);
         let pipeline = self.pipelines.entry(space).or_insert_with(|| {
             let mut pipeline = self.spare_pipelines.pop().unwrap_or_default();
             pipeline.reset(now);
             pipeline
         });
-        pipeline.push(now, submission, is_linked_chain_refused);
+        pipeline.push(now, submission);
         if pipeline.schedule_flush() {
             self.flush_queue.push(space);
         }
@@ -274,24 +272,11 @@ impl Submissions {
     ) {
         let operator = context.sessions.get_operator(node);
         self.activate_digest_index(context.now);
-        let mut refused_spaces = Vec::new();
         for &(space, serial) in self.digests.list_parts(digest) {
             let Some(pipeline) = self.pipelines.get_mut(&space) else { continue };
             if pipeline.on_refusal(context, operator, serial, cause, self.digests.count_requests())
             {
                 self.refusing_until = context.now + REFUSAL_PERIOD;
-                if self.chains_across_authorizers && pipeline.is_chain_refused() {
-                    refused_spaces.push(space);
-                }
-            }
-        }
-        // A cancellation that was queued behind the other authorizer's events has not been sent.
-        for space in refused_spaces {
-            if self.get_linked_space(space).is_some() {
-                let trading_space = NumberSpace { authorizer: Authorizer::Account, ..space };
-                self.update_pipeline(trading_space, |pipeline, _| {
-                    pipeline.unchain_queued_cancellations()
-                });
             }
         }
     }

@@ -76,13 +76,24 @@ fn cancellation_by_a_name_in_two_shards_needs_an_id_that_only_one_has_used() {
     workspace.assert_result("orders -a 1", json!({"open_orders": [{"id": 6}]}));
 }
 
-#[test]
-#[should_panic(expected = "the order cannot be cancelled by its pair's name")]
-fn known_issue_name_in_two_shards_blocks_cancellations() {
+/// Account 1 is registered only in shard 0.
+fn assert_cancellation_succeeds(command: &str) {
     let workspace = Workspace::start_funded_cluster();
     list_name(&workspace, &[0]);
     workspace.run_command("order sell 1 NEW-USD -p 1 -a 1 --id 5");
     list_name(&workspace, &[1]);
-    let status = workspace.create_command("cancel-all NEW-USD -a 1").output().unwrap().status;
+    let status = workspace.create_command(command).output().unwrap().status;
     assert!(status.success(), "the order cannot be cancelled by its pair's name");
+}
+
+#[test]
+#[should_panic(expected = "the order cannot be cancelled by its pair's name")]
+fn known_issue_name_in_two_shards_blocks_cancellations() {
+    assert_cancellation_succeeds("cancel-all NEW-USD -a 1");
+}
+
+#[test]
+#[should_panic(expected = "the order cannot be cancelled by its pair's name")]
+fn known_issue_name_in_a_shard_without_the_account_blocks_its_cancellation() {
+    assert_cancellation_succeeds("cancel 5 NEW-USD -a 1");
 }

@@ -235,18 +235,13 @@ impl Pipeline {
         self.next_scan_at <= now || self.retry_at.is_some_and(|retry_at| retry_at <= now)
     }
 
-    pub fn push(
-        &mut self,
-        now: Timestamp,
-        mut submission: Submission,
-        is_linked_chain_refused: bool,
-    ) {
+    pub fn push(&mut self, now: Timestamp, mut submission: Submission) {
         submission.options.can_overtake &= submission.options.is_chained;
         // Outside the chain, this event would release such a request before its predecessors.
         if self.awaited_numbers.contains_key(&submission.event.number) {
             (submission.options.is_chained, submission.options.can_overtake) = (true, false);
         }
-        self.unchain_if_independent(&mut submission, is_linked_chain_refused);
+        self.unchain_if_independent(&mut submission);
         if let SubmitOptions { is_chained: true, deadline: Some(deadline), .. } = submission.options
         {
             submission.send_deadline = self.shared_deadlines.round_deadline(now, deadline);

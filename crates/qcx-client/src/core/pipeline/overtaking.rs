@@ -49,38 +49,11 @@ impl Pipeline {
             || (self.window.is_reduced() && self.has_deferred_chain)
     }
 
-    fn is_overtaking_candidate(&self, submission: &Submission) -> bool {
-        submission.options.can_overtake
+    /// Takes a new submission out of the chain if it may overtake.
+    pub(super) fn unchain_if_independent(&mut self, submission: &mut Submission) {
+        let is_candidate = submission.options.can_overtake
             && matches!(submission.event.action.get_untagged(), Action::Cancel { .. })
-            && !submission.is_held
-            && !self.awaited_numbers.contains_key(&submission.event.number)
-    }
-
-    /// After a refusal, takes the queued cancellations that may overtake out of the chain.
-    pub fn unchain_queued_cancellations(&mut self) {
-        if !self.chained_queue.iter().any(|queued| self.is_overtaking_candidate(queued)) {
-            return;
-        }
-        // The first candidate counts again, so that only earlier events hold a cancellation back.
-        self.overtaking.reference_counts = None;
-        for mut submission in std::mem::take(&mut self.chained_queue).into_submissions() {
-            self.unchain_if_independent(&mut submission, true);
-            match submission.options.is_chained {
-                true => self.chained_queue.push(submission),
-                false => self.unchained_queue.push(submission),
-            }
-        }
-    }
-
-    /// Takes a submission that is in no queue out of the chain if it may overtake.
-    /// `has_other_refusal` stands for a refusal that `is_chain_refused` may not show.
-    pub(super) fn unchain_if_independent(
-        &mut self,
-        submission: &mut Submission,
-        has_other_refusal: bool,
-    ) {
-        let is_candidate = self.is_overtaking_candidate(submission)
-            && (has_other_refusal || self.is_chain_refused());
+            && self.is_chain_refused();
         if is_candidate && self.overtaking.reference_counts.is_none() {
             let counts = self.overtaking.reference_counts.insert(Default::default());
             let queued = self.chained_queue.iter().chain(self.unchained_queue.iter());

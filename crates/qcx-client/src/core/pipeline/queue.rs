@@ -29,10 +29,6 @@ impl SubmissionQueue {
         self.submissions.iter()
     }
 
-    pub fn into_submissions(self) -> VecDeque<Submission> {
-        self.submissions
-    }
-
     /// The caller may change deadlines.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Submission> {
         self.has_unsorted_deadlines = true;
