@@ -2,9 +2,9 @@
 
 Found by a model-run test of [the backup of a joined disk](operator-recovery-remedy-needs-refused-backup.md), which caused it. One bit of the open segment flipped after `join`. The backup succeeded without a warning, with 37 of 242 batches.
 
-**Cause.** The backup took any gap above its checkpoint for the torn write at which the node's tip ends.
+**Cause.** The backup took any damage of an open segment for the torn write at which the node's tip ends.
 
-**Fix.** `recovery.joined` holds the height of the last batch that `join` read. A backup ends early only at a gap above it, and fails if it lacks a batch between its checkpoint and that height.
+**Fix.** `recovery.joined` holds the height of the last batch that `join` read. A backup fails if it lacks a batch between its checkpoint and that height.
 
 **Cost.** None.
 

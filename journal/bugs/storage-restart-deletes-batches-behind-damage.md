@@ -1,22 +1,22 @@
-# A restart deleted the intact batches behind a damaged one
+# One damaged record of an open segment hides the later batches (open)
 
 Found by a model-run test of the operator's tools. Three disks were lost, and one bit of the fourth's open segment was flipped, far below its checkpoints.
 `join` reported an intact batch as missing. The restart that `backup` advised then deleted the segment, which was the last copy.
 
-**Cause.** The scan of an open segment ended at its first damaged record. A restart sealed that prefix, and removed the file if the prefix was empty.
+**Cause.** The scan of an open segment ends at its first damaged record. A restart sealed that prefix, and removed the file if the prefix was empty.
 
-**Fix.** The scan passes damage. It continues at the offset that the damaged header states. If the header is lost too, it takes the first frame from which
-consecutive sizes lead to the end of the file, and computes that frame's height from its checksum. A restart copies the later records to their own segments,
-and renames a file without an intact prefix to `.open.damaged`. During a recovery, a backup ends at the first gap above its checkpoint, because records behind a torn one are now kept.
+**Partial fix.** A restart renames such a file to `.open.damaged`. Sealing a prefix leaves the later bytes in the file, as before. No command reads them, so only peers or a backup can supply those batches.
 
-**Rejected.** Taking any frame that verifies: a client can put one into a request. The first version required only the path to the end of the file, which a forged frame
-has if a write stops right behind it. So a frame inside the stated size of a plausible header counts only if the checksum proves that size wrong.
-Sealing the damaged record with the others: the store would report a torn batch as durable, and the segment would never be archived.
+**Failed attempt.** Commit e054595f let the scan pass damage: at the offset that the damaged header states, or else at the first frame from which consecutive sizes lead to the end of the file.
+A restart copied the later records to their own segments. It was reverted after a model-run test found five regressions:
 
-**Limits.** If a header is lost and the file has further damage or an unfinished write later on, the records between the two are not located. Their bytes are kept, and peers supply them.
-A forged frame is accepted if a power loss drops the header of its record, keeps the frame, and drops everything after it.
+1. After a plain torn write, the scan read a size at a page boundary inside the torn record. A frame in a client's withdrawal address became a batch, and all four nodes exited at every start.
+2. After one damaged header, a client's frames did the same on one node, because the path to the end of the file followed unverified sizes.
+3. After `join`, a backup silently omitted all batches behind a damaged sealed record.
+4. A restore accepted a backup whose open segment had lost batches below the checkpoint.
+5. With one damaged batch above the checkpoint, the kept batches made `join` refuse the only disk for good.
 
-**Cost.** A restart with damage writes the later records once more.
+A frame's checksum has no secret, so the storage layer cannot tell a client's bytes from a record. A fix must verify each salvaged batch's certificate as a backfill does, or change the frame format.
 
-**Test.** `qcx-storage`, `history`: `damaged_byte_of_an_open_segment_loses_only_its_own_record` and the seven after it. `qcx-archive`, `archive`:
-`backup_during_a_recovery_omits_the_records_behind_a_torn_one`. `qcx`, `cli`: `only_surviving_disk_is_copied_despite_damage_in_its_open_segment`.
+**Test.** `qcx-storage`, `history`: `restart_keeps_the_bytes_of_an_open_segment_whose_first_record_is_damaged`, `known_issue_damaged_record_of_an_open_segment_hides_the_later_ones`.
+`qcx`, `cli`: `known_issue_damage_in_the_open_segment_of_the_only_disk_loses_the_later_batches`.

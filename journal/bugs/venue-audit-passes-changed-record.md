@@ -10,7 +10,7 @@ Anything else is a damaged record, which a read-only store counts as its last he
 damage if the next frame follows, or if the checksum matches the actual size.
 
 **Rejected.** A restart could keep the intact records behind the damage. It would have to find frames by their checksums, and a
-client can put such a frame into a request. [A later fix](storage-restart-deletes-batches-behind-damage.md) keeps them. **Cost.** A write that a
+client can put such a frame into a request. So it seals the prefix and fetches the rest from its peers. **Cost.** A write that a
 power loss has torn can fail an audit or a backup until the node has started again.
 
 **Test.** `qcx-storage`, `history`: both tests, at every byte offset.

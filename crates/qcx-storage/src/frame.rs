@@ -1,7 +1,6 @@
 //! The checksummed unit of history, index and checkpoint files.
 
-use crate::disk::{Disk, PAGE_SIZE, PageBuffer};
-use std::collections::BTreeMap;
+use crate::disk::{Disk, PageBuffer};
 use std::io::{self, ErrorKind};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -9,7 +8,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 const FORMAT_VERSION: u32 = 1;
 /// Bounds the search for a damaged `payload_size`. A history record ends with fewer zeros.
 const MAX_TRAILING_ZERO_COUNT: usize = 32;
-const CRC_POLYNOMIAL: u32 = 0xedb8_8320;
 pub const FRAME_HEADER_SIZE: usize = size_of::<FrameHeader>();
 
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -27,37 +25,6 @@ impl FrameHeader {
         hasher.update(&self.as_bytes()[size_of::<U32>()..]);
         hasher.update(payload);
         hasher.finalize()
-    }
-
-    /// Whether this can be an intact header with more than `byte_count` bytes of payload. A record's
-    /// size fits in a `u32`.
-    fn extends_beyond(&self, byte_count: usize) -> bool {
-        self.format_version == FORMAT_VERSION
-            && (byte_count as u64 + 1..=u32::MAX.into()).contains(&self.payload_size.get())
-    }
-
-    /// Whether the checksum matches a size that leaves only padding of `bytes`.
-    fn matches_other_size(&self, number: u64, bytes: &[u8]) -> bool {
-        let min_size = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
-        (min_size..=bytes.len()).take(MAX_TRAILING_ZERO_COUNT).any(|size| {
-            let repaired = Self { payload_size: (size as u64).into(), ..*self };
-            self.checksum == repaired.compute_checksum(number, &bytes[..size])
-        })
-    }
-
-    /// Runs the CRC backward. Returns the number for which the checksum matches, among those that
-    /// have the high 32 bits of `base_number`.
-    fn compute_number(&self, base_number: u64, payload: &[u8]) -> u64 {
-        let high_bits = base_number >> 32 << 32;
-        let parts = [&high_bits.to_le_bytes(), &self.as_bytes()[size_of::<U32>()..], payload];
-        let reverse_bit = |state: u32, _| match state >> 31 {
-            0 => state << 1,
-            _ => (state ^ CRC_POLYNOMIAL) << 1 | 1,
-        };
-        let state = parts.into_iter().flatten().rfold(!self.checksum.get(), |state, &byte| {
-            (0..8).fold(state, reverse_bit) ^ u32::from(byte)
-        });
-        high_bits | u64::from(!state)
     }
 }
 
@@ -82,7 +49,7 @@ pub fn get_frame_size(header_bytes: &[u8]) -> Option<u64> {
 /// Whether `bytes`, which end with their file, can be the start of frame `number` during its write.
 pub fn is_frame_prefix(bytes: &[u8], number: u64) -> bool {
     let Ok((header, payload)) = FrameHeader::read_from_prefix(bytes) else { return true };
-    if !header.extends_beyond(payload.len()) {
+    if header.format_version != FORMAT_VERSION || header.payload_size <= payload.len() as u64 {
         return false;
     }
     // Only `payload_size` is damaged if the successor follows, or if the checksum matches a size
@@ -93,55 +60,13 @@ pub fn is_frame_prefix(bytes: &[u8], number: u64) -> bool {
             .is_ok_and(|(next, _)| next.format_version == FORMAT_VERSION)
             && parse_frame(suffix, number + 1).is_ok()
     });
-    !has_successor && !header.matches_other_size(number, payload)
-}
-
-/// Searches `bytes`, which are a file's last bytes from `file_offset` on, for the first intact frame
-/// after the damaged frame `damaged_number`. Returns its offset in the file and its number.
-///
-/// A client can put the bytes of a frame into a request. So a frame counts only if the sizes of
-/// consecutive frames lead from it to the end of the file, and if it is not inside the damaged one.
-pub fn find_final_frames(
-    bytes: &[u8],
-    file_offset: u64,
-    damaged_number: u64,
-) -> Option<(u64, u64)> {
-    let find_page_end = |offset: usize| {
-        ((file_offset + offset as u64).next_multiple_of(PAGE_SIZE as u64) - file_offset) as usize
-    };
-    let mut successors = BTreeMap::from([(bytes.len(), None)]);
-    for offset in (0..bytes.len()).rev() {
-        let Some((_, payload)) = split_frame(&bytes[offset..]) else { continue };
-        let end = offset + FRAME_HEADER_SIZE + payload.len();
-        let successor = [end, find_page_end(end)].into_iter().find(|next| {
-            successors.contains_key(next) && bytes[end..*next].iter().all(|&byte| byte == 0)
-        });
-        successors.extend(successor.map(|successor| (offset, Some(successor))));
-    }
-    let (offset, number) = successors.into_iter().find_map(|(offset, successor)| {
-        let (header, payload) = split_frame(&bytes[offset..])?;
-        let number = header.compute_number(damaged_number, payload);
-        let lost_count = number.checked_sub(damaged_number)?;
-        // Every checksum matches some number, so a second frame must confirm an unexpected one.
-        let is_confirmed = lost_count == 1 || parse_frame(&bytes[successor?..], number + 1).is_ok();
-        let is_plausible = (1..=(offset / FRAME_HEADER_SIZE) as u64).contains(&lost_count);
-        (is_confirmed && is_plausible).then_some((offset, number))
-    })?;
-    let is_inside = [0, find_page_end(0)].into_iter().any(|start| {
-        let prefix = bytes.get(start..offset).unwrap_or_default();
-        FrameHeader::read_from_prefix(prefix).is_ok_and(|(header, payload)| {
-            header.extends_beyond(payload.len())
-                && !header.matches_other_size(damaged_number, payload)
+    let min_size = payload.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+    let mut sizes = (min_size..=payload.len()).take(MAX_TRAILING_ZERO_COUNT);
+    !has_successor
+        && !sizes.any(|size| {
+            let repaired = FrameHeader { payload_size: (size as u64).into(), ..header };
+            header.checksum == repaired.compute_checksum(number, &payload[..size])
         })
-    });
-    (!is_inside).then_some((file_offset + offset as u64, number))
-}
-
-/// Returns the header and the payload of the frame at the start of `bytes`, both unverified.
-fn split_frame(bytes: &[u8]) -> Option<(FrameHeader, &[u8])> {
-    let (header, remainder) = FrameHeader::read_from_prefix(bytes).ok()?;
-    let payload = remainder.get(..header.payload_size.get() as usize)?;
-    (header.format_version == FORMAT_VERSION).then_some((header, payload))
 }
 
 /// Returns the payload of the frame at the start of `bytes`.

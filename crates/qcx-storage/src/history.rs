@@ -7,7 +7,6 @@ use crate::Disk;
 use crate::names::FileName;
 use crate::record_catalog::RecordCatalog;
 use crate::record_file::{RecordReader, RecordWriter};
-use crate::truncation::copy_records;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -54,37 +53,26 @@ fn open_segment(disk: &dyn Disk, first_height: u64) -> io::Result<RecordWriter> 
     RecordWriter::new(disk, &name, disk.open_caching_writer(&name)?, first_height)
 }
 
-/// A sealed segment's name promises every height, so the records behind damage get their own
-/// segments. An interrupted call can be repeated.
-fn seal_old_segment(disk: &dyn Disk, first_height: u64) -> io::Result<()> {
-    let name = FileName::OpenSegment { first_height }.to_string();
-    let reader = RecordReader::scan_file(disk, &name, first_height)?;
-    let damaged_height = reader.find_first_damage();
-    if let Some(height) = damaged_height {
-        tracing::warn!(height, file = name, "history record is damaged or torn");
-    }
-    if let Some(height) = damaged_height.filter(|&height| height < reader.numbers().end) {
-        copy_records(disk, &reader, height..reader.numbers().end)?;
-    }
-    let file = RecordWriter::from_prefix(&name, disk.open_caching_writer(&name)?, reader);
-    let heights = file.numbers();
-    if !heights.is_empty() {
-        file.seal_file(disk, &FileName::SealedSegment { heights }.to_string())
-    } else if damaged_height.is_some() {
-        // It may hold records that the scan could not locate.
-        disk.rename_file(&name, &format!("{name}.damaged"))
-    } else {
-        disk.remove_file(&name)
-    }
-}
-
 impl HistoryStore {
     /// Seals the segments that were open, so that every stored record is durable. A new segment is
     /// sealed once it has `segment_bytes`.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> io::Result<Self> {
         for name in FileName::list_files(&*disk)? {
             let FileName::OpenSegment { first_height } = name else { continue };
-            seal_old_segment(&*disk, first_height)?;
+            let file = open_segment(&*disk, first_height)?;
+            let heights = file.numbers();
+            let name = name.to_string();
+            if !heights.is_empty() {
+                file.seal_file(&*disk, &FileName::SealedSegment { heights }.to_string())?;
+            } else if RecordReader::scan_file(&*disk, &name, first_height)?
+                .get_written_numbers()
+                .is_empty()
+            {
+                disk.remove_file(&name)?;
+            } else {
+                // It may hold the last copy of the records behind its damaged first one.
+                disk.rename_file(&name, &format!("{name}.damaged"))?;
+            }
         }
         Ok(Self { segment_bytes, ..Self::open_read_only(disk)? })
     }

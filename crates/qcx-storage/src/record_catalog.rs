@@ -62,7 +62,8 @@ impl RecordCatalog {
             overlapping_segments.extend(overlapped.cloned());
             sealed_segments.insert(heights.clone(), heights.clone());
         }
-        let scanned_ranges = scanned_readers.iter().flat_map(RecordReader::iter_intact_numbers);
+        let scanned_ranges =
+            scanned_readers.iter().map(RecordReader::numbers).filter(|heights| !heights.is_empty());
         let unread_listings = UnreadListings::new(&*disk, ListingKind::Segments);
         Ok(Self {
             disk,
@@ -190,7 +191,7 @@ impl RecordCatalog {
             return Ok(RecordLocation::Known(record.clone()));
         }
         let mut scanned_readers = self.scanned_readers.iter();
-        if let Some(reader) = scanned_readers.find(|reader| reader.has_intact_record(height)) {
+        if let Some(reader) = scanned_readers.find(|reader| reader.numbers().contains(&height)) {
             return reader.open_record(height).map(RecordLocation::Known);
         }
         let heights = self.sealed_segments.get(&height).ok_or(io::ErrorKind::NotFound)?;

@@ -6,7 +6,6 @@ use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
 use crate::frame::{self, FRAME_HEADER_SIZE};
 use crate::names::FileName;
 use bytes::Bytes;
-use rangemap::RangeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,7 +21,7 @@ const MAX_WRITE_SIZE: usize = BUFFER_SIZE / 2 + PAGE_SIZE;
 const MIN_EVICTED_BYTES: u64 = 3 * PAGE_SIZE as u64;
 
 /// Needs no checksum: a wrong location yields a frame that does not verify.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Location {
     offset: U64,
@@ -110,8 +109,6 @@ pub struct RecordReader {
     file_size: u64,
     numbers: Range<u64>,
     scanned_locations: Vec<Location>,
-    /// The damaged records that the scan has passed. Their locations are empty.
-    skipped_numbers: RangeSet<u64>,
     /// Whether the scan has ended at a damaged record, and not at the end of the written ones.
     has_damaged_record: bool,
 }
@@ -128,7 +125,6 @@ impl RecordReader {
             file_size,
             numbers,
             scanned_locations: Vec::new(),
-            skipped_numbers: RangeSet::new(),
             has_damaged_record: false,
         })
     }
@@ -145,7 +141,7 @@ impl RecordReader {
         })
     }
 
-    /// Finds the intact records of a file that has no table.
+    /// Finds the intact prefix of a file that has no table.
     pub fn scan_file(disk: &dyn Disk, name: &str, first_number: u64) -> io::Result<Self> {
         let mut reader = Self::open(disk, name, first_number..first_number)?;
         reader.continue_scan().map(|()| reader)
@@ -158,79 +154,32 @@ impl RecordReader {
             let offset = last.map_or(0, |last| last.offset.get() + last.size.get());
             // A running node may complete the record after `find_frame` has failed.
             let file_size = self.file.get_size()?;
-            let location = match find_frame(&*self.file, offset, self.numbers.end)? {
-                None => self.skip_damaged_records(offset, file_size)?,
-                location => location,
+            let Some(location) = find_frame(&*self.file, offset, self.numbers.end)? else {
+                self.has_damaged_record = match self.is_end_of_records(offset, file_size) {
+                    Err(error) if frame::is_data_loss(&error) => true,
+                    is_end => !is_end?,
+                };
+                return Ok(());
             };
-            let Some(location) = location else { return Ok(()) };
             self.scanned_locations.push(location);
             self.numbers.end += 1;
         }
     }
 
-    /// Advances `numbers` to the next intact record after `offset`, and returns its location.
-    fn skip_damaged_records(
-        &mut self,
-        offset: u64,
-        file_size: u64,
-    ) -> io::Result<Option<Location>> {
-        self.has_damaged_record = true;
-        let bytes = match self.file.read_range(offset, file_size.saturating_sub(offset) as usize) {
-            Err(error) if frame::is_data_loss(&error) => return Ok(None),
-            bytes => bytes?,
-        };
-        if self.is_end_of_records(offset, &bytes) {
-            self.has_damaged_record = false;
-            return Ok(None);
-        }
-        let damaged_number = self.numbers.end;
-        let stated_ends = [offset, offset.next_multiple_of(PAGE_SIZE as u64)].map(|start| {
-            let size = frame::get_frame_size(bytes.get((start - offset) as usize..)?)?;
-            let end = start.checked_add(size).filter(|&end| end < file_size)?;
-            Some((end, damaged_number + 1))
-        });
-        let search =
-            std::iter::once_with(|| frame::find_final_frames(&bytes, offset, damaged_number));
-        for (start, number) in stated_ends.into_iter().chain(search).flatten() {
-            if let Some(location) = find_frame(&*self.file, start, number)? {
-                self.skipped_numbers.insert(damaged_number..number);
-                self.scanned_locations
-                    .extend((damaged_number..number).map(|_| Location::default()));
-                self.numbers.end = number;
-                return Ok(Some(location));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Whether `bytes`, from `offset` to the file's end, are padding, an unfinished write or the table.
-    fn is_end_of_records(&self, offset: u64, bytes: &[u8]) -> bool {
+    /// Whether the bytes from `offset` to `file_size` are padding, an unfinished write or the table.
+    fn is_end_of_records(&self, offset: u64, file_size: u64) -> io::Result<bool> {
+        let bytes = self.file.read_range(offset, file_size.saturating_sub(offset) as usize)?;
         let padding_size = (offset.next_multiple_of(PAGE_SIZE as u64) - offset) as usize;
         let (padding, pages) = bytes.split_at(padding_size.min(bytes.len()));
         let is_padded = padding.iter().take(FRAME_HEADER_SIZE).all(|&byte| byte == 0);
         let is_table = (self.scanned_locations.first())
             .is_some_and(|first| pages.starts_with(first.as_bytes()));
         let is_unfinished = |bytes| frame::is_frame_prefix(bytes, self.numbers.end);
-        is_unfinished(bytes) || (is_padded && (is_table || is_unfinished(pages)))
+        Ok(is_unfinished(&bytes) || (is_padded && (is_table || is_unfinished(pages))))
     }
 
     pub fn numbers(&self) -> Range<u64> {
         self.numbers.clone()
-    }
-
-    /// Like `numbers`, but excludes the damaged records that the scan has passed.
-    pub(crate) fn iter_intact_numbers(&self) -> impl Iterator<Item = Range<u64>> {
-        self.skipped_numbers.gaps(&self.numbers)
-    }
-
-    pub(crate) fn has_intact_record(&self, number: u64) -> bool {
-        self.numbers.contains(&number) && !self.skipped_numbers.contains(&number)
-    }
-
-    /// Returns the number of the first damaged record that the scan has found.
-    pub(crate) fn find_first_damage(&self) -> Option<u64> {
-        let skipped = self.skipped_numbers.first().map(|numbers| numbers.start);
-        skipped.or(self.has_damaged_record.then_some(self.numbers.end))
     }
 
     /// Like `numbers`, but includes the damaged record at which the scan has ended.
@@ -282,36 +231,24 @@ pub struct RecordWriter {
 }
 
 impl RecordWriter {
-    /// `file` is the writer of `name`, which must be empty.
+    /// `file` is the writer of `name`. If it is not empty, its intact records may only be sealed.
     pub fn new(
         disk: &dyn Disk,
         name: &str,
         file: Box<dyn FileWriter>,
         first_number: u64,
     ) -> io::Result<Self> {
-        Ok(Self::from_prefix(name, file, RecordReader::scan_file(disk, name, first_number)?))
-    }
-
-    /// Takes the records before the first damaged one from `reader`, which has scanned `name`. If
-    /// the file is not empty, they may only be sealed.
-    pub(crate) fn from_prefix(
-        name: &str,
-        file: Box<dyn FileWriter>,
-        mut reader: RecordReader,
-    ) -> Self {
-        reader.numbers.end = reader.find_first_damage().unwrap_or(reader.numbers.end);
-        reader.scanned_locations.truncate((reader.numbers.end - reader.numbers.start) as usize);
-        reader.skipped_numbers.clear();
+        let reader = RecordReader::scan_file(disk, name, first_number)?;
         let buffer_offset = reader.file_size.next_multiple_of(PAGE_SIZE as u64);
         let buffer = PageBuffer::default();
-        Self {
+        Ok(Self {
             name: name.to_owned(),
             file,
             reader,
             buffer,
             buffer_offset,
             uncached_ranges: Vec::new(),
-        }
+        })
     }
 
     pub fn numbers(&self) -> Range<u64> {

@@ -4,7 +4,6 @@ use crate::names::FileName;
 use crate::record_file::{RecordReader, RecordWriter};
 use crate::{Disk, is_data_loss};
 use std::io;
-use std::ops::Range;
 
 const TEMPORARY_NAME: &str = "truncation.tmp";
 
@@ -26,17 +25,8 @@ pub fn truncate_history(
 
 /// Writes one sealed segment for each range of intact records below `end_height`.
 pub fn copy_prefix(disk: &dyn Disk, segment: &RecordReader, end_height: u64) -> io::Result<()> {
-    copy_records(disk, segment, segment.numbers().start..segment.numbers().end.min(end_height))
-}
-
-/// Writes one sealed segment for each range of intact records in `remaining`.
-pub(crate) fn copy_records(
-    disk: &dyn Disk,
-    segment: &RecordReader,
-    mut remaining: Range<u64>,
-) -> io::Result<()> {
-    while let Some(start) = remaining.clone().find(|&height| segment.has_intact_record(height)) {
-        remaining.start = start;
+    let mut remaining = segment.numbers().start..segment.numbers().end.min(end_height);
+    while !remaining.is_empty() {
         disk.remove_file(TEMPORARY_NAME)?;
         let file = disk.open_writer(TEMPORARY_NAME)?;
         let mut writer = RecordWriter::new(disk, TEMPORARY_NAME, file, remaining.start)?;

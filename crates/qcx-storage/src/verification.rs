@@ -26,9 +26,9 @@ pub fn verify_file(name: &FileName, file: Arc<dyn FileReader>) -> io::Result<Ver
         FileName::OpenSegment { first_height } => {
             let mut reader = RecordReader::new(file, first_height..first_height)?;
             reader.continue_scan()?;
-            intact_heights.extend(reader.iter_intact_numbers());
+            intact_heights.extend(Some(reader.numbers()).filter(|heights| !heights.is_empty()));
             end_height = reader.get_written_numbers().end;
-            reader.find_first_damage().is_none()
+            end_height == reader.numbers().end
         }
         FileName::SealedSegment { ref heights } => {
             intact_heights = find_intact_records(&RecordReader::new(file, heights.clone())?)?;

@@ -147,7 +147,7 @@ impl BackupWriter<'_> {
         // The hash precedes the verification, so that later damage fails the upload's check.
         let hash = compute_hash(&*file)?;
         let verification = verify_file(name, file.clone())?;
-        // `check_completeness` decides whether the gaps are acceptable.
+        // The segment then ends before its damaged record. `check_completeness` requires `joined_height`.
         if let &FileName::OpenSegment { first_height } = name
             && !verification.is_intact
             && self.joined_height.is_some()
@@ -210,13 +210,6 @@ impl BackupWriter<'_> {
                 Some(FileName::Checkpoint { height, .. }) => Some(height),
                 _ => None,
             });
-        // `join` has found the blocks from such a gap on in the log, as after a torn write.
-        if let Some(joined_height) = self.joined_height
-            && let Some(gap) =
-                heights.gaps(&(1..self.manifest.end_height)).find(|gap| gap.start > joined_height)
-        {
-            self.omit_later_files(gap.start);
-        }
         let joined_end_height = self.joined_height.map_or(0, |height| height.saturating_add(1));
         let expected_heights = 1..self.manifest.end_height.max(joined_end_height);
         self.missing_heights = heights.gaps(&expected_heights).collect();
@@ -231,16 +224,6 @@ impl BackupWriter<'_> {
             let cause = format!("the node's batch at height {} is missing or corrupt", gap.start);
             Err(describe_incomplete_source(cause))
         })
-    }
-
-    /// Ends the backup before `missing_height`, which no segment of it holds.
-    fn omit_later_files(&mut self, missing_height: u64) {
-        self.manifest.end_height = missing_height;
-        self.intact_heights.remove(missing_height..u64::MAX);
-        self.manifest.files.retain(|name, _| match FileName::parse(name) {
-            Some(FileName::OpenSegment { first_height }) => first_height < missing_height,
-            file => file.is_none_or(|file| file.is_below(missing_height)),
-        });
     }
 
     /// Of a backup without a manifest.

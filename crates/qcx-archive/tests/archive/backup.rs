@@ -79,7 +79,7 @@ fn damaged_source_does_not_replace_the_previous_backup() {
         let (source, _directory, location) = create_saved_replica(1..16);
         source.corrupt_byte(name, 150_000);
         assert_error(save_replica(&source, &location), expected);
-        // A restart seals the intact records of an open segment.
+        // A restart seals the intact prefix of an open segment.
         HistoryStore::open(source.clone(), SEGMENT_BYTES).unwrap();
         assert_error(save_replica(&source, &location), "previous backup");
         assert_restored(&location, None, 1..16);
