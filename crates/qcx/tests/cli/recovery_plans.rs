@@ -870,6 +870,20 @@ fn approver_refuses_a_plan_without_its_current_entry() {
 }
 
 #[test]
+#[should_panic(expected = "the outdated entry counts as a stopped disk")]
+fn known_issue_reused_plan_counts_the_outdated_entry_of_an_absent_operator() {
+    let (workspace, mut cluster) = create_uncommitted_tip();
+    run_step(&workspace, &cluster.nodes[3..], "join plan.json");
+    cluster.start().unwrap();
+    workspace.run_command("deposit 1 BTC -a 1");
+    cluster.stop().unwrap();
+    cluster.nodes[..3].iter_mut().try_for_each(Node::wipe).unwrap();
+    let result = run_step(&workspace, &cluster.nodes[..3], "join plan.json");
+    let count = &result["groups"][0]["stopped_disks"];
+    assert_eq!(count, 0, "the outdated entry counts as a stopped disk");
+}
+
+#[test]
 fn move_at_an_uncommitted_height_counts_as_lost() {
     let (workspace, mut cluster) = create_uncommitted_tip();
     cluster.add_node(0, qcx_protocol::GroupId(10_000)).unwrap();
