@@ -15,6 +15,6 @@ in a healthy shard was not read until the stall ended, and that order traded.
 **Cost.** Beyond 100,000 waiting refusals, an expired request [gets no final report](fix-flood-stays-pending.md) until it is repeated.
 
 **Still open.** A session that sends 32,768 requests to a stalled shard within one timeout is not read until they are Pending. The test
-"known issue: a burst for a stalled shard delays no cancellation in another" sends 33,000, and passed with 32,000.
+"known issue: a burst for a stalled shard delays no cancellation in another" sends 40,000, and passed with 32,000.
 
 **Test.** "the connection is still read" in `fix_backlog.test.js`.

@@ -10,4 +10,4 @@ A known issue of [an earlier fix](fix-rejected-order-executes-on-repeat.md). A b
 **Cost.** Rejections come only as fast as they are recorded, with 32 records in flight. Beyond the limit, an invalid order [gets no final report](fix-flood-stays-pending.md) until it is repeated.
 
 **Tests.** "the rejections of a burst hold on every gateway" in `fix_rejections.test.js`, and "a flood of invalid FIX orders delays no cancellation" in `fix_backlog.test.js`.
-They replace a test which asserted that records are skipped.
+The first sends 10,000 orders, like the test that they replace, which asserted that records are skipped.

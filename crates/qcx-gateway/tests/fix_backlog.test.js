@@ -129,7 +129,7 @@ test(
     const venue = await startVenue(context);
     const { client, reports } = await placeFixAsk(venue, "SOL-USD");
     await stallShard(venue, 0, async () => {
-      for (let index = 0; index < BACKLOG_COUNT; index++)
+      for (let index = 0; index < 40_000; index++)
         client.sendMessage("D", `${formatAsk(index, "BTC-USD")}|59=3`);
       client.sendMessage("F", formatCancellation("valid", "ask", "SOL-USD"));
       await waitUntil(() => reports[4].includes("valid") || reports.A.length > 0);

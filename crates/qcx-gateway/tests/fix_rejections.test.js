@@ -43,7 +43,7 @@ test("a rejection for a pair, shard or price holds on every gateway", async (con
 });
 
 test("the rejections of a burst hold on every gateway", async (context) => {
-  const [venue, orderCount] = [await Venue.start(context), 2000];
+  const [venue, orderCount] = [await Venue.start(context), 10_000];
   const assertBurst = async (gateway, expectedAnswer) => {
     const client = await logOn(gateway);
     for (let index = 0; index < orderCount; index++)

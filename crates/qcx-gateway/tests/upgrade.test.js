@@ -12,7 +12,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
-import { FixClient } from "./fix_client.js";
+import { FixClient, parseFields } from "./fix_client.js";
 import { BUYER, EXECUTABLE, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 import { Initiator, setSessionStartTime } from "./initiator.js";
 
@@ -101,6 +101,17 @@ test("the unreported fill of a pruned order of release 0.1.0 reaches its client"
   await new Initiator(context, pruned, SELLER).assertExchange(null, "150=0", "150=F|11=fix-ask");
 });
 
+test("an imported fill reaches its client during an outage of a venue of 0.1.0", async (context) => {
+  const venue = await startFixture(context, "0.1.0-pruned-fill");
+  // This order has no client order ID, and its update waits behind the unreported fill.
+  venue.runCommand(`order sell 1 BTC-USD --price 900 -a ${SELLER}`);
+  await venue.sendRequest(SELLER, "DELETE", "orders?pair=BTC-USD");
+  await venue.gateway.sendSignal("SIGTERM");
+  venue.runCommand("cluster down");
+  await venue.startGateway();
+  await new Initiator(context, venue, SELLER).assertExchange(null, "150=F|11=fix-ask");
+});
+
 test("cached reports reach their client during an outage of a venue of 0.1.0", async (context) => {
   const venue = await startFixture(context, "0.1.0-pruned-fill");
   venue.runCommand("admin activate-rules");
@@ -122,7 +133,14 @@ test("cached reports reach their client during an outage of a venue of 0.1.0", a
   let received = "";
   client.socket.on("data", (data) => (received += data));
   client.sendMessage("A", `141=Y|98=0|108=300|554=${client.token}`);
-  await waitUntil(() => received.match(/\D150=4/g)?.length === 2);
+  const listCancellations = () =>
+    received
+      .split("\x0110=")
+      .slice(0, -1)
+      .map(parseFields)
+      .filter((fields) => fields[150] === "4");
+  await waitUntil(() => listCancellations().length >= 2);
+  assertIncludes(listCancellations(), [{ 11: "a" }, { 11: "b" }]);
 });
 
 test("a gateway directory of release 0.2.0 keeps its outcomes and FIX session", async (context) => {
