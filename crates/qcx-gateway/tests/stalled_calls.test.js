@@ -202,6 +202,22 @@ test("a request that full disks refuse lets the later cancellations execute", as
   }
 });
 
+test(
+  "known issue: a series of orders on full disks has no unknown outcome",
+  { todo: true },
+  async (context) => {
+    const venue = await startWithFullDisks(context, [0, 1, 2, 3], 10_000);
+    const answers = [];
+    for (let index = 0; index < 400; index++) {
+      answers.push(venue.placeOrder(`${index}`, "sell", "100", "0.01"));
+      // The slow start staggers the batches of the REST queues, so that one is always delayed.
+      await sleep(index < 4 ? 750 : 40);
+    }
+    const codes = (await Promise.all(answers)).map(({ error }) => error?.code);
+    assert.equal(codes.filter((code) => code === "unknown").length, 0);
+  },
+);
+
 test("one full disk and a stall refuse no order", async (context) => {
   const venue = await startWithFullDisks(context, [0], 20_000);
   const stream = await venue.openStream(SELLER);
