@@ -84,6 +84,10 @@ pub struct ChainTip {
     /// Whether the disk is that of a stopped node, and the tip is the highest certified block that
     /// the node voted for.
     pub has_log: bool,
+    /// Of a stopped node's disk, with or without `has_log`: the rank of its highest QC. A lagging node
+    /// can hold one above its tip.
+    #[serde(default)]
+    pub stopped_rank: Option<(Epoch, View)>,
     /// Of a dedicated group that has its shard's final state: a height that covers the move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_height: Option<Height>,
@@ -176,6 +180,7 @@ impl StoredChain {
             stored_certificate: None,
             log_blocks: Vec::new(),
             has_log: false,
+            stopped_rank: None,
             source_height: (FinalState::read_from_disk(&**disk).ok())
                 .map(|state| state.certificate.header.height),
             moved_shards: BTreeSet::new(),
@@ -187,7 +192,7 @@ impl StoredChain {
         let mut chain = Self { tip, store, sequencer, log_blocks, records, transfers };
         chain.replay_history()?;
         chain.transfers.sequences.retain(|shard, _| !chain.tip.moved_shards.contains(shard));
-        chain.extend_from_log();
+        chain.extend_from_log(!read_voting_log(&**disk, WAL_FILE_NAME)?.is_empty());
         // A power loss can tear the last batch, whose block is then still in the log.
         if chain.tip.height < chain.store.get_last_height() {
             return Err(describe_missing_batch(chain.tip.get_stored_height() + 1).into());
@@ -228,7 +233,7 @@ impl StoredChain {
 
     /// A vote covers only the requests that its own block names, so the log can lack one that this
     /// block or an ancestor sequences. Such a block cannot be the tip.
-    fn extend_from_log(&mut self) {
+    fn extend_from_log(&mut self, is_live_log: bool) {
         let Self { tip, sequencer, log_blocks, records, .. } = self;
         tip.has_log = records.last().is_some_and(|record| {
             record.voting.is_some()
@@ -274,6 +279,11 @@ impl StoredChain {
         }
         tip.height += log_blocks.len() as Height;
         tip.log_blocks = log_blocks.iter().map(|block| block.certificate.clone()).collect();
+        // Batches above a backup's log show that the node ran again. A live log can simply lag.
+        tip.stopped_rank = records
+            .last()
+            .filter(|record| record.voting.is_some() && (is_live_log || tip.has_log))
+            .map(|record| rank_certificate(&record.certificates.high_qc).max(tip.get_rank()));
         tip.has_log &= voted_rank <= tip.get_rank();
     }
 
@@ -494,12 +504,19 @@ fn find_committed_rank(tips: &[&ChainTip]) -> Option<(Epoch, View)> {
 
 /// Returns the ranks of the stopped disks in ascending order. Three nodes held the QC of a committed
 /// block, so only one disk below it can be that of a node that did not run again.
-pub fn list_stopped_ranks(tips: &[&ChainTip]) -> Vec<(Epoch, View)> {
-    let mut ranks = Vec::from_iter(tips.iter().filter(|tip| tip.has_log).map(|tip| tip.get_rank()));
+fn list_stopped_ranks(tips: &[&ChainTip]) -> Vec<(Epoch, View)> {
+    let mut ranks = Vec::from_iter(tips.iter().filter_map(|tip| tip.stopped_rank));
     ranks.sort();
     let committed_rank = find_committed_rank(tips);
     let lagging_count = ranks.partition_point(|&rank| Some(rank) < committed_rank);
     ranks.split_off(lagging_count.saturating_sub(1))
+}
+
+/// Omits a disk that may have voted for a certified block which none of `tips` can execute.
+pub fn count_stopped_disks(tips: &[&ChainTip]) -> usize {
+    let max_rank = tips.iter().map(|tip| tip.get_rank()).max();
+    let incomplete_tips = tips.iter().filter(|tip| !tip.has_log && tip.stopped_rank > max_rank);
+    list_stopped_ranks(tips).len().saturating_sub(incomplete_tips.count())
 }
 
 /// Ends a restored log with a record without a voting state. Another operator's log supplies blocks,

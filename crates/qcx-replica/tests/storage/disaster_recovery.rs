@@ -9,7 +9,7 @@ use qcx_protocol::request::Request;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use qcx_replica::checkpoints::CheckpointInput;
-use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit};
+use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit, count_stopped_disks};
 use qcx_storage::MemoryDisk;
 
 fn create_credit(header: Header) -> Action {
@@ -168,7 +168,7 @@ fn create_tip(views: &[u64], has_log: bool) -> ChainTip {
         tip.log_blocks.push(tip.certificate.clone());
         tip.height += 1;
     }
-    tip
+    ChainTip { stopped_rank: has_log.then_some(tip.get_rank()), ..tip }
 }
 
 #[test]
@@ -197,7 +197,9 @@ fn anchor_extends_only_the_blocks_that_are_committed_or_that_three_stopped_disks
         ([&highest, &empty_log, &empty_log], &[4, 7, 9]),
     ] {
         let parent = highest.select_anchor_parent(&[&others[..], &[&highest]].concat());
-        assert_eq!(parent, create_tip(expected_views, true), "{expected_views:?}");
+        let stopped_rank = highest.stopped_rank;
+        let expected = ChainTip { stopped_rank, ..create_tip(expected_views, true) };
+        assert_eq!(parent, expected, "{expected_views:?}");
     }
 }
 
@@ -213,6 +215,22 @@ fn only_one_disk_below_a_committed_block_counts_as_stopped() {
         ([&lagging, &lagging, &voter], &[4, 5, 7]),
     ] {
         let parent = highest.select_anchor_parent(&[&others[..], &[&highest]].concat());
-        assert_eq!(parent, create_tip(expected_views, true), "{expected_views:?}");
+        let stopped_rank = highest.stopped_rank;
+        let expected = ChainTip { stopped_rank, ..create_tip(expected_views, true) };
+        assert_eq!(parent, expected, "{expected_views:?}");
+    }
+}
+
+#[test]
+fn lagging_disk_counts_with_its_highest_qc() {
+    let (highest, previous) = (create_tip(&[4, 7], true), create_tip(&[4], true));
+    for (view, has_fourth_disk, expected_height, expected_count) in
+        [(3, false, 5, 3), (9, false, 5, 2), (4, true, 4, 4), (7, true, 5, 4)]
+    {
+        let lagging = ChainTip { stopped_rank: Some((0, view)), ..create_tip(&[], false) };
+        let mut tips = vec![&highest, &previous, &lagging];
+        tips.extend(has_fourth_disk.then_some(&previous));
+        assert_eq!(highest.select_anchor_parent(&tips).height, expected_height, "view {view}");
+        assert_eq!(count_stopped_disks(&tips), expected_count, "view {view}");
     }
 }

@@ -763,7 +763,10 @@ fn recover_from_damaged_disk(extension: &str, backup_error: &str) {
 /// Leaves a certified but uncommitted block, the anchor of a first plan, in each stopped node's log.
 fn create_uncommitted_tip() -> (Workspace, Cluster) {
     let (workspace, mut cluster) = crate::backup::start_cluster();
-    workspace.run_command(ORDER);
+    let height = workspace.run_command(ORDER)["height"].as_u64();
+    for node in &cluster.nodes {
+        wait_for_status(node, |status| Some(status.history.stored_height) >= height);
+    }
     cluster.stop().unwrap();
     for step in ["join", "approve", "apply"] {
         run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
@@ -773,6 +776,11 @@ fn create_uncommitted_tip() -> (Workspace, Cluster) {
 
 /// Completes the second plan. Only its anchor keeps later events from reusing lost sequence numbers.
 fn assert_anchor_follows_surviving_height(workspace: &Workspace, cluster: &mut Cluster) {
+    let epoch = find_epoch_above_surviving_height(workspace, cluster);
+    assert_eq!(epoch, 8, "an uncommitted block executed before the anchor");
+}
+
+fn find_epoch_above_surviving_height(workspace: &Workspace, cluster: &mut Cluster) -> u64 {
     run_step(workspace, &cluster.nodes, "approve plan.json");
     let result = run_step(workspace, &cluster.nodes, "apply plan.json");
     let height = result["groups"][0]["surviving_height"].as_u64().unwrap();
@@ -786,8 +794,27 @@ fn assert_anchor_follows_surviving_height(workspace: &Workspace, cluster: &mut C
     let (group, disk) = disks.pop_first().unwrap();
     let mut history =
         qcx_replica::audit::CertifiedHistory::open(&cluster.genesis, group, disk).unwrap();
-    let epoch = history.read_header(height + 1).unwrap().unwrap().epoch;
-    assert_eq!(epoch, 8, "an uncommitted block executed before the anchor");
+    history.read_header(height + 1).unwrap().unwrap().epoch.into()
+}
+
+#[test]
+fn uncommitted_tip_of_three_stopped_disks_survives_although_one_lags() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    workspace.run_command(ORDER);
+    cluster.stop().unwrap();
+    // Node 2 then has voted for the first anchor, but lacks its ancestors.
+    cluster.nodes[2].wipe().unwrap();
+    for step in ["join", "approve", "apply"] {
+        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
+    }
+    run_on_nodes(&workspace, &cluster.nodes[..1], "backup copy");
+    let location = workspace.get_path(&format!("copy/{}", cluster.genesis.compute_cluster_id()));
+    fs::rename(location.join("operator-0"), location.join("operator-3")).unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[3..], &["copy"]);
+    let result = run_step(&workspace, &cluster.nodes, "join plan.json");
+    let epoch = find_epoch_above_surviving_height(&workspace, &mut cluster);
+    assert!(epoch < 8, "the second anchor replaced the uncommitted blocks");
+    assert_eq!(result["groups"][0]["stopped_disks"], 3);
 }
 
 #[test]

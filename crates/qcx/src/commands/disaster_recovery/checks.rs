@@ -87,7 +87,7 @@ impl Recovery {
         node: &StoppedNode,
         chains: &StoredChains,
     ) -> Result<()> {
-        let get_state = |tip: &ChainTip| (tip.get_rank(), tip.has_log);
+        let get_state = |tip: &ChainTip| (tip.get_rank(), tip.has_log, tip.stopped_rank);
         let own = self.plan.participants.get(&node.operator);
         for (group, chain) in chains {
             ensure!(

@@ -16,7 +16,7 @@ use qcx_protocol::{
     Signature, WEAK_QUORUM,
 };
 use qcx_replica::disaster_recovery::{
-    ChainTip, create_anchor_tc, create_anchor_timeout, list_stopped_ranks,
+    ChainTip, count_stopped_disks, create_anchor_tc, create_anchor_timeout,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -474,7 +474,7 @@ impl Plan {
                 "group": group,
                 "surviving_height": self.get_surviving_height(group),
                 "last_header_time": format_time(tip.get_time()),
-                "stopped_disks": list_stopped_ranks(&Vec::from_iter(self.list_tips(group))).len(),
+                "stopped_disks": count_stopped_disks(&Vec::from_iter(self.list_tips(group))),
                 "approvals": self.create_anchor_certificates(group, tip).0.signatures.len(),
             }))
         });
@@ -483,8 +483,8 @@ impl Plan {
         let seats = Vec::from_iter(self.participants.keys());
         let text = format!(
             "Seats that joined: {}. Each group needs {QUORUM} approvals.\n\
-             Any receipt above its group's surviving height may be lost. None is lost if 3 disks \
-             are those of stopped nodes that did not run again.",
+             Any receipt above its group's surviving height may be lost. None is lost if STOPPED DISKS \
+             is at least 3, and those nodes did not run again.",
             join_values(&seats)
         );
         let table = Report::from_rows("groups", &columns, rows.collect());
