@@ -106,6 +106,8 @@ All runs shared a 32-vCPU machine with builds and other tests.
 | `simulate --seeds 950000000..950010000`, also with `--twins` and `--move-shard` | `02ea52a` | no violation |
 | `chaos --seconds 1800 --rate 5000 --groups 2 --seed 2271766663` | `02ea52a` | **failed** at [the limit on a node's recovery](bugs/chaos-run-times-out-during-backfill.md) |
 | the same, with that limit replaced | `7994a45` | 240 faults and no violation; the longest wait with a quorum was 1.31 s |
+| `chaos --seconds 1800 --rate 5000 --groups 2 --seed 2716698133` | `611096d` | **failed** at its second fault, [a damaged owner file](bugs/chaos-run-damages-owner-file.md) |
+| `simulate --seeds 0..10000`, also with `--twins` and `--move-shard` | `15f60d0` | no violation |
 | `tools/planted-bugs.py` | `8c1ee2d` | all 36 caught; the scripted rejoin no longer catches `empty-disk-votes-at-once`, but five other scenarios do |
 
 A sweep of 10,000 seeds with `--adversary all` needs about 80 CPU-hours, and was stopped after 100 had passed. Some of its processes had grown to 10 GB.

@@ -285,14 +285,14 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Damages a replica's file. The node's identity file, at the top level, is not repairable.
+/// Damages a replica's file. The identity files, which are `owner.toml`, are not repairable.
 fn invert_random_byte(data_directory: &Path, seed: u64) -> Result<()> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut files = Vec::new();
     for entry in WalkDir::new(data_directory).min_depth(2).sort_by_file_name() {
         let entry = entry?;
         let metadata = entry.metadata()?;
-        if metadata.is_file() && metadata.len() > 0 {
+        if metadata.is_file() && metadata.len() > 0 && entry.file_name() != "owner.toml" {
             files.push((entry.into_path(), metadata.len()));
         }
     }
