@@ -959,6 +959,16 @@ fn refund_does_not_survive_beside_an_uncommitted_block_of_its_source() {
     for node in &cluster.nodes {
         wait_for_status(node, |status| Some(status.history.stored_height) > height);
     }
+    // A checkpoint would show the step too.
+    cluster.stop().unwrap();
+    for node in &cluster.nodes {
+        for entry in node.data_directory().join("group-0").read_dir().unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension() == Some("checkpoint".as_ref()) {
+                fs::remove_file(path).unwrap();
+            }
+        }
+    }
     recover_twice(&workspace, &mut cluster);
 }
 
