@@ -234,3 +234,16 @@ fn lagging_disk_counts_with_its_highest_qc() {
         assert_eq!(count_stopped_disks(&tips), expected_count, "view {view}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the parent of the first plan's anchor is omitted")]
+fn known_issue_second_plan_omits_the_block_that_a_half_applied_one_kept() {
+    let mut applied = create_tip(&[4], true);
+    let kept_height = applied.height;
+    applied.certificate.statement = applied.create_anchor_statement(4);
+    applied.log_blocks.push(applied.certificate.clone());
+    (applied.height, applied.stopped_rank) = (kept_height + 1, Some(applied.get_rank()));
+    let copy = ChainTip { has_log: false, stopped_rank: None, ..applied.clone() };
+    let parent = applied.select_anchor_parent(&[&applied, &applied, &copy, &copy]);
+    assert!(parent.height >= kept_height, "the parent of the first plan's anchor is omitted");
+}
