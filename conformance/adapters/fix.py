@@ -79,7 +79,9 @@ def parse_fields(message: bytes) -> Fields:
     """A new gateway repeats all reports, for which `simplefix.FixParser` is too slow under load."""
     assert message.startswith(b"8=FIX.4.4\x01"), message
     pairs = (field.split("=", 1) for field in message.decode().split("\x01"))
-    return {int(tag): value for tag, value in pairs}
+    fields = {int(tag): value for tag, value in pairs}
+    assert all(fields.values()), message
+    return fields
 
 
 def create_message(request: Request) -> tuple[str, Fields]:

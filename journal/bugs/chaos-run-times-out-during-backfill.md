@@ -12,6 +12,7 @@ A node that fetches nothing has 60 s, as before, and so does one whose backfill 
 backfill would hang the run instead of failing it. It also tolerated a failed status request before an erasure, which is an error again.
 
 **Second attempt.** The allowance was added to the 60 s, after every fault. A second model-run review found that less strict too, and specified the present rule.
+A third found it equal for the seven other faults and up to 60,000 batches, but still looser for `rollback` and `corrupt`, whose allowance covers the whole history, and for a `wipe` of up to about 210,000 batches.
 
 **Cost.** None in the product. The run shows the cost of K13's fix: on a busy machine, a replaced disk without an archive was out of the quorum for 4 to 11% of the history's age.
 

@@ -182,17 +182,19 @@ async function startWithFullDisks(context, nodeIndexes, timeoutMs) {
 test("a request that full disks refuse lets the later cancellations execute", async (context) => {
   const venue = await startWithFullDisks(context, [0, 1, 2, 3], 20_000);
   const stream = await venue.openStream(SELLER);
-  const [, cancellation] = await waitForAnswers(stream, [
+  const [renewal, cancellation] = await waitForAnswers(stream, [
     stream.sendCall("set_dead_man_switch", { shard: 0, timeout_ms: 600_000 }),
     stream.sendCall("cancel_order", { client_order_id: "cancel" }, "client:a"),
   ]);
   assertIncludes(cancellation, { result: { order: { status: "cancelled" } } });
+  // The renewal executes if it shares the batch of the cancellation.
+  if (renewal.type !== "result") assertIncludes(renewal, { error: { code: "not_executed" } });
   // The nodes admit a batch that includes a cancellation, so these orders exceed one batch.
   const placeAsk = (_, index) =>
     stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "0.01"));
   const ids = [
     ...Array.from({ length: 300 }, placeAsk),
-    stream.sendCall("cancel_all_orders", { pair: "BTC-USD" }),
+    stream.sendCall("cancel_all_orders", { client_order_id: "all", pair: "BTC-USD" }),
   ];
   const answers = await waitForAnswers(stream, ids);
   assertIncludes(answers.pop(), { result: { cancelled_count: 1 } });
