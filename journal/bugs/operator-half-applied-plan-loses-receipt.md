@@ -5,6 +5,7 @@ and restored a backup of the first two. The next plan counted two stopped disks,
 
 **Cause.** With fewer than three stopped disks, [the anchor's parent](operator-uncommitted-tip-reuses-sequences.md) omits every block that no QC commits. An earlier anchor's QC commits nothing, so its parent is omitted too.
 
-**Fix.** None was attempted, for lack of time. `select_anchor_parent` could stop at a block whose child's statement equals `create_anchor_statement`. The manual says to finish such a plan.
+**Attempt, not merged.** `select_anchor_parent` stopped at a block that equals its parent's `create_anchor`. That fails `uncommitted_tip_of_two_stopped_disks_does_not_execute`, which guards against created money and uses
+an earlier anchor as its uncommitted block. The rule may be right, but that test first needs another way to leave such a block, and a review. The manual says to finish such a plan.
 
 **Test.** `qcx-replica`, `storage`: `known_issue_second_plan_omits_the_block_that_a_half_applied_one_kept`.

@@ -9,7 +9,7 @@ The plan counted two stopped disks, and dropped the block that both held. A with
 The printed count omits a disk without `has_log` whose QC is above every tip, and the output and the manual now say that only this count decides.
 
 **Safety.** Each voter of a committed block's child has logged a QC of at least that block's rank, whether or not it can execute the block. So the highest of three ranks, or the second highest of four, reaches it.
-The anchor's parent is the highest tip if no tip reaches that rank. A live log shows that its node did not run again, so counting it reuses no sequence number. A false rank only acts like a false tip.
+The anchor's parent is the highest tip if no tip reaches that rank. A live log shows that its node did not run again, so counting it reuses no sequence number, [unless `apply` wrote it](operator-uncounted-disks-keep-uncommitted-block.md). A false rank only acts like a false tip.
 
 **Rejected.** Counting the lagging disk with its tip: among four disks, the second highest tip can then be below a committed block.
 

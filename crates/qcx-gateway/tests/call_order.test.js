@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createClockWrapper } from "./clock.js";
+import { FixClient } from "./fix_client.js";
 import { SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
 
@@ -43,13 +45,18 @@ test("pipelined cancellations on two gateways cancel their own orders", async (c
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
 });
 
-test("a pipelined cancellation follows its order when another gateway uses its number", async (context) => {
+async function startGatewaysWithEqualNumbers(context) {
   const venue = await Venue.start(context);
   const lagging = await addProxiedGateway(context, venue);
   // Event numbers start at the wall clock, so equal stopped clocks make them collide.
   for (const target of [venue, lagging]) await target.gateway.sendSignal("SIGKILL");
   const wrapper = createClockWrapper(new Date().toISOString().slice(0, 19).replace("T", " "));
   await Promise.all([venue, lagging].map((target) => target.startGateway(...wrapper)));
+  return { venue, lagging };
+}
+
+test("a pipelined cancellation follows its order when another gateway uses its number", async (context) => {
+  const { venue, lagging } = await startGatewaysWithEqualNumbers(context);
   const stream = await lagging.openStream(SELLER);
   await stream.callMethod(...placeAsk("first"));
   lagging.proxy.setState("stalled");
@@ -61,6 +68,24 @@ test("a pipelined cancellation follows its order when another gateway uses its n
     result: { order: { client_order_id: "ask", status: "cancelled" } },
   });
 });
+
+test(
+  "known issue: a FIX order gets a report when another gateway executes it under the same number",
+  { todo: true },
+  async (context) => {
+    const { venue, lagging } = await startGatewaysWithEqualNumbers(context);
+    const client = new FixClient(lagging);
+    const formatAsk = (id) => `11=${id}|55=BTC-USD|54=2|40=2|44=100|38=1`;
+    await client.assertLogon("141=Y", "35=A");
+    await client.assertExchange("D", formatAsk("first"), "150=0");
+    lagging.proxy.setState("stalled");
+    await venue.placeOrder("ask", "sell", "100", "1");
+    client.sendMessage("D", formatAsk("ask"));
+    await sleep(300);
+    lagging.proxy.setState("open");
+    await client.assertAnswers("11=ask|150=I");
+  },
+);
 
 test("equal dead-man switches of two bots each get their own event", async (context) => {
   const venue = await Venue.start(context);

@@ -247,3 +247,16 @@ fn known_issue_second_plan_omits_the_block_that_a_half_applied_one_kept() {
     let parent = applied.select_anchor_parent(&[&applied, &applied, &copy, &copy]);
     assert!(parent.height >= kept_height, "the parent of the first plan's anchor is omitted");
 }
+
+#[test]
+#[should_panic(expected = "an uncommitted block executes without three counted disks")]
+fn known_issue_uncounted_disks_keep_an_uncommitted_block() {
+    let highest = create_tip(&[4, 7], true);
+    let lagging = ChainTip { stopped_rank: Some((0, 9)), ..create_tip(&[], false) };
+    let tips = [&highest, &lagging, &lagging, &lagging];
+    assert_eq!(count_stopped_disks(&tips), 1);
+    assert!(
+        highest.select_anchor_parent(&tips).height <= highest.get_committed_height(),
+        "an uncommitted block executes without three counted disks"
+    );
+}
