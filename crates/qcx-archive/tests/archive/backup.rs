@@ -454,3 +454,17 @@ fn backup_during_a_recovery_omits_the_records_behind_a_torn_one() {
         assert_restored(&location, None, 1..12);
     }
 }
+
+#[test]
+#[should_panic(expected = "the batch of the checkpoint is required")]
+fn known_issue_backup_during_a_recovery_needs_the_batch_of_its_checkpoint() {
+    // The checkpoints are at heights 11 and 10.
+    let [control, result] = [22, 20].map(|end_height| {
+        let (source, directory) = (create_replica(1..end_height), TempDir::new().unwrap());
+        source.remove_file(FIRST_SEGMENT).unwrap();
+        write_join_marker(&*source, end_height - 1).unwrap();
+        save_replica(&source, &open_objects(&directory))
+    });
+    control.unwrap();
+    assert!(result.is_ok(), "the batch of the checkpoint is required");
+}
