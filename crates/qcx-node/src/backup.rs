@@ -139,6 +139,7 @@ pub fn restore_backup(
                 Some(_) => drop(disk.open_writer(TRUNCATION_MARKER)?),
                 None => disk.remove_file(TRUNCATION_MARKER)?,
             }
+            disk.remove_file(qcx_archive::JOIN_MARKER)?;
             backup.refresh_objects()?;
             let summary = backup.restore_files(&**disk, archive, &recoveries, end_height)?;
             if backup.is_foreign() {

@@ -1089,3 +1089,16 @@ fn archive_with_a_segment_that_ends_before_the_anchor_is_restored() {
     run_on_nodes(&workspace, &cluster.nodes[..1], "restore mirror");
     assert_eq!(run_on_nodes(&workspace, &cluster.nodes[..1], "audit"), expected);
 }
+
+#[test]
+fn restore_removes_the_height_that_an_earlier_join_recorded() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..1], "backup copy");
+    cluster.nodes[0].wipe().unwrap();
+    run_step(&workspace, &cluster.nodes[..1], "join plan.json");
+    let marker = cluster.nodes[0].data_directory().join("group-0").join(qcx_archive::JOIN_MARKER);
+    assert!(marker.exists());
+    run_on_nodes(&workspace, &cluster.nodes[..1], "restore copy");
+    assert!(!marker.exists(), "a backup would take later damage for a torn write");
+}
