@@ -4,6 +4,7 @@ use crate::book::NO_BOT;
 use crate::collections::{NumberSet, PagedVec, PrefetchQueue};
 use crate::extension::AccountExtension;
 use crate::number_zones::{Zone, ZoneState, is_future_number};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, Timestamp};
@@ -145,7 +146,7 @@ impl Account {
         queue.push_prefix(self.api_keys());
     }
 
-    /// All used numbers under `RulesVersion::V1`, and later those of the last event's zone.
+    /// All used numbers without `Capability::NumberZones`, and with it those of the last event's zone.
     fn get_active_numbers(&self, authorizer: Authorizer) -> &NumberSet {
         match authorizer {
             Authorizer::Account => &self.order_numbers,
@@ -182,7 +183,7 @@ impl Account {
         *self.get_active_numbers_mut(authorizer) = active;
     }
 
-    /// Converts the number spaces to `RulesVersion::V2`.
+    /// Converts the number spaces for `Capability::NumberZones`.
     pub fn partition_numbers(&mut self) {
         use Authorizer::*;
         for authorizer in [Account, AccountManagement, Custodians, Administrators] {
@@ -203,7 +204,7 @@ impl Account {
         rules: RulesVersion,
     ) -> &NumberSet {
         let (active, zone) = (self.get_active_numbers(authorizer), Zone::from_number(number.0));
-        if rules == RulesVersion::V1 || Zone::from_set(active) == Some(zone) {
+        if !rules.has_capability(Capability::NumberZones) || Zone::from_set(active) == Some(zone) {
             return active;
         }
         self.find_zones(authorizer)
@@ -239,7 +240,7 @@ impl Account {
         rules: RulesVersion,
     ) -> bool {
         let mut max_floor = u64::MAX;
-        if rules >= RulesVersion::V2 {
+        if rules.has_capability(Capability::NumberZones) {
             self.prepare_zone(authorizer, number, time);
             max_floor = Zone::from_number(number).get_max_floor(time);
         }

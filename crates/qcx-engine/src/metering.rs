@@ -42,7 +42,7 @@ pub(crate) struct ScanBudget<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: 
 pub(crate) type AccountScanBudget = ScanBudget<{ 1 << 20 }, 64>;
 /// The budgets of four accounts. Spending it takes less than the second for which a shard may lag.
 pub(crate) type ShardScanBudget = ScanBudget<{ 4 << 20 }, 256>;
-/// Replaces both under `RulesVersion::V3`. A scan that exceeds it gives its side a depth index.
+/// Replaces both with `Capability::DepthIndex`. A scan that exceeds it gives its side a depth index.
 pub(crate) type UnindexedScanBudget = ScanBudget<{ 1 << 18 }, INDEX_SEARCH_WORK>;
 
 impl<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits>

@@ -1,4 +1,4 @@
-//! Under `RulesVersion::V2`, each number space has three zones with independent floors.
+//! With `Capability::NumberZones`, each number space has three zones with independent floors.
 //!
 //! Clients allocate numbers in `Zone::Clock`. Its floor stays behind consensus time, and a quota
 //! limits the used numbers ahead of that time, so no key can make the current numbers unusable.

@@ -10,9 +10,10 @@ use crate::market::{Catalog, MarketIndex, Units};
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state_root::RecordVec;
 use crate::waiting::{WaitingSlots, get_predecessor};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::query::Balance;
-use qcx_protocol::rules::{MAX_FEE_PPM, RulesVersion};
+use qcx_protocol::rules::MAX_FEE_PPM;
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
 use qcx_protocol::{AccountId, Amount, AssetId, RequestPart, Sequence, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -133,7 +134,7 @@ impl ShardSnapshot {
         if state.extension.prefix != SnapshotPrefix::default() {
             codec::encode_into(&(SNAPSHOT_FORMAT_VERSION, &state.extension.prefix), &mut bytes);
         }
-        if state.extension.rules_version == RulesVersion::V1 {
+        if !state.extension.rules_version.has_capability(Capability::ExtendedSnapshot) {
             // A replayed checkpoint must have the digest that release 0.1.0 computed for it.
             codec::encode_into(&(1u32, state), &mut bytes);
         } else {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// All versions have the same fields. They differ in `Genesis::get_initial_rules`.
-pub const GENESIS_FORMAT_VERSION: u32 = 4;
+pub const GENESIS_FORMAT_VERSION: u32 = RulesVersion::LATEST.to_number();
 pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 100_000;
 const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 
@@ -102,12 +102,7 @@ impl Genesis {
     }
 
     pub fn get_initial_rules(&self) -> RulesVersion {
-        match self.format_version {
-            1 => RulesVersion::V1,
-            2 => RulesVersion::V2,
-            3 => RulesVersion::V3,
-            _ => RulesVersion::V4,
-        }
+        RulesVersion::from_number(self.format_version).unwrap_or(RulesVersion::LATEST)
     }
 
     pub fn get_group(&self, shard: ShardId) -> Option<GroupId> {

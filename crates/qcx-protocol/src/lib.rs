@@ -3,6 +3,7 @@
 
 pub mod amount;
 pub mod bot;
+pub mod capability;
 pub mod codec;
 pub mod committee;
 pub mod condition;

@@ -170,7 +170,7 @@ pub enum RejectReason {
     InvalidQuantity,
     #[error("the price is zero, or missing from a post-only order")]
     InvalidPrice,
-    #[error("an amount overflows 128 bits")]
+    #[error("an amount overflows 128 bits, or a quote amount pays for 2^64 lots or more")]
     Overflow,
     #[error("the good-till-time timestamp is not after consensus time")]
     AlreadyExpired,
@@ -230,7 +230,7 @@ pub enum RejectReason {
     ScanLimitExceeded,
     #[error("the shard has already moved, or still applies rules version 1")]
     ShardNotMovable,
-    #[error("the action needs rules version 2, which is not active in this shard")]
+    #[error("the action needs a later rules version than this shard has activated")]
     UnsupportedAction,
     #[error("the custodians have frozen the account")]
     AccountFrozen,

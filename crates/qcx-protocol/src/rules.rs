@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 
 /// The largest fee rate, in parts per million: 10%.
 pub const MAX_FEE_PPM: u32 = 100_000;
-/// The value of an unset `max_open_orders` from `RulesVersion::V2`.
+/// The value of an unset `max_open_orders` with `Capability::DefaultOpenOrderLimit`.
 pub const DEFAULT_MAX_OPEN_ORDERS: u32 = 1_000_000;
 
 /// The execution rules that a shard applies. Results under a released version never change, so
-/// old history replays to the same receipts and state roots.
+/// old history replays to the same receipts and state roots. `crate::capability` lists the
+/// differences.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RulesVersion {
@@ -19,16 +20,22 @@ pub enum RulesVersion {
     V1,
     /// The rules of release 0.2.0.
     V2,
-    /// The rules of release 0.3.0.
+    /// The rules of the first builds of release 0.3.0.
     V3,
-    /// A registration without a time of proposal supersedes older owner keys too.
+    /// The rules of release 0.3.0.
     V4,
+    V5,
 }
 
 impl RulesVersion {
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
+    pub const ALL: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
 
-    pub fn to_number(self) -> u32 {
+    pub fn from_number(number: u32) -> Option<Self> {
+        Self::ALL.into_iter().find(|version| version.to_number() == number)
+    }
+
+    pub const fn to_number(self) -> u32 {
         self as u32 + 1
     }
 }

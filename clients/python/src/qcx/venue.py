@@ -27,8 +27,8 @@ class Venue:
     def __init__(
         self, genesis: wire.Genesis, committee_changes: Sequence[wire.CertifiedCommitteeChange] = ()
     ) -> None:
-        if genesis.format_version not in (1, 2, 3, 4):
-            raise ValueError(f"format_version is {genesis.format_version}, expected 1 to 4")
+        if genesis.format_version not in (1, 2, 3, 4, 5):
+            raise ValueError(f"format_version is {genesis.format_version}, expected 1 to 5")
         self.genesis = genesis
         self.cluster_id = compute_hash(b"qcx/1/genesis", encode(genesis))
         self.committees = CommitteeHistory(self.cluster_id, genesis.operators, committee_changes)

@@ -681,6 +681,7 @@ class RulesVersion(StrEnum):
     V2 = "v2"
     V3 = "v3"
     V4 = "v4"
+    V5 = "v5"
 
 
 @dataclass(frozen=True, slots=True)

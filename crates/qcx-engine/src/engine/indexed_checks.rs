@@ -1,4 +1,4 @@
-//! Under `RulesVersion::V3`, a depth index decides the checks that exceed their scan limit.
+//! With `Capability::DepthIndex`, a depth index decides the checks that exceed their scan limit.
 
 use super::matching::{MAX_FILLS_PER_ORDER, Taker};
 use super::{ShardEngine, reject_if};

@@ -3,9 +3,9 @@
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::KeyChange;
 use crate::account::AccountIndex;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{ApiKey, MAX_API_KEYS, Scopes};
 use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
-use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{PublicKey, Timestamp};
 
 fn can_sign(api_key: &ApiKey) -> bool {
@@ -55,7 +55,7 @@ impl ShardEngine {
     ) -> ActionResult {
         let may_precede_registration = !is_for_existing_account
             && self.accounts[index].owner_key.is_some()
-            && self.rules_version() >= RulesVersion::V4;
+            && self.has_capability(Capability::UntimedRegistrationPrecedence);
         let account = &mut self.accounts[index];
         reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
         let controls = account.settings_mut().extension.controls.get_or_insert_default();

@@ -7,10 +7,11 @@ use crate::book::{LevelKey, OrderSlot, RestingOrder};
 use crate::ledger::BalanceSlot;
 use crate::market::{MarketIndex, Units, compute_fee};
 use crate::output::Routing;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::market_data::BookChangeKind;
 use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
-use qcx_protocol::rules::{MarketRules, RulesVersion};
+use qcx_protocol::rules::MarketRules;
 use qcx_protocol::trade::TradeId;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity, Timestamp};
 use std::cell::Cell;
@@ -161,7 +162,8 @@ impl ShardEngine {
         reject_if(has_too_many_fills, RejectReason::TooManyFills)
     }
 
-    /// Checks that a `BuyWithQuote` pays for a lot at the best ask, and returns its required escrow.
+    /// Checks that a `BuyWithQuote` pays for 1 to `u64::MAX` lots at the best ask, and returns its
+    /// required escrow.
     pub(super) fn validate_quote_amount(
         &self,
         taker: &Taker,
@@ -170,14 +172,20 @@ impl ShardEngine {
         let best = self.books.levels.get_best_price(taker.market, Side::Sell);
         let units = self.markets.get_units(taker.market);
         let lot_count = taker.limit_quantity(units, best.unwrap_or(1), 1, amount);
-        reject_if(lot_count == 0, RejectReason::InvalidQuantity).map(|()| amount)
+        reject_if(lot_count == 0, RejectReason::InvalidQuantity)?;
+        // No lot costs less than the best ask without a fee, so this bounds the order's quantity.
+        let lot_value = best.and_then(|price| units.compute_notional(price, 1));
+        let can_overflow = self.has_capability(Capability::QuoteBuyOverflowCheck)
+            && lot_value.is_some_and(|lot_value| amount / lot_value > u64::MAX.into());
+        reject_if(can_overflow, RejectReason::Overflow).map(|()| amount)
     }
 
     fn get_scan_limit(&self, taker: &Taker) -> u64 {
-        match self.rules_version() {
-            RulesVersion::V1 => return u64::MAX,
-            RulesVersion::V2 => {}
-            RulesVersion::V3 | RulesVersion::V4 => return self.get_index_threshold(taker),
+        if self.has_capability(Capability::DepthIndex) {
+            return self.get_index_threshold(taker);
+        }
+        if !self.has_capability(Capability::ScanLimit) {
+            return u64::MAX;
         }
         let account_budget = self.accounts[taker.account].settings.extension.scan_budget;
         let shard_balance = self.extension.scan_budget.get_balance(self.sequence);
@@ -189,10 +197,10 @@ impl ShardEngine {
             return;
         }
         self.meter.record_rejected_scan(taker.account_id, scan.visit_count());
-        if self.rules_version() >= RulesVersion::V3 {
+        if self.has_capability(Capability::DepthIndex) {
             let budget = &mut self.extension.prefix.unindexed_scan_budget;
             budget.spend_work(scan.visit_count(), self.sequence);
-        } else if self.rules_version() == RulesVersion::V2 {
+        } else if self.has_capability(Capability::ScanLimit) {
             let extension = &mut self.accounts[taker.account].settings_mut().extension;
             extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
             self.extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
@@ -204,6 +212,10 @@ impl ShardEngine {
     fn may_fill(&self, taker: &Taker, available: u128) -> bool {
         let (side, quantity) = (taker.order.side.opposite(), taker.order.quantity.0);
         let (levels, units) = (&self.books.levels, self.markets.get_units(taker.market));
+        // Each fill rounds its own fee down, so only 0 is a lower bound of the sum of the fees.
+        let fee_ppm =
+            if self.has_capability(Capability::ExactFillOrKill) { 0 } else { taker.fee_ppm };
+        let taker = &Taker { fee_ppm, ..*taker };
         let is_affordable =
             |price| taker.limit_quantity(units, price, quantity, available) == quantity;
         levels.count_side_lots(taker.market, side) >= quantity.into()
@@ -326,7 +338,7 @@ impl ShardEngine {
         fill_index: u32,
     ) -> Fill {
         let maker = *self.books.get_order(maker_slot);
-        if self.rules_version() >= RulesVersion::V2 {
+        if self.has_capability(Capability::PublicTradeIds) {
             let (shard, sequence) = (self.shard, self.sequence);
             self.output.mark_trade(TradeId { shard, sequence, fill_index });
         }

@@ -31,6 +31,7 @@ use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::snapshot::{ShardState, TransferChannel};
 use crate::waiting::WaitingRequests;
 use crate::{LeafBuffer, ShardSnapshot, StateHasher, Venue};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, Committee, Digest, Sequence, ShardId, Timestamp};
@@ -210,9 +211,14 @@ impl ShardEngine {
         self.extension.rules_version
     }
 
+    #[inline]
+    pub fn has_capability(&self, capability: Capability) -> bool {
+        self.rules_version().has_capability(capability)
+    }
+
     fn activate_rules(&mut self, version: RulesVersion) -> ActionResult {
         reject_if(version <= self.rules_version(), RejectReason::RulesAlreadyActive)?;
-        if self.rules_version() == RulesVersion::V1 {
+        if !self.has_capability(Capability::NumberZones) {
             for index in 0..self.accounts.len() {
                 self.accounts[index].partition_numbers();
             }

@@ -7,10 +7,11 @@ use crate::book::{OrderSlot, RestingOrder};
 use crate::market::MarketIndex;
 use crate::metering::BOOK_CHANGE_WORK;
 use crate::output::Routing;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{Order, TimeInForce};
 use qcx_protocol::market_data::{BookChange, BookChangeKind};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
-use qcx_protocol::rules::{DEFAULT_MAX_OPEN_ORDERS, MarketStatus, RulesVersion};
+use qcx_protocol::rules::{DEFAULT_MAX_OPEN_ORDERS, MarketStatus};
 use qcx_protocol::{Amount, OrderNumber, PairId, Price, Quantity};
 
 impl ShardEngine {
@@ -71,7 +72,7 @@ impl ShardEngine {
         let mut result = self.check_against_book(&taker, target, available, &scan);
         self.meter.add_work(scan.visit_count());
         if result == Err(RejectReason::ScanLimitExceeded)
-            && self.rules_version() >= RulesVersion::V3
+            && self.has_capability(Capability::DepthIndex)
         {
             result = self.check_against_index(&taker, target_slot, available);
         }
@@ -124,8 +125,9 @@ impl ShardEngine {
             reject_if(is_outside, RejectReason::OutsidePriceBand)?;
             reject_if(notional < rules.min_notional.0, RejectReason::BelowMinNotional)?;
         }
-        let default_limit =
-            (self.rules_version() >= RulesVersion::V2).then_some(DEFAULT_MAX_OPEN_ORDERS);
+        let default_limit = self
+            .has_capability(Capability::DefaultOpenOrderLimit)
+            .then_some(DEFAULT_MAX_OPEN_ORDERS);
         if let Some(limit) = rules.max_open_orders.or(default_limit).filter(|_| taker.can_rest()) {
             let open_count =
                 self.books.count_account_orders(taker.account) - usize::from(is_replace);

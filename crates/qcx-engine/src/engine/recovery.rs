@@ -1,7 +1,7 @@
 //! Keeps a shard from reusing the sequence numbers that a disaster recovery has lost.
 
 use super::ShardEngine;
-use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::{RECOVERY_SEQUENCE_STEP, Sequence, compute_recovered_sequence};
 
 impl ShardEngine {
@@ -16,7 +16,7 @@ impl ShardEngine {
         let is_applied = (self.extension.prefix.lost_sequences.iter())
             .filter(|range| range.end().is_multiple_of(RECOVERY_SEQUENCE_STEP))
             .any(|range| *range.end() >= u64::from(epoch) * RECOVERY_SEQUENCE_STEP);
-        if is_applied && self.rules_version() >= RulesVersion::V4 {
+        if is_applied && self.has_capability(Capability::IdempotentRecoveryAnchor) {
             return;
         }
         let last_lost = compute_recovered_sequence(self.sequence, epoch);

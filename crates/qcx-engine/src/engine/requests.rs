@@ -7,11 +7,11 @@ use crate::book::NO_BOT;
 use crate::metering::{EVENT_WORK, SIGNATURE_WORK};
 use crate::output::Routing;
 use crate::waiting::{NumberSpace, get_predecessor};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, SkipCause};
 use qcx_protocol::request::Request;
-use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OPERATOR_COUNT, OrderNumber, Quantity, RequestPart, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -87,7 +87,7 @@ impl ShardEngine {
 
     /// The first batch after a stall holds the requests that arrived during it, however old.
     fn is_expired(&self, request: &Request) -> bool {
-        request.expires_at < self.time && self.rules_version() >= RulesVersion::V2
+        request.expires_at < self.time && self.has_capability(Capability::RequestExpiry)
     }
 
     /// Meters every signature that can authorize an event, so that the count does not depend on how
@@ -205,7 +205,7 @@ impl ShardEngine {
             Action::Bot { bot, action } => {
                 let is_valid = *bot != NO_BOT
                     && action.can_have_bot()
-                    && self.rules_version() >= RulesVersion::V2;
+                    && self.has_capability(Capability::Bots);
                 (!is_valid).then_some(SkipCause::InvalidBot)
             }
             _ => None,
@@ -315,7 +315,7 @@ impl ShardEngine {
     fn execute_event(&mut self, request: &Request, account: AccountIndex, bot: u8, event: &Event) {
         if let Event { number, action: Action::Bot { bot, ref action } } = *event {
             // In the outcome's leaf, the record tells another bot that the event is not its own.
-            let routing = if self.rules_version() >= RulesVersion::V3 {
+            let routing = if self.has_capability(Capability::BotRecordWithOutcome) {
                 self.get_outcome_routing(request, account, event)
             } else {
                 Routing::to_readers(account)
@@ -355,7 +355,7 @@ impl ShardEngine {
         action: &Action,
     ) -> ActionResult {
         // Snapshot format 1 has no controls of accounts.
-        let has_controls = self.rules_version() >= RulesVersion::V2;
+        let has_controls = self.has_capability(Capability::Controls);
         match (condition, action) {
             (Condition::OwnerKey(key), &Action::Deposit { asset, amount }) => {
                 // The other owner's feed gets the record, so every release must decode its reason.
@@ -374,7 +374,6 @@ impl ShardEngine {
                 self.credit_approved_transfer(account, proof, epoch)
             }
             (Condition::ExistingAccount, &Action::SetOwnerKey { owner_key, proposed_at }) => {
-                reject_if(!has_controls, RejectReason::UnsupportedAction)?;
                 self.set_owner_key(account, owner_key, proposed_at, true)
             }
             _ => unreachable!("is_authorized checks Condition::applies_to"),
@@ -382,15 +381,17 @@ impl ShardEngine {
     }
 
     fn apply_action(&mut self, account: AccountIndex, bot: u8, event: &Event) -> ActionResult {
+        if event.action.get_min_rules_version() > self.rules_version() {
+            return Err(match event.action {
+                Action::MoveShard => RejectReason::ShardNotMovable,
+                _ => RejectReason::UnsupportedAction,
+            });
+        }
         match event.action {
             Action::Place(ref order) => {
                 self.place_order(account, event.number, bot, order, None, None)
             }
             Action::BuyWithQuote { pair, amount, self_trade } => {
-                reject_if(
-                    self.rules_version() < RulesVersion::V2,
-                    RejectReason::UnsupportedAction,
-                )?;
                 let order = Order::new_market_buy(pair, Quantity(u64::MAX), self_trade);
                 self.place_order(account, event.number, bot, &order, None, Some(amount))
             }
@@ -444,8 +445,6 @@ impl ShardEngine {
             Action::SetRules { pair, ref rules, ref expected_rules } => {
                 self.set_pair_rules(pair, rules, expected_rules.as_deref(), None)
             }
-            // The remaining actions do not exist under version 1.
-            _ if self.rules_version() == RulesVersion::V1 => Err(RejectReason::UnsupportedAction),
             Action::DelistPair { pair } => self.delist_pair(pair),
             Action::ChangeTickSize { pair, successor, tick_size } => {
                 self.change_tick_size(pair, successor, tick_size)

@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 
 impl ShardEngine {
     pub(super) fn move_shard(&mut self) -> ActionResult {
-        let is_movable = self.rules_version() >= RulesVersion::V2 && !self.extension.has_moved;
-        reject_if(!is_movable, RejectReason::ShardNotMovable)?;
+        reject_if(self.extension.has_moved, RejectReason::ShardNotMovable)?;
         self.extension.has_moved = true;
         Ok(Outcome::Applied)
     }

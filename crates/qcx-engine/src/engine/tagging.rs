@@ -5,9 +5,9 @@ use crate::account::AccountIndex;
 use crate::output::Routing;
 use crate::tags::RecentTags;
 use qcx_protocol::OrderNumber;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Event;
 use qcx_protocol::outcome::{Record, SkipCause};
-use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::tag::TaggedAction;
 
 impl ShardEngine {
@@ -16,7 +16,7 @@ impl ShardEngine {
         account: Option<AccountIndex>,
         tagged: &TaggedAction,
     ) -> Option<SkipCause> {
-        if self.rules_version() == RulesVersion::V1 {
+        if !self.has_capability(Capability::Tags) {
             return Some(SkipCause::UnsupportedTag);
         }
         match account.and_then(|index| self.accounts[index].settings.extension.tags.as_ref()) {

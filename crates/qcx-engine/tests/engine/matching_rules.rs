@@ -98,6 +98,45 @@ fn fok_beyond_escrow_is_rejected() {
 }
 
 #[test]
+fn fok_market_buy_pays_one_rounded_fee_per_fill_from_rules_version_5() {
+    let mut shard = TestShard::new(&Genesis { format_version: 4, ..GENESIS.clone() }, 0);
+    shard.register_account(A, &[(BASE, 2)]);
+    shard.register_account(B, &[(QUOTE, 190)]);
+    shard.register_account(C, &[(QUOTE, 189)]);
+    let rules = Box::new(MarketRules { taker_fee_ppm: 73_171, ..MarketRules::default() });
+    shard.assert_applied(A, Action::SetRules { pair: PAIR, rules, expected_rules: None });
+    shard.rest_order(A, create_sell(1, 89));
+    shard.rest_order(A, create_sell(1, 89));
+    // Each fill has a fee of 6, and one fill of both lots would have a fee of 13.
+    let order = Order { price: None, time_in_force: Fok, ..create_buy(2, 0) };
+    shard.assert_rejected(B, Action::Place(order), InsufficientLiquidity);
+    shard.assert_applied(A, Action::ActivateRules { version: RulesVersion::V5 });
+    shard.assert_rejected(C, Action::Place(order), InsufficientLiquidity);
+    shard.place_order(B, order);
+    assert_eq!([QUOTE, BASE].map(|asset| shard.get_balance(B, asset)), [(0, 0), (2, 0)]);
+}
+
+#[test]
+fn buy_with_quote_beyond_the_largest_quantity_is_rejected_from_rules_version_5() {
+    let mut shard = TestShard::new(&Genesis { format_version: 4, ..GENESIS.clone() }, 0);
+    shard.register_account(A, &[(BASE, 1 << 70)]);
+    shard.register_account(B, &[(QUOTE, 1 << 70)]);
+    for _ in 0..3 {
+        shard.rest_order(A, create_sell(u64::MAX, 3));
+    }
+    let create_action = |amount| Action::BuyWithQuote {
+        pair: PAIR,
+        amount: Amount(amount),
+        self_trade: CancelTaker,
+    };
+    let largest_fill = create_placed(&[(u64::MAX, 3)], 0, 0);
+    assert_eq!(shard.execute_action(B, create_action(3 << 64)), largest_fill);
+    shard.assert_applied(A, Action::ActivateRules { version: RulesVersion::V5 });
+    shard.assert_rejected(B, create_action(3 << 64), Overflow);
+    assert_eq!(shard.execute_action(B, create_action((3 << 64) - 1)), largest_fill);
+}
+
+#[test]
 fn filled_order_leaves_the_book() {
     let mut shard = TestShard::with_escrow(10_000);
     shard.rest_order(A, create_sell(5, 100));

@@ -35,7 +35,10 @@ fn get_variant_name(value: &impl std::fmt::Debug) -> String {
 
 impl Scenario {
     fn new(seed: u64) -> Self {
-        let genesis = Genesis { format_version: 1 + seed as u32 % 4, ..GENESIS.clone() };
+        let genesis = Genesis {
+            format_version: 1 + seed as u32 % genesis::GENESIS_FORMAT_VERSION,
+            ..GENESIS.clone()
+        };
         Self {
             rng: ChaCha20Rng::seed_from_u64(seed),
             shards: [0, 1].map(|id| {

@@ -10,10 +10,10 @@ use crate::clients::Principal;
 use crate::error::{ApiResult, ErrorCode, GatewayError, StoreError};
 use crate::values::{FeedCursor, ReceiptId, Time, iter_shards};
 use qcx_client::{CertifiedUpdate, ClientError, MarketDirectory};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::QueryError;
-use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, Sequence, ShardId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -175,7 +175,7 @@ impl OrderEntry {
         let (id, feed) = (update.receipt_id, self.get_feed(account, update.receipt_id.shard));
         let mut orders = update.reports.iter().flat_map(|report| &report.order);
         if orders.all(|order| order.client_order_id.is_some())
-            || self.sdk.genesis().get_initial_rules() > RulesVersion::V1
+            || self.sdk.genesis().get_initial_rules().has_capability(Capability::Tags)
             || feed.start_index.get().is_some_and(|&start| id.feed_index > start)
         {
             return Ok(update.clone());

@@ -103,12 +103,10 @@ impl ReferenceShard {
     /// A rejection changes only the scan budgets.
     fn check_plan(&mut self, taker: &Taker, plan: &Plan) -> Result<(), RejectReason> {
         let may_remain = taker.order.time_in_force != TimeInForce::Fok;
-        let result =
-            require_that(may_remain || plan.remainder.0 == 0, RejectReason::InsufficientLiquidity)
-                .and(require_that(
-                    plan.trade_count <= MAX_FILLS_PER_ORDER,
-                    RejectReason::TooManyFills,
-                ));
+        let is_filled = plan.remainder.0 == 0
+            && (self.rules_version >= RulesVersion::V5 || self.covers_best_price(taker));
+        let result = require_that(may_remain || is_filled, RejectReason::InsufficientLiquidity)
+            .and(require_that(plan.trade_count <= MAX_FILLS_PER_ORDER, RejectReason::TooManyFills));
         if self.rules_version != RulesVersion::V2 {
             return result;
         }
@@ -131,9 +129,20 @@ impl ReferenceShard {
         )
     }
 
+    /// Before rules version 5, the escrow of a `fok` market buy must pay for its whole quantity at
+    /// the best ask, with the fee of a single fill.
+    fn covers_best_price(&self, taker: &Taker) -> bool {
+        let Order { pair, side, price, quantity, .. } = taker.order;
+        (side, price) != (Side::Buy, None)
+            || self.book.iter_side(pair, Side::Sell, None).next().is_some_and(|(_, ask)| {
+                let mut escrow = self.compute_available_escrow(taker);
+                buy_affordable_lots(&taker.listing, ask.price, quantity, &mut escrow) == quantity
+            })
+    }
+
     /// Follows the steps under "Work limits" in `docs/matching.md`.
     fn compute_scan_length(&self, taker: &Taker, plan: &Plan) -> u64 {
-        let Order { pair, side, price, quantity, time_in_force, .. } = taker.order;
+        let Order { pair, side, quantity, time_in_force, .. } = taker.order;
         let mut length = 0;
         if time_in_force == TimeInForce::Fok {
             let (mut prices, mut missing_lots) = (Vec::new(), quantity.0);
@@ -144,10 +153,7 @@ impl ReferenceShard {
                 missing_lots = missing_lots.saturating_sub(resting.open_quantity.0);
             }
             prices.dedup();
-            let mut escrow = self.compute_available_escrow(taker);
-            if (side, price) == (Side::Buy, None)
-                && buy_affordable_lots(&taker.listing, prices[0], quantity, &mut escrow) < quantity
-            {
+            if !self.covers_best_price(taker) {
                 return 0;
             }
             length = prices.iter().filter(|&&price| taker.accepts_price(price)).count() as u64;
@@ -208,6 +214,11 @@ impl ReferenceShard {
         let fee_ppm = taker.listing.rules.taker_fee_ppm;
         let lot_cost = taker.listing.compute_cost(Side::Buy, price, Quantity(1), fee_ppm);
         require_that(lot_cost.is_some_and(|cost| cost <= amount), InvalidQuantity)?;
+        if self.rules_version >= RulesVersion::V5 && best_ask.is_some() {
+            let lot_value = taker.listing.compute_cost(Side::Buy, price, Quantity(1), 0);
+            let overflowing_amount = lot_value.and_then(|value| value.checked_mul(1 << 64));
+            require_that(overflowing_amount.is_none_or(|limit| amount < limit), Overflow)?;
+        }
         require_that(amount <= self.compute_available_escrow(taker), InsufficientEscrow)?;
         require_that(self.iter_crossing_orders(taker).next().is_some(), InsufficientLiquidity)
     }

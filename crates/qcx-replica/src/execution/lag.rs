@@ -3,7 +3,7 @@
 //! A shard always executes a block at that block's time. Its metered work gives the batch a nominal
 //! duration, and the results appear in the first header whose time is within `TOLERANCE` of the
 //! nominal end. Until then, headers repeat the shard's previous state root. All inputs are replicated,
-//! so every replica chooses the same header. The constants are part of `RulesVersion::V2`.
+//! so every replica chooses the same header. The constants are part of `Capability::ShardLag`.
 
 use qcx_engine::{EVENT_WORK, WorkUnits};
 use qcx_protocol::Timestamp;

@@ -5,6 +5,7 @@ use super::routing::{LaneIndex, RoutedBlock};
 use super::shard_job::ShardJob;
 use super::shard_output::{OutputSummary, ShardOutput, StoredOutput};
 use qcx_engine::{ShardEngine, ShardSnapshot};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{Digest, Height, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -172,7 +173,7 @@ impl Lane {
 
     /// Returns a lower bound of the nominal duration of `block`, which follows `executed_height`.
     fn get_min_duration(&self, block: &RoutedBlock) -> Duration {
-        if self.rules_version < RulesVersion::V2 {
+        if !self.rules_version.has_capability(Capability::ShardLag) {
             return Duration::ZERO;
         }
         block.compute_duration(self.index, self.work_progress.load(Relaxed))

@@ -4,7 +4,7 @@ use super::routing::{LaneIndex, RoutedBlock};
 use super::shard_output::{HashedLeaves, OutputSummary, ShardOutput};
 use bytes::Bytes;
 use qcx_engine::{BatchOutput, EVENTS_PER_WINDOW, LeafBuffer, ShardEngine, StateHasher};
-use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::{PartBuffer, Timestamp};
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -176,7 +176,7 @@ impl MatchedShards {
         ));
         let outputs =
             engines.iter().zip(leaf_ranges.drain(..)).map(|((lane, engine), leaf_range)| {
-                let can_lag = engine.rules_version() >= RulesVersion::V2;
+                let can_lag = engine.has_capability(Capability::ShardLag);
                 let duration =
                     can_lag.then(|| block.compute_duration(*lane, engine.last_batch_work()));
                 ShardOutput {

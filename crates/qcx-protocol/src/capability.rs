@@ -1,0 +1,118 @@
+//! What each rules version adds. Code asks for a capability and never compares versions.
+
+use crate::event::Action;
+use crate::rules::RulesVersion::{self, V1, V2, V3, V4, V5};
+
+/// A behavior that a shard has from one rules version on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Capability {
+    /// Each number space has three zones with independent deduplication floors.
+    NumberZones,
+    /// A request whose `expires_at` precedes consensus time does not execute.
+    RequestExpiry,
+    /// An event can have a tag, and a tag can stand alone.
+    Tags,
+    /// An order or a dead-man switch can belong to a bot.
+    Bots,
+    /// The venue and its accounts have the controls of `crate::controls`.
+    Controls,
+    /// An unset `max_open_orders` means `DEFAULT_MAX_OPEN_ORDERS`, instead of no limit.
+    DefaultOpenOrderLimit,
+    /// The market feed has the ID of each trade.
+    PublicTradeIds,
+    /// The checks before matching read a limited number of orders.
+    ScanLimit,
+    /// The results of a long batch appear in a later header, so other shards do not wait for them.
+    ShardLag,
+    /// A snapshot has the fields that its first format lacks.
+    ExtendedSnapshot,
+    /// A depth index decides a check that exceeds the scan limit, instead of a rejection.
+    DepthIndex,
+    /// A `Record::Bot` is in the leaf of its event's outcome.
+    BotRecordWithOutcome,
+    /// A registration without `proposed_at` supersedes a `SetOwnerKey` without a condition.
+    UntimedRegistrationPrecedence,
+    /// A shard applies the anchor of each disaster recovery at most once.
+    IdempotentRecoveryAnchor,
+    /// A `fok` market buy is rejected only if matching cannot fill it.
+    ExactFillOrKill,
+    /// A `BuyWithQuote` whose quantity can exceed 64 bits is rejected, instead of truncated.
+    QuoteBuyOverflowCheck,
+}
+
+impl Capability {
+    pub const fn get_first_version(self) -> RulesVersion {
+        match self {
+            Self::NumberZones
+            | Self::RequestExpiry
+            | Self::Tags
+            | Self::Bots
+            | Self::Controls
+            | Self::DefaultOpenOrderLimit
+            | Self::PublicTradeIds
+            | Self::ScanLimit
+            | Self::ShardLag
+            | Self::ExtendedSnapshot => V2,
+            Self::DepthIndex | Self::BotRecordWithOutcome => V3,
+            Self::UntimedRegistrationPrecedence | Self::IdempotentRecoveryAnchor => V4,
+            Self::ExactFillOrKill | Self::QuoteBuyOverflowCheck => V5,
+        }
+    }
+}
+
+impl RulesVersion {
+    #[inline]
+    pub const fn has_capability(self, capability: Capability) -> bool {
+        self as u32 >= capability.get_first_version() as u32
+    }
+}
+
+impl Action {
+    /// Returns the first rules version under which a shard can apply this action.
+    #[inline]
+    pub fn get_min_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::Place(_)
+            | Self::Cancel { .. }
+            | Self::Reduce { .. }
+            | Self::Replace { .. }
+            | Self::ConditionalReplace { .. }
+            | Self::CancelAll { .. }
+            | Self::SetDeadManSwitch { .. }
+            | Self::Register { .. }
+            | Self::SetKey(_)
+            | Self::RevokeKey { .. }
+            | Self::Deposit { .. }
+            | Self::Withdraw { .. }
+            | Self::TransferOut { .. }
+            | Self::TransferIn(_)
+            | Self::ApprovedTransferIn(_)
+            | Self::ReturnTransfer(_)
+            | Self::TransferBack { .. }
+            | Self::ListAsset { .. }
+            | Self::ListPair { .. }
+            | Self::SetRules { .. }
+            | Self::CollectFees { .. }
+            | Self::ActivateRules { .. } => V1,
+            Self::BuyWithQuote { .. } | Self::MoveShard => V2,
+            Self::SetVenueStatus { .. }
+            | Self::DelistPair { .. }
+            | Self::ChangeTickSize { .. }
+            | Self::SetAdministrators { .. }
+            | Self::SetCustodians { .. }
+            | Self::SetFrozen { .. }
+            | Self::SetOwnerKey { .. }
+            | Self::ReverseDeposit { .. } => Capability::Controls.get_first_version(),
+            Self::NoOperation => Capability::Tags.get_first_version(),
+            Self::Tagged(tagged) => {
+                Capability::Tags.get_first_version().max(tagged.action.get_min_rules_version())
+            }
+            Self::Bot { action, .. } => {
+                Capability::Bots.get_first_version().max(action.get_min_rules_version())
+            }
+            Self::Dependent { action, .. } | Self::Conditional { action, .. } => {
+                action.get_min_rules_version()
+            }
+        }
+    }
+}
