@@ -34,6 +34,7 @@ pub mod time;
 pub mod topology;
 pub mod trade;
 pub mod transfer;
+mod wide_amount;
 
 pub use amount::Amount;
 pub use committee::{Committee, CommitteeChain};
@@ -46,3 +47,4 @@ pub use signed_request::{
     UnhashedRequest,
 };
 pub use time::Timestamp;
+pub use wide_amount::WideAmount;
