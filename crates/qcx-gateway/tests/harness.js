@@ -82,14 +82,20 @@ export class ChildProcess {
 export class Venue {
   directory = fs.mkdtempSync(path.join(tmpdir(), "qcx-gateway-"));
 
-  /** `markets` is the text of a markets.csv file that replaces the default pairs. */
-  static async start(context, editConfig = (text) => text, markets = undefined) {
+  /** Returns a venue without a cluster, whose processes and files end with the test. */
+  static create(context) {
     const venue = new Venue();
     context.after(async () => {
       await venue.gateway?.sendSignal("SIGKILL");
       venue.runCommand("cluster down");
       fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
     });
+    return venue;
+  }
+
+  /** `markets` is the text of a markets.csv file that replaces the default pairs. */
+  static async start(context, editConfig = (text) => text, markets = undefined) {
+    const venue = Venue.create(context);
     if (markets) fs.writeFileSync(path.join(venue.directory, "markets.csv"), markets);
     venue.runCommand(markets ? "cluster up --markets markets.csv" : "cluster up");
     venue.runCommand(`deposit 100 BTC -a ${SELLER}`);

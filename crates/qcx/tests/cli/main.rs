@@ -16,6 +16,7 @@ mod pair_names;
 mod recovered_ids;
 mod recovery_plans;
 mod recovery_sequences;
+mod release_fixtures;
 mod repetitions;
 mod reports;
 mod setup;
