@@ -53,6 +53,11 @@ define_integer! {
     Quantity(u64);
 }
 
+impl ShardId {
+    /// The shard that has every account, and whose order decides who owns an account number.
+    pub const REGISTRY: Self = Self(0);
+}
+
 /// Position of a committed block, and of its batch, in a group's chain. Genesis has height 0.
 pub type Height = u64;
 /// Position of an event in its shard's execution order, starting at 1, without gaps.

@@ -52,11 +52,8 @@ pub enum Query {
     /// The index of each account's latest update, or 0 if the key may not read the account.
     /// Every key must be logged in on the connection.
     FeedIndexes(Vec<FeedReader>),
-    /// The owner key of each of `accounts`. `key` must be a custodian's, and logged in.
-    OwnerKeys {
-        key: PublicKey,
-        accounts: Vec<AccountId>,
-    },
+    /// The owner key of each account. It needs no key, so that anyone can propose a deposit.
+    OwnerKeys(Vec<AccountId>),
     /// Whether each account is registered in the shard. It needs no key.
     Registrations(Vec<AccountId>),
 }
@@ -65,7 +62,7 @@ impl Query {
     /// The number of accounts that the query names, by which a node meters it.
     pub fn count_accounts(&self) -> usize {
         match self {
-            Self::OwnerKeys { accounts, .. } | Self::Registrations(accounts) => accounts.len(),
+            Self::OwnerKeys(accounts) | Self::Registrations(accounts) => accounts.len(),
             _ => self.iter_keys().count(),
         }
     }
@@ -73,7 +70,7 @@ impl Query {
     /// The keys that must be logged in.
     pub fn iter_keys(&self) -> impl Iterator<Item = &PublicKey> {
         let (key, readers) = match self {
-            Self::Account { key, .. } | Self::OwnerKeys { key, .. } => (Some(key), &[][..]),
+            Self::Account { key, .. } => (Some(key), &[][..]),
             Self::FeedIndexes(readers) => (None, &readers[..]),
             _ => (None, &[][..]),
         };

@@ -2,8 +2,7 @@
 
 use crate::describe::{describe_event, describe_origin, get_variant_name};
 use crate::failure::{Failure, FailureKind};
-use crate::id_overlap::{BALANCE_ADVICE, check_range_order, check_range_start};
-use crate::owner_check::{OwnerCheck, check_repeated_deposit, fetch_registration};
+use crate::registry::{RegistrationGate, fetch_registration};
 use crate::report::Report;
 use crate::session::Session;
 use crate::submission::Submission;
@@ -26,8 +25,7 @@ const MAX_PENDING_ACCOUNTS: usize = 2048;
 pub fn execute_submissions(
     session: &Session,
     submissions: &[Submission],
-    owners: &OwnerCheck,
-    has_range_starts: bool,
+    prerequisites: &[Submission],
     named_shards: &BTreeSet<ShardId>,
     receipt_directory: Option<&Path>,
 ) -> Result<Report> {
@@ -35,6 +33,7 @@ pub fn execute_submissions(
         std::fs::create_dir_all(path)
             .with_context(|| format!("cannot create the --receipt directory {}", path.display()))?;
     }
+    let gate = &RegistrationGate::open(session, submissions, prerequisites);
     let mut shards: BTreeMap<ShardId, BTreeMap<AccountId, Vec<&Submission>>> = BTreeMap::new();
     for submission @ Submission { shard, account, .. } in submissions {
         shards.entry(*shard).or_default().entry(account.id()).or_default().push(submission);
@@ -45,9 +44,7 @@ pub fn execute_submissions(
             _ = session.client.get_markets(*shard).await;
         }
         stream::iter(shards[shard].values())
-            .map(|sequence| {
-                execute_sequence(session, sequence, owners, has_range_starts, receipt_directory)
-            })
+            .map(|sequence| execute_sequence(session, sequence, gate, receipt_directory))
             .buffered(MAX_PENDING_ACCOUNTS.div_ceil(shards.len()))
             .concat()
             .await
@@ -58,32 +55,46 @@ pub fn execute_submissions(
             describe_failure(session, submission, failure)
         }))
     };
-    let first_results = join_all(shards.keys().map(async |shard| {
-        match is_registering_replacement(session, &submissions[0], *shard).await {
-            Ok(true) => None,
-            Ok(false) => Some(execute_shard(shard).await),
-            Err(error) => Some(skip_shard(shard, FailureKind::UnknownOutcome, &error.to_string())),
+    let mut results = BTreeMap::from_iter(
+        join_all(shards.keys().map(async |shard| {
+            let reports = match is_registering_replacement(session, &submissions[0], *shard).await {
+                Ok(true) => return None,
+                Ok(false) => execute_shard(shard).await,
+                Err(error) => skip_shard(shard, FailureKind::UnknownOutcome, &error.to_string()),
+            };
+            Some((*shard, reports))
+        }))
+        .wait()
+        .into_iter()
+        .flatten(),
+    );
+    // The registry orders such a replacement against a concurrent registration, so it comes next.
+    let remaining_shards = shards.keys().filter(|shard| !results.contains_key(shard));
+    let stages: (Vec<_>, Vec<_>) = remaining_shards.partition(|&&shard| shard == ShardId::REGISTRY);
+    for stage in <[Vec<&ShardId>; 2]>::from(stages) {
+        let blocker = results.values().flatten().find_map(describe_blocker);
+        let stage_results = join_all(stage.into_iter().map(async |shard| match blocker {
+            Some((kind, cause)) => (*shard, skip_shard(shard, kind, cause)),
+            None => (*shard, execute_shard(shard).await),
+        }));
+        results.extend(stage_results.wait());
+    }
+    let has_one_id =
+        submissions.iter().all(|other| other.event.number == submissions[0].event.number);
+    Ok(summarize_results(results.into_values().flatten().collect(), has_one_id))
+}
+
+/// Returns why `report` keeps a `SetOwnerKey` from registering its account in further shards.
+fn describe_blocker(report: &Report) -> Option<(FailureKind, &'static str)> {
+    match report.failure? {
+        kind if report.json["reason"] == json!(RejectReason::Superseded) => {
+            Some((kind, "the proposal is superseded in another shard"))
         }
-    }))
-    .wait();
-    let blocker =
-        first_results.iter().flatten().flatten().find_map(|report| match report.failure? {
-            kind if report.json["reason"] == json!(RejectReason::Superseded) => {
-                Some((kind, "the proposal is superseded in another shard"))
-            }
-            kind @ (FailureKind::Unavailable | FailureKind::UnknownOutcome) => {
-                Some((kind, "the proposal may be superseded in a shard that did not answer"))
-            }
-            _ => None,
-        });
-    let results = join_all(shards.keys().zip(first_results).map(async |(shard, reports)| {
-        match (reports, blocker) {
-            (Some(reports), _) => reports,
-            (None, Some((kind, cause))) => skip_shard(shard, kind, cause),
-            (None, None) => execute_shard(shard).await,
+        kind @ (FailureKind::Unavailable | FailureKind::UnknownOutcome) => {
+            Some((kind, "the proposal may be superseded in a shard that did not answer"))
         }
-    }));
-    Ok(summarize_results(results.wait().into_iter().flatten().collect()))
+        _ => None,
+    }
 }
 
 /// Whether `submission` is a `SetOwnerKey` and `shard` lacks its account. Only a shard that has the
@@ -111,46 +122,23 @@ fn describe_failure(session: &Session, submission: &Submission, failure: Failure
 async fn execute_sequence(
     session: &Session,
     sequence: &[&Submission],
-    owners: &OwnerCheck,
-    has_range_starts: bool,
+    gate: &RegistrationGate,
     receipt_directory: Option<&Path>,
 ) -> Vec<Report> {
-    let (mut reports, mut previous) = (Vec::<Report>::new(), None);
+    let mut reports = Vec::<Report>::new();
     for submission in sequence {
         let result = match reports.last().and_then(|report| report.failure) {
             Some(kind) => Err(Failure::new(
                 kind,
                 "not sent in this run, because the account's preceding event failed",
             )),
-            None => {
-                async {
-                    owners.check_submission(submission).await?;
-                    if has_range_starts && previous.is_none() {
-                        check_range_start(submission).await?;
-                    }
-                    let execution =
-                        submission.send_event().await.map_err(|failure| match failure {
-                            // Without the shard's proof, an earlier run may have executed the event.
-                            Failure { kind: FailureKind::Unavailable, id: None, .. } => {
-                                Failure { kind: FailureKind::UnknownOutcome, ..failure }
-                            }
-                            _ => failure,
-                        })?;
-                    // An onboarding's deposit follows a registration, whose record has the key.
-                    if previous.is_none() {
-                        check_repeated_deposit(submission, &execution).await?;
-                    }
-                    Ok(execution)
-                }
-                .await
-            }
+            None => send_checked_event(gate, submission).await,
         };
         let result = result.and_then(|execution| {
-            let report = submission.describe_result(session, &execution);
-            if let Some(previous) = previous.replace(execution.clone())
-                && report.failure.is_none()
-            {
-                check_range_order(&previous, &execution)?;
+            let mut report = submission.describe_result(session, &execution);
+            // The rejection keeps a second onboarding of the same rows from depositing again.
+            if sequence.len() == 1 {
+                gate.accept_existing_entry(submission, &execution, &mut report);
             }
             receipt_directory
                 .map(|path| write_receipt(path, submission, &execution))
@@ -161,6 +149,26 @@ async fn execute_sequence(
             .push(result.unwrap_or_else(|failure| describe_failure(session, submission, failure)));
     }
     reports
+}
+
+async fn send_checked_event(
+    gate: &RegistrationGate,
+    submission: &Submission,
+) -> Result<Execution, Failure> {
+    let result = match gate.get_result(submission) {
+        Some(result) => result,
+        None => {
+            gate.check_submission(submission).await?;
+            submission.send_event().await
+        }
+    };
+    result.map_err(|failure| match failure {
+        // Without the shard's proof, an earlier run may have executed the event.
+        Failure { kind: FailureKind::Unavailable, id: None, .. } => {
+            Failure { kind: FailureKind::UnknownOutcome, ..failure }
+        }
+        _ => failure,
+    })
 }
 
 fn write_receipt(
@@ -179,7 +187,7 @@ fn write_receipt(
 }
 
 /// The text shows only the failures.
-fn summarize_results(reports: Vec<Report>) -> Report {
+fn summarize_results(reports: Vec<Report>, has_one_id: bool) -> Report {
     let failures = Vec::from_iter(reports.iter().filter(|report| report.failure.is_some()));
     let is_repeated =
         |report: &&Report| report.failure.is_none() && report.json["is_resubmission"] == true;
@@ -197,16 +205,9 @@ fn summarize_results(reports: Vec<Report>) -> Report {
     let incomplete = incomplete_kinds
         .into_iter()
         .find(|&kind| failures.iter().any(|report| report.failure == Some(kind)));
-    // The other failures of an account and shard follow from its first.
-    let get_origin = |report: &Report| ["account", "shard"].map(|name| report.json[name].as_u64());
-    let can_complete =
-        failures.chunk_by(|left, right| get_origin(left) == get_origin(right)).any(|chunk| {
-            chunk[0].failure.is_some_and(|kind| incomplete_kinds.contains(&kind))
-                && !chunk[0].text.ends_with(BALANCE_ADVICE)
-        });
-    if can_complete {
-        let id = &reports[0].json["id"];
-        lines.push(format!("Submit the file again, or repeat the command with --id {id}"));
+    if incomplete.is_some() {
+        let alternative = format!(", or repeat the command with --id {}", reports[0].json["id"]);
+        lines.push(format!("Submit the file again{}", if has_one_id { &alternative } else { "" }));
     }
     // A revocation succeeds with a rejection, which must not hide that a shard had used the ID.
     let conflict = failures

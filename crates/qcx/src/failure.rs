@@ -23,7 +23,7 @@ pub enum FailureKind {
 }
 
 /// An error with an exit code other than 1.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct Failure {
     pub kind: FailureKind,

@@ -32,10 +32,13 @@ pub struct Proposal {
     /// No shard answered the proposer, so any key may sign, and `qcx submit` reads the approvers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_authority_unknown: bool,
-    /// The event is a deposit with which an onboarding starts an account's consecutive IDs. Earlier
-    /// releases omit it, and allowed their files to continue the IDs of another.
+    /// The event only prepares the file's other events in the shard that orders their races.
+    /// `qcx submit` sends it first if it is still needed, and does not report it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_range_start: bool,
+    pub is_prerequisite: bool,
+    /// The files of release 0.3.0 have this field.
+    #[serde(default, rename = "is_range_start", skip_serializing)]
+    pub _is_range_start: bool,
     #[serde(default, skip_serializing_if = "ListingNames::is_empty")]
     pub names: ListingNames,
 }

@@ -6,6 +6,7 @@ use crate::proposal::{
     PROPOSAL_FORMAT_VERSION, Proposal, get_genesis_authority, get_proposal_time_mut, is_restriction,
 };
 use crate::proposal_file::ProposalFile;
+use crate::registry::get_registered_key;
 use crate::report::{Report, print_notice};
 use crate::session::Session;
 use crate::submission::EventArguments;
@@ -20,7 +21,7 @@ use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::*;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 pub type ProposedAction = (ShardId, AccountId, Action);
@@ -63,6 +64,22 @@ fn set_proposal_time(
     Ok(action)
 }
 
+fn get_authority_role(authorizer: Authorizer) -> AuthorityRole {
+    match authorizer {
+        Authorizer::Custodians => AuthorityRole::Custodian,
+        _ => AuthorityRole::Administrator,
+    }
+}
+
+/// Returns the events that order `actions` against conflicting proposals for other shards.
+fn list_prerequisites(actions: &[ProposedAction]) -> Vec<ProposedAction> {
+    let registrations = actions.iter().filter(|(.., action)| get_registered_key(action).is_some());
+    let in_registry = registrations.clone().filter(|&&(shard, ..)| shard == ShardId::REGISTRY);
+    let mut entered_accounts = BTreeSet::from_iter(in_registry.map(|&(_, account, _)| account));
+    let missing = registrations.filter(|&&(_, account, _)| entered_accounts.insert(account));
+    missing.map(|(_, account, action)| (ShardId::REGISTRY, *account, action.clone())).collect()
+}
+
 #[derive(clap::Args)]
 pub struct ProposalArguments {
     /// Write a proposal for `qcx approve` and `qcx submit`. Without this option, the keys of a
@@ -75,8 +92,6 @@ pub struct ProposalArguments {
     pub lifetime: Duration,
     #[command(flatten)]
     pub event: EventArguments,
-    #[arg(skip)]
-    pub is_onboarding: bool,
 }
 
 impl ProposalArguments {
@@ -109,16 +124,44 @@ impl ProposalArguments {
         session: &Session,
         actions: Vec<ProposedAction>,
     ) -> Result<Report> {
-        let Some(path) = &self.proposal_path else {
-            ensure!(
+        self.check_destination(session)?;
+        self.write_or_submit(session, self.create_file(session, actions)?)
+    }
+
+    /// Proposes the events of `file` again, with the same IDs and a new expiry.
+    pub fn renew_file(&self, session: &Session, mut file: ProposalFile) -> Result<Report> {
+        self.check_destination(session)?;
+        let actions = Vec::from_iter(
+            file.proposals
+                .iter()
+                .map(|proposal| (proposal.shard, proposal.account, proposal.event.action.clone())),
+        );
+        let (authority, time) = self.fetch_venue_state(session, &actions)?;
+        let expires_at = get_current_time() + self.lifetime;
+        for proposal in &mut file.proposals {
+            proposal.approvals.clear();
+            proposal.expires_at = expires_at;
+            proposal.authority.clone_from(&authority);
+            proposal.is_authority_unknown = authority.is_none() && time.is_none();
+        }
+        self.write_or_submit(session, file)
+    }
+
+    /// Fails if the proposal can be neither written nor approved with local keys.
+    pub fn check_destination(&self, session: &Session) -> Result<()> {
+        match &self.proposal_path {
+            Some(path) => ensure!(!path.exists(), "--propose {} already exists", path.display()),
+            None => ensure!(
                 session.context.is_local_cluster(),
                 "{} is not a local cluster, so the event needs approvals; pass --propose FILE",
                 session.context.cluster_directory.display()
-            );
-            return self.submit_locally(session, self.create_file(session, actions)?);
-        };
-        ensure!(!path.exists(), "--propose {} already exists", path.display());
-        let file = self.create_file(session, actions)?;
+            ),
+        }
+        Ok(())
+    }
+
+    fn write_or_submit(&self, session: &Session, file: ProposalFile) -> Result<Report> {
+        let Some(path) = &self.proposal_path else { return self.submit_locally(session, file) };
         let description = file.describe(session.genesis())?;
         file.save(path)?;
         let path = path.display().to_string();
@@ -127,21 +170,20 @@ impl ProposalArguments {
     }
 
     /// Returns the executed action of `--id`, if the command submits with a local cluster's keys.
-    pub fn fetch_administrator_action(
+    pub fn fetch_executed_action(
         &self,
         session: &Session,
+        authorizer: Authorizer,
         shard: ShardId,
         account: AccountId,
     ) -> Result<Option<Action>> {
         let (Some(id), None) = (self.event.id, &self.proposal_path) else { return Ok(None) };
         let directory = &session.context.cluster_directory;
-        let paths = list_authority_key_paths(directory, AuthorityRole::Administrator);
+        let paths = list_authority_key_paths(directory, get_authority_role(authorizer));
         for path in paths.into_iter().filter(|path| path.exists()) {
             let account =
                 session.client.open_account(account, KeyFile::load(&path)?.to_secret_key());
-            if let Some(execution) =
-                session.fetch_outcome(&account, shard, Authorizer::Administrators, id)?
-            {
+            if let Some(execution) = session.fetch_outcome(&account, shard, authorizer, id)? {
                 return Ok(Some(execution.event().action.clone()));
             }
         }
@@ -172,27 +214,39 @@ impl ProposalArguments {
         }
     }
 
-    /// The events of one account and shard get consecutive IDs.
+    /// The events of one account and shard get consecutive IDs. Those come only from the clock, as
+    /// does a prerequisite's, so that no event takes an ID that a later command may choose.
     fn create_file(&self, session: &Session, actions: Vec<ProposedAction>) -> Result<ProposalFile> {
         let (authority, time) = self.fetch_venue_state(session, &actions)?;
-        let first_id = self.event.id.unwrap_or_else(|| session.client.allocate_number());
+        let clock_id = session.client.allocate_number();
         let local_time = get_current_time();
         let expires_at = local_time + self.lifetime;
         let genesis_directory = MarketDirectory::from_genesis(session.genesis());
         let (directory, mut unused_ids) = (session.client.get_directory(), BTreeMap::new());
-        let proposals = actions.into_iter().map(|(shard, account, action)| {
+        let (prerequisites, action_count) = (list_prerequisites(&actions), actions.len());
+        let actions = actions.into_iter().chain(prerequisites).enumerate();
+        let proposals = actions.map(|(index, (shard, account, action))| {
             let action = set_proposal_time(action, time, local_time, expires_at)?;
-            let ids = unused_ids.entry((shard, account)).or_insert(first_id.0..=u64::MAX);
-            let number = OrderNumber(ids.next().context("--id is too high for consecutive IDs")?);
+            let is_prerequisite = index >= action_count;
+            let unused = match self.event.id {
+                Some(id) if !is_prerequisite => id.0..=id.0,
+                _ => clock_id.0..=u64::MAX,
+            };
+            let number = unused_ids.entry((shard, account)).or_insert(unused).next();
+            let number = OrderNumber(number.with_context(|| {
+                format!(
+                    "--id names one ID, but account {account} has several events in shard {shard}; \
+                     omit --id, and repeat the proposal with `qcx submit FILE`"
+                )
+            })?);
             Ok(Proposal {
                 format_version: PROPOSAL_FORMAT_VERSION,
                 cluster_id: session.client.cluster_id(),
                 shard,
                 account,
                 names: ListingNames::from_action(&genesis_directory, &directory, shard, &action),
-                is_range_start: self.is_onboarding
-                    && number == first_id
-                    && matches!(action, Action::Deposit { .. }),
+                is_prerequisite,
+                _is_range_start: false,
                 event: Event { number, action },
                 expires_at,
                 approvals: Vec::new(),
@@ -204,10 +258,7 @@ impl ProposalArguments {
     }
 
     fn submit_locally(&self, session: &Session, mut file: ProposalFile) -> Result<Report> {
-        let role = match file.get_first().event.action.authorizer() {
-            Authorizer::Custodians => AuthorityRole::Custodian,
-            _ => AuthorityRole::Administrator,
-        };
+        let role = get_authority_role(file.get_first().event.action.authorizer());
         let genesis = session.genesis();
         for path in list_authority_key_paths(&session.context.cluster_directory, role) {
             let key = KeyFile::load(&path)?.to_secret_key();
@@ -215,9 +266,32 @@ impl ProposalArguments {
                 file.sign(genesis, &key)?;
             }
             if file.get_first().check_thresholds(genesis).is_ok() {
-                return file.submit(session, &key, self.event.receipt_path.as_deref());
+                let saved_file = save_unrepeatable_file(session, &file, &path)?;
+                let report = file.submit(session, &key, self.event.receipt_path.as_deref())?;
+                return Ok(saved_file
+                    .into_iter()
+                    .fold(report, |report, file| report.merge("\n", file)));
             }
         }
         anyhow::bail!("the local cluster's keys do not suffice; pass --propose FILE")
     }
+}
+
+/// Saves a locally approved `file` that has several IDs, because no `--id` can repeat it.
+fn save_unrepeatable_file(
+    session: &Session,
+    file: &ProposalFile,
+    key_path: &Path,
+) -> Result<Option<Report>> {
+    let id = file.get_first().event.number;
+    if file.proposals.iter().all(|other| other.is_prerequisite || other.event.number == id) {
+        return Ok(None);
+    }
+    let path = session.context.cluster_directory.join(format!("proposal-{id}.json"));
+    file.save(&path)?;
+    let (path, key_path) = (path.display().to_string(), key_path.display());
+    print_notice(format_args!(
+        "If this command is interrupted, run: qcx submit {path} --key {key_path}"
+    ));
+    Ok(Some(Report::new(format!("Proposal saved to {path}"), json!({"proposal_file": path}))))
 }

@@ -4,13 +4,12 @@ use crate::bulk_submission::execute_submissions;
 use crate::decimals::ShardFormatter;
 use crate::describe::{describe_event, describe_origin};
 use crate::failure::{Failure, FailureKind};
-use crate::id_overlap::check_range_start;
 use crate::json_file::{PendingFile, read_text_bytes};
-use crate::owner_check::OwnerCheck;
 use crate::proposal::Proposal;
+use crate::registry::RegistrationGate;
 use crate::report::{Report, join_values};
 use crate::session::Session;
-use crate::submission::Submission;
+use crate::submission::{Submission, create_receipt_file};
 use anyhow::{Context, Result, ensure};
 use qcx_client::{MarketDirectory, Wait};
 use qcx_protocol::event::Action;
@@ -22,8 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-/// Covers 100,000 events that each have the keys and the approvals of 64 custodians.
-const MAX_PROPOSAL_BYTES: u64 = 3 << 30;
+/// Covers 150,000 events that each have the keys and the approvals of 64 custodians.
+const MAX_PROPOSAL_BYTES: u64 = 9 << 29;
 
 pub struct ProposalFile {
     /// Not empty. The file is an object for one proposal, and an array for several.
@@ -48,6 +47,7 @@ impl ProposalFile {
 
     fn validate(&mut self, genesis: &Genesis) -> Result<()> {
         let first = self.proposals.first().context("the array is empty")?;
+        ensure!(!first.is_prerequisite, "the first event must not have is_prerequisite");
         // An approver sees these only once.
         let get_terms =
             |proposal: &Proposal| (proposal.event.action.authorizer(), proposal.expires_at);
@@ -56,8 +56,9 @@ impl ProposalFile {
             "all events must have the same authority and expires_at"
         );
         // Otherwise one event could hide among thousands, and the totals would not show it.
-        let is_repeated =
-            |other: &Proposal| (other.account, &other.event) == (first.account, &first.event);
+        let is_repeated = |other: &Proposal| {
+            (other.account, &other.event.action) == (first.account, &first.event.action)
+        };
         let is_onboarding = |other: &Proposal| {
             matches!(
                 other.event.action.get_untagged(),
@@ -218,34 +219,46 @@ impl ProposalFile {
         }
         let named = self.proposals.iter().filter(|proposal| !proposal.names.is_empty());
         let named_shards = BTreeSet::from_iter(named.map(|proposal| proposal.shard));
-        let submissions = self.proposals.iter().map(|proposal| Submission {
-            shard: proposal.shard,
-            account: session.client.open_account(proposal.account, key.clone()),
-            event: proposal.event.clone(),
-            approvals: proposal.list_approvals(proposal.get_authority(genesis).1),
-        });
-        let submissions = Vec::from_iter(submissions);
+        let list_submissions = |is_prerequisite| {
+            let proposals = self.proposals.iter();
+            let selected = proposals.filter(|proposal| proposal.is_prerequisite == is_prerequisite);
+            Vec::from_iter(selected.map(|proposal| Submission {
+                shard: proposal.shard,
+                account: session.client.open_account(proposal.account, key.clone()),
+                event: proposal.event.clone(),
+                approvals: proposal.list_approvals(proposal.get_authority(genesis).1),
+            }))
+        };
+        let (submissions, mut prerequisites) = (list_submissions(false), list_submissions(true));
         session.connect_any_shard(&self.list_shards())?;
+        // A revocation of the only event also ends the need for its prerequisite.
+        if let ([Submission { shard, account, event, .. }], [_]) =
+            (&submissions[..], &prerequisites[..])
+            && session
+                .fetch_outcome(account, *shard, event.action.authorizer(), event.number)?
+                .is_some()
+        {
+            prerequisites.clear();
+        }
         if let Action::ListPair { market, .. } = &first.event.action {
             check_pair_name(session, first.shard, &market.name)?;
         }
-        let owners = OwnerCheck::fetch(session, key.public_key(), &submissions);
-        let has_range_starts = self.proposals.iter().any(|proposal| proposal.is_range_start);
         let is_directory = |path: &Path| path.is_dir() || path.to_string_lossy().ends_with('/');
         match &submissions[..] {
             [submission] if !receipt_path.is_some_and(is_directory) => {
+                let receipt_file = receipt_path.map(create_receipt_file).transpose()?;
                 session.fetch_listings(&Vec::from_iter(named_shards))?;
-                owners.check_submission(submission).wait()?;
-                if has_range_starts {
-                    check_range_start(submission).wait()?;
-                }
-                Ok(submission.execute(session, receipt_path)?.0)
+                let gate = RegistrationGate::open(session, &submissions, &prerequisites);
+                gate.check_submission(submission).wait()?;
+                let execution = submission.wait_for_execution(session)?;
+                let mut report = submission.report_execution(session, &execution, receipt_file)?.0;
+                gate.accept_existing_entry(submission, &execution, &mut report);
+                Ok(report)
             }
             _ => execute_submissions(
                 session,
                 &submissions,
-                &owners,
-                has_range_starts,
+                &prerequisites,
                 &named_shards,
                 receipt_path,
             ),

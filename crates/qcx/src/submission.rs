@@ -4,7 +4,6 @@ use crate::arguments::AccountArguments;
 use crate::describe::{describe_certificate, describe_execution, describe_origin};
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_json};
-use crate::owner_check::check_repeated_deposit;
 use crate::report::{Report, join_values, print_notice};
 use crate::session::Session;
 use anyhow::{Result, ensure};
@@ -236,12 +235,29 @@ impl Submission {
         receipt_path: Option<&Path>,
     ) -> Result<(Report, Receipt)> {
         let receipt_file = receipt_path.map(create_receipt_file).transpose()?;
-        let execution = self.wait_for_execution(session)?;
-        check_repeated_deposit(self, &execution).wait()?;
-        self.report_execution(session, &execution, receipt_file)
+        self.report_execution(session, &self.wait_for_execution(session)?, receipt_file)
     }
 
-    fn report_execution(
+    /// Returns `failure`, which keeps a new event from being sent. An executed one may be sent
+    /// again, because the shard then only returns its original outcome.
+    pub async fn refuse_unless_executed(&self, failure: Failure) -> Result<(), Failure> {
+        let Self { shard, account, event, .. } = self;
+        let (id, message) = (event.number, format!("this run sent nothing, because {failure}"));
+        match account.get_outcome(*shard, event.action.authorizer(), id).await {
+            Ok(Some(_)) => Ok(()),
+            Ok(None) => Err(Failure::new(failure.kind, format!("not sent, because {failure}"))),
+            Err(_) => Err(Failure {
+                kind: FailureKind::UnknownOutcome,
+                message: format!(
+                    "{message}. Shard {shard} did not answer the lookup of ID {id}, or --key is \
+                     not a current approver's"
+                ),
+                id: Some(id),
+            }),
+        }
+    }
+
+    pub fn report_execution(
         &self,
         session: &Session,
         execution: &Execution,
@@ -316,7 +332,7 @@ impl Submission {
         result.map_err(|error| self.convert_error(&error))
     }
 
-    fn wait_for_execution(&self, session: &Session) -> Result<Execution> {
+    pub fn wait_for_execution(&self, session: &Session) -> Result<Execution> {
         session.connect_shard(self.shard)?;
         let (id, (_sender, completion)) = (self.event.number, mpsc::channel::<()>());
         std::thread::spawn(move || {

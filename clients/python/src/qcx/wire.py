@@ -1156,8 +1156,7 @@ class QueryFeedIndexes:
 @dataclass(frozen=True, slots=True)
 class QueryOwnerKeys:
     tag: ClassVar[str] = "owner_keys"
-    key: PublicKey
-    accounts: tuple[AccountId, ...]
+    value: tuple[AccountId, ...]
 
 
 @dataclass(frozen=True, slots=True)

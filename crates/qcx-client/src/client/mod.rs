@@ -35,6 +35,7 @@ use worker::{Reply, Worker, WorkerHandle, send_reply};
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node computes 128 KiB of answers at a time, and an answer repeats its readers.
 const FEED_READERS_PER_READ: usize = 256;
+const OWNER_KEYS_PER_READ: usize = 1024;
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Lets blocking code use the SDK: write `.wait()` where async code writes `.await`.
@@ -309,6 +310,21 @@ impl Client {
             flags.extend(extract_result!(answer, Registrations)?.value);
         }
         Ok(flags)
+    }
+
+    /// Reads the owner key of each of `accounts`, or `None` if it is not registered in `shard`.
+    /// Each chunk of 1,024 is a separate read.
+    pub async fn get_owner_keys(
+        &self,
+        shard: ShardId,
+        accounts: &[AccountId],
+    ) -> Result<Vec<Option<PublicKey>>, ClientError> {
+        let mut keys = Vec::with_capacity(accounts.len());
+        for chunk in accounts.chunks(OWNER_KEYS_PER_READ) {
+            let answer = self.read_state(shard, Query::OwnerKeys(chunk.to_vec())).await?;
+            keys.extend(extract_result!(answer, OwnerKeys)?.value);
+        }
+        Ok(keys)
     }
 
     fn lock_directory(&self) -> MutexGuard<'_, Arc<MarketDirectory>> {

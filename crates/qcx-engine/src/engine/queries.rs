@@ -75,11 +75,9 @@ impl ShardEngine {
                 let flags = accounts.iter().map(|&id| self.find_account(id).is_some_and(has_owner));
                 Ok(QueryResult::Registrations(flags.collect()))
             }
-            Query::OwnerKeys { ref key, ref accounts } => {
+            Query::OwnerKeys(ref accounts) => {
                 let get_owner = |&id| self.accounts[self.find_account(id)?].owner_key;
-                (self.authorities().custodians.keys.contains(key))
-                    .then(|| QueryResult::OwnerKeys(accounts.iter().map(get_owner).collect()))
-                    .ok_or(QueryError::Unauthorized)
+                Ok(QueryResult::OwnerKeys(accounts.iter().map(get_owner).collect()))
             }
             Query::Account { account, ref key, ref query } => {
                 self.answer_account_query(account, key, query)

@@ -228,13 +228,18 @@ fn old_rules_approval_can_halt_a_pair_but_not_reopen_it() {
     shard.assert_applied(A, add_time(&reopening, 5));
 }
 
+/// No shard sees another's accounts, so the custodians' approvals of two keys both execute.
 #[test]
-#[should_panic(expected = "the account has two owners")]
-fn known_issue_shards_accept_different_owners_of_one_number() {
-    let outcomes = [(0, get_owner_key(A)), (1, get_owner_key(B))].map(|(shard, owner_key)| {
-        TestShard::new(&GENESIS, shard).execute_action(A, Action::Register { owner_key })
-    });
-    assert_ne!(outcomes, [Outcome::Applied, Outcome::Applied], "the account has two owners");
+fn second_owner_of_a_number_gets_no_deposit_for_the_first() {
+    for (shard, owner) in [(0, A), (1, B)] {
+        let mut shard = TestShard::new(&GENESIS, shard);
+        shard.assert_applied(A, Action::Register { owner_key: get_owner_key(owner) });
+        let deposit = Action::Deposit { asset: AssetId(0), amount: Amount(1) }
+            .with_condition(Condition::OwnerKey(get_owner_key(A)));
+        let expected =
+            if owner == A { Outcome::Applied } else { Outcome::Rejected(AlreadyRegistered) };
+        assert_eq!(shard.execute_action(A, deposit), expected);
+    }
 }
 
 #[test]

@@ -36,10 +36,7 @@ impl ReferenceShard {
                 QueryResult::BookOrders(BookOrders { feed_index: 0, orders: orders.collect() })
             }
             Query::Markets => QueryResult::Markets(self.describe_markets()),
-            Query::OwnerKeys { ref key, ref accounts } => {
-                if !self.controls.authorities.custodians.keys.contains(key) {
-                    return Err(QueryError::Unauthorized);
-                }
+            Query::OwnerKeys(ref accounts) => {
                 let get_owner = |id| self.accounts.get(id).map(|keys| keys.owner_key);
                 QueryResult::OwnerKeys(accounts.iter().map(get_owner).collect())
             }

@@ -63,7 +63,7 @@ fn estimate_cost(query: &Query) -> VirtualTime {
         | Query::Account { query: AccountQuery::OpenOrders { max_count, .. }, .. } => {
             max_count.min(MAX_QUERY_ROWS)
         }
-        Query::OwnerKeys { ref accounts, .. } | Query::Registrations(ref accounts) => {
+        Query::OwnerKeys(ref accounts) | Query::Registrations(ref accounts) => {
             ROWS_PER_ACCOUNT_SEARCH * accounts.len() as u32
         }
         Query::FeedIndexes(ref readers) => ROWS_PER_ACCOUNT_SEARCH * readers.len() as u32,

@@ -1,8 +1,8 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
 use crate::failure::{Failure, FailureKind};
-use crate::owner_check::fetch_registration;
 use crate::proposal_arguments::ProposalArguments;
+use crate::registry::fetch_registration;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::Result;
@@ -11,7 +11,7 @@ use qcx_client::{Account, Wait};
 use qcx_protocol::condition::Condition;
 use qcx_protocol::controls::AccountControls;
 use qcx_protocol::event::Action;
-use qcx_protocol::{AccountId, Amount, PublicKey, Timestamp};
+use qcx_protocol::{AccountId, Amount, PublicKey, ShardId, Timestamp};
 use serde_json::json;
 
 /// Freeze an account, replace its owner key or reverse a deposit, with the custodians' approval
@@ -105,7 +105,13 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
             if has_registration(session, target.account)? {
                 (target, action.with_condition(Condition::ExistingAccount))
             } else {
-                (target, action)
+                // The event registers an unused number. The registry must order that, and every
+                // shard must follow if the event replaces a concurrent registration there.
+                let mut shards = target.shard.resolve_shards(session)?;
+                if shards != [ShardId::REGISTRY] {
+                    shards = session.list_shards();
+                }
+                return target.proposal.propose_in_shards(session, &shards, target.account, action);
             }
         }
         Command::ReverseDeposit { amount, asset, target } => {

@@ -3,13 +3,15 @@ use super::register::create_registration;
 use crate::arguments::ShardArguments;
 use crate::context::Context;
 use crate::proposal_arguments::{ProposalArguments, ProposedAction};
+use crate::proposal_file::ProposalFile;
+use crate::registry::OwnerKeys;
 use crate::report::Report;
 use crate::session::Session;
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use qcx_protocol::{AccountId, Amount, AssetId, PublicKey, ShardId};
 use qcx_workload::{Field, parse_shard, read_table};
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Keeps the approved proposal within `MAX_PROPOSAL_BYTES`.
 const MAX_ROW_COUNT: usize = 50_000;
@@ -17,11 +19,11 @@ const COLUMNS: [&str; 6] = ["account", "owner_key", "asset", "amount", "shard", 
 
 /// Register and fund many accounts from a CSV file, with one round of the custodians' approvals
 ///
-/// An account with an owner_key is registered in every shard that its rows name. If that is
-/// rejected, it gets no deposit there. Leave owner_key empty to fund a registered account.
+/// An account with an owner_key is registered in shard 0 and in every shard that its rows name. If
+/// that is rejected, it gets no deposit there. Leave owner_key empty to fund a registered account.
 ///
-/// An account's events in a shard take consecutive IDs, starting at --id. A deposit whose ID could
-/// continue those of another file is refused, so leave room between the values of --id.
+/// The events' IDs come from the clock, so repeat an onboarding with `qcx submit FILE`. --id is
+/// accepted only if each account has one event in a shard.
 #[derive(clap::Args)]
 #[command(after_help = "The file, in which a `pair` column can replace `shard`:
   account,owner_key,shard,asset,amount
@@ -31,8 +33,11 @@ const COLUMNS: [&str; 6] = ["account", "owner_key", "asset", "amount", "shard", 
 Example:
   qcx onboard accounts.csv --propose onboard.json")]
 pub struct Arguments {
-    #[arg(value_name = "CSV_FILE")]
-    table_path: PathBuf,
+    #[arg(value_name = "CSV_FILE", required_unless_present = "renewed_path")]
+    table_path: Option<PathBuf>,
+    /// Propose the events of an expired proposal again. Each keeps its ID, so it executes only once
+    #[arg(long = "renew", value_name = "PROPOSAL", conflicts_with_all = ["table_path", "id"])]
+    renewed_path: Option<PathBuf>,
     #[command(flatten)]
     proposal: ProposalArguments,
 }
@@ -40,7 +45,6 @@ pub struct Arguments {
 #[derive(Default)]
 struct AccountPlan {
     owner_key: Option<PublicKey>,
-    /// Sorted, so that the events' IDs do not depend on the order of the rows.
     deposits: BTreeMap<ShardId, BTreeMap<AssetId, Amount>>,
 }
 
@@ -86,9 +90,9 @@ impl AccountPlan {
     }
 }
 
-fn read_actions(session: &Session, arguments: &Arguments) -> Result<Vec<ProposedAction>> {
+fn read_actions(session: &Session, table_path: &Path) -> Result<Vec<ProposedAction>> {
     let (mut plans, mut row_count) = (BTreeMap::<AccountId, AccountPlan>::new(), 0);
-    read_table(&arguments.table_path, COLUMNS, 4, |fields| {
+    read_table(table_path, COLUMNS, 4, |fields| {
         row_count += 1;
         if row_count > MAX_ROW_COUNT {
             return Err(format!(
@@ -97,16 +101,24 @@ fn read_actions(session: &Session, arguments: &Arguments) -> Result<Vec<Proposed
         }
         plans.entry(AccountId(fields[0].parse_unsigned()?)).or_default().add_row(session, fields)
     })?;
-    let (mut actions, path) = (Vec::new(), arguments.table_path.display());
+    let funded_plans = plans.iter().filter(|(_, plan)| plan.owner_key.is_none());
+    let targets = funded_plans
+        .flat_map(|(&account, plan)| plan.deposits.keys().map(move |&shard| (shard, account)));
+    let owners = OwnerKeys::fetch(session, &Vec::from_iter(targets));
+    let (mut actions, path) = (Vec::new(), table_path.display());
     for (account, AccountPlan { owner_key, deposits }) in plans {
         for (shard, amounts) in deposits {
             ensure!(
                 owner_key.is_some() || !amounts.is_empty(),
                 "{path}: account {account} has no owner_key, and no deposit in shard {shard}"
             );
+            let recipient = owner_key.map_or_else(|| owners.find_recipient(shard, account), Ok);
+            let recipient = recipient.with_context(|| {
+                format!("{path}: cannot name the recipient of the rows without owner_key")
+            })?;
             let registration = owner_key.map(create_registration);
             let deposits =
-                amounts.into_iter().map(|(asset, amount)| create_deposit(asset, amount, owner_key));
+                amounts.into_iter().map(|(asset, amount)| create_deposit(asset, amount, recipient));
             actions.extend(
                 registration.into_iter().chain(deposits).map(|action| (shard, account, action)),
             );
@@ -116,8 +128,12 @@ fn read_actions(session: &Session, arguments: &Arguments) -> Result<Vec<Proposed
     Ok(actions)
 }
 
-pub fn run(context: &Context, mut arguments: Arguments) -> Result<Report> {
-    arguments.proposal.is_onboarding = true;
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let Arguments { table_path, renewed_path, proposal } = arguments;
     let session = &Session::open(context)?;
-    arguments.proposal.propose_actions(session, read_actions(session, &arguments)?)
+    if let Some(path) = renewed_path {
+        return proposal.renew_file(session, ProposalFile::load(&path, session.genesis())?);
+    }
+    let table_path = table_path.expect("clap requires CSV_FILE without --renew");
+    proposal.propose_actions(session, read_actions(session, &table_path)?)
 }

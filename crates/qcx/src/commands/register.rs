@@ -1,11 +1,11 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
 use crate::proposal_arguments::ProposalArguments;
+use crate::registry::fetch_registration;
 use crate::report::{Report, print_notice};
 use crate::session::Session;
 use crate::submission::EventArguments;
 use anyhow::Result;
-use qcx_client::Wait;
 use qcx_protocol::condition::Condition;
 use qcx_protocol::event::Action;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, ShardId, Timestamp};
@@ -15,7 +15,7 @@ const LOCAL_REGISTRATION_ID: OrderNumber = OrderNumber(0);
 
 /// Register an account in a shard, with the custodians' approval
 ///
-/// It is not sent unless every other shard answers, and lacks the account or has the same owner.
+/// The proposal also registers the account in shard 0, which decides who owns the number.
 /// On a local cluster, `qcx deposit` and `qcx transfer` register the account when necessary.
 #[derive(clap::Args)]
 #[command(
@@ -44,23 +44,24 @@ pub fn create_registration(owner_key: PublicKey) -> Action {
     Action::Register { owner_key }.with_condition(Condition::ProposedAt(Timestamp::ZERO))
 }
 
-/// Registers an account of a local cluster under its default key, unless it is registered.
+/// Registers an account of a local cluster under its default key, unless `shard` has it.
 pub fn register_local_account(session: &Session, shard: ShardId, account: AccountId) -> Result<()> {
+    if session.read_shard(shard, || fetch_registration(session, shard, account))? {
+        return Ok(());
+    }
+    if shard != ShardId::REGISTRY {
+        register_local_account(session, ShardId::REGISTRY, account)?;
+    }
     let arguments = AccountArguments::new(account);
     let key_path = arguments.get_default_key_path(&session.context);
     let key = arguments.load_key(session)?;
     let owner_key = key.public_key();
-    session.connect_shard(shard)?;
-    if arguments.open_account(session)?.get_settings(shard).wait().is_ok() {
-        return Ok(());
-    }
-    // A rejection means that `qcx register` registered the account under another key.
+    // A rejection means that a concurrent `qcx register` registered the account under another key.
     let event = EventArguments { id: Some(LOCAL_REGISTRATION_ID), receipt_path: None };
     let proposal = ProposalArguments {
         lifetime: std::time::Duration::from_hours(1),
         proposal_path: None,
         event,
-        is_onboarding: false,
     };
     let report =
         proposal.propose_action(session, shard, account, create_registration(owner_key))?;

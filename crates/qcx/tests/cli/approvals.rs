@@ -4,11 +4,11 @@ use crate::controls::{ADMINISTRATORS, CUSTODIANS, approve_proposal};
 use crate::harness::*;
 use serde_json::{Value, json};
 
-fn write_table(workspace: &Workspace, rows: &str) {
+pub fn write_table(workspace: &Workspace, rows: &str) {
     workspace.write_file("accounts.csv", format!("account,owner_key,shard,asset,amount\n{rows}\n"));
 }
 
-fn edit_proposal(workspace: &Workspace, name: &str, edit: impl FnOnce(&mut Value)) {
+pub fn edit_proposal(workspace: &Workspace, name: &str, edit: impl FnOnce(&mut Value)) {
     let mut proposal = workspace.read_file(name).parse().unwrap();
     edit(&mut proposal);
     workspace.write_file(name, proposal.to_string());
@@ -40,11 +40,11 @@ fn superseded_owner_key_does_not_register_the_account_in_other_shards() {
         ["stale.key", "owner.key"].map(|name| workspace.generate_key(name));
     let command = format!("account set-owner-key {stale_key} -a 7");
     let replacement = approve_proposal(&workspace, &command, "owner.json", &CUSTODIANS);
-    workspace.run_command(&format!("register {owner_key} -a 7 --shard 1"));
+    workspace.run_command(&format!("register {owner_key} -a 7 --shard 0"));
     workspace.run_expecting(&replacement, 3);
     let status = format!("account status -a 7 --key {}", CUSTODIANS[0]);
     workspace
-        .assert_result(&status, json!({"shards": [{"owner_key": null}, {"owner_key": owner_key}]}));
+        .assert_result(&status, json!({"shards": [{"owner_key": owner_key}, {"owner_key": null}]}));
     workspace.assert_result(&command, json!({"results": [{"shard": 0}, {"shard": 1}]}));
 }
 
@@ -79,168 +79,21 @@ fn proposal_time_does_not_depend_on_the_proposers_clock() {
 }
 
 #[test]
-fn taken_account_number_gets_no_deposit_and_no_second_owner() {
-    let workspace = Workspace::start_funded_cluster();
-    let key = workspace.generate_key("other.key");
-    write_table(&workspace, &format!("2,{key},0,USD,5\n2,,1,USD,5"));
-    let submission = approve_proposal(&workspace, "onboard accounts.csv", "file.json", &CUSTODIANS);
-    assert_eq!(workspace.run_expecting(&submission, 3)["applied_count"], 0);
-    workspace.assert_error(&format!("register {key} -a 2 --shard 1"), 1, "in shard 0");
-    edit_proposal(&workspace, "file.json", |proposals| *proposals = proposals[1].take());
-    workspace.assert_rejection(&submission, "already_registered");
-}
-
-#[test]
 fn summary_separates_earlier_executions() {
     let workspace = Workspace::start_cluster();
     let key = workspace.generate_key("owner.key");
     write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,USD,5"));
-    workspace.run_command("onboard accounts.csv --id 1");
+    let onboarding = approve_proposal(&workspace, "onboard accounts.csv", "file.json", &CUSTODIANS);
+    workspace.run_command(&onboarding);
     let halt = approve_proposal(&workspace, "admin halt", "halt.json", &ADMINISTRATORS);
     assert!(workspace.capture_output(&halt, 0).contains("Applied 2 of 2 events"));
-    for (command, count) in [("onboard accounts.csv --id 1", 4), (&halt, 2)] {
+    for (command, count) in [(&onboarding, 4), (&halt, 2)] {
         let text = workspace.capture_output(command, 0);
         assert!(
             text.contains(&format!("Applied 0 of {count} events\n{count} had executed before")),
             "{text}"
         );
     }
-}
-
-#[test]
-fn onboarding_does_not_continue_the_ids_of_another() {
-    let workspace = Workspace::start_cluster();
-    let key = workspace.generate_key("owner.key");
-    write_table(&workspace, "1,,0,USD,5");
-    let second_command = "onboard accounts.csv --id 2";
-    let single_row = approve_proposal(&workspace, second_command, "file.json", &CUSTODIANS);
-    write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,,"));
-    workspace.run_command("onboard accounts.csv --id 1");
-    workspace.assert_error(&single_row, 4, "the onboarding that used ID 1");
-
-    // The onboarding of account 2 looks interrupted, and can still complete afterwards.
-    write_table(&workspace, "1,,0,USD,5\n2,,0,USD,5");
-    let errors = ["unknown_outcome", "error"].map(|kind| json!({"error": {"kind": kind}}));
-    assert_includes(&workspace.run_expecting(second_command, 4), json!({"results": errors}));
-    write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,USD,5"));
-    let counts = json!({"applied_count": 4, "resubmission_count": 3});
-    workspace.assert_result("onboard accounts.csv --id 1", counts);
-}
-
-#[test]
-fn summary_advises_a_repetition_only_if_that_can_complete_the_file() {
-    let mut workspace = crate::repetitions::start_separate_shards();
-    let rows = "7,,0,USD,5\n7,,0,BTC,1";
-    write_table(&workspace, &format!("7,{},0,,\n{rows}", workspace.generate_key("owner.key")));
-    workspace.run_command("onboard accounts.csv --id 1");
-    write_table(&workspace, rows);
-    let text = workspace.capture_output("onboard accounts.csv --id 2", 4);
-    assert!(text.contains("Check the account's balances"), "{text}");
-    assert!(!text.contains("Submit the file again"), "{text}");
-
-    write_table(&workspace, &format!("{rows}\n7,,1,USD,5"));
-    let command = "onboard accounts.csv --id 2";
-    let submission = approve_proposal(&workspace, command, "file.json", &CUSTODIANS);
-    crate::repetitions::kill_second_shard(&mut workspace);
-    let text = workspace.capture_output(&format!("{submission} --timeout 5s"), 4);
-    assert!(text.contains("Submit the file again"), "{text}");
-}
-
-#[test]
-fn onboarding_does_not_count_the_deposit_of_a_file_with_a_higher_id() {
-    let workspace = Workspace::start_funded_cluster();
-    let assets = &workspace.cluster.as_ref().unwrap().genesis.assets;
-    let [first_row, second_row] = [0, 1].map(|index| format!("1,,0,{},5", assets[index]));
-    write_table(&workspace, &second_row);
-    workspace.run_command("onboard accounts.csv --id 11");
-    write_table(&workspace, &format!("{first_row}\n{second_row}"));
-    for _ in 0..2 {
-        assert_eq!(workspace.run_expecting("onboard accounts.csv --id 10", 7)["applied_count"], 1);
-    }
-    write_table(&workspace, &second_row);
-    workspace.assert_result("onboard accounts.csv --id 11", json!({"is_resubmission": true}));
-}
-
-#[test]
-#[should_panic(expected = "the second deposit was taken for a repeat")]
-fn known_issue_deposit_under_an_id_of_an_onboarding_counts_as_its_repeat() {
-    let workspace = Workspace::start_cluster();
-    write_table(&workspace, &format!("1,{},0,USD,5", workspace.generate_key("owner.key")));
-    workspace.run_command("onboard accounts.csv --id 1");
-    let result = workspace.run_command("deposit 5 USD -a 1 --shard 0 --id 2");
-    assert_eq!(result["is_resubmission"], false, "the second deposit was taken for a repeat");
-}
-
-#[test]
-fn funding_file_of_an_earlier_release_returns_its_original_outcomes() {
-    let workspace = Workspace::start_cluster();
-    write_table(&workspace, &format!("7,{},0,,", workspace.generate_key("owner.key")));
-    workspace.run_command("onboard accounts.csv --id 1");
-    write_table(&workspace, "7,,0,USD,5\n7,,0,BTC,1");
-    let command = "onboard accounts.csv --id 2";
-    let submission = approve_proposal(&workspace, command, "file.json", &CUSTODIANS);
-    edit_proposal(&workspace, "file.json", |file| {
-        file[0].as_object_mut().unwrap().remove("is_range_start");
-    });
-    for count in [0, 2] {
-        workspace
-            .assert_result(&submission, json!({"applied_count": 2, "resubmission_count": count}));
-    }
-    let result = json!({"error": {"kind": "unknown_outcome"}});
-    assert_includes(&workspace.run_expecting(command, 4), json!({"results": [result, result]}));
-}
-
-#[test]
-fn deposit_counts_as_a_repeat_only_for_the_current_owner_key() {
-    let workspace = Workspace::start_cluster();
-    let [first_key, second_key] = ["1.key", "2.key"].map(|name| workspace.generate_key(name));
-    workspace.run_command(&format!("register {first_key} -a 1 --shard 0"));
-    let deposit = |key: &str| format!("deposit 5 USD -a 1 --shard 0 --id 5 --owner-key {key}");
-    let assert_repeat = |owner_key: &str, other_key: &str| {
-        workspace.assert_result(&deposit(owner_key), json!({"is_resubmission": true}));
-        workspace.assert_error(&deposit(other_key), 4, "an equal deposit has executed under ID 5");
-        let text = workspace.capture_output(&(deposit(other_key) + " --receipt receipts/"), 4);
-        assert!(
-            text.contains("Check the account's") && !text.contains("Submit the file"),
-            "{text}"
-        );
-    };
-    let original = workspace.run_command(&deposit(&first_key));
-    let [sequence, height] = ["sequence", "height"].map(|field| original[field].as_u64().unwrap());
-    let execution = format!("sequence {sequence} of shard 0 at height {height}");
-    workspace.assert_error(&deposit(&second_key), 4, &execution);
-    assert_repeat(&first_key, &second_key);
-    workspace.run_command(&format!("account set-owner-key {second_key} -a 1"));
-    assert_repeat(&second_key, &first_key);
-    let balances = json!({"balances": [{"available": "5"}]});
-    workspace.assert_result("balance -a 1 --shard 0 --key 2.key", balances);
-}
-
-#[test]
-#[should_panic(expected = "the repetition has no outcome")]
-fn known_issue_deposit_for_an_owner_key_returns_its_outcome_after_that_key_is_replaced() {
-    let workspace = Workspace::start_cluster();
-    let [first_key, second_key] = ["1.key", "2.key"].map(|name| workspace.generate_key(name));
-    workspace.run_command(&format!("register {first_key} -a 1 --shard 0"));
-    let deposit = format!("deposit 5 USD -a 1 --shard 0 --id 5 --owner-key {first_key}");
-    workspace.run_command(&deposit);
-    workspace.run_command(&format!("account set-owner-key {second_key} -a 1"));
-    let status = workspace.create_command(&deposit).output().unwrap().status;
-    assert!(status.success(), "the repetition has no outcome");
-    workspace.assert_result(&deposit, json!({"is_resubmission": true}));
-}
-
-#[test]
-fn onboarding_returns_its_outcomes_after_the_owner_key_is_replaced() {
-    let workspace = Workspace::start_cluster();
-    let [first_key, second_key] = ["1.key", "2.key"].map(|name| workspace.generate_key(name));
-    let command = "onboard accounts.csv --id 1";
-    write_table(&workspace, &format!("1,{first_key},0,USD,5"));
-    workspace.run_command(command);
-    workspace.run_command(&format!("account set-owner-key {second_key} -a 1"));
-    workspace.assert_result(command, json!({"resubmission_count": 2}));
-    write_table(&workspace, &format!("1,{second_key},0,USD,5"));
-    assert_eq!(workspace.run_expecting(command, 7)["applied_count"], 0);
 }
 
 #[test]
@@ -252,61 +105,6 @@ fn separate_commands_with_consecutive_ids_execute_once() {
         let expected = json!({"is_resubmission": is_resubmission});
         workspace.assert_result("deposit 5 USD -a 1 --shard 0 --id 2", expected);
     }
-}
-
-/// Account 1 has another owner in shard 1, which is unavailable.
-fn start_with_unavailable_owner() -> Workspace {
-    let mut workspace = crate::repetitions::start_separate_shards();
-    workspace.run_command("deposit 5 USD -a 1 --shard 0 --id 5");
-    let other_owner = workspace.generate_key("other.key");
-    workspace.run_command(&format!("account set-owner-key {other_owner} -a 1 --shard 1"));
-    crate::repetitions::kill_second_shard(&mut workspace);
-    workspace
-}
-
-#[test]
-fn deposit_needs_an_owner_key_while_another_shard_is_unavailable() {
-    let workspace = start_with_unavailable_owner();
-    let deposit = "deposit 5 USD -a 1 --shard 0";
-    workspace.assert_error(&format!("{deposit} --timeout 5s"), 6, "in shard 1 cannot be read");
-    workspace
-        .assert_result(&format!("{deposit} --timeout 5s --id 5"), json!({"is_resubmission": true}));
-    let status = workspace.run_command("account status -a 1 --shard 0");
-    let owner_key = status["shards"][0]["owner_key"].as_str().unwrap();
-    workspace.run_command(&format!("{deposit} --owner-key {owner_key}"));
-    let balances = json!([{"asset": "BTC"}, {"available": "110"}]);
-    workspace.assert_result("balance -a 1 --shard 0", json!({"balances": balances}));
-}
-
-#[test]
-#[should_panic(expected = "the deposits named neither owner")]
-fn known_issue_onboarding_does_not_compare_the_owner_in_an_unavailable_shard() {
-    let workspace = start_with_unavailable_owner();
-    write_table(&workspace, "1,,0,USD,5\n1,,0,BTC,1");
-    let output = workspace.create_command("onboard accounts.csv").output().unwrap();
-    assert!(!output.status.success(), "the deposits named neither owner");
-}
-
-#[test]
-fn number_with_two_owners_gets_no_transfer_and_no_deposit_without_a_key() {
-    let workspace = Workspace::start_cluster();
-    let [other_owner, api_key] = ["other.key", "api.key"].map(|name| workspace.generate_key(name));
-    let earlier_deposit = "deposit 5 USD -a 1 --shard 0 --id 5";
-    workspace.run_command(earlier_deposit);
-    workspace.run_command(&format!("account set-owner-key {other_owner} -a 1 --shard 1"));
-    for options in ["--shard 0", "--shard 1 --key other.key"] {
-        workspace
-            .run_command(&format!("api-key add {api_key} --scopes read,withdraw -a 1 {options}"));
-    }
-    let transfer = "transfer 5 USD --from 0 --to 1 -a 1 --key api.key";
-    workspace.assert_error(transfer, 1, "another owner key in shard 1");
-
-    let deposit = "deposit 5 USD -a 1 --timeout 20min";
-    workspace.assert_error(&format!("{deposit} --shard 1"), 1, "name the recipient");
-    let named_deposit = format!("{deposit} --owner-key {other_owner}");
-    workspace.assert_rejection(&format!("{named_deposit} --shard 0"), "already_registered");
-    workspace.run_command(&format!("{named_deposit} --shard 1"));
-    workspace.assert_result(earlier_deposit, json!({"is_resubmission": true}));
 }
 
 #[test]
@@ -415,6 +213,9 @@ fn registration_without_a_time_supersedes_only_keys_for_an_unused_number() {
         workspace
             .run_command(&format!("register {stolen_key} -a 7 --shard {shard} --propose {name}"));
         edit_proposal(&workspace, &name, |proposal| {
+            if let Value::Array(proposals) = proposal {
+                *proposal = proposals.remove(0);
+            }
             let action = &mut proposal["event"]["action"];
             *action = action["conditional"]["action"].take();
         });
@@ -514,8 +315,10 @@ fn later_administrators_approve_an_offline_halt() {
 #[test]
 fn executed_offline_proposal_returns_its_outcome_after_the_custodians_change() {
     let mut workspace = Workspace::start_funded_cluster();
-    let submission =
-        approve_offline_proposal(&mut workspace, "deposit 5 USD -a 1 --shard 0", &CUSTODIANS);
+    let owner_key = crate::accounts::read_owner_keys(&workspace, 1)[0].take();
+    let command =
+        format!("deposit 5 USD -a 1 --shard 0 --owner-key {}", owner_key.as_str().unwrap());
+    let submission = approve_offline_proposal(&mut workspace, &command, &CUSTODIANS);
     workspace.run_command(&submission);
     let command =
         format!("admin set-custodians {} --threshold 1", workspace.generate_key("new.key"));

@@ -33,7 +33,16 @@ impl Workspace {
     }
 
     pub fn start_custom_cluster(configure: impl FnOnce(&mut ClusterSpec)) -> Self {
+        Self::start_with_markets(MARKETS, configure)
+    }
+
+    pub fn start_cluster_with_three_shards() -> Self {
+        Self::start_with_markets(&format!("{MARKETS}ETH-USD,ETH,USD,0.01,0.01,2\n"), |_| {})
+    }
+
+    pub fn start_with_markets(markets: &str, configure: impl FnOnce(&mut ClusterSpec)) -> Self {
         let mut workspace = Self::new();
+        workspace.write_file("markets.csv", markets);
         let listing = Listing::read(&workspace.get_path("markets.csv")).unwrap();
         let mut spec = ClusterSpec::new(listing.assets, listing.markets);
         spec.config_overrides = "threads.core_count = 1".parse().unwrap();

@@ -1,5 +1,6 @@
 //! Runs the `qcx` executable as users do, against real clusters.
 
+mod accounts;
 mod administration;
 mod approvals;
 mod backup;

@@ -74,7 +74,8 @@ fn independent_operators_and_custodians_run_a_venue() {
     workspace.assert_error("deposit 5 BTC -a 7", 1, "pass --propose");
     workspace
         .run_command(&format!("register {owner_key} -a 7 --pair BTC-USD --propose register.json"));
-    workspace.run_command("deposit 5 BTC -a 7 --propose deposit.json");
+    workspace
+        .run_command(&format!("deposit 5 BTC -a 7 --owner-key {owner_key} --propose deposit.json"));
     for proposal in ["register.json", "deposit.json"] {
         workspace.write_file("copy.json", workspace.read_file(proposal));
         workspace.run_command(&format!("approve {proposal} --key custodian-0.key --yes"));

@@ -7,7 +7,7 @@ use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Context, Result, bail};
 use qcx_protocol::condition::Condition;
-use qcx_protocol::event::Action;
+use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::rules::{MAX_FEE_PPM, MarketRules, MarketStatus, PriceBand};
 use qcx_protocol::*;
@@ -100,8 +100,13 @@ pub fn propose_rules(
     };
     // The prices of a repeated command need only fit the listing for which it has executed.
     let action = create_action(&market, current_rules).or_else(|error| {
-        if let Some(Action::SetRules { pair, expected_rules: Some(base), .. }) =
-            proposal.fetch_administrator_action(session, market.shard, VENUE_ACCOUNT)?
+        if let Some(Action::SetRules { pair, expected_rules: Some(base), .. }) = proposal
+            .fetch_executed_action(
+                session,
+                Authorizer::Administrators,
+                market.shard,
+                VENUE_ACCOUNT,
+            )?
             && let Some(listing) = listings.iter().find(|listing| listing.market.pair == pair)
             && listing.market.name == market.name
         {
