@@ -35,6 +35,7 @@ mod pool;
 mod process;
 mod read_progress;
 mod router;
+pub mod salvage;
 mod scheduling;
 mod shared;
 mod shared_log;

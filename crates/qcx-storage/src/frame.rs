@@ -89,6 +89,24 @@ pub fn parse_frame(bytes: &[u8], number: u64) -> io::Result<&[u8]> {
     }
 }
 
+/// Calls `accept` with everything in `bytes` that may be the payload of a frame, at any offset. No
+/// checksum is verified, because damage hides the numbers of the later frames. The search continues
+/// behind an accepted payload, and inside any other.
+pub fn scan_payloads(
+    bytes: &[u8],
+    mut accept: impl FnMut(&[u8]) -> io::Result<bool>,
+) -> io::Result<()> {
+    let mut suffix = bytes;
+    while let Ok((header, remainder)) = FrameHeader::read_from_prefix(suffix) {
+        let payload = remainder.get(..header.payload_size.get() as usize);
+        suffix = match payload.filter(|_| header.format_version == FORMAT_VERSION) {
+            Some(payload) if accept(payload)? => &remainder[payload.len()..],
+            _ => &suffix[1..],
+        };
+    }
+    Ok(())
+}
+
 /// Whether a read failed because the data is damaged or missing, so that a retry cannot succeed.
 pub fn is_data_loss(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)

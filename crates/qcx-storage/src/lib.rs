@@ -21,7 +21,7 @@ pub mod wal;
 
 pub use checkpoint::CheckpointStore;
 pub use disk::{DirectoryDisk, Disk, MemoryDisk};
-pub use frame::{is_data_loss, parse_frame, write_frame_file};
+pub use frame::{is_data_loss, parse_frame, scan_payloads, write_frame_file};
 pub use history::HistoryStore;
 pub use index::HistoryIndex;
 pub use record_catalog::RecordCatalog;

@@ -1,9 +1,11 @@
 //! Tests that damage to a segment is told from its end.
 
-use qcx_storage::{Disk, HistoryStore, MemoryDisk};
+use qcx_storage::disk::PAGE_SIZE;
+use qcx_storage::{Disk, HistoryStore, MemoryDisk, scan_payloads};
 use std::sync::Arc;
 
 const OPEN_SEGMENT: &str = "00000000000001.open";
+const FRAME_HEADER_SIZE: usize = 16;
 const RECORD: [u8; 1500] = [7; 1500];
 
 /// Heights 1 to 4, with padding after heights 3 and 4.
@@ -83,9 +85,22 @@ fn restart_keeps_the_bytes_of_an_open_segment_whose_first_record_is_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "the intact records behind the damage are missing")]
-fn known_issue_damaged_record_of_an_open_segment_hides_the_later_ones() {
-    let store = HistoryStore::open(create_disk_with_damaged_first_record(), 1 << 20).unwrap();
-    let has_records = (2..=3).all(|height| store.read_record(height).unwrap().is_some());
-    assert!(has_records, "the intact records behind the damage are missing");
+fn scan_finds_every_record_that_a_damaged_byte_leaves_intact() {
+    let contents = create_open_segment().read_file(OPEN_SEGMENT).unwrap();
+    let frame_size = FRAME_HEADER_SIZE + RECORD.len();
+    let frame_offsets = [0, frame_size, 2 * frame_size, 2 * PAGE_SIZE];
+    for offset in 0..contents.len() {
+        let (mut damaged, mut record_count) = (contents.clone(), 0);
+        damaged[offset] ^= 1;
+        let count_record = |payload: &[u8]| {
+            record_count += usize::from(payload == RECORD);
+            Ok(payload == RECORD)
+        };
+        scan_payloads(&damaged, count_record).unwrap();
+        // The scan does not need a frame's checksum.
+        let is_record_damaged = frame_offsets
+            .iter()
+            .any(|start| (start + size_of::<u32>()..start + frame_size).contains(&offset));
+        assert_eq!(record_count, 4 - usize::from(is_record_damaged), "offset {offset}");
+    }
 }

@@ -219,7 +219,10 @@ impl BackupWriter<'_> {
             true => Vec::from_iter(self.missing_heights.clone()),
             false => list_marked_gaps(disk)?,
         };
-        heights.extend(permanent_gaps.into_iter().filter(|gap| Some(gap.end) <= replay_height));
+        // A replay starts above the checkpoint, and needs only some batch as the chain's tip.
+        let replay_start =
+            replay_height.map_or(0, |height| (height + 1).min(expected_heights.end - 1));
+        heights.extend(permanent_gaps.into_iter().filter(|gap| gap.end <= replay_start));
         heights.gaps(&expected_heights).next().map_or(Ok(()), |gap| {
             let cause = format!("the node's batch at height {} is missing or corrupt", gap.start);
             Err(describe_incomplete_source(cause))

@@ -360,7 +360,10 @@ impl Restore<'_> {
             }
             None => 1,
         };
-        required.insert(first_height.min(self.find_replay_height()?)..u64::MAX);
+        // The checkpoint's own batch is needed only as the chain's tip.
+        let last_height = self.end_height.min(self.limit) - 1;
+        let checkpoint_height = FileName::list_checkpoint_heights(self.disk)?.pop().unwrap_or(0);
+        required.insert(first_height.min(checkpoint_height + 1).min(last_height.max(1))..u64::MAX);
         required.remove(self.end_height.min(self.limit)..u64::MAX);
         let present =
             archived_heights.iter().chain([&self.intact_heights]).flat_map(RangeSet::iter);

@@ -456,15 +456,20 @@ fn backup_during_a_recovery_omits_the_records_behind_a_torn_one() {
 }
 
 #[test]
-#[should_panic(expected = "the batch of the checkpoint is required")]
-fn known_issue_backup_during_a_recovery_needs_the_batch_of_its_checkpoint() {
-    // The checkpoints are at heights 11 and 10.
-    let [control, result] = [22, 20].map(|end_height| {
+fn backup_during_a_recovery_needs_the_batch_of_its_checkpoint_only_as_the_tip() {
+    // The checkpoints are at heights 11, 10 and 9, and the first segment ends with height 10.
+    for (end_height, is_complete) in [(22, true), (20, true), (18, false)] {
         let (source, directory) = (create_replica(1..end_height), TempDir::new().unwrap());
         source.remove_file(FIRST_SEGMENT).unwrap();
         write_join_marker(&*source, end_height - 1).unwrap();
-        save_replica(&source, &open_objects(&directory))
-    });
-    control.unwrap();
-    assert!(result.is_ok(), "the batch of the checkpoint is required");
+        let location = open_objects(&directory);
+        assert_eq!(save_replica(&source, &location).is_ok(), is_complete, "{end_height}");
+        if is_complete {
+            assert_restored(&location, None, 11..end_height);
+        }
+    }
+    let (source, directory) = (create_replica(1..20), TempDir::new().unwrap());
+    [FIRST_SEGMENT, OPEN_SEGMENT].iter().for_each(|name| source.remove_file(name).unwrap());
+    write_join_marker(&*source, 10).unwrap();
+    assert_error(save_replica(&source, &open_objects(&directory)), "is missing");
 }

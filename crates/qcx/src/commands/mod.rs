@@ -36,6 +36,7 @@ mod refund_transfer;
 mod register;
 mod replace;
 mod restore;
+mod salvage;
 mod status;
 mod submit;
 mod transfer;
@@ -110,6 +111,7 @@ define_commands! {
     Export => export,
     Backup => backup,
     Restore => restore,
+    Salvage => salvage,
     Recover => recover,
     DisasterRecovery => disaster_recovery,
     Committee => committee,

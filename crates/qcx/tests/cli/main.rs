@@ -20,6 +20,7 @@ mod recovery_sequences;
 mod release_fixtures;
 mod repetitions;
 mod reports;
+mod salvage;
 mod setup;
 mod shard_move;
 mod storage;

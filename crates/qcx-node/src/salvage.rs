@@ -1,0 +1,180 @@
+//! Recovers the certified batches that damage has made unreadable on a stopped node's disk.
+//!
+//! A running node fetches such batches from its peers. This is for a disk whose peers have lost theirs.
+
+use crate::abandoned_history::{check_stored_epochs, load_recoveries};
+use crate::data_directory::{check_group_directory, lock_data_directory, open_archive};
+use crate::identity::NodeIdentity;
+use crate::{NodeConfig, NodeError};
+use qcx_archive::{Recoveries, find_abandoned_height, list_archived_heights};
+use qcx_protocol::header::Header;
+use qcx_protocol::{CommitteeChain, GroupId, Height};
+use qcx_replica::history::{decode_batch, encode_batch, verify_batch};
+use qcx_storage::names::FileName;
+use qcx_storage::truncation::truncate_history;
+use qcx_storage::verification::verify_file;
+use qcx_storage::{DirectoryDisk, Disk, HistoryStore, scan_payloads};
+use serde::Serialize;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+#[derive(Debug, Serialize)]
+pub struct SalvageSummary {
+    pub group: GroupId,
+    /// The batches that this run has stored.
+    pub salvaged_batch_count: u64,
+    /// The last height to which the node can replay its history.
+    pub height: Height,
+    /// The batches up to `height` that are still missing. The checkpoint has their effects.
+    pub missing_batch_count: u64,
+    /// The intact batches above a missing one at `height + 1`. They are kept in `*.damaged` files.
+    pub unusable_batch_count: u64,
+}
+
+/// Stores each missing batch that a segment in a hosted group's directory, or in one of
+/// `source_directories`, still holds. The node must be stopped. An interrupted call can be repeated.
+pub fn salvage_history(
+    config: &NodeConfig,
+    source_directories: &[PathBuf],
+) -> Result<Vec<SalvageSummary>, NodeError> {
+    let identity = NodeIdentity::load(config)?;
+    let mut source_paths = Vec::new();
+    for directory in source_directories {
+        let paths = list_segment_paths(directory)?;
+        if paths.is_empty() {
+            let cause = "it holds no history segment; expected a directory named group-N";
+            return Err(qcx_config::ConfigError::new_invalid(directory, cause).into());
+        }
+        source_paths.extend(paths);
+    }
+    let _lock = lock_data_directory(config, &identity)?;
+    let committees = identity.committees.get_chain();
+    let salvage_group = |&group: &GroupId| {
+        check_group_directory(config, &identity, group)?;
+        let directory = config.get_group_directory(group);
+        let disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(&directory)?);
+        let archive = open_archive(config, &identity, group)?;
+        check_stored_epochs(config, &identity, group, &*disk, archive.as_ref())?;
+        let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+        let store_batches = || {
+            let store = HistoryStore::open(disk.clone(), config.replica.history.segment_bytes)?;
+            let (disk, committees) = (disk.clone(), &*committees);
+            let mut salvage =
+                Salvage { group, committees, recoveries, disk, store, salvaged_batch_count: 0 };
+            for path in list_segment_paths(&directory)?.iter().chain(&source_paths) {
+                salvage.scan_file(path)?;
+            }
+            identity.committees.store_changes(&*salvage.disk)?;
+            salvage.end_history_at_gap()
+        };
+        store_batches().map_err(|cause| NodeError::Group { group, cause })
+    };
+    identity.groups.iter().map(salvage_group).collect()
+}
+
+/// Includes the segments with a suffix, which are damaged ones and the objects of a backup.
+fn list_segment_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_segment = |name: &str| {
+        let name = Vec::from_iter(name.split('.').take(2)).join(".");
+        FileName::parse(&name).is_some_and(|file| file.get_first_batch_height().is_some())
+    };
+    let names = DirectoryDisk::open_unlocked(directory)?.list_files()?;
+    Ok(names.iter().filter(|name| is_segment(name)).map(|name| directory.join(name)).collect())
+}
+
+struct Salvage<'a> {
+    group: GroupId,
+    committees: &'a CommitteeChain,
+    recoveries: Recoveries,
+    disk: Arc<dyn Disk>,
+    store: HistoryStore,
+    salvaged_batch_count: u64,
+}
+
+impl Salvage<'_> {
+    fn scan_file(&mut self, path: &Path) -> io::Result<()> {
+        let contents = std::fs::read(path).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+        })?;
+        let archived_heights = list_archived_heights(&*self.disk)?;
+        scan_payloads(&contents, |record| {
+            let Ok(batch) = decode_batch(record) else { return Ok(false) };
+            let (header, height) = (&batch.certificate.header, batch.certificate.header.height);
+            if header.group != self.group
+                || archived_heights.contains(&height)
+                || self.store.read_record(height)?.is_some()
+            {
+                return Ok(true);
+            }
+            if verify_batch(&batch, self.committees, self.group, height).is_err() {
+                return Ok(false);
+            }
+            if self.is_in_current_chain(header)? {
+                // The batch is encoded again, so that no unverified byte is kept.
+                self.store.append_record(height, &encode_batch(&batch))?;
+                self.salvaged_batch_count += 1;
+            }
+            Ok(true)
+        })?;
+        self.store.sync_data()
+    }
+
+    /// A damaged file can outlive a disaster recovery that has abandoned its certified batches.
+    fn is_in_current_chain(&self, header: &Header) -> io::Result<bool> {
+        if let Some(successor) = self.read_header(header.height + 1)? {
+            return Ok(successor.parent == header.compute_digest());
+        }
+        let abandoned_height = find_abandoned_height(&self.recoveries, header.epoch.into());
+        let predecessor = self.read_header(header.height - 1)?;
+        Ok(abandoned_height.is_none_or(|height| header.height < height)
+            && predecessor.is_none_or(|parent| parent.compute_digest() == header.parent))
+    }
+
+    fn read_header(&self, height: Height) -> io::Result<Option<Header>> {
+        let record = self.store.read_record(height)?;
+        record.map(|record| Ok(decode_batch(&record)?.certificate.header)).transpose()
+    }
+
+    /// No replay passes a gap above the newest checkpoint, so the later batches are renamed. Another
+    /// salvage restores them once it has a copy of the missing batch.
+    fn end_history_at_gap(self) -> io::Result<SalvageSummary> {
+        let Self { group, disk, store, salvaged_batch_count, .. } = self;
+        drop(store);
+        // This seals the new segments, so that no open one hides a repair.
+        HistoryStore::open(disk.clone(), 0)?;
+        let (mut heights, mut checkpoint_height) = (list_archived_heights(&*disk)?, 0);
+        for file in FileName::list_files(&*disk)? {
+            let verification = verify_file(&file, disk.open_reader(&file.to_string())?.into())?;
+            heights.extend(verification.intact_heights);
+            if let (FileName::Checkpoint { height, .. }, true) = (file, verification.is_intact) {
+                checkpoint_height = checkpoint_height.max(height);
+            }
+        }
+        let end_height =
+            heights.get(&(checkpoint_height + 1)).map_or(checkpoint_height + 1, |run| run.end);
+        if end_height > 1 && !heights.contains(&(end_height - 1)) {
+            return Err(io::Error::other(format!(
+                "no intact batch is at or directly above the checkpoint of height {checkpoint_height}. \
+                 Pass --from with another copy of the group, or move that checkpoint away and repeat"
+            )));
+        }
+        truncate_history(&*disk, end_height, |name| match FileName::parse(name) {
+            Some(file) if file.is_derived() => disk.remove_file(name),
+            _ => disk.rename_file(name, &format!("{name}.damaged")),
+        })?;
+        let count_heights = |range: &std::ops::Range<Height>| range.end - range.start;
+        Ok(SalvageSummary {
+            group,
+            salvaged_batch_count,
+            height: end_height - 1,
+            missing_batch_count: heights
+                .gaps(&(1..end_height))
+                .map(|gap| count_heights(&gap))
+                .sum(),
+            unusable_batch_count: (heights.overlapping(end_height..Height::MAX))
+                .map(count_heights)
+                .sum(),
+        })
+    }
+}
