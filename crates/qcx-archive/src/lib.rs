@@ -6,6 +6,7 @@
 mod archived_disk;
 mod backup;
 mod catalog;
+mod legacy;
 mod mover;
 mod object_directory;
 mod read_cache;

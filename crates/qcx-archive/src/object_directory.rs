@@ -1,5 +1,6 @@
 //! A blocking interface to the objects under one prefix.
 
+use crate::legacy::PrefixCandidates;
 use crate::read_cache::{ArchivedFile, ReadCache};
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -16,6 +17,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
 /// S3 allows 10,000 parts of at least 5 MiB.
@@ -101,7 +103,9 @@ enum Store {
 #[derive(Clone, Debug)]
 pub struct ObjectDirectory {
     store: Store,
-    prefix: Path,
+    /// Empty until a request has chosen between `prefix_candidates`.
+    prefix: Arc<OnceCell<Path>>,
+    prefix_candidates: PrefixCandidates,
     /// The part of `prefix` that is the same in every location.
     pub(crate) subdirectory: String,
     /// The directory that holds the objects, if they are on the local file system.
@@ -138,10 +142,10 @@ impl ObjectDirectory {
             StorageLocation::Directory(path) => Some(path.join(subdirectory)),
             StorageLocation::S3 { .. } => None,
         };
-        let prefix = Path::from(format!("{prefix}/{subdirectory}"));
         Ok(Self {
             store,
-            prefix,
+            prefix: Arc::default(),
+            prefix_candidates: PrefixCandidates::new(&format!("{prefix}/{subdirectory}")),
             subdirectory: subdirectory.to_owned(),
             local_directory,
             cancellation: CancellationToken::new(),
@@ -184,24 +188,39 @@ impl ObjectDirectory {
     }
 
     pub(crate) fn check_file_exists(&self, name: &str) -> io::Result<()> {
-        self.run_request(self.open_store()?.head(&self.get_path(name))).map(drop)
+        self.run_request(self.open_store()?.head(&self.get_path(name)?)).map(drop)
     }
 
     /// Fails if a bucket sends no answer in time. A listing has no such limit, because it may be long.
     pub fn check_responsive(&self) -> io::Result<()> {
         let Store::Bucket(store) = &self.store else { return Ok(()) };
-        let probe = async { tokio::time::timeout(PROBE_TIMEOUT, store.head(&self.prefix)).await };
+        let request = store.head(&self.prefix_candidates.literal);
+        let probe = async { tokio::time::timeout(PROBE_TIMEOUT, request).await };
         Ok(RUNTIME.block_on(probe).map(drop)?)
     }
 
-    fn get_path(&self, name: &str) -> Path {
-        self.prefix.clone().join(name)
+    async fn resolve_prefix(&self) -> object_store::Result<&Path> {
+        let select_prefix = || async {
+            match &self.store {
+                Store::Bucket(store) => self.prefix_candidates.select_prefix(&**store).await,
+                Store::Directory(_) => Ok(self.prefix_candidates.literal.clone()),
+            }
+        };
+        self.prefix.get_or_try_init(select_prefix).await
+    }
+
+    fn get_prefix(&self) -> io::Result<Path> {
+        self.run_request(self.resolve_prefix()).cloned()
+    }
+
+    fn get_path(&self, name: &str) -> io::Result<Path> {
+        Ok(self.get_prefix()?.join(name))
     }
 
     /// Returns each file's size by name.
     pub fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        let objects =
-            self.run_request(self.open_store()?.list_with_delimiter(Some(&self.prefix)))?.objects;
+        let (store, prefix) = (self.open_store()?, self.get_prefix()?);
+        let objects = self.run_request(store.list_with_delimiter(Some(&prefix)))?.objects;
         let files = objects
             .iter()
             .filter_map(|object| Some((object.location.filename()?.to_owned(), object.size)));
@@ -209,8 +228,8 @@ impl ObjectDirectory {
     }
 
     pub(crate) fn read_file(&self, name: &str) -> io::Result<Bytes> {
-        let store = self.open_store()?;
-        self.run_request(async { store.get(&self.get_path(name)).await?.bytes().await })
+        let (store, path) = (self.open_store()?, self.get_path(name)?);
+        self.run_request(async { store.get(&path).await?.bytes().await })
     }
 
     /// Its reads wait for the object.
@@ -231,7 +250,8 @@ impl ObjectDirectory {
     }
 
     async fn fetch_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let bytes = self.open_store()?.get_range(&self.get_path(name), range.clone()).await?;
+        let path = self.resolve_prefix().await?.clone().join(name);
+        let bytes = self.open_store()?.get_range(&path, range.clone()).await?;
         if bytes.len() as u64 != range.end - range.start {
             let message = format!("object {name} ends before offset {}", range.end);
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
@@ -248,7 +268,7 @@ impl ObjectDirectory {
         mut before_part: impl FnMut(u64) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut upload =
-            self.run_request(self.open_store()?.put_multipart(&self.get_path(name)))?;
+            self.run_request(self.open_store()?.put_multipart(&self.get_path(name)?))?;
         // The upload has created the directory, and has written nothing yet.
         self.local_directory.as_deref().map_or(Ok(()), make_private_directory)?;
         let result = read_parts(file)?.try_for_each(|part| {
@@ -271,12 +291,12 @@ impl ObjectDirectory {
     }
 
     pub(crate) fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.run_request(self.open_store()?.delete(&self.get_path(name)))
+        self.run_request(self.open_store()?.delete(&self.get_path(name)?))
     }
 
     pub(crate) fn move_file(&self, name: &str, subdirectory: &str) -> io::Result<()> {
-        let destination = self.prefix.clone().join(subdirectory).join(name);
-        self.run_request(self.open_store()?.rename(&self.get_path(name), &destination))
+        let destination = self.get_prefix()?.join(subdirectory).join(name);
+        self.run_request(self.open_store()?.rename(&self.get_path(name)?, &destination))
     }
 }
 
@@ -287,13 +307,60 @@ mod tests {
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     fn open_store(store: impl ObjectStore) -> ObjectDirectory {
+        open_prefix(Arc::new(store), "group")
+    }
+
+    fn open_prefix(store: Arc<dyn ObjectStore>, prefix: &str) -> ObjectDirectory {
         ObjectDirectory {
             subdirectory: String::new(),
-            store: Store::Bucket(Arc::new(store)),
-            prefix: "group".into(),
+            store: Store::Bucket(store),
+            prefix: Arc::default(),
+            prefix_candidates: PrefixCandidates::new(prefix),
             local_directory: None,
             cancellation: CancellationToken::new(),
         }
+    }
+
+    fn put_object(store: &InMemory, key: &str) {
+        RUNTIME.block_on(store.put(&Path::parse(key).unwrap(), "contents".into())).unwrap();
+    }
+
+    /// Returns the names that `prefix` lists after an upload, and checks that upload's `expected_key`.
+    fn upload_and_list(store: &Arc<InMemory>, prefix: &str, expected_key: &str) -> Vec<String> {
+        let directory = open_prefix(store.clone(), prefix);
+        directory.upload_file("new", &Bytes::from("contents"), |_| Ok(())).unwrap();
+        RUNTIME.block_on(store.head(&Path::parse(expected_key).unwrap())).unwrap();
+        let directory = open_prefix(store.clone(), prefix);
+        assert_eq!(directory.open_reader("new", 8).read_range(0, 8).unwrap(), b"contents");
+        directory.list_files().unwrap().into_keys().collect()
+    }
+
+    #[test]
+    fn keys_have_the_prefix_as_it_was_written() {
+        for prefix in ["zürich", "~qcx/a b", "100%", "a%2Fb", "a#b?[c]*"] {
+            let store = Arc::new(InMemory::new());
+            put_object(&store, &format!("{prefix}/copied"));
+            let names = upload_and_list(&store, &format!("/{prefix}//"), &format!("{prefix}/new"));
+            assert_eq!(names, ["copied", "new"], "{prefix}");
+        }
+    }
+
+    #[test]
+    fn objects_under_the_encoded_prefix_of_an_earlier_release_stay_in_use() {
+        for (prefix, encoded) in [("zürich", "z%C3%BCrich"), ("a%", "a%25"), ("a/..", "a/%2E%2E")]
+        {
+            let store = Arc::new(InMemory::new());
+            put_object(&store, &format!("{encoded}/old"));
+            assert_eq!(upload_and_list(&store, prefix, &format!("{encoded}/new")), ["new", "old"]);
+        }
+    }
+
+    #[test]
+    fn objects_under_both_prefixes_are_refused() {
+        let store = Arc::new(InMemory::new());
+        ["zürich/new", "z%C3%BCrich/old"].iter().for_each(|key| put_object(&store, key));
+        let message = open_prefix(store, "zürich").list_files().unwrap_err().to_string();
+        assert!(message.contains("both zürich and z%C3%BCrich"), "{message}");
     }
 
     #[test]
