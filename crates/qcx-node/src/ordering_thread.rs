@@ -17,6 +17,9 @@ const ACTIVITY_WINDOW: Duration = Duration::from_millis(20);
 /// The output of one stage waits at most this long for the stages that are polled after it.
 const MAX_OUTPUT_DELAY: Duration = Duration::from_micros(250);
 
+/// A log clock follows a larger step of the wall clock.
+const MAX_WALL_CLOCK_LAG: Duration = Duration::from_millis(1);
+
 pub(crate) type OrderingStage = Box<dyn Stage<Input = OrderingInput>>;
 
 pub(crate) enum OrderingCommand {
@@ -44,6 +47,8 @@ struct OrderingThread<'a> {
     outbox: Outbox,
     payload: Vec<u8>,
     watermark: Timestamp,
+    /// The lead of the wall clock that the stages' log clocks have followed.
+    wall_clock_lead: Duration,
 }
 
 pub(crate) fn run_ordering_thread(
@@ -61,8 +66,10 @@ pub(crate) fn run_ordering_thread(
         outbox: Outbox::new(),
         payload: Vec::new(),
         watermark: Timestamp::ZERO,
+        wall_clock_lead: Duration::ZERO,
     };
     while !shared.lifecycle.is_stopped() {
+        thread.follow_wall_clock();
         let started_at = shared.clock.now();
         thread.drain_mailbox();
         let drain_duration = shared.clock.now() - started_at;
@@ -92,6 +99,21 @@ impl ScheduledStage {
 }
 
 impl OrderingThread<'_> {
+    /// Time synchronization steps the wall clock after a virtual machine's pause or a start with a
+    /// wrong time. The log clocks must follow before they stamp a request, or expired orders would
+    /// trade. Timers do not follow, so a step closes no connection.
+    fn follow_wall_clock(&mut self) {
+        let lead = self.shared.clock.measure_wall_clock_lead();
+        if lead > self.wall_clock_lead + MAX_WALL_CLOCK_LAG {
+            tracing::warn!(step = ?lead - self.wall_clock_lead, "the wall clock has stepped forward");
+            self.wall_clock_lead = lead;
+            for stage in &mut self.stages {
+                let input = OrderingInput::NodeClockOffset(lead);
+                stage.handle_input(input, self.shared.clock.now(), &mut self.outbox);
+            }
+        }
+    }
+
     fn drain_mailbox(&mut self) {
         let clock = self.shared.clock;
         // The watermark covers only what was pushed before it was computed, so it precedes the drain.

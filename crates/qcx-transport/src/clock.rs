@@ -1,37 +1,53 @@
 //! The local clock.
 
 use qcx_protocol::Timestamp;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use rustix::time::{ClockId, clock_gettime};
+use std::time::{Duration, UNIX_EPOCH};
 
-/// Returns simultaneous readings of the wall clock and the monotonic clock. Of three attempts, the
-/// shortest is unlikely to include a preemption.
-fn read_clocks() -> (Timestamp, Instant) {
-    let attempts = [(); 3].map(|()| {
-        let instant = Instant::now();
-        let wall_time = Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default();
-        (instant.elapsed(), wall_time, instant)
-    });
-    let (_, wall_time, instant) = attempts.into_iter().fold(attempts[0], Ord::min);
-    (wall_time, instant)
+/// Unlike `Instant`, this clock keeps counting while the machine is suspended.
+fn read_boot_time() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is not negative")
 }
 
-/// Wall time at creation plus monotonic time. Copies agree, and never go backwards on any thread.
+fn read_wall_time() -> Timestamp {
+    Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Returns simultaneous readings of the wall clock and the boot clock. Of three attempts, the
+/// shortest is unlikely to include a preemption.
+fn read_clocks() -> (Timestamp, Duration) {
+    let attempts = [(); 3].map(|()| {
+        let (boot_time, wall_time) = (read_boot_time(), read_wall_time());
+        (read_boot_time() - boot_time, wall_time, boot_time)
+    });
+    let (_, wall_time, boot_time) = attempts.into_iter().fold(attempts[0], Ord::min);
+    (wall_time, boot_time)
+}
+
+/// Wall time at creation plus the time since then, including any suspend. A step of the wall clock
+/// does not move it. Copies agree, and never go backwards on any thread.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     start_time: Timestamp,
-    start_instant: Instant,
+    start_boot_time: Duration,
 }
 
 impl Clock {
     pub fn start() -> Self {
-        let (start_time, start_instant) = read_clocks();
-        Self { start_time, start_instant }
+        let (start_time, start_boot_time) = read_clocks();
+        Self { start_time, start_boot_time }
     }
 
     /// This clock's reading at the past `wall_time`.
     pub fn convert_wall_time(&self, wall_time: Timestamp) -> Timestamp {
-        let (current_wall_time, instant) = read_clocks();
-        self.start_time + (instant - self.start_instant) - (current_wall_time - wall_time)
+        let (current_wall_time, boot_time) = read_clocks();
+        self.start_time + (boot_time - self.start_boot_time) - (current_wall_time - wall_time)
+    }
+
+    /// Returns how far steps have moved the wall clock ahead of this one. A preemption between the
+    /// two readings only lowers the result.
+    pub fn measure_wall_clock_lead(&self) -> Duration {
+        read_wall_time() - self.now()
     }
 
     pub fn now(&self) -> Timestamp {
@@ -39,6 +55,6 @@ impl Clock {
     }
 
     pub fn elapsed(&self) -> Duration {
-        self.start_instant.elapsed()
+        read_boot_time() - self.start_boot_time
     }
 }

@@ -36,7 +36,7 @@ impl Poller {
     pub fn new(clock: Clock) -> io::Result<Self> {
         let poll = Poll::new()?;
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let timer = time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        let timer = time::timerfd_create(TimerfdClockId::Boottime, flags)?;
         let registry = poll.registry();
         registry.register(&mut SourceFd(&timer.as_raw_fd()), TIMER_TOKEN, Interest::READABLE)?;
         let waker = Arc::new(Waker::new(registry, WAKER_TOKEN)?);
