@@ -146,10 +146,17 @@ impl Node {
         fetch_endpoint(&self.info.status_address.to_string(), "/ready").is_ok()
     }
 
-    /// Fails at once if the process exits.
+    /// Whether the node would be ready but for a full disk, which no wait cures.
+    fn is_disk_full(&self) -> bool {
+        let body = fetch_endpoint(&self.info.status_address.to_string(), "/status");
+        let status = body.ok().and_then(|body| body.parse::<serde_json::Value>().ok());
+        status.is_some_and(|status| status["state"] == "disk_full")
+    }
+
+    /// Fails at once if the process exits. Accepts a full disk, with which a node still serves.
     pub fn wait_until_ready(&mut self, timeout: Duration) -> Result<(), ClusterError> {
         let is_ready = wait_until(timeout, || match self.find_pid()? {
-            Some(_) => Ok(self.is_ready()),
+            Some(_) => Ok(self.is_ready() || self.is_disk_full()),
             None => Err(ClusterError::Exited {
                 node: self.name(),
                 log_path: self.log_path(),

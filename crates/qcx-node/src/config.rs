@@ -196,6 +196,10 @@ impl NodeConfig {
         Ok(config)
     }
 
+    pub(crate) fn create_frontend_config(&self) -> FrontendConfig {
+        FrontendConfig { requires_ready_destination: true, ..self.frontend.clone() }
+    }
+
     /// The directory of one replica's log, checkpoints and history.
     pub fn get_group_directory(&self, group: GroupId) -> PathBuf {
         crate::data_directory::join_group_directory(&self.data_directory, group)

@@ -64,38 +64,56 @@ impl std::fmt::Display for Owner {
 /// groups then stay empty.
 pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
     let identity = NodeIdentity::load(config)?;
-    initialize_groups(config, &identity, identity.committees.get_epoch() == 0)
+    let _lock = lock_data_directory(config, &identity)?;
+    let (empty_groups, used_groups) = partition_empty_groups(config, &identity)?;
+    if let Some(&group) = used_groups.first() {
+        return Err(NodeError::AlreadyInitialized(config.get_group_directory(group)));
+    }
+    match identity.committees.get_epoch() {
+        0 => initialize_groups(config, &identity, &empty_groups),
+        _ => Ok(()),
+    }
 }
 
-/// Like `initialize`, in any epoch, for dedicated groups that have never run.
+/// Like `initialize`, in any epoch, for dedicated groups that have never run: all groups of a new
+/// node, or the one that is added to an existing node. Beside existing groups, a second empty
+/// directory may be that of a replica that has lost its votes.
 pub fn initialize_dedicated_groups(config: &NodeConfig) -> Result<(), NodeError> {
     let identity = NodeIdentity::load(config)?;
-    match identity.groups.iter().find(|group| group.get_dedicated_shard().is_none()) {
-        Some(&group) => Err(NodeError::NotDedicated(group)),
-        None => initialize_groups(config, &identity, true),
+    let _lock = lock_data_directory(config, &identity)?;
+    let (empty_groups, used_groups) = partition_empty_groups(config, &identity)?;
+    let mut candidates = if empty_groups.is_empty() { &used_groups } else { &empty_groups }.iter();
+    if let Some(&group) = candidates.find(|group| group.get_dedicated_shard().is_none()) {
+        return Err(NodeError::NotDedicated(group));
     }
+    match (&empty_groups[..], used_groups.last()) {
+        ([], Some(&group)) => Err(NodeError::AlreadyInitialized(config.get_group_directory(group))),
+        (&[first, second, ..], Some(_)) => Err(NodeError::SeveralNewGroups(first, second)),
+        _ => initialize_groups(config, &identity, &empty_groups),
+    }
+}
+
+/// Returns the hosted groups whose directory is empty, and the others.
+fn partition_empty_groups(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+) -> Result<(Vec<GroupId>, Vec<GroupId>), NodeError> {
+    let (mut empty_groups, mut used_groups) = (Vec::new(), Vec::new());
+    for &group in &identity.groups {
+        let names = DirectoryDisk::open(config.get_group_directory(group))?.list_files()?;
+        if names.is_empty() { &mut empty_groups } else { &mut used_groups }.push(group);
+    }
+    Ok((empty_groups, used_groups))
 }
 
 fn initialize_groups(
     config: &NodeConfig,
     identity: &NodeIdentity,
-    are_groups_new: bool,
+    groups: &[GroupId],
 ) -> Result<(), NodeError> {
-    let _lock = lock_data_directory(config, identity)?;
-    let mut disks = Vec::new();
-    for &group in &identity.groups {
+    groups.iter().try_for_each(|&group| {
         let directory = config.get_group_directory(group);
-        let disk = DirectoryDisk::open(&directory)?;
-        if !disk.list_files()?.is_empty() {
-            return Err(NodeError::AlreadyInitialized(directory));
-        }
-        disks.push((group, directory, disk));
-    }
-    if !are_groups_new {
-        return Ok(());
-    }
-    disks.into_iter().try_for_each(|(group, directory, disk)| {
-        let disk: Arc<dyn Disk> = Arc::new(disk);
+        let disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(&directory)?);
         Replica::initialize(disk.clone(), &identity.create_replica_context(group))
             .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })?;
         claim_directory(&config.get_group_directory(group), identity)?;

@@ -17,6 +17,10 @@ pub enum NodeError {
     HostedSourceGroup { group: GroupId, source_group: GroupId },
     #[error("group {0} is in the genesis, so it is not a dedicated group")]
     NotDedicated(GroupId),
+    #[error(
+        "the directories of groups {0} and {1} are both empty; add one group at a time to a node that has data"
+    )]
+    SeveralNewGroups(GroupId, GroupId),
     #[error("this node does not host group {0}")]
     GroupNotHosted(GroupId),
     #[error("seat {0} is this node's own; name the other operator that has lost its disk")]

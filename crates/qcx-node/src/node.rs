@@ -109,7 +109,7 @@ impl Node {
         node.spawn_replicas(replicas, channel_inboxes, wal_inbox)?;
         let context = node.shared.identity.create_frontend_context();
         for (inbox, index) in frontend_inboxes.into_iter().zip(0..) {
-            let config = node.shared.config.frontend.clone();
+            let config = node.shared.config.create_frontend_config();
             let stage = Box::new(Frontend::new(context.clone(), config, rand::random()));
             let stage = wrapper.wrap_frontend(&context, stage);
             node.spawn_thread(inbox.get_thread_name(), CommitPath, move |shared| {

@@ -2,10 +2,12 @@
 
 use crate::NodeError;
 use crate::mailbox::Inbox;
+use crate::monitoring::status::is_awaiting_shard;
 use crate::peers::Lane;
 use crate::router::Router;
 use crate::shared::Shared;
-use qcx_protocol::message::{ClientMessage, MAX_NODE_FRAME_BYTES};
+use qcx_protocol::message::{CallId, ClientMessage, MAX_NODE_FRAME_BYTES};
+use qcx_protocol::shard_move::SourceRequest;
 use qcx_protocol::{GroupId, Timestamp, codec};
 use qcx_replica::ReplicaInput;
 use qcx_replica::execution::ExecutionInput;
@@ -139,6 +141,14 @@ impl SourceConnection<'_> {
         if now >= self.next_ping_at {
             self.next_ping_at = now + PING_INTERVAL;
             connection.queue_message(&ClientMessage::Ping { call: 0 })?;
+            if let Some(shard) = self.group.get_dedicated_shard()
+                && self.is_logged_in
+                && is_awaiting_shard(self.shared, self.group)
+            {
+                // The link ignores a refusal of a call that it has not made.
+                let (call, request) = (CallId::MAX, SourceRequest::ReportReadiness);
+                connection.queue_message(&ClientMessage::CallSource { call, shard, request })?;
+            }
         }
         connection.flush()?;
         self.connection = Some(connection);

@@ -42,4 +42,6 @@ pub enum SourceRequest {
     FinalState { offset: u64 },
     /// A lookup that the dedicated group has authorized.
     Lookup(Lookup),
+    /// The dedicated group could run the shard now, so the source replica may admit its move. It has no reply.
+    ReportReadiness,
 }

@@ -137,7 +137,14 @@ class SourceRequestLookup:
     value: Lookup
 
 
-SourceRequest: TypeAlias = SourceRequestFinalState | SourceRequestLookup
+@dataclass(frozen=True, slots=True)
+class SourceRequestReportReadiness:
+    tag: ClassVar[str] = "ReportReadiness"
+
+
+SourceRequest: TypeAlias = (
+    SourceRequestFinalState | SourceRequestLookup | SourceRequestReportReadiness
+)
 
 
 class DeliveryMode(StrEnum):

@@ -1,6 +1,6 @@
 //! The HTTP endpoints. They are read-only and expose no account data.
 
-use super::status::{collect_status, is_node_ready};
+use super::status::{ReplicaState, collect_status, compute_node_state};
 use super::status_metrics::convert_status;
 use crate::NodeError;
 use crate::shared::Shared;
@@ -73,10 +73,9 @@ async fn serve_connections(mut listener: tokio::net::TcpListener, router: Router
 }
 
 async fn serve_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    if is_node_ready(&shared) {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready; see /status\n")
+    match compute_node_state(&shared) {
+        ReplicaState::Ready => (StatusCode::OK, "ready\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "not ready; see /status\n"),
     }
 }
 

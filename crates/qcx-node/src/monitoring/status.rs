@@ -28,6 +28,7 @@ pub struct NodeStatus {
     pub process_id: u32,
     /// Every group is ready, and the node is not stopping.
     pub is_ready: bool,
+    pub state: ReplicaState,
     pub uptime_seconds: f64,
     /// User and system time of the process.
     pub cpu_seconds: f64,
@@ -50,13 +51,33 @@ impl NodeStatus {
     }
 }
 
+/// The first condition of readiness that a replica fails. A node has the least state of its replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    /// The replica does not vote or does not answer clients, or its node is stopping.
+    NotReady,
+    /// The replica lacks batches, or a moved shard's final state.
+    Backfilling,
+    /// Fewer than two of its peers vote.
+    NoQuorum,
+    /// No batch is known to be missing, but the replica has not read, listed or indexed all yet.
+    VerifyingHistory,
+    /// The dedicated group could run its shard, which has not arrived.
+    AwaitingShard,
+    /// The replica refuses orders.
+    DiskFull,
+    Ready,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupStatus {
     pub group: GroupId,
     /// The replica votes, answers clients, and has a responsive disk and a quorum of connections.
     pub is_serving: bool,
-    /// The replica serves, a quorum votes, and the replica holds the whole history, so another operator may replace its disk.
+    /// The replica admits orders, a quorum votes, and the replica holds the whole history, so another operator may replace its disk.
     pub is_ready: bool,
+    pub state: ReplicaState,
     pub connected_peers: Vec<OperatorId>,
     pub ordering: OrderingStatus,
     pub execution: ExecutionStatus,
@@ -90,6 +111,7 @@ pub(crate) struct GroupReports {
     execution: Latest<ExecutionStatus>,
     history: Latest<HistoryStatus>,
     checkpoints: Latest<CheckpointStatus>,
+    has_execution: Latest<bool>,
     /// The executed height when the replica last began to answer clients.
     catch_up_height: Latest<Height>,
 }
@@ -103,6 +125,7 @@ impl GroupReports {
                     self.catch_up_height.store(status.executed_height);
                 }
                 self.execution.store(*status);
+                self.has_execution.store(true);
             }
             StageReport::History(status) => self.history.store(*status),
             StageReport::Checkpoint(status) => self.checkpoints.store(*status),
@@ -111,10 +134,16 @@ impl GroupReports {
     }
 }
 
-pub(crate) fn is_node_ready(shared: &Shared) -> bool {
-    !shared.lifecycle.is_draining()
-        && !shared.lifecycle.is_stopped()
-        && shared.groups.iter().all(|handle| collect_group_status(shared, handle).is_ready)
+pub(crate) fn compute_node_state(shared: &Shared) -> ReplicaState {
+    let is_running = !shared.lifecycle.is_draining() && !shared.lifecycle.is_stopped();
+    let states = shared.groups.iter().map(|handle| collect_group_status(shared, handle).state);
+    states.min().filter(|_| is_running).unwrap_or(ReplicaState::NotReady)
+}
+
+/// Whether the hosted dedicated `group` lacks its shard, and could run it.
+pub(crate) fn is_awaiting_shard(shared: &Shared, group: GroupId) -> bool {
+    let mut handles = shared.groups.iter().filter(|handle| handle.group == group);
+    handles.any(|handle| collect_group_status(shared, handle).state == ReplicaState::AwaitingShard)
 }
 
 fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
@@ -124,27 +153,41 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         })
         .collect();
     let (ordering, execution) = (handle.reports.ordering.load(), handle.reports.execution.load());
-    let is_serving = ordering.is_voting
-        && is_disk_responsive(shared)
-        && execution.is_ready
-        && !execution.has_diverged
-        && connected_peers.len() + 1 >= QUORUM;
+    let is_participating =
+        ordering.is_voting && is_disk_responsive(shared) && connected_peers.len() + 1 >= QUORUM;
+    let is_serving = is_participating && execution.is_ready && !execution.has_diverged;
     let history = handle.reports.history.load();
-    // A report below `catch_up_height` may precede a checkpoint's installation and omit its gap.
-    let is_history_complete = history.missing_batch_count == 0
-        && !history.is_archive_unverified
-        && !history.is_first_scrub_pending
-        && !history.is_reindexing
-        && history.stored_height >= handle.reports.catch_up_height.load();
     // A connected peer that has lost its disk does not vote.
     let voter_count = ordering.operators.iter().filter(|operator| operator.is_responsive).count();
+    // A dedicated group's execution sends no report before it has a state.
+    let lacks_shard =
+        handle.group.get_dedicated_shard().is_some() && !handle.reports.has_execution.load();
+    let state = if lacks_shard && is_participating && voter_count >= QUORUM && !history.is_disk_full
+    {
+        ReplicaState::AwaitingShard
+    } else if !is_serving {
+        ReplicaState::NotReady
+    } else if history.missing_batch_count > 0 || execution.is_final_state_missing {
+        ReplicaState::Backfilling
+    } else if voter_count < QUORUM {
+        ReplicaState::NoQuorum
+    } else if history.is_archive_unverified
+        || history.is_first_scrub_pending
+        || history.is_reindexing
+        // A report below `catch_up_height` may precede a checkpoint's installation and omit its gap.
+        || history.stored_height < handle.reports.catch_up_height.load()
+    {
+        ReplicaState::VerifyingHistory
+    } else if history.is_disk_full {
+        ReplicaState::DiskFull
+    } else {
+        ReplicaState::Ready
+    };
     GroupStatus {
         group: handle.group,
         is_serving,
-        is_ready: is_serving
-            && voter_count >= QUORUM
-            && is_history_complete
-            && !execution.is_final_state_missing,
+        is_ready: state == ReplicaState::Ready,
+        state,
         connected_peers,
         ordering,
         execution,
@@ -162,7 +205,7 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
         .filter_map(|id| process.as_ref()?.task_from_tid(id.as_raw_pid()).ok());
     let threads = (tasks.flat_map(|task| task.stat()))
         .map(|stat| ThreadStatus { cpu_seconds: compute_cpu_seconds(&stat), name: stat.comm });
-    let identity = &shared.identity;
+    let (identity, state) = (&shared.identity, compute_node_state(shared));
     let disk_free_bytes = read_free_bytes(shared);
     let min_free_bytes = shared.config.replica.history.min_free_bytes;
     NodeStatus {
@@ -175,7 +218,8 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
         .clone(),
         committee_changes: identity.committees.get_chain().changes().to_vec(),
         process_id: std::process::id(),
-        is_ready: is_node_ready(shared),
+        is_ready: state == ReplicaState::Ready,
+        state,
         uptime_seconds: shared.clock.elapsed().as_secs_f64(),
         cpu_seconds: process_stat.as_ref().map_or(0.0, compute_cpu_seconds),
         memory_bytes: process_stat.map_or(0, |stat| stat.rss * procfs::page_size()),

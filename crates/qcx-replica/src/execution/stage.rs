@@ -278,6 +278,10 @@ impl Execution {
                         (Caller { connection, call }, LookupOrigin::DedicatedGroup);
                     self.lookups.add_lookup(caller, lookup, origin, &self.state, outbox);
                 }
+                SourceRequest::ReportReadiness => outbox.push(Effect::NotifyFrontends(
+                    self.context.group,
+                    FrontendNotice::DestinationReady(shard),
+                )),
                 SourceRequest::Lookup(_) => {
                     Caller { connection, call }.refuse_call(RefusalCause::Unavailable, outbox)
                 }

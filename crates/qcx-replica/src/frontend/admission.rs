@@ -17,6 +17,7 @@ use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
 use qcx_engine::EVENT_WORK;
 use qcx_protocol::controls::Authorities;
+use qcx_protocol::event::Action;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
@@ -38,14 +39,16 @@ const EVENTS_PER_SIGNATURE: usize = 20;
 const MAX_THRESHOLD_EXCESS: f64 = 2.0;
 /// The cancellations of one account that are admitted while the disk is nearly full.
 const DISK_FULL_LIMIT: RateLimit = RateLimit { per_second: 1_000, burst: 10_000 };
-/// The same for requests that hold other events beside a cancellation. At `DISK_FULL_LIMIT`, market
-/// makers would keep trading until the disk has no room for any cancellation.
-const DISK_FULL_MIXED_LIMIT: RateLimit = RateLimit { per_second: 1, burst: 1_000 };
+/// The same for all other requests that pass `is_allowed_on_full_disk`. At `DISK_FULL_LIMIT`, market
+/// makers would keep trading beside their cancellations until the disk has no room for any.
+pub(super) const DISK_FULL_MIXED_LIMIT: RateLimit = RateLimit { per_second: 1, burst: 1_000 };
 /// An account has cancellation credit while its `order_balance` exceeds the lower bound, which covers
 /// orders that this frontend has not seen.
 const ORDER_BALANCE_RANGE: (i64, i64) = (-25_000, 200_000);
 /// In work units, for one account in all shards: a few percent of a core.
 const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
+/// A dedicated replica that could run its shard reports that four times a second.
+const MAX_READINESS_AGE: Duration = Duration::from_secs(1);
 
 /// Orders admitted requests for the case that a frontend cannot process them all. Lowest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +108,8 @@ pub struct Admission {
     /// Indexed by shard.
     authorities: Vec<Arc<Authorities>>,
     groups: HashMap<GroupId, GroupAdmission>,
+    /// The time of the latest `FrontendNotice::DestinationReady` of each shard.
+    readiness_times: HashMap<ShardId, Timestamp>,
     pub senders: Senders,
     throughput: RateEstimator,
 }
@@ -131,6 +136,7 @@ impl Admission {
                 .zip(0..)
                 .map(|(&group, index)| (group, create_state(index)))
                 .collect(),
+            readiness_times: HashMap::default(),
             senders: Senders::default(),
             throughput: RateEstimator::default(),
         }
@@ -153,6 +159,23 @@ impl Admission {
         if let Some(state) = self.groups.get_mut(&group) {
             state.is_disk_full = is_disk_full;
         }
+    }
+
+    pub fn record_ready_destination(&mut self, shard: ShardId, now: Timestamp) {
+        self.readiness_times.insert(shard, now);
+    }
+
+    /// A move cannot be reverted, so one to a group without a quorum would stop the shard's trading.
+    fn has_move_to_unready_group(&self, request: &SignedRequest, now: Timestamp) -> bool {
+        let is_ready = |shard| {
+            self.readiness_times.get(&shard).is_some_and(|&time| now <= time + MAX_READINESS_AGE)
+        };
+        self.config.requires_ready_destination
+            && request.class() == RequestClass::Authenticated
+            && request.decode_parts().any(|part| {
+                let mut actions = part.events.iter().map(|event| event.action.get_untagged());
+                actions.any(|action| *action == Action::MoveShard) && !is_ready(part.shard)
+            })
     }
 
     pub fn apply_key_changes(&mut self, group: GroupId, changes: &[KeyChange], is_complete: bool) {
@@ -243,7 +266,11 @@ impl Admission {
             return Err(RefusalCause::UnknownShard);
         }
         let state = &self.groups[&group];
-        if !state.has_keys && group.get_dedicated_shard().is_some() {
+        let is_unavailable = match group.get_dedicated_shard() {
+            Some(_) => !state.has_keys,
+            None => self.has_move_to_unready_group(request, now),
+        };
+        if is_unavailable {
             return Err(RefusalCause::Unavailable);
         }
         if !state.load.is_accepting {
@@ -309,9 +336,8 @@ impl Admission {
             (&mut usage.disk_full_mixed_bucket, DISK_FULL_MIXED_LIMIT)
         };
         if state.is_disk_full
-            && !(is_account
-                && disk_bucket.has_tokens(1, disk_limit, now)
-                && has_cancellation(request))
+            && !(disk_bucket.has_tokens(1, disk_limit, now)
+                && is_allowed_on_full_disk(request, sender))
         {
             return Err(RefusalCause::DiskFull);
         }
@@ -370,20 +396,38 @@ impl Admission {
     /// Removes an admitted request from the backlog because it will not reach ordering. Anyone
     /// can copy approvals into a request with an invalid signature, so their tokens are refunded.
     pub fn revoke_admission(&mut self, request: &SignedRequest, group: GroupId, sender: Sender) {
+        let Some(state) = self.groups.get_mut(&group) else { return };
         if let Sender::Approved(_) = sender {
-            self.senders.get_usage_mut(sender).bucket.refund_tokens(compute_cost(request));
+            let (usage, cost) = (self.senders.get_usage_mut(sender), compute_cost(request));
+            usage.bucket.refund_tokens(cost);
+            if state.is_disk_full {
+                usage.disk_full_mixed_bucket.refund_tokens(cost);
+            }
         }
-        if let Some(state) = self.groups.get_mut(&group) {
-            let event_count = state.get_unreported_count_mut(sender);
-            *event_count = event_count.saturating_sub(request.event_count() as u64);
-        }
+        let event_count = state.get_unreported_count_mut(sender);
+        *event_count = event_count.saturating_sub(request.event_count() as u64);
     }
 }
 
-fn has_cancellation(request: &SignedRequest) -> bool {
-    request.class() == RequestClass::Cancellation
-        || (request.decode_parts())
-            .any(|part| part.events.iter().any(|event| event.action.is_cancellation()))
+/// A full disk keeps its remaining space for what lowers risk: cancellations, revocations of keys,
+/// and the authorities' controls. Registrations and deposits can come in any number.
+fn is_allowed_on_full_disk(request: &SignedRequest, sender: Sender) -> bool {
+    let has_action = |is_match: fn(&Action) -> bool| {
+        (request.decode_parts())
+            .any(|part| part.events.iter().any(|event| is_match(event.action.get_untagged())))
+    };
+    match sender {
+        Sender::Account(_) => {
+            request.class() == RequestClass::Cancellation
+                || has_action(|action| {
+                    action.is_cancellation() || matches!(action, Action::RevokeKey { .. })
+                })
+        }
+        Sender::Approved(_) => {
+            !has_action(|action| matches!(action, Action::Register { .. } | Action::Deposit { .. }))
+        }
+        Sender::Anonymous => false,
+    }
 }
 
 fn hash_approvals(request: &Request) -> u64 {

@@ -33,6 +33,10 @@ pub struct FrontendConfig {
     /// Requests of one frontend that may be in consensus before their signatures are verified.
     /// With 0, every replica verifies every signature at intake.
     pub max_deferred_requests: usize,
+    /// Whether a shard's move needs a recent `FrontendNotice::DestinationReady`. It is not a setting:
+    /// a node always sets it, and the simulator does not, so that it also moves shards to failing groups.
+    #[serde(skip)]
+    pub requires_ready_destination: bool,
 }
 
 impl Default for FrontendConfig {
@@ -50,6 +54,7 @@ impl Default for FrontendConfig {
             max_logins: 1_000_000,
             max_deferred_requests: 262_144,
             max_invalid_signatures: 8,
+            requires_ready_destination: false,
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::{ConnectionId, SharedCommittees};
 use qcx_engine::KeyChange;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
-use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, Timestamp};
+use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +42,9 @@ pub enum FrontendNotice {
     Dropped(Arc<[(Digest, Timestamp)]>),
     /// From history.
     DiskFull(bool),
+    /// From execution: this operator's replica of the shard's dedicated group has just reported that
+    /// its group could run the shard.
+    DestinationReady(ShardId),
     /// From execution: a batch to deliver, with this operator's signature on its header.
     Batch(Arc<ExecutedBatch>, OperatorSignature),
     /// From execution for each block, and earlier from verification for invalid signatures.

@@ -1,5 +1,6 @@
 //! What a frontend knows about each sender. A request needs only its sender's record.
 
+use super::admission::DISK_FULL_MIXED_LIMIT;
 use super::rate::RateEstimator;
 use super::{FrontendConfig, RateLimit};
 use crate::ConnectionId;
@@ -170,9 +171,11 @@ impl Senders {
     pub fn remove_idle_approvals(&mut self, limit: RateLimit, now: Timestamp) {
         if now >= self.next_cleanup {
             self.next_cleanup = now + CLEANUP_INTERVAL;
+            let disk_limit = DISK_FULL_MIXED_LIMIT;
             self.approved.retain(|_, usage| {
                 usage.orders.offered.get_rate(now) > IDLE_RATE
                     || !usage.bucket.has_tokens(limit.burst, limit, now)
+                    || !usage.disk_full_mixed_bucket.has_tokens(disk_limit.burst, disk_limit, now)
             });
         }
     }

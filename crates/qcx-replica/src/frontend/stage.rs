@@ -167,6 +167,9 @@ impl Frontend {
             }
             FrontendNotice::CommitteeChanged => self.announce_committee(outbox),
             FrontendNotice::DiskFull(is_full) => self.admission.set_disk_full(group, is_full),
+            FrontendNotice::DestinationReady(shard) => {
+                self.admission.record_ready_destination(shard, now)
+            }
             FrontendNotice::Keys { changes, is_complete } => {
                 self.admission.apply_key_changes(group, &changes, is_complete);
                 if is_complete && group.get_dedicated_shard().is_some() {

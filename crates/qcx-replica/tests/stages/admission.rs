@@ -3,9 +3,11 @@
 use crate::fixture::*;
 use crate::frontend_harness::*;
 use qcx_protocol::controls::Authorities;
+use qcx_protocol::event::Action;
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::message::RefusalCause::*;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
+use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::*;
 use qcx_replica::frontend::*;
 use std::time::Duration;
@@ -203,5 +205,53 @@ fn a_restarted_replica_sheds_at_a_smaller_backlog() {
     for (limit_halving_count, expected) in [(4, Err(Overloaded)), (0, Ok(()))] {
         harness.send_notice(0, FrontendNotice::Load(OrderingLoad { limit_halving_count, ..load }));
         assert_eq!(harness.submit_action(connection, 0, 1, create_place()), expected);
+    }
+}
+
+fn sign_control(harness: &FrontendHarness, role: &str, action: Action) -> SignedRequest {
+    let mut request = create_request(0, 0, 1, [action]);
+    request.expires_at = request.expires_at + (harness.now - START_TIME);
+    harness.venue.sign_approved_request(request, role, &derive_account_key(9))
+}
+
+#[test]
+fn full_disk_admits_controls_and_revocations_but_no_deposit() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    harness.send_notice(0, FrontendNotice::DiskFull(true));
+    let proposed_at = START_TIME;
+    let halt = Action::SetVenueStatus { status: MarketStatus::Halted, proposed_at };
+    let halt = sign_control(&harness, "administrator", halt);
+    // Copies with an invalid signature must not use up the tokens of the real request.
+    for _ in 0..100 {
+        let flooder = harness.log_in_accounts([]);
+        let verdicts = harness.submit_requests(flooder, &[corrupt_signature(&halt)]);
+        assert_eq!(verdicts, [Err(InvalidSignature)]);
+    }
+    let requests = [
+        halt.clone(),
+        sign_control(&harness, "custodian", Action::SetFrozen { is_frozen: true, proposed_at }),
+        harness.sign_actions(0, 1, vec![Action::RevokeKey { key: halt.key }]),
+        harness.venue.sign_registration(0, 2),
+    ];
+    let verdicts = harness.submit_requests(connection, &requests);
+    assert_eq!(verdicts, [Ok(()), Ok(()), Ok(()), Err(DiskFull)]);
+    let replay = |_| harness.submit_requests(connection, std::slice::from_ref(&halt))[0];
+    let admitted_count = (0..100).map(replay).filter(Result::is_ok).count();
+    assert!(admitted_count < 30, "{admitted_count} replays were admitted");
+}
+
+#[test]
+fn move_is_admitted_only_shortly_after_its_destination_was_ready() {
+    let config = FrontendConfig { requires_ready_destination: true, ..FrontendConfig::default() };
+    let mut harness = FrontendHarness::new(config);
+    let connection = harness.log_in_accounts([]);
+    for (ready_shard, delay_ms, expected) in
+        [(2, 0, Err(Unavailable)), (0, 1_000, Ok(())), (0, 1_001, Err(Unavailable))]
+    {
+        harness.send_notice(0, FrontendNotice::DestinationReady(ShardId(ready_shard)));
+        harness.now = harness.now + Duration::from_millis(delay_ms);
+        let request = sign_control(&harness, "administrator", Action::MoveShard);
+        assert_eq!(harness.submit_requests(connection, &[request]), [expected]);
     }
 }

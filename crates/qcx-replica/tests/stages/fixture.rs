@@ -69,13 +69,22 @@ impl TestVenue {
             Action::Deposit { asset: AssetId(0), amount },
             Action::Deposit { asset: AssetId(u32::from(shard) + 1), amount },
         ];
-        let mut request = create_request(shard, account, 1, actions);
+        self.sign_approved_request(create_request(shard, account, 1, actions), "custodian", &key)
+    }
+
+    /// `role` is "custodian" or "administrator".
+    pub fn sign_approved_request(
+        &self,
+        mut request: Request,
+        role: &str,
+        key: &SecretKey,
+    ) -> SignedRequest {
         let Request { shard, account, ref events, .. } = request;
         let statement = ApprovalStatement { shard, account, events, expires_at: Timestamp::MAX };
-        let custodians = (0..2).map(|index| derive_test_key("custodian", index));
+        let approvers = (0..2).map(|index| derive_test_key(role, index));
         request.approvals =
-            custodians.map(|key| statement.sign(&self.committee.cluster_id, &key)).collect();
-        self.sign_request(request, &key)
+            approvers.map(|key| statement.sign(&self.committee.cluster_id, &key)).collect();
+        self.sign_request(request, key)
     }
 }
 

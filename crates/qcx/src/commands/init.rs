@@ -23,7 +23,8 @@ pub struct Arguments {
     /// Fail unless the genesis file has this cluster ID, on which the operators agreed
     #[arg(long = "cluster-id", value_name = "HASH")]
     expected_cluster_id: Option<Digest>,
-    /// The node's groups are dedicated groups that have never run, in a venue that already trades
+    /// Create dedicated groups that have never run, in a venue that already trades: all groups of a
+    /// new node, or the one that you have added to a stopped node
     #[arg(long = "new-dedicated-group")]
     is_new_dedicated_group: bool,
     /// For a new configuration file: which of the operator's nodes this is, from 0

@@ -369,3 +369,55 @@ fn sequence_numbers_and_feed_indexes_of_another_shard_continue_after_its_move() 
         feed.assert_next(json!({"feed_index": index, "records": [{"action": "place"}]}));
     }
 }
+
+#[test]
+fn shard_keeps_trading_until_its_dedicated_group_votes() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    (0..4).for_each(|index| _ = cluster.add_node(index, DEDICATED_GROUP).unwrap());
+    // Two replicas start without `init`, so they may have forgotten votes, and no quorum forms.
+    run_on_nodes(&workspace, &cluster.nodes[4..6], "init --new-dedicated-group");
+    cluster.nodes[4..].iter_mut().try_for_each(Node::start).unwrap();
+    workspace.run_command("admin move-shard 0 --propose move.json");
+    for index in 0..2 {
+        let key_path = format!("qcx-local/keys/administrator-{index}.key");
+        workspace.run_command(&format!("approve move.json --key {key_path} --yes"));
+    }
+    let submission = "submit move.json --key qcx-local/keys/administrator-0.key";
+    for command in ["admin move-shard 0", submission] {
+        workspace.run_expecting(&format!("{command} --timeout 3s"), 4);
+    }
+    assert_eq!(get_receipt_group(&workspace, SELL_ORDER), 0);
+
+    cluster.nodes[6..].iter_mut().try_for_each(Node::wipe).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[6..], "init --new-dedicated-group");
+    cluster.nodes[6..].iter_mut().try_for_each(Node::start).unwrap();
+    workspace.run_command(submission);
+    assert_eq!(get_receipt_group(&workspace, BUY_ORDER), DEDICATED_GROUP.0);
+}
+
+#[test]
+fn second_shard_moves_to_the_nodes_of_the_first() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 2 SOL -a 1");
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+    workspace.run_command(SELL_ORDER);
+
+    let mut topology = cluster.topology.clone();
+    topology.nodes[4..].iter_mut().for_each(|node| node.groups.push(GroupId(10_001)));
+    qcx_config::save_toml(&workspace.get_path("qcx-local/topology.toml"), &topology).unwrap();
+    for node in &mut cluster.nodes[4..] {
+        node.stop().unwrap();
+        node.override_config(&"groups = [10000, 10001]".parse().unwrap()).unwrap();
+        let command =
+            format!("init --new-dedicated-group --config {}", node.config_path().display());
+        workspace.run_command(&command);
+        workspace.assert_error(&command, 1, "is not empty");
+        node.start().unwrap();
+    }
+    workspace.run_command("admin move-shard 1");
+    assert_eq!(get_receipt_group(&workspace, "order sell 1 SOL-USD -p 100 -a 1"), 10_001);
+    workspace.assert_result(SELL_ORDER, json!({"is_resubmission": true}));
+}

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -90,4 +90,45 @@ fn cluster_status_fails_while_a_replica_lacks_history() {
         assert!(Instant::now() < deadline, "the node does not serve after {TIMEOUT:?}");
     }
     assert_eq!(workspace.run_expecting("cluster status", 6)["unavailable_groups"], json!([]));
+}
+
+fn list_node_states(status: &Value) -> Vec<&str> {
+    status["nodes"].as_array().unwrap().iter().map(|node| node["state"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn full_disks_fail_the_status_and_admit_the_halt() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.stop().unwrap();
+    let full_disk = format!("replica.history.min_free_bytes = {}", i64::MAX).parse().unwrap();
+    cluster.nodes.iter().try_for_each(|node| node.override_config(&full_disk)).unwrap();
+    cluster.start().unwrap();
+    assert!(!cluster.nodes.iter().any(qcx_cluster::Node::is_ready));
+    assert_eq!(list_node_states(&workspace.run_expecting("cluster status", 6)), ["disk_full"; 4]);
+    workspace.run_expecting(
+        &format!("cluster status --node {}", cluster.nodes[0].info.status_address),
+        6,
+    );
+    for command in ["admin halt", "account freeze -a 2", "admin resume"] {
+        workspace.run_command(command);
+    }
+}
+
+#[test]
+fn cluster_status_does_not_blame_the_nodes_that_have_their_history() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.nodes[2].stop().unwrap();
+    cluster.nodes[3].wipe().and_then(|()| cluster.nodes[3].start()).unwrap();
+    let (deadline, expected) =
+        (Instant::now() + TIMEOUT, ["no_quorum", "no_quorum", "stopped", "not_ready"]);
+    loop {
+        let status = workspace.run_expecting("cluster status", 6);
+        let states = list_node_states(&status);
+        assert!(!states.contains(&"backfilling") && Instant::now() < deadline, "{status}");
+        if states == expected {
+            break;
+        }
+    }
 }

@@ -58,7 +58,8 @@ enum Command {
     },
     /// Move a shard to the running nodes of its dedicated group, while it trades
     ///
-    /// The dedicated group of shard N has the ID 10000 + N. The move cannot be reverted.
+    /// The dedicated group of shard N has the ID 10000 + N. The move cannot be reverted, so it
+    /// times out unless that group's nodes have the state `awaiting_shard`.
     MoveShard {
         /// The shard's ID
         shard: ShardId,

@@ -2,7 +2,7 @@ use crate::context::Context;
 use crate::failure::FailureKind;
 use crate::report::{Report, join_values};
 use anyhow::{Result, ensure};
-use qcx_node::{GroupStatus, NodeStatus};
+use qcx_node::{GroupStatus, NodeStatus, ReplicaState};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{Committee, Digest, Genesis, GroupId, OperatorId, QUORUM};
 use serde_json::{Value, json};
@@ -11,7 +11,8 @@ use std::collections::BTreeSet;
 /// Show each node's health, and each operator's leader delay, complaints and exclusion
 ///
 /// The figures come from the nodes' HTTP status endpoints and are not certified. For a local cluster,
-/// the exit code is 6 if a group has fewer than 3 serving replicas or a replica backfills history.
+/// the exit code is 6 if a group has fewer than 3 serving replicas or a replica lacks history
+/// or disk space. With --node, it is 6 unless each node is ready.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Ask this status address instead of the local cluster's. Repeat for several nodes
@@ -70,15 +71,12 @@ fn update_node_row(row: &mut Value, cluster_id: Digest) -> Option<NodeStatus> {
     let result = qcx_cluster::fetch_endpoint(row["status_address"].as_str()?, "/status")
         .and_then(|body| Ok(serde_json::from_str::<NodeStatus>(&body)?));
     row["error"] = json!(result.as_ref().err().map(ToString::to_string));
-    row["state"] = json!(match &result {
-        Ok(status) if status.cluster_id != cluster_id => "wrong_cluster",
-        Ok(status) if status.is_ready => "ready",
-        Ok(status) if status.is_serving() && status.groups.iter().any(is_backfilling) =>
-            "backfilling",
-        Ok(_) => "not_ready",
-        Err(_) if row.get("pid") == Some(&Value::Null) => "stopped",
-        Err(_) => "unreachable",
-    });
+    row["state"] = match &result {
+        Ok(status) if status.cluster_id != cluster_id => json!("wrong_cluster"),
+        Ok(status) => json!(status.state),
+        Err(_) if row.get("pid") == Some(&Value::Null) => json!("stopped"),
+        Err(_) => json!("unreachable"),
+    };
     let status = result.ok().filter(|status| status.cluster_id == cluster_id)?;
     row["operator"] = json!(status.operator_name);
     row["pid"] = json!(status.process_id);
@@ -113,8 +111,24 @@ fn describe_operator(
     })
 }
 
-fn is_backfilling(replica: &GroupStatus) -> bool {
-    replica.history.missing_batch_count > 0 || (replica.is_serving && !replica.is_ready)
+/// Returns why an operator must act although every group has a quorum of serving replicas.
+fn find_warning(statuses: &[NodeStatus]) -> Option<&'static str> {
+    let has_replica = |is_match: fn(&GroupStatus) -> bool| {
+        statuses.iter().flat_map(|status| &status.groups).any(is_match)
+    };
+    if has_replica(|replica| replica.history.is_disk_full) {
+        Some("a replica refuses orders because its disk is nearly full. Enlarge the volume.")
+    } else if has_replica(|replica| {
+        replica.history.missing_batch_count > 0 || replica.state == ReplicaState::Backfilling
+    }) {
+        Some("a replica lacks history. Replace no disk.")
+    } else if has_replica(|replica| replica.state == ReplicaState::NoQuorum) {
+        Some("a replica sees fewer than two peers vote.")
+    } else if has_replica(|replica| replica.state == ReplicaState::VerifyingHistory) {
+        Some("a replica has not verified its history yet. Replace no disk.")
+    } else {
+        None
+    }
 }
 
 fn describe_availability(
@@ -131,9 +145,9 @@ fn describe_availability(
     groups.retain(|&group| count_serving(group) < QUORUM);
     let json = json!({"unavailable_groups": groups});
     if groups.is_empty() {
-        if statuses.iter().flat_map(|status| &status.groups).any(is_backfilling) {
-            let text = "Every shard has a quorum, but a replica lacks history. Replace no disk.";
-            return Report { text: text.into(), json, failure: Some(FailureKind::Unavailable) };
+        if let Some(warning) = find_warning(statuses) {
+            let text = format!("Every shard has a quorum, but {warning}");
+            return Report { text, json, failure: Some(FailureKind::Unavailable) };
         }
         return Report::new("Every shard has a quorum.", json);
     }

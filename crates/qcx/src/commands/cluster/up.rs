@@ -51,7 +51,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let (node_count, shard_count) = (cluster.nodes.len(), cluster.genesis.shard_groups.len());
     let pairs: Vec<_> = cluster.genesis.markets.iter().map(|market| &market.name).collect();
     let text = format!(
-        "{node_count} nodes are ready in {directory}\nPairs: {}{}\nStop them with `qcx cluster down`",
+        "{node_count} nodes are running in {directory}\nPairs: {}{}\nStop them with `qcx cluster down`",
         join_values(pairs.iter().take(MAX_PRINTED_PAIRS)),
         if pairs.len() > MAX_PRINTED_PAIRS { ", ..." } else { "" },
     );
