@@ -27,7 +27,7 @@ fn sign_cancel(
     target: OrderNumber,
     after: Option<OrderNumber>,
 ) -> SignedRequest {
-    let event = Event { number, action: Action::Cancel { pair: PairId(0), target } };
+    let event = Event::new(number, Action::Cancel { pair: PairId(0), target });
     simulation.sign_request(COLLUDING_CLIENT, event, after)
 }
 

@@ -475,7 +475,7 @@ fn waiting_request_reserves_no_position() -> TestResult {
     let mut simulation = start_attack(Strategy::Reorder, create_config())?.simulation;
     let action = Action::CancelAll { pair: PairId(0) };
     let [predecessor, waiting] = [action.clone(), action]
-        .map(|action| Event { number: simulation.reserve_number(RACING_CLIENT), action });
+        .map(|action| Event::new(simulation.reserve_number(RACING_CLIENT), action));
     let request = simulation.sign_request(RACING_CLIENT, waiting.clone(), Some(predecessor.number));
     for index in 0..OPERATOR_COUNT {
         simulation.send_client_message(

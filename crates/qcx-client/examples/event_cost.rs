@@ -57,8 +57,7 @@ fn submit_events(
                 (ShardId(rng.random_range(0..64)), AccountId(rng.random_range(0..30_000)));
             for _ in 0..events_per_request {
                 let number = OrderNumber(rng.random_range(0..1 << 40));
-                let event =
-                    Event { number, action: Action::Cancel { pair: PairId(1), target: number } };
+                let event = Event::new(number, Action::Cancel { pair: PairId(1), target: number });
                 core.submit_event(
                     Origin { shard, account, key: *key },
                     event,

@@ -72,7 +72,7 @@ pub(crate) fn verify_approval_batch(
     for (index, request) in
         requests.iter().enumerate().filter(|(_, request)| !request.approvals.is_empty())
     {
-        let authorizer = request.events[0].action.authorizer();
+        let authorizer = request.events[0].get_authorizer();
         if let Some(selected) = SelectedApprovals::new(engine, authorizer, request) {
             authorizers[index] = Some(AuthorityVersion::from_engine(engine, authorizer));
             selections.push(selected);

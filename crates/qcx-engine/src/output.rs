@@ -4,7 +4,7 @@ use crate::account::{AccountIndex, Accounts};
 use crate::engine::CACHED_RECORD_COUNT;
 use crate::metering::AccountWork;
 use qcx_protocol::controls::Authorities;
-use qcx_protocol::event::{Authorizer, Event};
+use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::market_data::BookChange;
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
 use qcx_protocol::trade::TradeId;
@@ -186,16 +186,16 @@ impl BatchOutput {
         self.feed_records.push(PendingRecord { routing, event_id: None, bytes });
     }
 
-    /// Equivalent to `push_record` with `Record::Executed`, without cloning `event`.
+    /// Equivalent to `push_record` with `Record::Executed`, without cloning `action`.
     pub(crate) fn push_executed(
         &mut self,
         routing: Routing,
         sequence: Sequence,
-        event: &Event,
+        (number, action): (OrderNumber, &Action),
         outcome: &Outcome,
     ) {
-        let bytes = self.encode_record(&(EXECUTED_RECORD_TAG, sequence, event, outcome));
-        let event_id = Some((event.action.authorizer(), event.number));
+        let bytes = self.encode_record(&(EXECUTED_RECORD_TAG, sequence, number, action, outcome));
+        let event_id = Some((action.authorizer(), number));
         self.feed_records.push(PendingRecord { routing, event_id, bytes });
     }
 

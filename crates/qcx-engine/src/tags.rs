@@ -3,7 +3,7 @@
 use qcx_protocol::Timestamp;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::outcome::SkipCause;
-use qcx_protocol::tag::TaggedAction;
+use qcx_protocol::tag::EventTag;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -18,7 +18,7 @@ const MIN_RETAINED_COUNT: usize = 4;
 
 type IdHash = [u8; 16];
 
-fn hash_id(tagged: &TaggedAction) -> IdHash {
+fn hash_id(tagged: &EventTag) -> IdHash {
     ID_DOMAIN.hash_bytes(tagged.tag.id.as_bytes()).0.as_chunks().0[0]
 }
 
@@ -45,9 +45,9 @@ impl RecentTags {
         self.first_index + self.entries.len() as u64
     }
 
-    pub fn find_skip_cause(&self, tagged: &TaggedAction) -> Option<SkipCause> {
+    pub fn find_skip_cause(&self, tagged: &EventTag) -> Option<SkipCause> {
         let known_count = tagged.known_tag_count;
-        if !tagged.is_valid() || known_count > self.count_tags() {
+        if !tagged.tag.has_valid_size() || known_count > self.count_tags() {
             Some(SkipCause::InvalidTag)
         } else if self.indexes.get(&hash_id(tagged)).is_some_and(|&index| index >= known_count) {
             Some(SkipCause::DuplicateTag)
@@ -57,7 +57,7 @@ impl RecentTags {
     }
 
     /// Returns the number of tags that the account has used, including this one.
-    pub fn insert_tag(&mut self, tagged: &TaggedAction, time: Timestamp) -> u64 {
+    pub fn insert_tag(&mut self, tagged: &EventTag, time: Timestamp) -> u64 {
         let hash = hash_id(tagged);
         self.indexes.insert(hash, self.count_tags());
         self.entries.push_back((hash, time));

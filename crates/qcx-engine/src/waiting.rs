@@ -22,7 +22,7 @@ pub(crate) type Predecessor = (NumberSpace, OrderNumber);
 
 pub(crate) fn get_predecessor(request: &Request) -> Option<Predecessor> {
     let number = request.after?;
-    Some(((request.account, request.events.first()?.action.authorizer()), number))
+    Some(((request.account, request.events.first()?.get_authorizer()), number))
 }
 
 /// The size that `request` would have with a signature of its own.

@@ -39,16 +39,7 @@ define_row! {
 
 /// Returns `None` for an action that belongs to the table `operations`.
 pub fn get_order_pair(action: &Action) -> Option<PairId> {
-    match *action {
-        Action::Place(order)
-        | Action::Replace { order, .. }
-        | Action::ConditionalReplace { order, .. } => Some(order.pair),
-        Action::Cancel { pair, .. }
-        | Action::Reduce { pair, .. }
-        | Action::CancelAll { pair }
-        | Action::BuyWithQuote { pair, .. } => Some(pair),
-        _ => None,
-    }
+    action.get_trading_operands().map(|operands| operands.pair)
 }
 
 pub fn append_rows(batch: &DecodedBatch, rows: &mut RowBuffer) -> Result<(), ExportError> {

@@ -7,7 +7,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use qcx_export::{ExportError, ExportRequest, Format, Table, export_group};
 use qcx_protocol::event::{Action, Event, Side};
-use qcx_protocol::tag::{Tag, TaggedAction};
+use qcx_protocol::tag::{EventTag, Tag};
 use qcx_protocol::{Amount, AssetId, Height, OrderNumber, PairId, Timestamp};
 use qcx_replica::audit::{AuditError, CertifiedHistory};
 use std::collections::BTreeMap;
@@ -42,9 +42,13 @@ fn export_column(
     reader.records().map(|record| record.unwrap()[index].to_owned()).collect()
 }
 
-fn append_action(chain: &mut Chain, account: u64, action: Action) {
+fn append_action(
+    chain: &mut Chain,
+    account: u64,
+    action: impl Into<qcx_protocol::envelope::Instruction>,
+) {
     let number = OrderNumber(20_000 + chain.batches.len() as u64);
-    chain.append_block(vec![chain.sign_request(account, vec![Event { number, action }])]);
+    chain.append_block(vec![chain.sign_request(account, vec![Event::new(number, action)])]);
 }
 
 #[test]
@@ -89,11 +93,7 @@ fn a_client_order_id_stays_text_in_a_spreadsheet() {
     for id in ["=1+1", "'quoted", "a,\"b\"", "a;=1+1;b\t@c\n-d;\"=e"] {
         let (tag, action) =
             (Tag { id: id.into(), metadata: "".into() }, create_order(1, Side::Buy).action);
-        append_action(
-            &mut chain,
-            1,
-            Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action })),
-        );
+        append_action(&mut chain, 1, action.with_tag(EventTag { tag, known_tag_count: 0 }));
     }
     assert_eq!(
         export_column(&chain, Table::Orders, 1..=5, "client_order_id"),
@@ -105,8 +105,8 @@ fn a_client_order_id_stays_text_in_a_spreadsheet() {
 fn a_standalone_tag_is_not_the_client_order_id_of_the_next_order() {
     let mut chain = Chain::new(1);
     let (tag, action) = (Tag { id: "claim".into(), metadata: "".into() }, Action::NoOperation);
-    let action = Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action }));
-    let events = vec![Event { number: OrderNumber(20_000), action }, create_order(1, Side::Buy)];
+    let action = action.with_tag(EventTag { tag, known_tag_count: 0 });
+    let events = vec![Event::new(OrderNumber(20_000), action), create_order(1, Side::Buy)];
     chain.append_block(vec![chain.sign_request(1, events)]);
     assert_eq!(export_column(&chain, Table::Orders, 1..=2, "client_order_id"), [""]);
 }

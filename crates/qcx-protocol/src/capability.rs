@@ -1,6 +1,6 @@
 //! What each rules version adds. Code asks for a capability and never compares versions.
 
-use crate::event::Action;
+use crate::event::{Action, Event};
 use crate::rules::RulesVersion::{self, V1, V2, V3, V4, V5};
 
 /// A behavior that a shard has from one rules version on.
@@ -68,10 +68,11 @@ impl RulesVersion {
 }
 
 impl Action {
-    /// Returns the first rules version under which a shard can apply this action.
+    /// Returns the first rules version under which a shard can apply this action, or `None` if this
+    /// release does not have that version.
     #[inline]
-    pub fn get_min_rules_version(&self) -> RulesVersion {
-        match self {
+    pub fn get_min_rules_version(&self) -> Option<RulesVersion> {
+        Some(match self {
             Self::Place(_)
             | Self::Cancel { .. }
             | Self::Reduce { .. }
@@ -104,15 +105,19 @@ impl Action {
             | Self::SetOwnerKey { .. }
             | Self::ReverseDeposit { .. } => Capability::Controls.get_first_version(),
             Self::NoOperation => Capability::Tags.get_first_version(),
-            Self::Tagged(tagged) => {
-                Capability::Tags.get_first_version().max(tagged.action.get_min_rules_version())
-            }
-            Self::Bot { action, .. } => {
-                Capability::Bots.get_first_version().max(action.get_min_rules_version())
-            }
-            Self::Dependent { action, .. } | Self::Conditional { action, .. } => {
-                action.get_min_rules_version()
-            }
-        }
+            Self::Unrecognized(_) => return None,
+        })
+    }
+}
+
+impl Event {
+    /// Whether every release that has `rules` knows this event. If not, a shard under `rules` skips
+    /// it without looking at its content, so that earlier and later releases compute equal results.
+    ///
+    /// The actions of version 2 count as supported under version 1, which rejects them.
+    #[inline]
+    pub fn is_supported(&self, rules: RulesVersion) -> bool {
+        self.envelope.extension.is_none()
+            && self.action.get_min_rules_version().is_some_and(|version| version <= rules.max(V2))
     }
 }

@@ -1,11 +1,8 @@
-//! Conditions that approvers sign together with an action, in an `Action::Conditional`.
-//!
-//! The feed gets the records of the inner action. A condition that does not hold rejects it.
+//! Conditions that approvers sign together with an action, in the event's envelope.
 
 use crate::event::Action;
-use crate::tag::{Wrapper, deserialize_wrapped};
 use crate::{PublicKey, Timestamp};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,17 +30,4 @@ impl Condition {
             }
         }
     }
-}
-
-impl Action {
-    #[must_use]
-    pub fn with_condition(self, condition: Condition) -> Self {
-        Self::Conditional { condition: Box::new(condition), action: Box::new(self) }
-    }
-}
-
-pub(crate) fn deserialize_conditional_action<'de, D: Deserializer<'de>>(
-    source: D,
-) -> Result<Box<Action>, D::Error> {
-    deserialize_wrapped(source, Wrapper::Condition).map(Box::new)
 }

@@ -22,7 +22,7 @@ pub fn decode_with_limit<'a, T: Deserialize<'a>>(
     bytes: &'a [u8],
     max_bytes: usize,
 ) -> Result<(T, usize), DecodeError> {
-    let mut deserializer = postcard::Deserializer::from_flavor(ChargedSlice(Slice::new(bytes)));
+    let mut deserializer = postcard::Deserializer::from_flavor(ChargedSlice::new(bytes));
     REMAINING_BYTES.set(Some(max_bytes));
     let result = T::deserialize(&mut deserializer);
     let Some(remaining_bytes @ 1..) = REMAINING_BYTES.take() else {
@@ -41,7 +41,13 @@ pub(crate) fn charge_memory(byte_count: usize) -> bool {
     REMAINING_BYTES.get() != Some(0)
 }
 
-struct ChargedSlice<'a>(Slice<'a>);
+pub(crate) struct ChargedSlice<'a>(Slice<'a>);
+
+impl<'a> ChargedSlice<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(Slice::new(bytes))
+    }
+}
 
 impl<'a> Flavor<'a> for ChargedSlice<'a> {
     type Remainder = &'a [u8];
@@ -80,7 +86,7 @@ mod tests {
     #[test]
     fn part_tables_of_signed_requests_count_towards_the_limit() {
         let key = SecretKey::from_seed(&[1; 32]);
-        let event = Event { number: OrderNumber(0), action: Action::CancelAll { pair: PairId(0) } };
+        let event = Event::new(OrderNumber(0), Action::CancelAll { pair: PairId(0) });
         let parts = (0..256).map(|shard| Request {
             shard: ShardId(shard),
             account: AccountId(0),

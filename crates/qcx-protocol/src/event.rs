@@ -1,27 +1,57 @@
-//! What a request can ask a shard to do. Variants are encoded by position: only append.
+//! What a request can ask a shard to do. `docs/extending.md` says how to add an action.
 
-use crate::condition::Condition;
+use crate::envelope::{Envelope, FIELD_INDEXES, Instruction};
 use crate::genesis::{Authority, Market};
+use crate::open_enum::{UnrecognizedVariant, impl_open_enum};
 use crate::rules::{MarketRules, MarketStatus, RulesVersion};
-use crate::tag::TaggedAction;
 use crate::transfer::TransferProof;
 use crate::*;
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU8;
 
 /// Largest number of API keys per account and shard.
 pub const MAX_API_KEYS: usize = 64;
 /// Largest size of an asset name, a pair name or a withdrawal address.
 pub const MAX_TEXT_BYTES: usize = 128;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
     /// Executes at most once per account, shard and `Action::authorizer`.
     pub number: OrderNumber,
     pub action: Action,
+    pub envelope: Envelope,
+}
+
+impl Event {
+    #[inline]
+    pub fn new(number: OrderNumber, instruction: impl Into<Instruction>) -> Self {
+        let Instruction { action, envelope } = instruction.into();
+        Self { number, action, envelope }
+    }
+
+    /// It differs from `Action::authorizer` only if the event has a bot that its action cannot have.
+    #[inline]
+    pub fn get_authorizer(&self) -> Authorizer {
+        if self.envelope.bot.is_some() { Authorizer::Account } else { self.action.authorizer() }
+    }
+
+    #[inline]
+    pub fn get_bot(&self) -> Option<NonZeroU8> {
+        self.envelope.bot.and_then(NonZeroU8::new)
+    }
+
+    /// Whether `executed`, from a `Record::Executed`, is this event without its envelope.
+    pub fn executes_as(&self, executed: &Self) -> bool {
+        self.number == executed.number
+            && match &self.action {
+                Action::ReturnTransfer(proof) => proof.to_transfer_back() == executed.action,
+                action => *action == executed.action,
+            }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum Action {
     Place(Order),
     Cancel {
@@ -108,9 +138,6 @@ pub enum Action {
     ActivateRules {
         version: RulesVersion,
     },
-    /// Executes the inner action unless its tag's ID is used. The feed gets a `Record::Tagged`, and
-    /// then the records of the inner action under this event's number.
-    Tagged(Box<TaggedAction>),
     /// Freezes the shard at the end of this batch. It continues in its dedicated group.
     MoveShard,
     /// A market buy of the whole lots that `amount` of the quote asset pays for, fees included.
@@ -161,25 +188,6 @@ pub enum Action {
         asset: AssetId,
         amount: Amount,
     },
-    /// Executes `action` for one of the account's bots. See `crate::bot`.
-    Bot {
-        bot: u8,
-        #[serde(deserialize_with = "crate::bot::deserialize_bot_action")]
-        action: Box<Action>,
-    },
-    /// Executes `action` only if the event that executed last in this request has the number
-    /// `predecessor`. `action` is a `Tagged`, or one that can be tagged.
-    Dependent {
-        predecessor: OrderNumber,
-        #[serde(deserialize_with = "crate::tag::deserialize_dependent_action")]
-        action: Box<Action>,
-    },
-    /// Executes an approved `action` under `condition`. See `crate::condition`.
-    Conditional {
-        condition: Box<Condition>,
-        #[serde(deserialize_with = "crate::condition::deserialize_conditional_action")]
-        action: Box<Action>,
-    },
     /// Makes a transfer's destination send it back instead of crediting it. If the account is not
     /// registered there, the proof alone authorizes this. It is recorded as a `TransferBack`.
     ReturnTransfer(Box<TransferProof>),
@@ -190,10 +198,14 @@ pub enum Action {
         asset: AssetId,
         amount: Amount,
     },
-    /// Inside a `Tagged`, records only the tag. It uses neither its number nor a sequence number,
+    /// With a tag, records only that tag. It uses neither its number nor a sequence number,
     /// and has no `Record::Executed`. The key needs the trade or the withdraw scope.
     NoOperation,
+    /// An action of a later release. A shard of this release skips it.
+    Unrecognized(UnrecognizedVariant),
 }
+
+impl_open_enum!(Action, first_prefixed_index: 38, reserved_indexes: FIELD_INDEXES);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApiKey {
@@ -229,67 +241,6 @@ pub enum Authorizer {
     /// Like `Account`, for withdrawals, transfers and key changes. Their numbers are separate so
     /// that a key with only the trade scope cannot block them by raising the deduplication floor.
     AccountManagement,
-}
-
-impl Action {
-    pub fn authorizer(&self) -> Authorizer {
-        match self {
-            Self::Place(_)
-            | Self::BuyWithQuote { .. }
-            | Self::Cancel { .. }
-            | Self::Reduce { .. }
-            | Self::Replace { .. }
-            | Self::ConditionalReplace { .. }
-            | Self::CancelAll { .. }
-            | Self::Bot { .. }
-            | Self::NoOperation
-            | Self::SetDeadManSwitch { .. } => Authorizer::Account,
-            Self::Withdraw { .. }
-            | Self::TransferOut { .. }
-            | Self::TransferIn(_)
-            | Self::ReturnTransfer(_)
-            | Self::TransferBack { .. }
-            | Self::SetKey(_)
-            | Self::RevokeKey { .. } => Authorizer::AccountManagement,
-            Self::ListAsset { .. }
-            | Self::ListPair { .. }
-            | Self::SetRules { .. }
-            | Self::ActivateRules { .. }
-            | Self::MoveShard
-            | Self::SetVenueStatus { .. }
-            | Self::DelistPair { .. }
-            | Self::ChangeTickSize { .. }
-            | Self::SetAdministrators { .. }
-            | Self::CollectFees { .. } => Authorizer::Administrators,
-            Self::Register { .. }
-            | Self::Deposit { .. }
-            | Self::ReverseDeposit { .. }
-            | Self::SetFrozen { .. }
-            | Self::SetOwnerKey { .. }
-            | Self::SetCustodians { .. }
-            | Self::ApprovedTransferIn(_) => Authorizer::Custodians,
-            Self::Tagged(tagged) => tagged.action.authorizer(),
-            Self::Dependent { action, .. } | Self::Conditional { action, .. } => {
-                action.authorizer()
-            }
-        }
-    }
-
-    pub fn has_transfer_proof(&self) -> bool {
-        matches!(
-            self.get_untagged(),
-            Self::TransferIn(_) | Self::ApprovedTransferIn(_) | Self::ReturnTransfer(_)
-        )
-    }
-
-    /// Whether the action only lowers exposure, or records a tag that such an action may need first.
-    /// Admission control refuses these last.
-    pub fn is_cancellation(&self) -> bool {
-        matches!(
-            self.get_untagged(),
-            Self::Cancel { .. } | Self::Reduce { .. } | Self::CancelAll { .. } | Self::NoOperation
-        )
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

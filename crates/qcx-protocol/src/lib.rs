@@ -1,14 +1,15 @@
 //! Everything that a client and a replica must agree on: wire types, their encoding, hashes,
 //! signatures, Merkle proofs and receipt verification. No I/O, clock or thread.
 
+pub mod action_properties;
 pub mod amount;
-pub mod bot;
 pub mod capability;
 pub mod codec;
 pub mod committee;
 pub mod condition;
 pub mod controls;
 pub mod decode_limit;
+pub mod envelope;
 pub mod event;
 pub mod genesis;
 pub mod hash;
@@ -18,6 +19,7 @@ pub mod market_data;
 pub mod merkle;
 pub mod message;
 pub mod multi_proof;
+pub mod open_enum;
 pub mod outcome;
 pub mod prefetch;
 pub mod query;

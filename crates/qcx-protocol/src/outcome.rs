@@ -150,6 +150,8 @@ pub enum SkipCause {
     InvalidBot,
     #[error("the event's predecessor was not the last event to execute in its request")]
     PredecessorSkipped,
+    #[error("the event needs a later rules version than the shard applies")]
+    UnsupportedEvent,
 }
 
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`

@@ -63,6 +63,14 @@ impl RequestPart {
     pub fn digest(&self) -> Digest {
         self.digest
     }
+
+    /// Returns a copy that has only the events for which `is_kept` holds.
+    #[must_use]
+    pub fn filter_events(&self, is_kept: impl FnMut(&Event) -> bool) -> Self {
+        let mut part = self.clone();
+        part.request.events.retain(is_kept);
+        part
+    }
 }
 
 impl std::ops::Deref for RequestPart {

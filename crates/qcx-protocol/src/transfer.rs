@@ -84,7 +84,7 @@ impl TransferProof {
         };
         let record = Record::Executed {
             sequence: self.sequence,
-            event: Event { number: self.number, action },
+            event: Event::new(self.number, action),
             outcome: Outcome::TransferredOut {
                 transfer_index: self.transfer_index,
                 asset_name: self.asset_name.clone(),

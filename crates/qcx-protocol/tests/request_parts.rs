@@ -6,7 +6,7 @@ use qcx_protocol::*;
 
 fn create_parts(count: u16) -> Vec<Request> {
     let key = derive_test_key("account", 1).public_key();
-    let event = Event { number: OrderNumber(1), action: Action::CancelAll { pair: PairId(0) } };
+    let event = Event::new(OrderNumber(1), Action::CancelAll { pair: PairId(0) });
     let create_part = |shard| Request {
         shard: ShardId(shard),
         account: AccountId(1),

@@ -224,7 +224,7 @@ impl Client {
                 let account = bot.map(|bot| account.with_bot(bot)).unwrap_or(account);
                 let authorizer = action.authorizer();
                 let pending = match number.map(OrderNumber) {
-                    Some(number) => account.submit_event(shard, Event { number, action }),
+                    Some(number) => account.submit_event(shard, Event::new(number, action)),
                     None => account.submit_action(shard, action),
                 };
                 let number = pending.number();

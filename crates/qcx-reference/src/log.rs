@@ -2,7 +2,7 @@
 //! clocks that differ by at most `CheckOptions::clock_tolerance`.
 
 use foldhash::HashSet;
-use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::AccountUpdate;
 use qcx_protocol::query::ReadAnswer;
@@ -24,9 +24,11 @@ pub fn get_event_id(account: AccountId, event: &Event) -> EventId {
 
 /// Whether `sent` is `executed` with `bot`, that of any `Record::Bot` with its account and number.
 pub fn is_recorded_as(sent: &Event, executed: &Event, bot: Option<u8>) -> bool {
-    match sent.action {
-        Action::Bot { bot: sent_bot, .. } => bot == Some(sent_bot) && sent.executes_as(executed),
-        _ => sent == executed && (bot.is_none() || sent.action.authorizer() != Authorizer::Account),
+    match sent.envelope.bot {
+        Some(_) => bot == sent.envelope.bot && sent.executes_as(executed),
+        None => {
+            sent == executed && (bot.is_none() || sent.action.authorizer() != Authorizer::Account)
+        }
     }
 }
 

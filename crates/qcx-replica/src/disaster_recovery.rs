@@ -534,7 +534,7 @@ pub fn clear_saved_voting_state(disk: &Arc<dyn Disk>) -> Result<(), ReplicaError
 /// Returns the actions whose outcome in `batch` is `Outcome::Applied`, with their shards.
 fn list_applied_actions(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId, Action)> {
     list_outcomes(batch).filter_map(|(shard, _, action, outcome)| {
-        (outcome == Outcome::Applied).then(|| (shard, action.get_untagged().clone()))
+        (outcome == Outcome::Applied).then(|| (shard, action.clone()))
     })
 }
 
@@ -542,7 +542,7 @@ fn list_applied_actions(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId
 fn list_debits(batch: &CertifiedBatch) -> impl Iterator<Item = TransferRange> {
     list_outcomes(batch).filter_map(|(source, _, action, outcome)| {
         let Outcome::TransferredOut { transfer_index, .. } = outcome else { return None };
-        let (destination, first_index) = match *action.get_untagged() {
+        let (destination, first_index) = match action {
             Action::TransferOut { destination, .. } => (destination, 1),
             Action::TransferBack { source, .. } => (source, transfer_index),
             _ => return None,

@@ -126,7 +126,7 @@ impl Simulation {
     ) -> Submission {
         let number = self.reserve_number(client);
         let options = SubmitOptions { is_number_new: true, ..options };
-        self.submit_event(client, shard, Event { number, action }, options)
+        self.submit_event(client, shard, Event::new(number, action), options)
     }
 
     pub fn submit_event(

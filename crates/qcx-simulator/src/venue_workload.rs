@@ -4,6 +4,7 @@ use crate::node::START_TIME;
 use crate::workload::{choose_value, draw_order};
 use crate::{Simulation, Submission};
 use qcx_client::SubmitOptions;
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::*;
 use qcx_protocol::genesis::Market;
 use qcx_protocol::query::{AccountQuery, Query};
@@ -165,7 +166,7 @@ impl Simulation {
         &mut self,
         client: usize,
         shard: ShardId,
-        action: Action,
+        action: impl Into<Instruction>,
     ) -> Submission {
         let number = self.reserve_number(self.clients[client].account.0 as usize);
         let options = SubmitOptions {
@@ -173,7 +174,7 @@ impl Simulation {
             is_number_new: true,
             ..SubmitOptions::default()
         };
-        self.submit_event(client, shard, Event { number, action }, options)
+        self.submit_event(client, shard, Event::new(number, action), options)
     }
 
     pub(crate) fn submit_approved_actions(
@@ -183,9 +184,8 @@ impl Simulation {
         actions: Vec<Action>,
         expires_at: Timestamp,
     ) {
-        let create_event = |action| Event {
-            number: OrderNumber(FIRST_APPROVED_NUMBER + self.reserve_number(owner).0),
-            action,
+        let create_event = |action| {
+            Event::new(OrderNumber(FIRST_APPROVED_NUMBER + self.reserve_number(owner).0), action)
         };
         let events = actions.into_iter().map(create_event).collect();
         self.submit_approved(owner, shard, events, expires_at);

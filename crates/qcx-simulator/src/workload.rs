@@ -83,7 +83,7 @@ impl Simulation {
         let events: Vec<_> = (1..)
             .map(OrderNumber)
             .zip(actions)
-            .map(|(number, action)| Event { number, action })
+            .map(|(number, action)| Event::new(number, action))
             .collect();
         self.submit_approved(client, shard, events, Timestamp::MAX);
     }
@@ -236,7 +236,7 @@ impl Simulation {
     /// Sends a request that names the account's key but is signed by another.
     fn send_forged_request(&mut self, client: usize, shard: ShardId) {
         let action = Action::Place(draw_order(&mut self.rng, shard));
-        let event = Event { number: OrderNumber(self.rng.random()), action };
+        let event = Event::new(OrderNumber(self.rng.random()), action);
         let request = self.sign_with_key(client, shard, event, None, &derive_test_key("forger", 0));
         let message = ClientMessage::Submit(request);
         for operator_index in 0..OPERATOR_COUNT {

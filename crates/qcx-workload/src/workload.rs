@@ -116,7 +116,7 @@ impl Row {
             RowAction::Replace => Action::Replace { target, order },
             RowAction::CancelAll => Action::CancelAll { pair },
         };
-        Event { number: self.number, action }
+        Event::new(self.number, action)
     }
 }
 

@@ -73,7 +73,7 @@ fn execute_call(client: &Client, account: &Account, call: &Call) -> Result<Value
             return Ok(json!({"status": "final", "values": values}));
         }
     };
-    let event = Event { number, action };
+    let event = Event::new(number, action);
     let execution = account.submit_event(shard, event.clone()).wait()?;
     if *execution.event() != event {
         return Ok(json!({"status": "conflict"}));

@@ -104,7 +104,7 @@ async fn is_registering_replacement(
     submission: &Submission,
     shard: ShardId,
 ) -> Result<bool, ClientError> {
-    if !matches!(submission.event.action.get_untagged(), Action::SetOwnerKey { .. }) {
+    if !matches!(submission.event.action, Action::SetOwnerKey { .. }) {
         return Ok(false);
     }
     Ok(!fetch_registration(session, shard, submission.account.id()).await?)

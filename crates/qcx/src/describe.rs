@@ -53,8 +53,33 @@ pub fn describe_certificate(genesis: &Genesis, receipt: &Receipt) -> Report {
 }
 
 pub fn describe_event(formatter: &ShardFormatter, event: &Event) -> Report {
-    let (id, action) = (event.number, get_variant_name(event.action.get_untagged()));
-    describe!("ID {id}", id, action).merge(": ", describe_action(formatter, &event.action))
+    let (id, action) = (event.number, get_variant_name(&event.action));
+    let mut report = describe_action(formatter, &event.action);
+    if let Some(condition) = event.envelope.condition {
+        report = add_condition(report, condition);
+    }
+    if let Some(bot) = event.envelope.bot {
+        report = report.merge(", ", describe!("bot {bot}", bot));
+    }
+    describe!("ID {id}", id, action).merge(": ", report)
+}
+
+fn add_condition(report: Report, condition: Condition) -> Report {
+    match condition {
+        Condition::OwnerKey(owner_key) => {
+            report.merge(" ", describe!("for owner key {owner_key}", owner_key))
+        }
+        Condition::RecoveryEpoch(recovery_epoch) => report
+            .merge(", ", describe!("after disaster recovery {recovery_epoch}", recovery_epoch)),
+        Condition::ExistingAccount => report.merge(
+            ", ",
+            Report::new(
+                "for the existing account".to_owned(),
+                json!({"is_existing_account": true}),
+            ),
+        ),
+        Condition::ProposedAt(time) => add_proposal_time(report, time),
+    }
 }
 
 fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
@@ -166,31 +191,13 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
         Action::ReverseDeposit { asset, amount } => {
             describe_funds("reverse a deposit of", asset, amount)
         }
-        Action::Bot { bot, ref action } => {
-            describe_action(formatter, action).merge(", ", describe!("bot {bot}", bot))
-        }
-        Action::Dependent { ref action, .. } => describe_action(formatter, action),
-        Action::Conditional { ref condition, ref action } => match **condition {
-            Condition::OwnerKey(owner_key) => describe_action(formatter, action)
-                .merge(" ", describe!("for owner key {owner_key}", owner_key)),
-            Condition::RecoveryEpoch(recovery_epoch) => describe_action(formatter, action)
-                .merge(", ", describe!("after disaster recovery {recovery_epoch}", recovery_epoch)),
-            Condition::ExistingAccount => describe_action(formatter, action).merge(
-                ", ",
-                Report::new(
-                    "for the existing account".to_owned(),
-                    json!({"is_existing_account": true}),
-                ),
-            ),
-            Condition::ProposedAt(time) => {
-                add_proposal_time(describe_action(formatter, action), time)
-            }
-        },
         Action::ReturnTransfer(ref proof) => describe_action(formatter, &proof.to_transfer_back()),
         Action::TransferBack { source, amount, .. } => {
             describe!("return a transfer of {amount} to shard {source}", amount, source)
         }
-        Action::Tagged(ref tagged) => describe_action(formatter, &tagged.action),
+        Action::Unrecognized(_) => {
+            Report::new("an action of a later release".to_owned(), json!({}))
+        }
         Action::NoOperation => Report::new("record a tag".to_owned(), json!({})),
         Action::CollectFees { asset } => {
             let asset = formatter.format_asset(asset);
@@ -211,19 +218,7 @@ fn describe_replacement(role: &str, authority: &Authority) -> Report {
 }
 
 pub fn get_pair(action: &Action) -> Option<PairId> {
-    match *action.get_untagged() {
-        Action::Place(Order { pair, .. })
-        | Action::Replace { order: Order { pair, .. }, .. }
-        | Action::ConditionalReplace { order: Order { pair, .. }, .. }
-        | Action::BuyWithQuote { pair, .. }
-        | Action::Cancel { pair, .. }
-        | Action::Reduce { pair, .. }
-        | Action::CancelAll { pair }
-        | Action::DelistPair { pair }
-        | Action::ChangeTickSize { pair, .. }
-        | Action::SetRules { pair, .. } => Some(pair),
-        _ => None,
-    }
+    action.get_operands().map(|operands| operands.pair)
 }
 
 fn describe_order(formatter: &ShardFormatter, order: Order) -> Report {

@@ -38,7 +38,7 @@ impl ListingNames {
         shard: ShardId,
         action: &Action,
     ) -> (Vec<AssetId>, Option<PairId>) {
-        let mut assets = match *action.get_untagged() {
+        let mut assets = match *action {
             Action::Deposit { asset, .. }
             | Action::ReverseDeposit { asset, .. }
             | Action::CollectFees { asset } => vec![asset],

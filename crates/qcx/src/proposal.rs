@@ -4,10 +4,11 @@ use crate::listing_names::ListingNames;
 use crate::report::Report;
 use anyhow::{Result, ensure};
 use qcx_protocol::condition::Condition;
+use qcx_protocol::envelope::Envelope;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{Approval, ApprovalStatement};
-use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::rules::{MarketStatus, RulesVersion};
 use qcx_protocol::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -54,19 +55,20 @@ pub fn get_genesis_authority(
     }
 }
 
-pub fn get_proposal_time_mut(action: &mut Action) -> Option<&mut Timestamp> {
+pub fn get_proposal_time_mut<'a>(
+    action: &'a mut Action,
+    envelope: &'a mut Envelope,
+) -> Option<&'a mut Timestamp> {
     match action {
         Action::SetVenueStatus { proposed_at, .. }
         | Action::SetAdministrators { proposed_at, .. }
         | Action::SetCustodians { proposed_at, .. }
         | Action::SetFrozen { proposed_at, .. }
         | Action::SetOwnerKey { proposed_at, .. } => Some(proposed_at),
-        Action::Conditional { condition, action } => match &mut **condition {
-            Condition::ProposedAt(proposed_at) => Some(proposed_at),
-            Condition::ExistingAccount => get_proposal_time_mut(action),
-            Condition::OwnerKey(_) | Condition::RecoveryEpoch(_) => None,
+        _ => match &mut envelope.condition {
+            Some(Condition::ProposedAt(proposed_at)) => Some(proposed_at),
+            _ => None,
         },
-        _ => None,
     }
 }
 
@@ -97,6 +99,10 @@ impl Proposal {
                 Authorizer::Custodians | Authorizer::Administrators
             ),
             "the event needs the account's key, not approvals"
+        );
+        ensure!(
+            self.event.is_supported(RulesVersion::LATEST),
+            "the event needs a later release of this program"
         );
         self.names.check_names()?;
         for approval @ Approval { key, .. } in std::mem::take(&mut self.approvals) {

@@ -15,6 +15,7 @@ use futures_util::future::select_ok;
 use qcx_client::{MarketDirectory, Wait};
 use qcx_cluster::{AuthorityRole, list_authority_key_paths};
 use qcx_config::KeyFile;
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::rules::MarketStatus;
@@ -24,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-pub type ProposedAction = (ShardId, AccountId, Action);
+pub type ProposedAction = (ShardId, AccountId, Instruction);
 
 pub fn get_current_time() -> Timestamp {
     Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -36,7 +37,7 @@ fn choose_offline_time(
     local_time: Timestamp,
     expires_at: Timestamp,
 ) -> Option<Timestamp> {
-    match action.get_untagged() {
+    match action {
         // With `expires_at`, these would win over a later key replacement or a later full halt.
         Action::Register { .. }
         | Action::SetVenueStatus { status: MarketStatus::CancelOnly, .. } => Some(local_time),
@@ -47,13 +48,13 @@ fn choose_offline_time(
 
 /// `time` is consensus time. A wrong local clock would reorder the venue's decisions.
 fn set_proposal_time(
-    mut action: Action,
+    mut action: Instruction,
     time: Option<Timestamp>,
     local_time: Timestamp,
     expires_at: Timestamp,
-) -> Result<Action> {
-    let time = time.or_else(|| choose_offline_time(&action, local_time, expires_at));
-    if let Some(proposed_at) = get_proposal_time_mut(&mut action) {
+) -> Result<Instruction> {
+    let time = time.or_else(|| choose_offline_time(&action.action, local_time, expires_at));
+    if let Some(proposed_at) = get_proposal_time_mut(&mut action.action, &mut action.envelope) {
         *proposed_at = time.ok_or_else(|| {
             Failure::new(
                 FailureKind::Unavailable,
@@ -73,7 +74,8 @@ fn get_authority_role(authorizer: Authorizer) -> AuthorityRole {
 
 /// Returns the events that order `actions` against conflicting proposals for other shards.
 fn list_prerequisites(actions: &[ProposedAction]) -> Vec<ProposedAction> {
-    let registrations = actions.iter().filter(|(.., action)| get_registered_key(action).is_some());
+    let registrations =
+        actions.iter().filter(|(.., action)| get_registered_key(&action.action).is_some());
     let in_registry = registrations.clone().filter(|&&(shard, ..)| shard == ShardId::REGISTRY);
     let mut entered_accounts = BTreeSet::from_iter(in_registry.map(|&(_, account, _)| account));
     let missing = registrations.filter(|&&(_, account, _)| entered_accounts.insert(account));
@@ -100,7 +102,7 @@ impl ProposalArguments {
         session: &Session,
         shard: ShardId,
         account: AccountId,
-        action: Action,
+        action: impl Into<Instruction>,
     ) -> Result<Report> {
         self.propose_in_shards(session, &[shard], account, action)
     }
@@ -110,8 +112,9 @@ impl ProposalArguments {
         session: &Session,
         shards: &[ShardId],
         account: AccountId,
-        action: Action,
+        action: impl Into<Instruction>,
     ) -> Result<Report> {
+        let action = action.into();
         self.propose_actions(
             session,
             shards.iter().map(|&shard| (shard, account, action.clone())).collect(),
@@ -134,7 +137,7 @@ impl ProposalArguments {
         let actions = Vec::from_iter(
             file.proposals
                 .iter()
-                .map(|proposal| (proposal.shard, proposal.account, proposal.event.action.clone())),
+                .map(|proposal| (proposal.shard, proposal.account, proposal.event.clone().into())),
         );
         let (authority, time) = self.fetch_venue_state(session, &actions)?;
         let expires_at = get_current_time() + self.lifetime;
@@ -197,7 +200,7 @@ impl ProposalArguments {
         session: &Session,
         actions: &[ProposedAction],
     ) -> Result<(Option<Authority>, Option<Timestamp>)> {
-        let authorizer = actions[0].2.authorizer();
+        let authorizer = actions[0].2.action.authorizer();
         let (name, original) = get_genesis_authority(session.genesis(), authorizer);
         let shards = Vec::from_iter(BTreeSet::from_iter(actions.iter().map(|action| action.0)));
         match session.fetch_authority(&shards, authorizer) {
@@ -244,10 +247,15 @@ impl ProposalArguments {
                 cluster_id: session.client.cluster_id(),
                 shard,
                 account,
-                names: ListingNames::from_action(&genesis_directory, &directory, shard, &action),
+                names: ListingNames::from_action(
+                    &genesis_directory,
+                    &directory,
+                    shard,
+                    &action.action,
+                ),
                 is_prerequisite,
                 _is_range_start: false,
-                event: Event { number, action },
+                event: Event::new(number, action),
                 expires_at,
                 approvals: Vec::new(),
                 authority: authority.clone(),

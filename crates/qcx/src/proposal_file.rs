@@ -57,13 +57,11 @@ impl ProposalFile {
         );
         // Otherwise one event could hide among thousands, and the totals would not show it.
         let is_repeated = |other: &Proposal| {
-            (other.account, &other.event.action) == (first.account, &first.event.action)
+            (other.account, &other.event.action, &other.event.envelope)
+                == (first.account, &first.event.action, &first.event.envelope)
         };
         let is_onboarding = |other: &Proposal| {
-            matches!(
-                other.event.action.get_untagged(),
-                Action::Register { .. } | Action::Deposit { .. }
-            )
+            matches!(other.event.action, Action::Register { .. } | Action::Deposit { .. })
         };
         ensure!(
             self.proposals.iter().all(is_repeated) || self.proposals.iter().all(is_onboarding),
@@ -124,7 +122,7 @@ impl ProposalFile {
                 ),
             };
             reports.push(origin.merge(", ", describe_event(&formatter, event)));
-            if let Action::Deposit { asset, amount } = *event.action.get_untagged() {
+            if let Action::Deposit { asset, amount } = event.action {
                 let Amount(total) =
                     deposit_totals.entry(formatter.format_asset(asset)).or_default();
                 let sum = proposals.iter().try_fold(*total, |sum, _| sum.checked_add(amount.0));

@@ -8,7 +8,7 @@ use crate::submission::Submission;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use qcx_client::{ClientError, Execution, Wait};
-use qcx_protocol::event::Action;
+use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::{AccountId, Amount, PublicKey, ShardId};
 use serde_json::json;
@@ -123,15 +123,16 @@ pub async fn fetch_registration(
 }
 
 pub fn get_registered_key(action: &Action) -> Option<PublicKey> {
-    match *action.get_untagged() {
+    match *action {
         Action::Register { owner_key } => Some(owner_key),
         _ => None,
     }
 }
 
 /// Only a proposal file of an earlier release has such a deposit. One of 0 only revokes its ID.
-fn is_deposit_without_owner(action: &Action) -> bool {
-    matches!(*action, Action::Deposit { amount, .. } if amount != Amount::ZERO)
+fn is_deposit_without_owner(event: &Event) -> bool {
+    event.envelope.condition.is_none()
+        && matches!(event.action, Action::Deposit { amount, .. } if amount != Amount::ZERO)
 }
 
 /// Decides which events of a proposal may be sent, once the registry has ordered its accounts.
@@ -151,9 +152,8 @@ impl RegistrationGate {
     ) -> Self {
         let is_registration =
             |entry: &&Submission| get_registered_key(&entry.event.action).is_some();
-        let checked = (submissions.iter()).filter(|entry| {
-            is_registration(entry) || is_deposit_without_owner(&entry.event.action)
-        });
+        let checked = (submissions.iter())
+            .filter(|entry| is_registration(entry) || is_deposit_without_owner(&entry.event));
         let targets = Vec::from_iter(checked.map(|entry| (entry.shard, entry.account.id())));
         let mut owners = OwnerKeys::fetch(session, &targets);
         let dependent_accounts = BTreeSet::from_iter(
@@ -194,7 +194,7 @@ impl RegistrationGate {
         let Submission { shard, account, event, .. } = submission;
         let result = match get_registered_key(&event.action) {
             Some(owner_key) => self.check_registration(*shard, account.id(), owner_key),
-            None if is_deposit_without_owner(&event.action) => {
+            None if is_deposit_without_owner(event) => {
                 self.owners.find_recipient(*shard, account.id()).map(drop)
             }
             None => Ok(()),

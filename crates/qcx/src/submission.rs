@@ -8,6 +8,7 @@ use crate::report::{Report, join_values, print_notice};
 use crate::session::Session;
 use anyhow::{Result, ensure};
 use qcx_client::{Account, ClientError, Execution, Pair, SubmissionFailure, Wait};
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::Outcome;
 use qcx_protocol::receipt::Receipt;
@@ -36,8 +37,8 @@ pub struct EventArguments {
 }
 
 impl EventArguments {
-    pub fn create_event(&self, session: &Session, action: Action) -> Event {
-        Event { number: self.id.unwrap_or_else(|| session.client.allocate_number()), action }
+    pub fn create_event(&self, session: &Session, action: impl Into<Instruction>) -> Event {
+        Event::new(self.id.unwrap_or_else(|| session.client.allocate_number()), action)
     }
 }
 
@@ -54,7 +55,7 @@ impl SenderArguments {
         &self,
         session: &Session,
         shard: ShardId,
-        action: Action,
+        action: impl Into<Instruction>,
     ) -> Result<Submission> {
         Ok(Submission {
             shard,
@@ -68,7 +69,7 @@ impl SenderArguments {
         &self,
         session: &Session,
         shard: ShardId,
-        action: Action,
+        action: impl Into<Instruction>,
     ) -> Result<Report> {
         let submission = self.create_submission(session, shard, action)?;
         Ok(submission.execute(session, self.event.receipt_path.as_deref())?.0)
@@ -88,21 +89,21 @@ impl SenderArguments {
 
     /// Submits the action for the pair's current listing. An earlier run of the command may have
     /// used another listing, so `create_action` is called again for each, with the executed action.
-    pub fn submit_pair_action(
+    pub fn submit_pair_action<T: Into<Instruction>>(
         &self,
         session: &Session,
         pair_name: &str,
-        create_action: impl Fn(&Pair, Option<&Action>) -> Result<Action>,
+        create_action: impl Fn(&Pair, Option<&Action>) -> Result<T>,
     ) -> Result<Report> {
         self.submit_market_action(session, session.resolve_market(pair_name)?, create_action)
     }
 
     /// Like `submit_pair_action`, for the current listing `market`.
-    pub fn submit_market_action(
+    pub fn submit_market_action<T: Into<Instruction>>(
         &self,
         session: &Session,
         market: Pair,
-        create_action: impl Fn(&Pair, Option<&Action>) -> Result<Action>,
+        create_action: impl Fn(&Pair, Option<&Action>) -> Result<T>,
     ) -> Result<Report> {
         let directory = session.client.get_directory();
         let list_actions = |executed: Option<&Action>| -> Vec<_> {
@@ -123,9 +124,9 @@ impl SenderArguments {
             self.event.receipt_path.as_deref().map(create_receipt_file).transpose()?;
         let execution = submission.wait_for_execution(session)?;
         let executed = &execution.event().action;
-        let mut actions = list_actions(Some(executed)).into_iter();
-        if let Some(action) = actions.find(|action| is_same_command(executed, action)) {
-            submission.event.action = action;
+        let mut actions = list_actions(Some(executed)).into_iter().map(T::into);
+        if let Some(action) = actions.find(|action| is_same_command(executed, &action.action)) {
+            submission.event = Event::new(submission.event.number, action);
         }
         Ok(submission.report_execution(session, &execution, receipt_file)?.0)
     }
@@ -139,10 +140,10 @@ pub struct BotArguments {
 }
 
 impl BotArguments {
-    pub fn assign_bot(&self, action: Action) -> Action {
+    pub fn assign_bot(&self, action: Action) -> Instruction {
         match self.bot {
             Some(bot) => action.with_bot(bot),
-            None => action,
+            None => action.into(),
         }
     }
 }
@@ -158,7 +159,7 @@ pub struct Submission {
 /// repeated.
 fn is_same_command(executed: &Action, submitted: &Action) -> bool {
     use Action::*;
-    let [executed, submitted] = [executed, submitted.get_untagged()].map(|action| {
+    let [executed, submitted] = [executed, submitted].map(|action| {
         let mut action = action.clone();
         match &mut action {
             SetRules { expected_rules, .. } => *expected_rules = None,
@@ -187,7 +188,7 @@ fn is_same_pair_change(
         let get_name = |pair| directory.get_pair(shard, pair).map(|listing| &listing.name);
         first == second || get_name(first).is_some_and(|name| Some(name) == get_name(second))
     };
-    match (executed, submitted.get_untagged()) {
+    match (executed, submitted) {
         (
             ChangeTickSize { successor, tick_size, .. },
             ChangeTickSize { pair, tick_size: submitted_size, .. },
@@ -266,7 +267,7 @@ impl Submission {
         let has_other_bot = (execution.is_resubmission || execution.sent_at.is_none())
             && self.account.get_bot(execution).wait().map_err(|error| {
                 self.create_unknown_outcome(format!("cannot read the bot of the used ID: {error}"))
-            })? != qcx_client::extract_action_bot(&self.event.action);
+            })? != self.event.get_bot();
         let (mut report, receipt) =
             (self.describe_outcome(session, execution, has_other_bot), execution.to_receipt());
         if let Some(file) = receipt_file {

@@ -614,6 +614,13 @@ class ActionNoOperation:
     tag: ClassVar[str] = "no_operation"
 
 
+@dataclass(frozen=True, slots=True)
+class ActionExtended:
+    tag: ClassVar[str] = "extended"
+    extension: Bytes
+    action: Action
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -652,6 +659,7 @@ Action: TypeAlias = (
     | ActionReturnTransfer
     | ActionTransferBack
     | ActionNoOperation
+    | ActionExtended
 )
 
 
@@ -1043,6 +1051,7 @@ class SkipCause(StrEnum):
     UNSUPPORTED_TAG = "unsupported_tag"
     INVALID_BOT = "invalid_bot"
     PREDECESSOR_SKIPPED = "predecessor_skipped"
+    UNSUPPORTED_EVENT = "unsupported_event"
 
 
 class RejectReason(StrEnum):

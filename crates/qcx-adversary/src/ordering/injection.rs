@@ -76,7 +76,7 @@ impl Attack for Injection {
                 key: replica.signing_key.public_key(),
                 after: None,
                 expires_at: context.now + Duration::from_secs(3),
-                events: numbers.map(|number| Event { number, action: action.clone() }).collect(),
+                events: numbers.map(|number| Event::new(number, action.clone())).collect(),
                 approvals: Vec::new(),
             };
             let mut admitted = sign_request(request, context)?;

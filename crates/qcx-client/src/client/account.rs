@@ -9,6 +9,7 @@ use crate::{
 };
 use futures_channel::oneshot;
 use qcx_protocol::controls::AccountControls;
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Order, Scopes};
 use qcx_protocol::query::*;
 use qcx_protocol::request::{Approval, ApprovalStatement};
@@ -171,7 +172,7 @@ impl Account {
         mut event: Event,
     ) -> (impl FnOnce(&mut Worker, Origin, SubmitOptions) + use<>, PendingEvent) {
         if let Some(bot) = self.bot {
-            event.action = event.action.with_bot(bot);
+            event = event.with_bot(bot);
         }
         let (reply, pending) = self.create_pending(event.number);
         let is_number_new = self.client.lock_numbers().record_submission(event.number);
@@ -183,8 +184,8 @@ impl Account {
     }
 
     /// Submits an action under a number from `Client::allocate_number`.
-    pub fn submit_action(&self, shard: ShardId, action: Action) -> PendingEvent {
-        let event = Event { number: self.client.allocate_number(), action };
+    pub fn submit_action(&self, shard: ShardId, action: impl Into<Instruction>) -> PendingEvent {
+        let event = Event::new(self.client.allocate_number(), action);
         PendingEvent { is_number_automatic: true, ..self.submit_event(shard, event) }
     }
 
@@ -270,10 +271,7 @@ impl Account {
         amount: Amount,
         address: String,
     ) -> PendingEvent {
-        self.submit_event(
-            shard,
-            Event { number, action: Action::Withdraw { asset, amount, address } },
-        )
+        self.submit_event(shard, Event::new(number, Action::Withdraw { asset, amount, address }))
     }
 
     /// Adds an API key in one shard, or replaces its scopes. Requires the owner key.

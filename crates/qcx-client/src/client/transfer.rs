@@ -46,7 +46,7 @@ impl Account {
     ) -> Result<(Execution, Option<Execution>), ClientError> {
         let Transfer { number, source, destination, asset, amount } = transfer;
         let account = self.start_timeout();
-        let event = Event { number, action: Action::TransferOut { destination, asset, amount } };
+        let event = Event::new(number, Action::TransferOut { destination, asset, amount });
         let is_number_new = self.client.lock_numbers().is_unsubmitted(number);
         let held_debit = HeldEvent::new(&account, source, event.clone());
         let original =

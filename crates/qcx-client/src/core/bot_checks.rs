@@ -28,7 +28,7 @@ impl ClientCore {
         let Submission { id, key, options, .. } = *submission;
         // Another program knows a number only if the caller has chosen it.
         let needs_check = !options.is_number_new && !execution.is_resubmission;
-        let Some(bot) = extract_action_bot(&submission.event.action).filter(|_| needs_check) else {
+        let Some(bot) = submission.event.get_bot().filter(|_| needs_check) else {
             return self.context.complete_submission(
                 execution.update.update.shard,
                 id,

@@ -166,7 +166,6 @@ impl ClientCore {
         event: Event,
         options: SubmitOptions,
     ) -> Result<SubmissionId, InputError> {
-        check_wrappers(&event)?;
         let byte_count = measure_encoding(&event);
         self.check_pending_reserve(origin, &event)?;
         self.admit_request(origin, 1, byte_count)?;
@@ -184,7 +183,6 @@ impl ClientCore {
         if !(1..=MAX_EVENTS_PER_REQUEST).contains(&events.len()) {
             return Err(RequestError::InvalidEventCount(events.len()).into());
         }
-        events.iter().try_for_each(check_wrappers)?;
         if events.iter().any(|event| event.action.authorizer() != events[0].action.authorizer()) {
             return Err(InputError::MixedAuthorizers);
         }
@@ -549,17 +547,6 @@ impl ClientCore {
     /// The size of the batches that are waiting for a third signature.
     pub fn count_buffered_bytes(&self) -> usize {
         self.assembler.count_buffered_bytes()
-    }
-}
-
-/// Any other nesting encodes, but does not decode.
-fn check_wrappers(event: &Event) -> Result<(), InputError> {
-    use qcx_protocol::event::Action::{Bot, Conditional, Dependent, Tagged};
-    match event.action.get_untagged() {
-        Dependent { .. } | Tagged(_) | Bot { .. } | Conditional { .. } => {
-            Err(InputError::NestedWrappers)
-        }
-        _ => Ok(()),
     }
 }
 

@@ -232,7 +232,8 @@ impl ClientCore {
             | SkipCause::PredecessorSkipped
             | SkipCause::InvalidTag
             | SkipCause::InvalidBot
-            | SkipCause::UnsupportedTag => {
+            | SkipCause::UnsupportedTag
+            | SkipCause::UnsupportedEvent => {
                 let is_permanent = matches!(
                     cause,
                     SkipCause::DuplicateTag

@@ -1,7 +1,7 @@
 //! The inputs and outputs of `ClientCore`.
 
 use super::certificate::{Certificate, CertifiedUpdate};
-use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::market_data::MarketUpdate;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
@@ -222,7 +222,7 @@ impl Execution {
 
     /// Whether this update shows other content or another bot than `submitted` has.
     pub(super) fn differs_from(&self, submitted: &Event) -> bool {
-        let bot = extract_action_bot(&submitted.action);
+        let bot = submitted.get_bot();
         !submitted.executes_as(self.event())
             || self.find_bot().is_some_and(|executed_bot| executed_bot != bot)
     }
@@ -244,15 +244,6 @@ impl Execution {
 
     pub fn to_receipt(&self) -> Receipt {
         self.update.to_receipt()
-    }
-}
-
-/// Returns the bot that `Action::with_bot` has assigned. Compare it with `Account::get_bot`.
-pub fn extract_action_bot(action: &Action) -> Option<NonZeroU8> {
-    match action.strip_dependency() {
-        Action::Tagged(tagged) => extract_action_bot(&tagged.action),
-        Action::Bot { bot, .. } => NonZeroU8::new(*bot),
-        _ => None,
     }
 }
 
@@ -293,7 +284,7 @@ pub enum SubmissionFailure {
         "the outcome is unknown: the key is not authorized for the account, so it may not read it"
     )]
     OutcomeInaccessible,
-    /// The shard refused the tag of an `Action::Tagged`, or the bot of an `Action::Bot`.
+    /// The shard skipped the event because of its envelope, or because it does not support it.
     #[error(transparent)]
     TagRefused(SkipCause),
     /// Whoever holds the approvals can submit them again until `expires_at`.
@@ -331,8 +322,6 @@ pub enum InputError {
     TooManyPending(usize),
     #[error("events that share approvals must have the same authorizer")]
     MixedAuthorizers,
-    #[error("an action has at most one tag and then one bot")]
-    NestedWrappers,
     #[error("invalid client configuration: {0}")]
     InvalidConfig(&'static str),
     #[error(transparent)]

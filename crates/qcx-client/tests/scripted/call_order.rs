@@ -50,7 +50,7 @@ fn chain_across_authorizers_keeps_call_order_after_a_lost_request() {
         venue.flush_client();
         venue.update_replicas(|replica| replica.is_censoring = false);
         let action = Action::RevokeKey { key: derive_test_key("api", 0).public_key() };
-        let key_change = venue.submit_event(Event { number: OrderNumber(2), action });
+        let key_change = venue.submit_event(Event::new(OrderNumber(2), action));
         let successor = venue.submit_event(create_buy(3));
         venue.run_milliseconds(4000);
         let ids = [lost, key_change, successor].into_iter().skip(usize::from(timeout_ms == 100));
@@ -61,7 +61,7 @@ fn chain_across_authorizers_keeps_call_order_after_a_lost_request() {
 #[test]
 fn events_of_one_flush_keep_call_order_across_authorizers() {
     let action = Action::RevokeKey { key: derive_test_key("api", 0).public_key() };
-    let key_change = Event { number: OrderNumber(2), action };
+    let key_change = Event::new(OrderNumber(2), action);
     for events in [[create_buy(1), key_change.clone()], [key_change, create_buy(1)]] {
         let config = ClientConfig { chains_across_authorizers: true, ..Default::default() };
         let mut venue = Venue::with_config(config);

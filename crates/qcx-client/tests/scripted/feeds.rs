@@ -129,7 +129,7 @@ fn subscription_waits_for_the_registration_of_its_account() {
         .unwrap();
     venue.run_milliseconds(5000);
     let action = Action::Register { owner_key: key.public_key() };
-    let events = vec![Event { number: OrderNumber(1), action }];
+    let events = vec![Event::new(OrderNumber(1), action)];
     venue.inject_request(account, &key, venue.approve_events(account, &events), events);
     venue.run_milliseconds(5);
     venue.assert_feed_complete(FeedId::Account(SHARD, account), 1);
@@ -189,12 +189,12 @@ fn assert_revocation_ends_feed(other_feed_count: u64) {
     let api_key = derive_test_key("api", 0);
     let key = api_key.public_key();
     let action = Action::SetKey(ApiKey { key, scopes: Scopes::ALL });
-    venue.inject_event(TRADER, Event { number: OrderNumber(1), action });
+    venue.inject_event(TRADER, Event::new(OrderNumber(1), action));
     venue.run_milliseconds(5);
     let origin = Origin { key: venue.core.add_key(api_key), ..venue.origin };
     venue.core.subscribe_account(origin, FeedStart::Resume(1)).unwrap();
     venue.run_milliseconds(3000);
-    venue.inject_event(TRADER, Event { number: OrderNumber(2), action: Action::RevokeKey { key } });
+    venue.inject_event(TRADER, Event::new(OrderNumber(2), Action::RevokeKey { key }));
     venue.run_milliseconds(10_000);
     assert!(matches!(
         venue.events.last(),

@@ -9,10 +9,7 @@ fn set_refusal(venue: &mut Venue, refusal: Option<RefusalCause>) {
 fn submit_cancellation(venue: &mut Venue, number: u64, target: u64) -> SubmissionId {
     let action = Action::Cancel { pair: PAIR, target: OrderNumber(target) };
     let options = SubmitOptions { can_overtake: true, ..Default::default() };
-    venue
-        .core
-        .submit_event(venue.origin, Event { number: OrderNumber(number), action }, options)
-        .unwrap()
+    venue.core.submit_event(venue.origin, Event::new(OrderNumber(number), action), options).unwrap()
 }
 
 #[test]
@@ -91,7 +88,7 @@ fn known_issue_cancellation_waits_for_a_refused_event_of_the_other_authorizer() 
         venue.run_milliseconds(5);
         set_refusal(&mut venue, Some(RefusalCause::DiskFull));
         let action = Action::RevokeKey { key: derive_test_key("api", 0).public_key() };
-        let refused = venue.submit_event(Event { number: OrderNumber(2), action });
+        let refused = venue.submit_event(Event::new(OrderNumber(2), action));
         if !is_queued_before_refusal {
             venue.run_milliseconds(5);
         }

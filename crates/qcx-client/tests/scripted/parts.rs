@@ -68,7 +68,7 @@ fn list_shards(requests: &[SignedRequest]) -> Vec<Vec<u16>> {
 }
 
 fn create_cancel(number: u64) -> Event {
-    Event { number: OrderNumber(number), action: Action::CancelAll { pair: PAIR } }
+    Event::new(OrderNumber(number), Action::CancelAll { pair: PAIR })
 }
 
 #[test]

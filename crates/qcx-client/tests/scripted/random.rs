@@ -76,7 +76,7 @@ fn every_result_matches_the_engine() {
             _ => &[],
         });
         let numbers = records.filter_map(|record| match record {
-            Record::Executed { event: Event { number, action: Action::Place(_) }, .. } => {
+            Record::Executed { event: Event { number, action: Action::Place(_), .. }, .. } => {
                 Some(number.0)
             }
             _ => None,

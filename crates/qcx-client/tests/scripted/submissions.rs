@@ -19,13 +19,11 @@ fn queued_events_share_signatures_and_execute_in_order() {
 fn large_events_are_split_at_the_request_size_limit() {
     let mut venue = Venue::new();
     venue.is_number_new = true;
-    let create_withdrawal = |number, size| Event {
-        number: OrderNumber(number),
-        action: Action::Withdraw {
-            asset: AssetId(0),
-            amount: Amount::ONE,
-            address: "a".repeat(size),
-        },
+    let create_withdrawal = |number, size| {
+        Event::new(
+            OrderNumber(number),
+            Action::Withdraw { asset: AssetId(0), amount: Amount::ONE, address: "a".repeat(size) },
+        )
     };
     let ids: Vec<_> =
         (1..=256).map(|number| venue.submit_event(create_withdrawal(number, 128))).collect();
@@ -38,42 +36,12 @@ fn large_events_are_split_at_the_request_size_limit() {
 }
 
 #[test]
-fn nested_wrappers_are_refused_before_signing() {
-    use qcx_protocol::tag::{Tag, TaggedAction};
-    let add_tag = |action| {
-        let tag = Tag { id: "id".into(), metadata: "".into() };
-        Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action }))
-    };
-    let add_bot = |action| Action::Bot { bot: 1, action: Box::new(action) };
-    let (mut venue, create_order) = (Venue::new(), || create_buy(1).action);
-    let (origin, options) = (venue.origin, SubmitOptions::default());
-    for action in [
-        add_tag(add_tag(create_order())),
-        add_tag(Action::Dependent { predecessor: OrderNumber(0), action: create_order().into() }),
-        add_bot(add_bot(create_order())),
-        add_bot(add_tag(create_order())),
-        add_tag(add_bot(add_bot(create_order()))),
-    ] {
-        let event = Event { number: OrderNumber(1), action };
-        let errors = [
-            venue.core.submit_event(origin, event.clone(), options).err(),
-            venue.core.submit_approved(origin, vec![event], Vec::new(), options).err(),
-        ];
-        venue.run_milliseconds(5);
-        for error in errors {
-            assert!(error.unwrap().to_string().contains("at most one tag"));
-        }
-    }
-    assert_eq!(venue.core.count_pending_submissions(), 0);
-}
-
-#[test]
 fn standalone_tag_completes_with_its_feed_index() {
-    use qcx_protocol::tag::{Tag, TaggedAction};
+    use qcx_protocol::tag::{EventTag, Tag};
     let (tag, action) = (Tag { id: "id".into(), metadata: "".into() }, Action::NoOperation);
-    let action = Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action }));
+    let action = action.with_tag(EventTag { tag, known_tag_count: 0 });
     let mut venue = Venue::new();
-    let id = venue.submit_event(Event { number: OrderNumber(1), action });
+    let id = venue.submit_event(Event::new(OrderNumber(1), action));
     venue.run_milliseconds(5);
     assert!(matches!(venue.get_failure(id), SubmissionFailure::TagRecorded { feed_index: 1.. }));
 }
@@ -205,8 +173,7 @@ fn approved_events_survive_retries_and_resubmission() {
     let origin =
         Origin { key: venue.core.add_key(derive_test_key("custodian", 0)), ..venue.origin };
     let action = Action::Deposit { asset: AssetId(0), amount: Amount::ONE };
-    let events =
-        [10, 11].map(|number| Event { number: OrderNumber(number), action: action.clone() });
+    let events = [10, 11].map(|number| Event::new(OrderNumber(number), action.clone()));
     for _ in 0..2 {
         venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Unavailable));
         let approvals = venue.approve_events(TRADER, &events);
@@ -230,7 +197,7 @@ fn invalid_approval_with_the_latest_expiry_does_not_deny_the_valid_ones() {
     let origin =
         Origin { key: venue.core.add_key(derive_test_key("custodian", 0)), ..venue.origin };
     let action = Action::Deposit { asset: AssetId(0), amount: Amount::ONE };
-    let events = vec![Event { number: OrderNumber(10), action }];
+    let events = vec![Event::new(OrderNumber(10), action)];
     let expires_at = venue.time + Duration::from_secs(3600);
     let statement =
         ApprovalStatement { shard: SHARD, account: TRADER, events: &events, expires_at };
@@ -249,7 +216,7 @@ fn approval_of_a_future_authority_is_denied_only_after_its_expiry() {
     let cluster_id = venue.core.committee().cluster_id;
     let submit_deposit = |venue: &mut Venue, expires_at| {
         let action = Action::Deposit { asset: AssetId(0), amount: Amount::ONE };
-        let events = vec![Event { number: OrderNumber(10), action }];
+        let events = vec![Event::new(OrderNumber(10), action)];
         let statement =
             ApprovalStatement { shard: SHARD, account: TRADER, events: &events, expires_at };
         let approvals = vec![statement.sign(&cluster_id, &successor)];
@@ -266,7 +233,7 @@ fn approval_of_a_future_authority_is_denied_only_after_its_expiry() {
     let authority =
         Box::new(genesis::Authority { threshold: 1, keys: vec![successor.public_key()] });
     let action = Action::SetCustodians { authority, proposed_at: venue.time };
-    let events = vec![Event { number: OrderNumber(11), action }];
+    let events = vec![Event::new(OrderNumber(11), action)];
     venue.inject_request(TRADER, &successor, venue.approve_events(TRADER, &events), events);
     venue.run_milliseconds(5);
     let replayed = submit_deposit(&mut venue, expires_at);
@@ -296,7 +263,7 @@ fn unchained_event_overtakes_a_refused_one() {
     let refused = venue.submit_event(create_buy(1));
     venue.run_milliseconds(5);
     venue.update_replicas(|replica| replica.refusal = None);
-    let cancellation = Event { number: OrderNumber(2), action: Action::CancelAll { pair: PAIR } };
+    let cancellation = Event::new(OrderNumber(2), Action::CancelAll { pair: PAIR });
     let options = SubmitOptions { is_chained: false, ..Default::default() };
     let id = venue.core.submit_event(venue.origin, cancellation, options).unwrap();
     venue.run_milliseconds(200);
@@ -419,13 +386,13 @@ fn revocation_between_two_versions_is_not_reported_as_unauthorized() {
     let api_key = derive_test_key("api", 0);
     let key = api_key.public_key();
     let action = Action::SetKey(ApiKey { key, scopes: Scopes::ALL });
-    venue.inject_event(TRADER, Event { number: OrderNumber(1), action });
+    venue.inject_event(TRADER, Event::new(OrderNumber(1), action));
     venue.run_milliseconds(5);
     venue.update_replicas(Replica::withhold_batches);
     venue.origin.key = venue.core.add_key(api_key);
     let id = venue.submit_event(create_buy(1));
     venue.run_milliseconds(5);
-    venue.inject_event(TRADER, Event { number: OrderNumber(2), action: Action::RevokeKey { key } });
+    venue.inject_event(TRADER, Event::new(OrderNumber(2), Action::RevokeKey { key }));
     venue.update_replicas(|replica| replica.set_filter(Some));
     venue.run_milliseconds(7000);
     assert_eq!(venue.get_failure(id), SubmissionFailure::OutcomeInaccessible);
@@ -455,7 +422,7 @@ fn equal_number_in_another_number_space_completes_nothing() {
     venue.run_milliseconds(5);
     venue.update_replicas(|replica| replica.is_censoring = false);
     let action = Action::Withdraw { asset: AssetId(0), amount: Amount::ONE, address: "a".into() };
-    let withdrawal = venue.submit_event(Event { number: OrderNumber(1), action });
+    let withdrawal = venue.submit_event(Event::new(OrderNumber(1), action));
     venue.run_milliseconds(5);
     assert_eq!(*venue.get_execution(withdrawal).outcome(), Outcome::Applied);
     assert!(venue.find_result(order).is_none());
@@ -484,9 +451,9 @@ fn resubmission_is_flagged_after_a_retry_and_with_two_signatures() {
 #[test]
 fn concurrent_event_of_another_bot_is_flagged() {
     let mut venue = Venue::new();
-    let [first, second] = [1, 2].map(|bot| {
-        let action = Box::new(Action::SetDeadManSwitch { timeout_ms: Some(5000) });
-        Event { number: OrderNumber(7), action: Action::Bot { bot, action } }
+    let [first, second] = [1u8, 2].map(|bot| {
+        let action = Action::SetDeadManSwitch { timeout_ms: Some(5000) };
+        Event::new(OrderNumber(7), action.with_bot(bot.try_into().unwrap()))
     });
     let id = venue.submit_event(second);
     venue.flush_client();
@@ -515,15 +482,16 @@ fn race_bots_with_api_keys(other_bot: Option<u8>, has_earlier_leaf: bool) -> boo
         let key = derive_test_key("api", index);
         let scopes = Scopes { trade: true, read: index == 1, ..Scopes::default() };
         let action = Action::SetKey(ApiKey { key: key.public_key(), scopes });
-        venue.inject_event(TRADER, Event { number: OrderNumber(index), action });
+        venue.inject_event(TRADER, Event::new(OrderNumber(index), action));
         key
     });
     venue.run_milliseconds(5);
     venue.origin.key = venue.core.add_key(key);
     let [event, other_event] = [Some(2), other_bot].map(|bot| {
         let action = Action::SetDeadManSwitch { timeout_ms: Some(5000) };
-        let action = bot.map_or(action.clone(), |bot| Action::Bot { bot, action: action.into() });
-        Event { number: OrderNumber(7), action }
+        let mut event = Event::new(OrderNumber(7), action);
+        event.envelope.bot = bot;
+        event
     });
     let id =
         if other_bot.is_some() { venue.submit_event(event) } else { venue.resubmit_event(event) };
@@ -553,14 +521,14 @@ fn own_event_of_a_bot_is_not_flagged_if_a_removal_splits_its_records() {
     let (mut venue, key) = (Venue::new(), derive_test_key("api", 1));
     let scopes = Scopes { trade: true, ..Scopes::default() };
     let action = Action::SetKey(ApiKey { key: key.public_key(), scopes });
-    venue.inject_event(TRADER, Event { number: OrderNumber(1), action });
+    venue.inject_event(TRADER, Event::new(OrderNumber(1), action));
     let Action::Place(order) = create_buy(1).action else { unreachable!() };
     let action = Action::Place(Order { side: Side::Sell, ..order });
-    venue.inject_event(TRADER, Event { number: OrderNumber(1), action });
+    venue.inject_event(TRADER, Event::new(OrderNumber(1), action));
     venue.run_milliseconds(5);
     venue.origin.key = venue.core.add_key(key);
-    let action = Action::Bot { bot: 2, action: Action::Place(order).into() };
-    let id = venue.submit_event(Event { number: OrderNumber(2), action });
+    let action = Action::Place(order).with_bot(2.try_into().unwrap());
+    let id = venue.submit_event(Event::new(OrderNumber(2), action));
     venue.run_milliseconds(50);
     let execution = venue.get_execution(id);
     assert_eq!((execution.record_index(), execution.is_resubmission), (0, false));

@@ -21,7 +21,7 @@ pub fn create_order(number: u64, side: Side, price: u64, quantity: u64) -> Event
     let (price, quantity) = (Some(Price(price)), Quantity(quantity));
     let (time_in_force, self_trade) = Default::default();
     let order = Order { pair: PAIR, side, price, quantity, time_in_force, self_trade };
-    Event { number: OrderNumber(number), action: Action::Place(order) }
+    Event::new(OrderNumber(number), Action::Place(order))
 }
 
 pub fn create_buy(number: u64) -> Event {
@@ -157,7 +157,7 @@ impl Venue {
             let events = (1..)
                 .map(OrderNumber)
                 .zip(actions)
-                .map(|(number, action)| Event { number, action });
+                .map(|(number, action)| Event::new(number, action));
             let events: Vec<_> = events.collect();
             venue.inject_request(account, &key, venue.approve_events(account, &events), events);
         }

@@ -44,7 +44,7 @@ impl Trader {
     /// Numbers are never consecutive, which is the expensive case for deduplication.
     pub fn create_event(&mut self, action: Action) -> Event {
         self.last_number += 1_000;
-        Event { number: OrderNumber(self.last_number), action }
+        Event::new(OrderNumber(self.last_number), action)
     }
 
     pub fn create_order(&self, side: Side, price: u64, quantity: u64) -> Order {

@@ -25,6 +25,16 @@ struct RequestContext<'a> {
     approval_verdicts: Vec<(AuthorityVersion, bool)>,
 }
 
+/// Together with any other field, a condition has the `SkipCause` of that field.
+#[inline]
+fn has_only_inapplicable_condition(event: &Event) -> bool {
+    let fields = &event.envelope;
+    fields.condition.is_some_and(|condition| !condition.applies_to(&event.action))
+        && fields.predecessor.is_none()
+        && fields.tag.is_none()
+        && fields.bot.is_none()
+}
+
 impl ShardEngine {
     /// Executes `request` at consensus time `time`, followed by the requests that waited for it.
     ///
@@ -61,6 +71,9 @@ impl ShardEngine {
             return;
         }
         self.advance_time(time);
+        if request.events.iter().any(|event| self.find_format_skip_cause(event).is_some()) {
+            return self.execute_supported_events(request);
+        }
         let mut context = self.create_context(request);
         // It leaves no record, like a request that expires before it is ordered.
         if self.is_expired(request) {
@@ -85,6 +98,24 @@ impl ShardEngine {
         }
     }
 
+    fn find_format_skip_cause(&self, event: &Event) -> Option<SkipCause> {
+        (!event.is_supported(self.rules_version())).then_some(SkipCause::UnsupportedEvent)
+    }
+
+    /// Skips the events that have a `find_format_skip_cause`, and executes a request of the others.
+    /// No later step can then depend on whether this release knows a skipped event.
+    fn execute_supported_events(&mut self, request: &RequestPart) {
+        let remainder = request.filter_events(|event| {
+            let Some(cause) = self.find_format_skip_cause(event) else { return true };
+            self.meter.add_work(EVENT_WORK);
+            self.output.push_skipped(request, event, cause);
+            false
+        });
+        if !remainder.events.is_empty() {
+            self.execute_request(&remainder, self.time);
+        }
+    }
+
     /// The first batch after a stall holds the requests that arrived during it, however old.
     fn is_expired(&self, request: &Request) -> bool {
         request.expires_at < self.time && self.has_capability(Capability::RequestExpiry)
@@ -93,8 +124,9 @@ impl ShardEngine {
     /// Meters every signature that can authorize an event, so that the count does not depend on how
     /// they are verified.
     fn create_context<'a>(&mut self, request: &'a RequestPart) -> RequestContext<'a> {
-        let returns =
-            request.events.iter().filter(|event| matches!(event.action, Action::ReturnTransfer(_)));
+        let returns = request.events.iter().filter(|event| {
+            matches!(event.action, Action::ReturnTransfer(_)) && event.envelope.is_empty()
+        });
         let signature_count = request.approvals.len() + returns.count() * OPERATOR_COUNT;
         self.meter.add_work(
             request.events.len() as u64 * EVENT_WORK + signature_count as u64 * SIGNATURE_WORK,
@@ -115,22 +147,24 @@ impl ShardEngine {
         })
     }
 
-    fn is_authorized(&self, context: &mut RequestContext, action: &Action) -> bool {
+    fn is_authorized(&self, context: &mut RequestContext, event: &Event) -> bool {
         let request = context.request;
         let account = context.account.map(|index| &self.accounts[index]);
-        let is_permitted = match (action.authorizer(), action) {
-            (_, Action::ReturnTransfer(proof)) => self.may_return_transfer(request, proof),
-            (_, Action::TransferBack { .. } | Action::NoOperation) => false,
-            (_, Action::Conditional { condition, action }) if !condition.applies_to(action) => {
+        let is_permitted = match (event.get_authorizer(), &event.action) {
+            (_, Action::ReturnTransfer(proof)) if event.envelope.is_empty() => {
+                self.may_return_transfer(request, proof)
+            }
+            (_, Action::TransferBack { .. } | Action::NoOperation) if event.envelope.is_empty() => {
                 false
             }
+            _ if has_only_inapplicable_condition(event) => false,
             (Authorizer::Account, _) => {
                 account.map(|account| account.get_scopes(&request.key)).is_some_and(|scopes| {
-                    scopes.trade || (scopes.withdraw && action.get_standalone_tag().is_some())
+                    scopes.trade || (scopes.withdraw && event.get_standalone_tag().is_some())
                 })
             }
-            (Authorizer::AccountManagement, _) => {
-                account.is_some_and(|account| match action.get_untagged() {
+            (Authorizer::AccountManagement, action) => {
+                account.is_some_and(|account| match action {
                     Action::Withdraw { .. }
                     | Action::TransferOut { .. }
                     | Action::TransferIn(_) => account.get_scopes(&request.key).withdraw,
@@ -154,7 +188,7 @@ impl ShardEngine {
     /// Whether `event` has executed, possibly with the approval of keys that were since replaced,
     /// and the request's key may know that. `Unauthorized` would be taken to mean that it has not.
     fn is_approved_duplicate(&self, context: &RequestContext, event: &Event) -> bool {
-        let (request, authorizer) = (context.request, event.action.authorizer());
+        let (request, authorizer) = (context.request, event.get_authorizer());
         self.extension.controls.authorities.is_some()
             && !request.approvals.is_empty()
             && self.can_read_outcome(request.account, &request.key, authorizer)
@@ -164,22 +198,20 @@ impl ShardEngine {
     /// Authorization comes first, so that a foreign key cannot learn which numbers are used.
     /// The expiry of approvals comes last, so that a resubmission finds its outcome at any age.
     fn find_skip_cause(&self, context: &mut RequestContext, event: &Event) -> Option<SkipCause> {
-        if !self.is_authorized(context, &event.action)
-            && !self.is_approved_duplicate(context, event)
-        {
+        if !self.is_authorized(context, event) && !self.is_approved_duplicate(context, event) {
             return Some(SkipCause::Unauthorized);
         }
-        if self.is_used(context, event.action.authorizer(), event.number) {
+        if self.is_used(context, event.get_authorizer(), event.number) {
             return Some(SkipCause::Duplicate);
         }
         if context.account.is_some_and(|index| {
-            let (authorizer, rules) = (event.action.authorizer(), self.rules_version());
+            let (authorizer, rules) = (event.get_authorizer(), self.rules_version());
             self.accounts[index].exceeds_future_quota(authorizer, event.number, self.time, rules)
         }) {
             return Some(SkipCause::TooManyFutureNumbers);
         }
-        if let Action::Dependent { .. } | Action::Tagged(_) | Action::Bot { .. } = event.action
-            && let Some(cause) = self.find_wrapper_skip_cause(context.account, &event.action)
+        if !event.envelope.is_empty()
+            && let Some(cause) = self.find_envelope_skip_cause(context.account, event)
         {
             return Some(cause);
         }
@@ -187,29 +219,23 @@ impl ShardEngine {
         approvals.any(|approval| approval.expires_at < self.time).then_some(SkipCause::Unauthorized)
     }
 
-    fn find_wrapper_skip_cause(
+    fn find_envelope_skip_cause(
         &self,
         account: Option<AccountIndex>,
-        action: &Action,
+        event: &Event,
     ) -> Option<SkipCause> {
-        match action {
-            Action::Dependent { action, .. } => {
-                if matches!(**action, Action::Tagged(_)) || action.can_be_tagged() {
-                    self.find_wrapper_skip_cause(account, action)
-                } else {
-                    Some(SkipCause::InvalidTag)
-                }
-            }
-            Action::Tagged(tagged) => (self.find_tag_skip_cause(account, tagged))
-                .or_else(|| self.find_wrapper_skip_cause(account, &tagged.action)),
-            Action::Bot { bot, action } => {
-                let is_valid = *bot != NO_BOT
-                    && action.can_have_bot()
-                    && self.has_capability(Capability::Bots);
-                (!is_valid).then_some(SkipCause::InvalidBot)
-            }
-            _ => None,
+        let fields = &event.envelope;
+        if fields.predecessor.is_some() && fields.tag.is_none() && !event.can_be_tagged() {
+            return Some(SkipCause::InvalidTag);
         }
+        let has_invalid_bot = fields.bot.is_some_and(|bot| {
+            bot == NO_BOT
+                || fields.condition.is_some()
+                || !event.action.can_have_bot()
+                || !self.has_capability(Capability::Bots)
+        });
+        (self.find_tag_skip_cause(account, event))
+            .or(has_invalid_bot.then_some(SkipCause::InvalidBot))
     }
 
     fn has_executable_event(&self, context: &mut RequestContext) -> bool {
@@ -220,9 +246,9 @@ impl ShardEngine {
         let request = context.request;
         // The first event selects the number space, so it must be authorized to use that quota.
         // A standalone tag does not need the scope of its number space.
-        let first_action = &request.events[0].action;
-        if !self.is_authorized(&mut context, first_action)
-            || first_action.get_standalone_tag().is_some()
+        let first_event = &request.events[0];
+        if !self.is_authorized(&mut context, first_event)
+            || first_event.get_standalone_tag().is_some()
         {
             self.skip_events(context, SkipCause::PredecessorMissing);
         } else if !self.waiting.try_insert(space, request, self.time) {
@@ -252,7 +278,7 @@ impl ShardEngine {
         let mut last_executed = None;
         for event in &request.events {
             let mut cause = self.find_skip_cause(&mut context, event);
-            if let Action::Dependent { predecessor, .. } = event.action
+            if let Some(predecessor) = event.envelope.predecessor
                 && last_executed != Some(predecessor)
                 && !matches!(cause, Some(SkipCause::Unauthorized | SkipCause::Duplicate))
             {
@@ -264,13 +290,13 @@ impl ShardEngine {
             }
             let account =
                 *context.account.get_or_insert_with(|| self.create_account(request.account));
-            if let Some(tagged) = event.action.get_standalone_tag() {
+            if let Some(tagged) = event.get_standalone_tag() {
                 self.record_tag(account, event.number, tagged);
                 self.root = None;
                 continue;
             }
             last_executed = Some(event.number);
-            let authorizer = event.action.authorizer();
+            let authorizer = event.get_authorizer();
             let is_unused = self.accounts[account].use_number(
                 authorizer,
                 event.number,
@@ -278,15 +304,10 @@ impl ShardEngine {
                 self.extension.rules_version,
             );
             assert!(is_unused, "at-most-once invariant: event number {} is used", event.number);
-            if let Action::Tagged(tagged) = event.action.strip_dependency() {
-                let event = self.record_tag(account, event.number, tagged);
-                self.execute_event(request, account, NO_BOT, &event);
-            } else if let Event { number, action: Action::Dependent { ref action, .. } } = *event {
-                let event = Event { number, action: Action::clone(action) };
-                self.execute_event(request, account, NO_BOT, &event);
-            } else {
-                self.execute_event(request, account, NO_BOT, event);
+            if let Some(tagged) = &event.envelope.tag {
+                self.record_tag(account, event.number, tagged);
             }
+            self.execute_event(request, account, event);
             self.waiting.dequeue_successors(((request.account, authorizer), event.number), ready);
         }
     }
@@ -308,12 +329,13 @@ impl ShardEngine {
             account,
             signer: (!self.accounts[account].is_owner(&request.key)).then_some(request.key),
             // Custodians can read these leaves, so they hold none of the account's trades.
-            is_standalone: event.action.authorizer() == Authorizer::AccountManagement,
+            is_standalone: event.get_authorizer() == Authorizer::AccountManagement,
         }
     }
 
-    fn execute_event(&mut self, request: &Request, account: AccountIndex, bot: u8, event: &Event) {
-        if let Event { number, action: Action::Bot { bot, ref action } } = *event {
+    fn execute_event(&mut self, request: &Request, account: AccountIndex, event: &Event) {
+        let number = event.number;
+        if let Some(bot) = event.envelope.bot {
             // In the outcome's leaf, the record tells another bot that the event is not its own.
             let routing = if self.has_capability(Capability::BotRecordWithOutcome) {
                 self.get_outcome_routing(request, account, event)
@@ -321,27 +343,18 @@ impl ShardEngine {
                 Routing::to_readers(account)
             };
             self.output.push_record(routing, &Record::Bot { number, bot });
-            let event = Event { number, action: Action::clone(action) };
-            return self.execute_event(request, account, bot, &event);
         }
         self.sequence += 1;
         self.root = None;
         let start_total = self.meter.total();
-        let outcome = self.apply_action(account, bot, event).unwrap_or_else(Outcome::Rejected);
+        let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
         self.meter.attribute_work(request.account, self.meter.total() - start_total);
         let routing = self.get_outcome_routing(request, account, event);
         let recorded_action = match &event.action {
-            Action::Conditional { action, .. } => Some(Action::clone(action)),
-            Action::ReturnTransfer(proof) => Some(proof.to_transfer_back()),
-            _ => None,
+            Action::ReturnTransfer(proof) => &proof.to_transfer_back(),
+            action => action,
         };
-        let recorded = recorded_action.map(|action| Event { number: event.number, action });
-        self.output.push_executed(
-            routing,
-            self.sequence,
-            recorded.as_ref().unwrap_or(event),
-            &outcome,
-        );
+        self.output.push_executed(routing, self.sequence, (number, recorded_action), &outcome);
         // A timeout of 0 fires before the next event, whether or not that is in the same request.
         if matches!(event.action, Action::SetDeadManSwitch { .. }) {
             self.advance_time(self.time);
@@ -380,13 +393,17 @@ impl ShardEngine {
         }
     }
 
-    fn apply_action(&mut self, account: AccountIndex, bot: u8, event: &Event) -> ActionResult {
-        if event.action.get_min_rules_version() > self.rules_version() {
+    fn apply_action(&mut self, account: AccountIndex, event: &Event) -> ActionResult {
+        if event.action.get_min_rules_version() > Some(self.rules_version()) {
             return Err(match event.action {
                 Action::MoveShard => RejectReason::ShardNotMovable,
                 _ => RejectReason::UnsupportedAction,
             });
         }
+        if let Some(condition) = event.envelope.condition {
+            return self.apply_conditional_action(account, condition, &event.action);
+        }
+        let bot = event.envelope.bot.unwrap_or(NO_BOT);
         match event.action {
             Action::Place(ref order) => {
                 self.place_order(account, event.number, bot, order, None, None)
@@ -411,9 +428,6 @@ impl ShardEngine {
                 self.set_dead_man_switch(account, bot, timeout_ms);
                 Ok(Outcome::Applied)
             }
-            Action::Conditional { ref condition, ref action } => {
-                self.apply_conditional_action(account, **condition, action)
-            }
             Action::Register { owner_key } => self.register_account(account, owner_key, None),
             Action::SetKey(api_key) => self.set_key(account, api_key),
             Action::RevokeKey { key } => self.revoke_key(account, key),
@@ -431,11 +445,8 @@ impl ShardEngine {
             Action::ActivateRules { version } => self.activate_rules(version),
             Action::MoveShard => self.move_shard(),
             Action::ReturnTransfer(ref proof) => self.return_transfer(proof),
-            Action::TransferBack { .. } | Action::NoOperation => {
-                unreachable!("is_authorized refuses the action")
-            }
-            Action::Dependent { .. } | Action::Tagged(_) | Action::Bot { .. } => {
-                unreachable!("the wrappers were removed")
+            Action::TransferBack { .. } | Action::NoOperation | Action::Unrecognized(_) => {
+                unreachable!("the event has a SkipCause")
             }
             Action::CollectFees { asset } => self.collect_fees(account, asset),
             Action::ListAsset { asset, ref name } => {
@@ -454,7 +465,7 @@ impl ShardEngine {
             }
             Action::SetAdministrators { ref authority, proposed_at }
             | Action::SetCustodians { ref authority, proposed_at } => {
-                self.set_authority(event.action.authorizer(), authority, proposed_at)
+                self.set_authority(event.get_authorizer(), authority, proposed_at)
             }
             Action::SetFrozen { is_frozen, proposed_at } => {
                 self.set_account_frozen(account, is_frozen, proposed_at)

@@ -8,16 +8,20 @@ use qcx_protocol::OrderNumber;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Event;
 use qcx_protocol::outcome::{Record, SkipCause};
-use qcx_protocol::tag::TaggedAction;
+use qcx_protocol::tag::EventTag;
 
 impl ShardEngine {
     pub(super) fn find_tag_skip_cause(
         &self,
         account: Option<AccountIndex>,
-        tagged: &TaggedAction,
+        event: &Event,
     ) -> Option<SkipCause> {
+        let tagged = event.envelope.tag.as_ref()?;
         if !self.has_capability(Capability::Tags) {
             return Some(SkipCause::UnsupportedTag);
+        }
+        if !event.can_be_tagged() {
+            return Some(SkipCause::InvalidTag);
         }
         match account.and_then(|index| self.accounts[index].settings.extension.tags.as_ref()) {
             Some(tags) => tags.find_skip_cause(tagged),
@@ -25,18 +29,15 @@ impl ShardEngine {
         }
     }
 
-    /// Returns the event to execute. Its receipt, which custodians and other shards verify, is
-    /// that of an untagged event.
     pub(super) fn record_tag(
         &mut self,
         account: AccountIndex,
         number: OrderNumber,
-        tagged: &TaggedAction,
-    ) -> Event {
+        tagged: &EventTag,
+    ) {
         let tags = self.accounts[account].settings_mut().extension.tags.get_or_insert_default();
         let tag_count = tags.insert_tag(tagged, self.time);
         let record = Record::Tagged { number, event_tag: tagged.tag.clone(), tag_count };
         self.output.push_record(Routing::to_readers(account), &record);
-        Event { number, action: tagged.action.clone() }
     }
 }

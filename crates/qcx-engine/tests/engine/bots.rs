@@ -1,7 +1,9 @@
 use crate::harness::*;
 
-fn add_bot(bot: u8, action: Action) -> Action {
-    Action::Bot { bot, action: Box::new(action) }
+pub fn add_bot(bot: u8, action: Action) -> Instruction {
+    let mut instruction = Instruction::from(action);
+    instruction.envelope.bot = Some(bot);
+    instruction
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn a_replaced_owner_and_its_api_keys_lose_access_within_the_block() {
     shard.assert_applied(A, Action::SetKey(ApiKey { key: api_key, scopes: Scopes::ALL }));
     let replacement = Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: shard.time }
         .with_condition(Condition::ExistingAccount);
-    let cancel = Action::CancelAll { pair: PAIR };
+    let cancel = Instruction::from(Action::CancelAll { pair: PAIR });
     let requests = [
         (old_key, &cancel),
         (NEW_KEY, &replacement),

@@ -379,10 +379,12 @@ fn return_needs_a_valid_debit_and_the_key_of_a_registered_account() {
     assert_denied(&mut destination, A, A, proof.to_transfer_back());
     for action in [create_return(&inflated), proof.to_transfer_back()] {
         let conditional = action.clone().with_condition(Condition::OwnerKey(get_owner_key(A)));
-        assert_denied(&mut destination, A, A, conditional);
+        let result = destination.execute_with_key(A, get_owner_key(A), conditional);
+        assert_eq!(result, Err(SkipCause::Unauthorized));
         let predecessor = OrderNumber(destination.last_number.0 + 1);
-        let dependent = Action::Dependent { predecessor, action: action.into() };
-        let request = destination.create_request(A, [Action::CancelAll { pair: PAIR }, dependent]);
+        let dependent = action.with_predecessor(predecessor);
+        let request =
+            destination.create_request(A, [Action::CancelAll { pair: PAIR }.into(), dependent]);
         assert_eq!(destination.execute_block(&[request])[1], Err(SkipCause::InvalidTag));
     }
     let refund = return_transfer(&mut destination, &proof);
@@ -416,7 +418,7 @@ fn recovery_voids_the_earlier_approvals_of_credits() {
     let (mut source, mut destination) = (create_shard(0), create_shard(1));
     let credit = Action::ApprovedTransferIn(send_transfer(&mut source, 10, 0).into());
     let add_epoch = |epoch| credit.clone().with_condition(Condition::RecoveryEpoch(epoch));
-    for earlier_credit in [credit.clone(), add_epoch(1)] {
+    for earlier_credit in [credit.clone().into(), add_epoch(1)] {
         destination.engine.skip_lost_sequences();
         destination.assert_rejected(A, earlier_credit, Superseded);
     }

@@ -7,6 +7,7 @@
 
 pub use qcx_engine::*;
 pub use qcx_protocol::condition::Condition;
+pub use qcx_protocol::envelope::Instruction;
 pub use qcx_protocol::event::*;
 pub use qcx_protocol::market_data::*;
 pub use qcx_protocol::outcome::*;
@@ -137,11 +138,11 @@ impl TestShard {
     pub fn create_request(
         &mut self,
         account: AccountId,
-        actions: impl IntoIterator<Item = Action>,
+        actions: impl IntoIterator<Item = impl Into<Instruction>>,
     ) -> Request {
         let events = actions.into_iter().map(|action| {
             self.last_number.0 += 1;
-            Event { number: self.last_number, action }
+            Event::new(self.last_number, action)
         });
         let events = events.collect();
         self.wrap_events(account, events)
@@ -164,7 +165,11 @@ impl TestShard {
         Request { shard, account, key, after: None, expires_at: Timestamp::MAX, events, approvals }
     }
 
-    pub fn execute_action(&mut self, account: AccountId, action: Action) -> Outcome {
+    pub fn execute_action(
+        &mut self,
+        account: AccountId,
+        action: impl Into<Instruction>,
+    ) -> Outcome {
         self.execute_with_key(account, get_owner_key(account), action).unwrap()
     }
 
@@ -172,7 +177,7 @@ impl TestShard {
         &mut self,
         account: AccountId,
         key: PublicKey,
-        action: Action,
+        action: impl Into<Instruction>,
     ) -> Result<Outcome, SkipCause> {
         let request = Request { key, ..self.create_request(account, [action]) };
         self.execute_block(&[request]).remove(0)
@@ -190,13 +195,18 @@ impl TestShard {
     }
 
     #[track_caller]
-    pub fn assert_applied(&mut self, account: AccountId, action: Action) {
+    pub fn assert_applied(&mut self, account: AccountId, action: impl Into<Instruction>) {
         assert_eq!(self.execute_action(account, action), Outcome::Applied);
     }
 
     /// Also asserts that no book and none of the account's balances change.
     #[track_caller]
-    pub fn assert_rejected(&mut self, account: AccountId, action: Action, reason: RejectReason) {
+    pub fn assert_rejected(
+        &mut self,
+        account: AccountId,
+        action: impl Into<Instruction>,
+        reason: RejectReason,
+    ) {
         let before = (self.list_balances(account), self.market_feed_index);
         assert_eq!(self.execute_action(account, action), Outcome::Rejected(reason));
         assert_eq!((self.list_balances(account), self.market_feed_index), before);

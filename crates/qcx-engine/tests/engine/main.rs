@@ -9,6 +9,7 @@ mod metering;
 mod number_zones;
 mod reference;
 mod reference_transfers;
+mod released_envelopes;
 mod requests;
 mod state;
 mod tags;

@@ -21,8 +21,7 @@ fn create_requests(
     action: &Action,
     numbers: &[u64],
 ) -> Vec<Request> {
-    let create_event =
-        |&number: &u64| Event { number: OrderNumber(number), action: action.clone() };
+    let create_event = |&number: &u64| Event::new(OrderNumber(number), action.clone());
     let create_request = |numbers: &[u64]| Request {
         key,
         ..shard.wrap_events(A, numbers.iter().map(create_event).collect())

@@ -168,7 +168,7 @@ fn generate_action() -> impl Strategy<Value = Action> {
 
 /// Replaces the relative target and expiry of a generated action with absolute values.
 fn resolve_action(
-    action: &mut Action,
+    Instruction { action, envelope }: &mut Instruction,
     account: AccountId,
     reference: &ReferenceShard,
     time: Timestamp,
@@ -176,7 +176,7 @@ fn resolve_action(
     if let Action::SetOwnerKey { owner_key, proposed_at } = action {
         *owner_key = get_owner_key(account);
         if proposed_at.0 / 1_000_000 % 4 != 0 {
-            *action = action.clone().with_condition(Condition::ExistingAccount);
+            envelope.condition = Some(Condition::ExistingAccount);
         }
     }
     if let Action::Cancel { target, .. }
@@ -223,7 +223,8 @@ fn compare_block(
     events: Vec<(AccountId, u64, Action)>,
 ) {
     let (mut requests, mut expected) = (Vec::new(), reference.advance_time(shard.time));
-    for (account, number, mut action) in events {
+    for (account, number, action) in events {
+        let mut action = Instruction::from(action);
         resolve_action(&mut action, account, reference, shard.time);
         if let Some(bot) = NonZeroU8::new((number % 8 / 3) as u8) {
             action = action.with_bot(bot);
@@ -231,8 +232,7 @@ fn compare_block(
         if number < 1_000 && number % 3 == 0 {
             action = crate::tags::add_tag(number % 29, number % 4, action);
         }
-        let request =
-            shard.wrap_events(account, vec![Event { number: OrderNumber(number), action }]);
+        let request = shard.wrap_events(account, vec![Event::new(OrderNumber(number), action)]);
         expected.extend(predict_records(reference, &request));
         requests.push(request);
     }

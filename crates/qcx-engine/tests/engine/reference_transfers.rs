@@ -85,17 +85,17 @@ impl Scenario {
     }
 
     /// Adds no condition, any condition, or one that applies to `action`.
-    fn add_condition(&mut self, action: Action) -> Action {
+    fn add_condition(&mut self, action: Action) -> Instruction {
         let kind = self.draw_below(10);
         if kind < 3 {
-            return action;
+            return action.into();
         }
         let mut conditions = std::iter::repeat_with(|| self.draw_condition());
         let condition = conditions.find(|condition| kind == 3 || condition.applies_to(&action));
         action.with_condition(condition.unwrap())
     }
 
-    fn draw_approved_action(&mut self, shard: usize, account: AccountId) -> Action {
+    fn draw_approved_action(&mut self, shard: usize, account: AccountId) -> Instruction {
         let owner_key = get_owner_key(account);
         let action = match self.draw_below(10) {
             0..2 => Action::Register { owner_key },
@@ -111,24 +111,24 @@ impl Scenario {
     }
 
     /// `number` is that of the event.
-    fn draw_account_action(&mut self, shard: usize, number: u64) -> Action {
+    fn draw_account_action(&mut self, shard: usize, number: u64) -> Instruction {
         let (pair, amount) = (PairId(shard as u32), Amount(self.draw_below(30).into()));
         let other_shard = ShardId(1 - shard as u16);
         let mut action = match self.draw_below(16) {
-            0 => Action::TransferBack { source: other_shard, asset: QUOTE, amount },
-            1 => Action::Withdraw { asset: QUOTE, amount, address: "x".into() },
-            2 => Action::Bot { bot: 1, action: Action::CancelAll { pair }.into() },
-            3..5 => Action::CancelAll { pair },
-            7 => Action::NoOperation,
+            0 => Action::TransferBack { source: other_shard, asset: QUOTE, amount }.into(),
+            1 => Action::Withdraw { asset: QUOTE, amount, address: "x".into() }.into(),
+            2 => crate::bots::add_bot(1, Action::CancelAll { pair }),
+            3..5 => Action::CancelAll { pair }.into(),
+            7 => Action::NoOperation.into(),
             5..7 => Action::Place(Order { pair, ..create_buy(1, 9) }).with_bot(NonZeroU8::MIN),
-            _ => Action::TransferOut { destination: other_shard, asset: QUOTE, amount },
+            _ => Action::TransferOut { destination: other_shard, asset: QUOTE, amount }.into(),
         };
         if self.draw_below(4) == 0 {
             action = crate::tags::add_tag(self.draw_below(6), 0, action);
         }
         if self.draw_below(3) == 0 {
             let predecessor = OrderNumber(number.saturating_sub(self.choose_value(&[1, 1, 1, 2])));
-            action = Action::Dependent { predecessor, action: action.into() };
+            action = action.with_predecessor(predecessor);
         }
         action
     }
@@ -144,8 +144,8 @@ impl Scenario {
             _ => {}
         }
         let action = match self.draw_below(5) {
-            0..2 => Action::ReturnTransfer(proof.into()),
-            2..4 => Action::TransferIn(proof.into()),
+            0..2 => Action::ReturnTransfer(proof.into()).into(),
+            2..4 => Action::TransferIn(proof.into()).into(),
             _ => self.add_condition(Action::ApprovedTransferIn(proof.into())),
         };
         self.execute_actions(destination, recipient, vec![action]);
@@ -165,7 +165,7 @@ impl Scenario {
             self.proofs.iter().filter(|(_, proof)| proof.source == source && !proof.is_refund());
         let records = vec![Record::Executed {
             sequence: self.shards[shard].0.engine.sequence() + 1,
-            event: Event { number: OrderNumber(1), action },
+            event: Event::new(OrderNumber(1), action),
             outcome: Outcome::TransferredOut {
                 transfer_index: debits.count() as u64 + 1,
                 asset_name: GENESIS.assets[0].clone(),
@@ -173,7 +173,7 @@ impl Scenario {
         }];
         let update = AccountUpdate { shard: source, account, feed_index: Some(1), records };
         let action = Action::ReturnTransfer(self.certify_transfer(update).into());
-        self.execute_actions(1 - shard, account, vec![action]);
+        self.execute_actions(1 - shard, account, vec![action.into()]);
         let (shard, reference) = &mut self.shards[shard];
         shard.engine.set_committees(shard.committees.clone());
         shard.engine.skip_lost_sequences();
@@ -215,7 +215,7 @@ impl Scenario {
         }
     }
 
-    fn execute_actions(&mut self, index: usize, account: AccountId, actions: Vec<Action>) {
+    fn execute_actions(&mut self, index: usize, account: AccountId, actions: Vec<Instruction>) {
         let signer = if self.draw_below(8) == 0 { AccountId(9) } else { account };
         let (shard, reference) = &mut self.shards[index];
         let request =
@@ -273,9 +273,12 @@ impl Scenario {
             Record::Skipped { event, cause, .. } => (event.number, get_variant_name(cause)),
             _ => return,
         };
-        let kind = match &request.events.iter().find(|event| event.number == number).unwrap().action
-        {
-            Action::Conditional { condition, .. } => get_variant_name(condition),
+        let event = request.events.iter().find(|event| event.number == number).unwrap();
+        let kind = match &event.action {
+            _ if let Some(condition) = &event.envelope.condition => get_variant_name(condition),
+            _ if event.envelope.predecessor.is_some() => "Dependent".to_owned(),
+            _ if event.envelope.tag.is_some() => "Tagged".to_owned(),
+            _ if event.envelope.bot.is_some() => "Bot".to_owned(),
             Action::TransferIn(proof) if proof.is_refund() => "Refund".to_owned(),
             action => get_variant_name(action),
         };

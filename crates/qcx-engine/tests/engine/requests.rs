@@ -8,7 +8,7 @@ const NO_OP: Action = Action::CancelAll { pair: PAIR };
 const EXECUTED: Result<Outcome, SkipCause> = Ok(Outcome::CancelledAll { order_count: 0 });
 
 fn create_chained(shard: &TestShard, number: u64, after: Option<u64>) -> Request {
-    let events = vec![Event { number: OrderNumber(number), action: NO_OP }];
+    let events = vec![Event::new(OrderNumber(number), NO_OP)];
     Request { after: after.map(OrderNumber), ..shard.wrap_events(A, events) }
 }
 
@@ -240,14 +240,10 @@ fn expired_request_uses_no_number_whether_it_is_new_or_waiting() {
 fn dependent_event_executes_only_directly_after_its_predecessor() {
     let mut shard = TestShard::with_escrow(1);
     let action = Action::CancelAll { pair: PAIR };
-    let create_dependent = |number, predecessor| Event {
-        number: OrderNumber(number),
-        action: Action::Dependent {
-            predecessor: OrderNumber(predecessor),
-            action: action.clone().into(),
-        },
+    let create_dependent = |number, predecessor| {
+        Event::new(OrderNumber(number), action.clone().with_predecessor(OrderNumber(predecessor)))
     };
-    let create_plain = |number| Event { number: OrderNumber(number), action: action.clone() };
+    let create_plain = |number| Event::new(OrderNumber(number), action.clone());
     let mut execute_events =
         |events: &[Event]| shard.execute_block(&[shard.wrap_events(A, events.into())]);
     const SKIPPED: Result<Outcome, SkipCause> = Err(SkipCause::PredecessorSkipped);

@@ -2,14 +2,18 @@
 
 use crate::harness::*;
 use SkipCause::*;
-use qcx_protocol::tag::{Tag, TaggedAction};
+use qcx_protocol::tag::{EventTag, Tag};
 
 const NO_OP: Action = Action::CancelAll { pair: PAIR };
 const EXECUTED: Result<Outcome, SkipCause> = Ok(Outcome::CancelledAll { order_count: 0 });
 
-pub fn add_tag(id: impl ToString, known_tag_count: u64, action: Action) -> Action {
+pub fn add_tag(
+    id: impl ToString,
+    known_tag_count: u64,
+    action: impl Into<Instruction>,
+) -> Instruction {
     let tag = Tag { id: id.to_string(), metadata: String::new() };
-    Action::Tagged(Box::new(TaggedAction { tag, known_tag_count, action }))
+    action.into().with_tag(EventTag { tag, known_tag_count })
 }
 
 fn send_tag(shard: &mut TestShard, id: impl ToString, count: u64) -> Result<Outcome, SkipCause> {
@@ -39,7 +43,7 @@ fn unread_tags_are_bounded() {
     let mut shard = TestShard::with_escrow(100);
     let mut requests = Vec::new();
     for first in (1000..1000 + (1 << 17)).step_by(256) {
-        let create_event = |id| Event { number: OrderNumber(id), action: add_tag(id, 0, NO_OP) };
+        let create_event = |id| Event::new(OrderNumber(id), add_tag(id, 0, NO_OP));
         requests.push(shard.wrap_events(A, (first..first + 256).map(create_event).collect()));
     }
     assert!(shard.execute_block(&requests).iter().all(|result| *result == EXECUTED));
@@ -77,7 +81,7 @@ fn standalone_tag_reserves_its_id_without_an_event() {
         });
     let (sequence, number) = (shard.engine.sequence(), OrderNumber(1000));
     for (id, key) in [("a", trader), ("b", withdrawer)] {
-        let events = vec![Event { number, action: add_tag(id, 0, Action::NoOperation) }];
+        let events = vec![Event::new(number, add_tag(id, 0, Action::NoOperation))];
         let requests = [Request { key, ..shard.wrap_events(A, events) }];
         assert_eq!(shard.execute_block(&requests), []);
         let records = Vec::from_iter(shard.list_records());
@@ -89,7 +93,7 @@ fn standalone_tag_reserves_its_id_without_an_event() {
     let action = add_tag("c", 0, Action::NoOperation);
     assert_eq!(shard.execute_with_key(A, reader, action), Err(Unauthorized));
     assert_eq!(shard.execute_with_key(A, trader, Action::NoOperation), Err(Unauthorized));
-    let action = add_tag("c", 0, Action::Bot { bot: 1, action: Action::NoOperation.into() });
+    let action = add_tag("c", 0, crate::bots::add_bot(1, Action::NoOperation));
     assert_eq!(shard.execute_with_key(A, trader, action), Err(InvalidBot));
     assert_eq!(send_tag(&mut shard, "a", 2), EXECUTED);
 }

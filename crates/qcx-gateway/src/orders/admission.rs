@@ -9,8 +9,9 @@ use super::state::*;
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, scale_step};
 use qcx_client::{Client, MarketDirectory, Pair};
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, MAX_TEXT_BYTES, Order};
-use qcx_protocol::tag::TaggedAction;
+use qcx_protocol::tag::EventTag;
 use qcx_protocol::{Amount, PairId, Quantity, ShardId};
 
 pub fn check_shard(sdk: &Client, shard: ShardId) -> ApiResult<ShardId> {
@@ -75,9 +76,10 @@ impl State {
         sdk: &Client,
         shard: ShardId,
         call: &Call,
-    ) -> ApiResult<Action> {
+    ) -> ApiResult<Instruction> {
         let Request { client_order_id, command } = &call.request;
-        let (actual_shard, mut action) = self.create_action(sdk, command)?;
+        let (actual_shard, action) = self.create_action(sdk, command)?;
+        let mut action = Instruction::from(action);
         if actual_shard != shard {
             let message = format!("the target is in shard {actual_shard}, not in shard {shard}");
             return Err(ErrorCode::NotExecuted.with_message(message));
@@ -104,14 +106,14 @@ impl State {
         &mut self,
         shard: ShardId,
         label: Label,
-        action: Action,
-    ) -> Result<Action, StoreError> {
+        action: impl Into<Instruction>,
+    ) -> Result<Instruction, StoreError> {
         let known_tag_count = self.store.get(Key::TagCount(self.account, shard))?.unwrap_or(0);
         let mut tag = label.into_tag();
         if self.home.is_some_and(|home| home.shard == shard && home.has_all_ids) {
             tag.metadata.push(HOME_SHARD_SUFFIX);
         }
-        Ok(Action::Tagged(Box::new(TaggedAction { tag, known_tag_count, action })))
+        Ok(action.into().with_tag(EventTag { tag, known_tag_count }))
     }
 
     /// Equal commands have the same shard on every gateway. Returns `None` if it is not known.

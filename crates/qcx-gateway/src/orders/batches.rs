@@ -14,6 +14,7 @@ use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
 use qcx_client::{ClientError, PendingEvent, SubmissionFailure};
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::outcome::SkipCause;
@@ -140,7 +141,8 @@ impl Dispatcher<'_> {
             let has_draft_target = target.is_some_and(|id| self.state.draft_ids.contains_key(&id));
             let mut action = match self.poll_action(shard, &mut call, &queue.waiting) {
                 Poll::Ready(Ok(action))
-                    if authorizer.is_none_or(|authorizer| authorizer == action.authorizer()) =>
+                    if authorizer
+                        .is_none_or(|authorizer| authorizer == action.action.authorizer()) =>
                 {
                     action
                 }
@@ -155,14 +157,14 @@ impl Dispatcher<'_> {
                 }
             };
             let number = self.entry.sdk.allocate_number();
-            let event = Event { number, action: action.get_untagged().clone() };
-            let (id, bot) = (OrderId { shard, number }, find_bot(&action));
+            let event = Event::new(number, action.action.clone());
+            let (id, bot) = (OrderId { shard, number }, action.envelope.bot);
             self.state.drafts.insert(id, Draft::new(shard, &event, &call.request.command));
             self.state.draft_ids.extend(call.request.client_order_id.clone().zip(Some(id)));
             if let Some(previous) = events.last() {
-                action = Action::Dependent { predecessor: previous.number, action: action.into() };
+                action = action.with_predecessor(previous.number);
             }
-            codec::encode_into(events.push_mut(Event { number, action }), &mut bytes);
+            codec::encode_into(events.push_mut(Event::new(number, action)), &mut bytes);
             calls.push_back(SentCall { call, event, bot });
         }
         (calls, events)
@@ -173,7 +175,7 @@ impl Dispatcher<'_> {
         shard: ShardId,
         call: &mut Call,
         successors: &VecDeque<Call>,
-    ) -> Poll<ApiResult<Action>> {
+    ) -> Poll<ApiResult<Instruction>> {
         use ErrorCode::{Expired, InvalidRequest, NotExecuted, Unavailable, UnknownOrder};
         let (account, entry) = (self.state.account, self.entry);
         let feed = entry.get_feed(account, shard);
@@ -232,7 +234,7 @@ impl Dispatcher<'_> {
             _ => error,
         })?;
         if let Command::MassCancelPart { .. } = call.request.command
-            && let Action::CancelAll { pair } = *action.get_untagged()
+            && let Action::CancelAll { pair } = action.action
         {
             ready!(self.poll_mass_cancel_part(shard, pair, call))?;
         }
@@ -283,14 +285,6 @@ pub async fn collect_feed_indexes(events: Vec<PendingEvent>) -> Vec<Result<u64, 
         });
     }
     results
-}
-
-fn find_bot(action: &Action) -> Option<u8> {
-    match action {
-        Action::Tagged(tagged) => find_bot(&tagged.action),
-        Action::Bot { bot, .. } => Some(*bot),
-        _ => None,
-    }
 }
 
 fn describe_unauthorized_key(account: AccountId, shard: ShardId) -> ApiError {

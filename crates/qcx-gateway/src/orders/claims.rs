@@ -257,7 +257,7 @@ impl Dispatcher<'_> {
         let epoch = self.entry.get_recovery_epoch(shard).expect("an unexpired claim waits for it");
         let label = claim.label.clone().into_standalone(epoch);
         let action = self.state.add_tag(shard, label, Action::NoOperation)?;
-        Ok(Some(Event { number: self.entry.sdk.allocate_number(), action }))
+        Ok(Some(Event::new(self.entry.sdk.allocate_number(), action)))
     }
 }
 

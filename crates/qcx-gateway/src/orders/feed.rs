@@ -341,7 +341,7 @@ pub(super) mod tests {
         for (action, expected) in
             [(CARRIER_ACTION, false), (Action::CancelAll { pair: PairId(0) }, true)]
         {
-            let event = Event { number: OrderNumber(1), action };
+            let event = Event::new(OrderNumber(1), action);
             let outcome = Outcome::Rejected(RejectReason::UnknownPair);
             let record = Record::Executed { sequence: 1, event, outcome };
             assert_eq!(needs_listings(&record, ShardId(9), &directory, None), expected);
@@ -352,8 +352,7 @@ pub(super) mod tests {
     fn one_read_of_the_listings_covers_all_earlier_records() {
         let directory = create_market_directory();
         for reason in [RejectReason::PairDelisted, RejectReason::UnknownPair] {
-            let event =
-                Event { number: OrderNumber(1), action: Action::CancelAll { pair: PairId(0) } };
+            let event = Event::new(OrderNumber(1), Action::CancelAll { pair: PairId(0) });
             let record =
                 Record::Executed { sequence: 5, event, outcome: Outcome::Rejected(reason) };
             assert!(needs_listings(&record, ShardId(9), &directory, Some(4)));

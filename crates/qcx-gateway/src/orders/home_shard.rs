@@ -29,7 +29,7 @@ pub struct HomeShard {
 /// The first such record of a feed is the registration. Rejections and freezes can precede it.
 fn sets_owner_key(record: &Record) -> bool {
     matches!(record, Record::Executed { event, outcome: Outcome::Applied, .. } if matches!(
-        event.action.get_untagged(),
+        event.action,
         Action::Register { .. } | Action::SetOwnerKey { .. }
     ))
 }
@@ -259,7 +259,7 @@ mod tests {
             let mut state = State::open_committed(&database, account);
             for ((action, outcome), index) in events.iter().zip(1..) {
                 let id = ReceiptId::new(shard, index);
-                let event = Event { number: OrderNumber(index), action: action.clone() };
+                let event = Event::new(OrderNumber(index), action.clone());
                 let record = Record::Executed { sequence: index, event, outcome: outcome.clone() };
                 let mut tracker = Tracker::new(&mut state, &directory, id, Time(Timestamp(index)));
                 tracker.apply_records(&[record]).unwrap();

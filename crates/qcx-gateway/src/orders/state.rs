@@ -51,25 +51,18 @@ pub struct EventLabel {
 
 /// Returns the order that `event` places, cancels or reduces, and its terms if it places it.
 pub fn find_event_order(shard: ShardId, event: &Event) -> Option<(OrderId, Option<Order>)> {
-    match *event.action.get_untagged() {
-        Action::Cancel { target, .. } | Action::Reduce { target, .. } => {
-            Some((OrderId { shard, number: target }, None))
-        }
-        ref action => Some((OrderId { shard, number: event.number }, Some(find_terms(action)?))),
+    match find_terms(&event.action) {
+        Some(order) => Some((OrderId { shard, number: event.number }, Some(order))),
+        None => Some((OrderId { shard, number: event.action.get_operands()?.target? }, None)),
     }
 }
 
 /// Returns the order that `action` places. Only its outcome gives a `BuyWithQuote` a quantity.
 pub fn find_terms(action: &Action) -> Option<Order> {
-    match *action {
-        Action::Place(order)
-        | Action::Replace { order, .. }
-        | Action::ConditionalReplace { order, .. } => Some(order),
-        Action::BuyWithQuote { pair, self_trade, .. } => {
-            Some(Order::new_market_buy(pair, Quantity(0), self_trade))
-        }
-        _ => None,
+    if let Action::BuyWithQuote { pair, self_trade, .. } = *action {
+        return Some(Order::new_market_buy(pair, Quantity(0), self_trade));
     }
+    action.get_operands()?.order.copied()
 }
 
 /// An event of the batch that is being built. Only later events of that batch may target it.

@@ -484,7 +484,7 @@ mod tests {
             create_tag("old", r#"[null,1,null,{"number":null,"order":null,"feed_index":0}] "#, 1),
             Record::Executed {
                 sequence: 1,
-                event: Event { number: OrderNumber(1), action: CARRIER_ACTION },
+                event: Event::new(OrderNumber(1), CARRIER_ACTION),
                 outcome: Outcome::Rejected(RejectReason::UnknownTarget),
             },
             create_tag("new", r#"[null,1,null,{"number":0,"order":null,"feed_index":0}] "#, 2),

@@ -138,7 +138,7 @@ mod tests {
         for &Deposit { account, shard, asset, amount } in &workload.deposits {
             let actions = [Action::Register { owner_key }, Action::Deposit { asset, amount }];
             for (action, number) in actions.into_iter().zip(&mut numbers) {
-                shards[usize::from(shard.0)].execute_event(account, &Event { number, action });
+                shards[usize::from(shard.0)].execute_event(account, &Event::new(number, action));
             }
         }
         let mut outcomes = Vec::new();

@@ -95,7 +95,7 @@ impl FaultyStage {
                 key: signing_key.public_key(),
                 after: None,
                 expires_at: now + EXPIRY_LIMIT - Duration::from_micros(100 * index),
-                events: vec![Event { number: OrderNumber(index), action }],
+                events: vec![Event::new(OrderNumber(index), action)],
                 approvals: Vec::new(),
             };
             let request = SignedRequest::sign(request, cluster_id, signing_key);

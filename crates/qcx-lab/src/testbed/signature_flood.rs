@@ -51,7 +51,7 @@ impl SignatureFlood {
             key: self.key.public_key(),
             after: None,
             expires_at,
-            events: vec![Event { number: OrderNumber(number), action }],
+            events: vec![Event::new(OrderNumber(number), action)],
             approvals: Vec::new(),
         };
         let request = SignedRequest::sign(request, cluster_id, &self.key)?;

@@ -190,10 +190,7 @@ fn requests_without_an_account_are_spread_over_iterations() {
         key: key.public_key(),
         after: None,
         expires_at: Timestamp::MAX,
-        events: vec![Event {
-            number: OrderNumber(1),
-            action: Action::CancelAll { pair: PairId(0) },
-        }],
+        events: vec![Event::new(OrderNumber(1), Action::CancelAll { pair: PairId(0) })],
         approvals: Vec::new(),
     };
     let submit = ClientMessage::Submit(SignedRequest::sign(request, &Digest::ZERO, &key).unwrap());

@@ -157,7 +157,7 @@ impl Trader {
             let register = Action::Register { owner_key: key.public_key() };
             let deposit = Action::Deposit { asset, amount: "1000000000".parse().unwrap() };
             let events = [(1, register), (2, deposit)]
-                .map(|(number, action)| Event { number: OrderNumber(number), action });
+                .map(|(number, action)| Event::new(OrderNumber(number), action));
             let account = client.open_account(AccountId(id), key);
             let approvals = [0, 1].map(|index| {
                 account.sign_approval(

@@ -36,12 +36,30 @@ fn check_encodings<T: Serialize + DeserializeOwned + std::fmt::Debug>(name: &str
         assert_eq!(codec::encode(&value), bytes, "{name}: {value:?}");
         assert_eq!(json!(value), example["value"], "{name}");
     }
-    // For an enum, serde's error quotes the unknown name and then each variant in backticks.
-    let error = T::deserialize(json!("?")).unwrap_err().to_string();
-    if error.starts_with("unknown variant") {
-        let variant_count = error.matches('`').count() / 2 - 1;
+    if let Some(variant_count) = count_variants::<T>() {
         assert_eq!(examples.len(), variant_count, "docs/protocol.md omits a variant of {name}");
     }
+}
+
+/// For an enum, serde's error quotes the unknown name and then each variant in backticks.
+fn count_variants<T: DeserializeOwned + std::fmt::Debug>() -> Option<usize> {
+    let error = T::deserialize(json!("?")).unwrap_err().to_string().replace("`unrecognized`", "");
+    error.starts_with("unknown variant").then(|| error.matches('`').count() / 2 - 1)
+}
+
+/// The schema lists the fields of the envelope among the actions, so each example is an event.
+#[test]
+fn every_action_and_envelope_field_encodes_as_documented() {
+    let mut action_count = 0;
+    for example in VECTORS["encodings"]["Action"].as_array().unwrap() {
+        let bytes = [vec![7], parse_hex(&example["bytes"])].concat();
+        let text = json!({"number": 7, "action": example["value"]});
+        let event: Event = codec::decode(&bytes).unwrap();
+        assert_eq!((codec::encode(&event), &json!(event)), (bytes, &text));
+        assert_eq!(parse_value::<Event>(&text), event);
+        action_count += usize::from(event.envelope.is_empty());
+    }
+    assert_eq!(Some(action_count), count_variants::<Action>(), "docs/protocol.md omits an action");
 }
 
 #[test]
@@ -51,7 +69,7 @@ fn every_type_and_variant_encodes_as_documented() {
     }
     check_types! {
         Genesis Operator Authority Market ClientMessage Lookup NodeMessage RefusalCause Request
-        Approval Event Action Authorizer Order Side TimeInForce SelfTradePrevention ApiKey Scopes
+        Approval Event Authorizer Order Side TimeInForce SelfTradePrevention ApiKey Scopes
         MarketRules MarketStatus PriceBand TransferProof Receipt ProvenLeaves ProvenLeaf
         MerkleProof SignedHeader Header OperatorSignature CommitteeChange CertifiedCommitteeChange
         Leaf AccountUpdate Record Outcome Fill RemovalCause SkipCause RejectReason MarketUpdate

@@ -53,8 +53,8 @@ fn sign_varied_request() -> SignedRequest {
     };
     let request = create_request(vec![
         create_event(),
-        Event { number, action: Action::Withdraw { asset, amount, address: "address".to_owned() } },
-        Event { number, action: Action::TransferIn(Box::new(transfer)) },
+        Event::new(number, Action::Withdraw { asset, amount, address: "address".to_owned() }),
+        Event::new(number, Action::TransferIn(Box::new(transfer))),
     ]);
     SignedRequest::sign(request, &COMMITTEE.cluster_id, &derive_test_key("account", 8)).unwrap()
 }

@@ -45,7 +45,7 @@ pub fn create_event() -> Event {
         time_in_force: TimeInForce::GoodTillTime(Timestamp(9_000)),
         self_trade: Default::default(),
     };
-    Event { number: OrderNumber(12), action: Action::Place(order) }
+    Event::new(OrderNumber(12), Action::Place(order))
 }
 
 /// Returns the receipt of a fill in epoch 0 or 1.

@@ -2,6 +2,7 @@
 
 mod amount;
 mod decoders;
+mod envelope;
 mod fixture;
 mod merkle;
 mod receipt;

@@ -2,27 +2,31 @@
 
 use super::ReferenceShard;
 use qcx_protocol::WEAK_QUORUM;
-use qcx_protocol::event::{Action, Authorizer};
+use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{ApprovalStatement, Request};
 use qcx_protocol::rules::RulesVersion;
 
 impl ReferenceShard {
-    /// Whether the key or the approvals of `request` authorize `action` now. The request's own
+    /// Whether the key or the approvals of `request` authorize `event` now. The request's own
     /// signature is taken to be valid.
-    pub fn is_authorized(&self, request: &Request, action: &Action) -> bool {
+    pub fn is_authorized(&self, request: &Request, event: &Event) -> bool {
         let keys = self.accounts.get(&request.account);
         let is_owner = keys.is_some_and(|keys| keys.owner_key == request.key);
         let scopes =
             keys.and_then(|keys| keys.api_keys.get(&request.key).copied()).unwrap_or_default();
+        let (action, fields) = (&event.action, &event.envelope);
+        let has_no_other_field =
+            (&fields.predecessor, &fields.tag, fields.bot) == (&None, &None, None);
         match action {
-            Action::Conditional { condition, action } if !condition.applies_to(action) => {
+            _ if event.get_standalone_tag().is_some() => {
+                return is_owner || scopes.trade || scopes.withdraw;
+            }
+            _ if !has_no_other_field => {}
+            _ if fields.condition.is_some_and(|condition| !condition.applies_to(action)) => {
                 return false;
             }
             Action::TransferBack { .. } | Action::NoOperation => return false,
-            _ if action.get_standalone_tag().is_some() => {
-                return is_owner || scopes.trade || scopes.withdraw;
-            }
             Action::ReturnTransfer(proof) => {
                 let signer_count = self.verify_proof(request.account, proof).unwrap_or(0);
                 let may_sign = keys.is_none() || is_owner || scopes.withdraw;
@@ -30,15 +34,18 @@ impl ReferenceShard {
             }
             _ => {}
         }
-        match (action.authorizer(), action.get_untagged()) {
+        match (event.get_authorizer(), action) {
             (Authorizer::Custodians, _) => {
                 self.is_approved(&self.controls.authorities.custodians, request)
             }
             (Authorizer::Administrators, _) => {
                 self.is_approved(&self.controls.authorities.administrators, request)
             }
-            (_, Action::SetKey(_) | Action::RevokeKey { .. }) => is_owner,
-            (Authorizer::AccountManagement, _) => is_owner || scopes.withdraw,
+            (
+                Authorizer::AccountManagement,
+                Action::Withdraw { .. } | Action::TransferOut { .. } | Action::TransferIn(_),
+            ) => is_owner || scopes.withdraw,
+            (Authorizer::AccountManagement, _) => is_owner,
             (Authorizer::Account, _) => is_owner || scopes.trade,
         }
     }

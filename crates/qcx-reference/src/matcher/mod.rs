@@ -185,14 +185,12 @@ impl ReferenceShard {
                 let asset_name = self.assets[&asset].clone();
                 return Ok(Outcome::TransferredOut { transfer_index, asset_name });
             }
-            Action::Dependent { .. }
-            | Action::Tagged(_)
-            | Action::Bot { .. }
-            | Action::NoOperation => {
-                unreachable!("the caller unwraps the action")
+            ref action if let Some(condition) = event.envelope.condition => {
+                self.apply_conditional_action(account, condition, action)?
             }
-            Action::Conditional { ref condition, ref action } => {
-                self.apply_conditional_action(account, **condition, action)?
+            // The engine skips these, so a record of their execution is a violation.
+            Action::NoOperation | Action::Unrecognized(_) => {
+                return Err(RejectReason::UnsupportedAction);
             }
             Action::ReturnTransfer(ref proof) => {
                 let transfer_index = self.return_transfer(proof)?;

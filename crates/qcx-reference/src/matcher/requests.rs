@@ -1,6 +1,7 @@
-//! Whole requests: which of their events execute, and the records of their wrappers.
+//! Whole requests: which of their events execute, and the records of their envelopes.
 
 use super::ReferenceShard;
+use qcx_protocol::envelope::EnvelopeFields;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{Record, SkipCause};
 use qcx_protocol::query::OrderStatus;
@@ -15,10 +16,10 @@ impl ReferenceShard {
     pub fn execute_request(&mut self, request: &RequestPart) -> Records {
         let (mut records, mut last_executed) = (Vec::new(), None);
         for event in &request.events {
-            match self.execute_wrapped_event(request, event, last_executed) {
+            match self.execute_request_event(request, event, last_executed) {
                 Ok(event_records) => {
                     records.extend(event_records);
-                    if event.action.get_standalone_tag().is_none() {
+                    if event.get_standalone_tag().is_none() {
                         last_executed = Some(event.number);
                     }
                 }
@@ -33,54 +34,54 @@ impl ReferenceShard {
         records
     }
 
-    fn execute_wrapped_event(
+    fn execute_request_event(
         &mut self,
         request: &RequestPart,
         event: &Event,
         last_executed: Option<OrderNumber>,
     ) -> Result<Records, SkipCause> {
         let (account, number) = (request.account, event.number);
-        if !self.is_authorized(request, &event.action) {
+        if !event.is_supported(self.rules_version) {
+            return Err(SkipCause::UnsupportedEvent);
+        }
+        if !self.is_authorized(request, event) {
             return Err(SkipCause::Unauthorized);
         }
-        if self.get_order_status(account, event.action.authorizer(), number) != OrderStatus::Unused
-        {
+        if self.get_order_status(account, event.get_authorizer(), number) != OrderStatus::Unused {
             return Err(SkipCause::Duplicate);
         }
-        let (mut action, mut tag, mut bot) = (&event.action, None, None);
-        if let Action::Dependent { predecessor, action: inner } = action {
-            if last_executed != Some(*predecessor) {
+        let (action, EnvelopeFields { predecessor, tag, bot, condition, .. }) =
+            (&event.action, &*event.envelope);
+        if predecessor.is_some() {
+            if last_executed != *predecessor {
                 return Err(SkipCause::PredecessorSkipped);
             }
-            if !inner.can_be_tagged() && !matches!(**inner, Action::Tagged(_)) {
+            if !event.can_be_tagged() && tag.is_none() {
                 return Err(SkipCause::InvalidTag);
             }
-            action = inner;
         }
-        if let Action::Tagged(tagged) = action {
-            self.check_tag(account, tagged)?;
-            (action, tag) = (&tagged.action, Some(&tagged.tag));
+        if let Some(tagged) = tag {
+            self.check_tag(account, tagged, event.can_be_tagged())?;
         }
-        if let Action::Bot { bot: id, action: inner } = action {
-            if *id == 0 || !inner.can_have_bot() || self.rules_version == RulesVersion::V1 {
-                return Err(SkipCause::InvalidBot);
-            }
-            (action, bot) = (inner, Some(*id));
+        let can_have_bot =
+            action.can_have_bot() && condition.is_none() && self.rules_version != RulesVersion::V1;
+        if bot.is_some_and(|bot| bot == 0 || !can_have_bot) {
+            return Err(SkipCause::InvalidBot);
         }
+        let tag = tag.as_ref().map(|tagged| &tagged.tag);
 
         let mut records =
             Vec::from_iter(tag.map(|tag| (account, self.record_tag(account, number, tag))));
         if *action == Action::NoOperation {
             return Ok(records);
         }
-        if let Some(bot) = bot {
+        if let Some(bot) = *bot {
             self.assign_bot(account, number, bot);
             records.push((account, Record::Bot { number, bot }));
         }
-        let execution = self.execute_event(account, &Event { number, action: action.clone() });
+        let execution = self.execute_event(account, event);
         let execution = execution.expect("the number is unused");
         let action = match action {
-            Action::Conditional { action, .. } => Action::clone(action),
             Action::ReturnTransfer(proof) => Action::TransferBack {
                 source: proof.source,
                 asset: proof.asset,
@@ -92,7 +93,7 @@ impl ReferenceShard {
         records.extend(execution.notifications);
         records.push((
             account,
-            Record::Executed { sequence, event: Event { number, action }, outcome },
+            Record::Executed { sequence, event: Event::new(number, action), outcome },
         ));
         Ok(records)
     }

@@ -3,20 +3,23 @@
 use super::ReferenceShard;
 use qcx_protocol::outcome::{Record, SkipCause};
 use qcx_protocol::rules::RulesVersion;
-use qcx_protocol::tag::{Tag, TaggedAction};
+use qcx_protocol::tag::{EventTag, Tag};
 use qcx_protocol::*;
 
 impl ReferenceShard {
     pub(super) fn check_tag(
         &self,
         account: AccountId,
-        tagged: &TaggedAction,
+        tagged: &EventTag,
+        can_be_tagged: bool,
     ) -> Result<(), SkipCause> {
         if self.rules_version == RulesVersion::V1 {
             return Err(SkipCause::UnsupportedTag);
         }
         let ids = self.tag_ids.get(&account).map_or(&[][..], Vec::as_slice);
-        let unknown_ids = ids.get(tagged.known_tag_count as usize..).filter(|_| tagged.is_valid());
+        let unknown_ids = ids
+            .get(tagged.known_tag_count as usize..)
+            .filter(|_| can_be_tagged && tagged.tag.has_valid_size());
         if unknown_ids.ok_or(SkipCause::InvalidTag)?.contains(&tagged.tag.id) {
             return Err(SkipCause::DuplicateTag);
         }

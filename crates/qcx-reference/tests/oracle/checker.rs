@@ -69,7 +69,7 @@ impl Scenario {
         let (mut scenario, mut parent) = (Self::default(), Digest::ZERO);
         let mut feed_indexes = BTreeMap::<AccountId, u64>::new();
         for (sequence, (account, action)) in (1..).zip(setup.into_iter().flatten().chain(actions)) {
-            let event = Event { number: OrderNumber(sequence), action };
+            let event = Event::new(OrderNumber(sequence), action);
             let header = create_header(sequence, parent);
             parent = header.compute_digest();
             let received_at = header.time + Duration::from_millis(5);
@@ -174,7 +174,7 @@ fn detects_duplicate_execution() {
 #[test]
 fn detects_skip_of_unused_number() {
     assert_detected(ViolationKind::WrongSkip, |record| {
-        let event = Event { number: OrderNumber(9), action: Action::CancelAll { pair: PAIR } };
+        let event = Event::new(OrderNumber(9), Action::CancelAll { pair: PAIR });
         let (time, header, update) = record.updates[7].clone();
         let records = vec![Record::Skipped {
             request: qcx_protocol::Digest::ZERO,
@@ -196,8 +196,7 @@ fn detects_unsent_event() {
 #[test]
 fn detects_lost_or_unsent_bot() {
     assert_detected(ViolationKind::UnsentEvent, |record| {
-        let action = &mut record.sends[7].2.action;
-        *action = Action::Bot { bot: 1, action: Box::new(action.clone()) };
+        record.sends[7].2.envelope.bot = Some(1);
     });
     assert_detected(ViolationKind::UnsentEvent, |record| {
         record.updates[7].2.records.insert(0, Record::Bot { number: OrderNumber(8), bot: 1 });

@@ -21,7 +21,7 @@ impl Fixture {
 
     fn execute_action(&mut self, account: AccountId, action: Action) -> Execution {
         let number = OrderNumber(self.0.get_sequence() + 1);
-        self.0.execute_event(account, &Event { number, action }).unwrap()
+        self.0.execute_event(account, &Event::new(number, action)).unwrap()
     }
 
     fn place_order(&mut self, account: AccountId, order: Order) -> Execution {
@@ -124,7 +124,7 @@ fn market_buy_takes_only_affordable_lots() {
 fn resubmission_with_other_content_changes_nothing() {
     let mut fixture = Fixture::new();
     let number = OrderNumber(fixture.place_order(A, create_order(Sell, 5, 100)).sequence);
-    let event = Event { number, action: Action::CancelAll { pair: PAIR } };
+    let event = Event::new(number, Action::CancelAll { pair: PAIR });
     assert_eq!(fixture.0.execute_event(A, &event), None);
     let outcome = fixture.execute_action(A, event.action).outcome;
     assert_eq!(outcome, Outcome::CancelledAll { order_count: 1 });

@@ -92,7 +92,6 @@ impl SurvivingChain<'_> {
     }
 
     fn add_action(&mut self, height: Height, shard: ShardId, action: &Action) {
-        let action = action.get_untagged();
         if action.has_transfer_proof() || *action == Action::MoveShard {
             self.requested_actions.push((height, shard, action.clone()));
         }

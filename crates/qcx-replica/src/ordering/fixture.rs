@@ -38,7 +38,7 @@ pub fn create_request(number: u64, lifetime: Duration) -> SignedRequest {
         key: key.public_key(),
         after: None,
         expires_at: START_TIME + lifetime,
-        events: vec![Event { number: OrderNumber(number), action }],
+        events: vec![Event::new(OrderNumber(number), action)],
         approvals: Vec::new(),
     };
     SignedRequest::sign(request, &Digest::ZERO, &key).unwrap()

@@ -99,7 +99,7 @@ pub fn create_request(
     first_number: u64,
     actions: impl IntoIterator<Item = Action>,
 ) -> Request {
-    let create_event = |(number, action)| Event { number: OrderNumber(number), action };
+    let create_event = |(number, action)| Event::new(OrderNumber(number), action);
     Request {
         shard: ShardId(shard),
         account: AccountId(account),

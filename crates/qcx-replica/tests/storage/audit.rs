@@ -48,7 +48,7 @@ fn history_with_a_lagging_shard_passes_wherever_it_ends() {
     );
     for (account, action) in [(1, cancel.clone()), (2, cancel), (1, deposit)] {
         chain.append_block(vec![
-            chain.sign_request(account, vec![Event { number: OrderNumber(20_000), action }]),
+            chain.sign_request(account, vec![Event::new(OrderNumber(20_000), action)]),
         ]);
     }
     for deposit_count in [2, 3] {
@@ -185,9 +185,11 @@ fn a_deposit_may_be_traded_and_withdrawn_in_its_own_batch() {
     let mut chain = Chain::new(1);
     let (number, asset) = (OrderNumber(9), AssetId(1));
     let lot_size = CONTEXTS[0].genesis.markets[0].lot_size;
-    let create_withdrawal = |number, amount| Event {
-        number: OrderNumber(number),
-        action: Action::Withdraw { asset, amount, address: "address".into() },
+    let create_withdrawal = |number, amount| {
+        Event::new(
+            OrderNumber(number),
+            Action::Withdraw { asset, amount, address: "address".into() },
+        )
     };
     chain.append_block(
         [1, 2]
@@ -195,7 +197,7 @@ fn a_deposit_may_be_traded_and_withdrawn_in_its_own_batch() {
             .into(),
     );
     let events = [
-        (2, Event { number, action: Action::Deposit { asset, amount: lot_size } }),
+        (2, Event::new(number, Action::Deposit { asset, amount: lot_size })),
         (2, create_order(1, Side::Sell)),
         (1, create_order(1, Side::Buy)),
         (1, create_withdrawal(2, lot_size)),

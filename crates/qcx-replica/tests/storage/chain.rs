@@ -48,7 +48,7 @@ pub fn create_order(number: u64, side: Side) -> Event {
         time_in_force: Default::default(),
         self_trade: Default::default(),
     };
-    Event { number: OrderNumber(number), action: Action::Place(order) }
+    Event::new(OrderNumber(number), Action::Place(order))
 }
 
 pub struct Chain {
@@ -88,9 +88,8 @@ impl Chain {
             Action::Deposit { asset: AssetId(0), amount: DEPOSIT },
             Action::Deposit { asset: AssetId(1), amount: DEPOSIT },
         ];
-        let events = (1..)
-            .zip(actions)
-            .map(|(number, action)| Event { number: OrderNumber(number), action });
+        let events =
+            (1..).zip(actions).map(|(number, action)| Event::new(OrderNumber(number), action));
         self.sign_request(account, events.collect())
     }
 

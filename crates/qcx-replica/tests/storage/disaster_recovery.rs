@@ -30,7 +30,7 @@ fn create_credit(header: Header) -> Action {
 
 #[test]
 fn unbacked_credit_is_found_if_the_source_clock_is_ahead() {
-    assert_old_credit_is_found(|action| action);
+    assert_old_credit_is_found(Into::into);
 }
 
 #[test]
@@ -42,10 +42,10 @@ fn unbacked_credit_is_found_if_custodians_approved_it() {
 }
 
 /// The credit precedes the source group's tip by an hour of consensus time.
-fn assert_old_credit_is_found(convert_action: fn(Action) -> Action) {
+fn assert_old_credit_is_found(convert_action: fn(Action) -> envelope::Instruction) {
     let (mut chain, source) = (Chain::new(3), GroupId(1));
     let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
-    let event = Event { number: OrderNumber(9), action: convert_action(create_credit(header)) };
+    let event = Event::new(OrderNumber(9), convert_action(create_credit(header)));
     let records = vec![Record::Executed { sequence: 1, event, outcome: Outcome::Applied }];
     let update =
         AccountUpdate { shard: ShardId(0), account: AccountId(1), feed_index: None, records };
@@ -67,7 +67,7 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
     );
     let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
     let action = create_credit(header);
-    chain.append_block(vec![chain.sign_request(2, vec![Event { number: OrderNumber(9), action }])]);
+    chain.append_block(vec![chain.sign_request(2, vec![Event::new(OrderNumber(9), action)])]);
     assert!(chain.batches[2].leaves.is_empty());
 
     let disk = chain.write_history();
@@ -94,7 +94,7 @@ fn credit_without_an_outcome_after_almost_three_seconds_needs_its_debit() {
     let (mut chain, source) = (Chain::new(1), GroupId(1));
     let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
     let action = create_credit(header);
-    chain.append_block(vec![chain.sign_request(2, vec![Event { number: OrderNumber(9), action }])]);
+    chain.append_block(vec![chain.sign_request(2, vec![Event::new(OrderNumber(9), action)])]);
     chain.append_block(Vec::new());
     chain.batches[1].leaves.clear();
     chain.batches[2].certificate.header.time = header.time + std::time::Duration::from_millis(2990);
@@ -141,7 +141,7 @@ fn find_credit_without_debit(stored: &StoredChain) -> std::io::Result<Option<Unb
 fn credit_in_a_missing_recent_batch_does_not_pass_the_check() {
     let mut chain = Chain::new(1);
     let header = Header { group: GroupId(1), height: 5, ..chain.batches[0].certificate.header };
-    let event = Event { number: OrderNumber(9), action: create_credit(header) };
+    let event = Event::new(OrderNumber(9), create_credit(header));
     let mut request = Request::clone(&chain.sign_request(2, vec![event]).decode_part(0));
     request.after = Some(OrderNumber(8));
     let key = testing::derive_test_key("account", 2);

@@ -22,7 +22,7 @@ fn create_batch(leaf_count: u64) -> CertifiedBatch {
     let mut batch = Chain::new(1).batches.remove(0);
     let leaves = (0..leaf_count).map(|index| {
         let records = (0..if index % 150 == 149 { 2000 } else { 1 + index % 20 }).map(|number| {
-            let event = Event { number: OrderNumber(number), action: ACTION };
+            let event = Event::new(OrderNumber(number), ACTION);
             Record::Executed { sequence: number, event, outcome: Outcome::Applied }
         });
         let (account, records) = (AccountId(index), records.collect());

@@ -304,7 +304,7 @@ impl Checker {
                     let events = part
                         .events
                         .iter()
-                        .map(|event| codec::encode(&(event.number, event.action.get_untagged())));
+                        .map(|event| codec::encode(&(event.number, &event.action)));
                     self.signed_events
                         .borrow_mut()
                         .extend(events.map(|event| (part.shard, part.account, event)));

@@ -203,7 +203,7 @@ impl<'a> Replay<'a> {
                 |account, event: &Event| self.requests.get(&(shard, get_event_id(account, event)));
             denials.retain(|(account, event, digest)| {
                 (get_requests(*account, event).and_then(|requests| requests.get(digest)))
-                    .is_none_or(|request| reference.is_authorized(request, &event.action))
+                    .is_none_or(|request| reference.is_authorized(request, event))
             });
             let Some((sequence, (account, event, outcome))) = executions.pop_first() else { break };
             let bot = event
@@ -215,7 +215,7 @@ impl<'a> Replay<'a> {
                 get_requests(account, &event).into_iter().flatten().any(|(_, request)| {
                     request.events.iter().any(|signed| is_recorded_as(signed, &event, bot))
                         && !reference.is_expired(request)
-                        && reference.is_authorized(request, &event.action)
+                        && reference.is_authorized(request, &event)
                 });
             require!(
                 is_authorized,

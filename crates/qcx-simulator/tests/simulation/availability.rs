@@ -116,7 +116,7 @@ fn request_with_a_distant_expiry_is_not_relayed() -> TestResult {
         let mut script = Script::start()?;
         script.set_filter(|sender, _, _| sender != BYZANTINE);
         let number = script.simulation.reserve_number(0);
-        let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
+        let event = Event::new(number, Action::CancelAll { pair: PairId(0) });
         let original = script.simulation.sign_request(0, event, None);
         let request = Request {
             expires_at: original.expires_at + extra_lifetime,
@@ -187,7 +187,7 @@ fn relay_quota_counts_the_bytes_of_large_events() -> TestResult {
         let requests = (0..1000).map(|_| {
             let (asset, amount, address) = (AssetId(0), Amount::ONE, "a".repeat(address_size));
             let number = script.simulation.reserve_number(0);
-            let event = Event { number, action: Action::Withdraw { asset, amount, address } };
+            let event = Event::new(number, Action::Withdraw { asset, amount, address });
             script.simulation.sign_request(0, event, None)
         });
         let mut requests: Vec<_> = requests.collect();
@@ -217,7 +217,7 @@ fn uncommitted_forgery_does_not_retain_the_write_ahead_log() -> TestResult {
     let mut script = Script::start()?;
     script.set_filter(|sender, _, _| sender != BYZANTINE);
     let number = script.simulation.reserve_number(0);
-    let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
+    let event = Event::new(number, Action::CancelAll { pair: PairId(0) });
     let mut request =
         Request::clone(&script.simulation.sign_request(0, event, None).decode_part(0));
     request.expires_at = request.expires_at + 100 * SECOND;
@@ -253,7 +253,7 @@ fn requests_of_an_uncommitted_log_are_no_backlog_and_are_dropped() -> TestResult
     let requests = Vec::from_iter((0..450).map(|_| {
         let (asset, amount, address) = (AssetId(0), Amount::ONE, "a".repeat(32_000));
         let number = script.simulation.reserve_number(0);
-        let event = Event { number, action: Action::Withdraw { asset, amount, address } };
+        let event = Event::new(number, Action::Withdraw { asset, amount, address });
         script.simulation.sign_request(0, event, None)
     }));
     let mut keys = Vec::from_iter(requests.iter().map(RequestKey::from));
@@ -304,7 +304,7 @@ fn requests_above_a_lowered_expiry_limit_leave_the_backlog() -> TestResult {
         let limit = script.simulation.estimate_shard_time(0, ShardId(0)) + 120 * SECOND;
         let requests = Vec::from_iter((70..130).map(|milliseconds| {
             let number = script.simulation.reserve_number(0);
-            let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
+            let event = Event::new(number, Action::CancelAll { pair: PairId(0) });
             let original = script.simulation.sign_request(0, event, None);
             let expires_at = limit + Duration::from_millis(milliseconds);
             let request = Request { expires_at, ..Request::clone(&original.decode_part(0)) };

@@ -131,7 +131,8 @@ fn request_with_committed_timestamps_is_sequenced_after_the_clocks_step_back() -
     let is_confirmed =
         |simulation: &Simulation| simulation.get_confirmed_index(0, ShardId(0)) > feed_index;
     let (number, action) = (simulation.reserve_number(0), Action::CancelAll { pair: PairId(0) });
-    let message = ClientMessage::Submit(simulation.sign_request(0, Event { number, action }, None));
+    let message =
+        ClientMessage::Submit(simulation.sign_request(0, Event::new(number, action), None));
     (0..2).for_each(|node| simulation.send_client_message(0, node, &message));
     simulation.run_for(SECOND * 2 / 5)?;
     assert!(!is_confirmed(&simulation));

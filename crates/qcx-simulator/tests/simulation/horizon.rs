@@ -40,7 +40,7 @@ fn read_from_two_nodes_completes_and_the_group_is_idle_again() -> TestResult {
 fn send_to_first_node(simulation: &mut Simulation, client: usize, is_valid: bool) {
     let (number, action) =
         (simulation.reserve_number(client), Action::CancelAll { pair: PairId(0) });
-    let request = simulation.sign_request(client, Event { number, action }, None);
+    let request = simulation.sign_request(client, Event::new(number, action), None);
     let mut bytes = request.as_bytes().to_vec();
     bytes[40] ^= u8::from(!is_valid);
     let message = ClientMessage::Submit(SignedRequest::from_bytes(&bytes).unwrap());

@@ -206,7 +206,7 @@ fn backlog_of_several_blocks_expires() -> TestResult {
         let (number, action) =
             (simulation.reserve_number(1), Action::CancelAll { pair: PairId(0) });
         let message =
-            ClientMessage::Submit(simulation.sign_request(1, Event { number, action }, None));
+            ClientMessage::Submit(simulation.sign_request(1, Event::new(number, action), None));
         (0..4).for_each(|node| simulation.send_client_message(1, node, &message));
         simulation.run_for(SECOND / 100_000)?;
     }

@@ -98,8 +98,12 @@ fn has_registration(session: &Session, account: AccountId) -> Result<bool, Failu
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let (session, proposed_at) = (&Session::open(context)?, Timestamp::ZERO);
     let (TargetArguments { account, shard, proposal }, action) = match arguments.command {
-        Command::Freeze(target) => (target, Action::SetFrozen { is_frozen: true, proposed_at }),
-        Command::Unfreeze(target) => (target, Action::SetFrozen { is_frozen: false, proposed_at }),
+        Command::Freeze(target) => {
+            (target, Action::SetFrozen { is_frozen: true, proposed_at }.into())
+        }
+        Command::Unfreeze(target) => {
+            (target, Action::SetFrozen { is_frozen: false, proposed_at }.into())
+        }
         Command::SetOwnerKey { owner_key, target } => {
             let action = Action::SetOwnerKey { owner_key, proposed_at };
             if has_registration(session, target.account)? {

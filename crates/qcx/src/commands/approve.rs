@@ -34,9 +34,10 @@ pub struct Arguments {
 
 /// An approval that exists before its `proposed_at` could undo the decisions that are made until then.
 fn wait_for_proposal_time(file: &ProposalFile) -> Result<()> {
-    let actions = file.proposals.iter().map(|proposal| proposal.event.action.clone());
-    let times = (actions.filter(|action| !is_restriction(action)))
-        .filter_map(|mut action| get_proposal_time_mut(&mut action).copied());
+    let events = file.proposals.iter().map(|proposal| proposal.event.clone());
+    let times = (events.filter(|event| !is_restriction(&event.action))).filter_map(|mut event| {
+        get_proposal_time_mut(&mut event.action, &mut event.envelope).copied()
+    });
     let lead = times.max().unwrap_or_default() - get_current_time();
     ensure!(
         lead <= MAX_CLOCK_LEAD,
@@ -56,10 +57,10 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     wait_for_proposal_time(&proposal)?;
     proposal.sign(&genesis, &key)?;
     for Proposal { shard, account, event, .. } in &proposal.proposals {
-        let Action::ApprovedTransferIn(proof) = event.action.get_untagged() else { continue };
+        let Action::ApprovedTransferIn(proof) = &event.action else { continue };
         let session = Session::open(context)?;
         ensure!(
-            create_credit(&session, *shard, proof.clone())? == event.action,
+            create_credit(&session, *shard, proof.clone())? == event.clone().into(),
             "the proposal is not for the latest disaster recovery of shard {shard}; propose it again"
         );
         // The destination checks that the proof's fields lead to this header.

@@ -5,6 +5,7 @@ use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Context as _, Result};
 use qcx_protocol::condition::Condition;
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::Action;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::transfer::TransferProof;
@@ -29,11 +30,11 @@ pub fn create_credit(
     session: &Session,
     shard: ShardId,
     proof: Box<TransferProof>,
-) -> Result<Action> {
+) -> Result<Instruction> {
     let sequence = session.read_shard(shard, || session.client.get_controls(shard))?.sequence;
     let action = Action::ApprovedTransferIn(proof);
     Ok(match compute_recovery_epoch(sequence) {
-        0 => action,
+        0 => action.into(),
         epoch => action.with_condition(Condition::RecoveryEpoch(epoch)),
     })
 }

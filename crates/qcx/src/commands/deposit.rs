@@ -7,6 +7,7 @@ use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Context as _, Result};
 use qcx_protocol::condition::Condition;
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::{AccountId, Amount, AssetId, PublicKey};
 
@@ -49,13 +50,13 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let action = match owner_key {
         Some(owner_key) => create_deposit(asset, amount, owner_key),
         // A deposit of 0 only revokes the approvals of its ID.
-        None if amount == Amount::ZERO => deposit,
+        None if amount == Amount::ZERO => deposit.into(),
         // The shard returns the original outcome, whoever owns the account now.
         None if proposal
             .fetch_executed_action(session, Authorizer::Custodians, shard, account)?
             .is_some() =>
         {
-            deposit
+            deposit.into()
         }
         None => {
             let owners = OwnerKeys::fetch(session, &[(shard, account)]);
@@ -66,6 +67,6 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     proposal.propose_action(session, shard, account, action)
 }
 
-pub fn create_deposit(asset: AssetId, amount: Amount, owner_key: PublicKey) -> Action {
+pub fn create_deposit(asset: AssetId, amount: Amount, owner_key: PublicKey) -> Instruction {
     Action::Deposit { asset, amount }.with_condition(Condition::OwnerKey(owner_key))
 }

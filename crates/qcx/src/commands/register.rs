@@ -7,6 +7,7 @@ use crate::session::Session;
 use crate::submission::EventArguments;
 use anyhow::Result;
 use qcx_protocol::condition::Condition;
+use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::Action;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, ShardId, Timestamp};
 
@@ -40,7 +41,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     arguments.proposal.propose_action(session, shard, arguments.account, action)
 }
 
-pub fn create_registration(owner_key: PublicKey) -> Action {
+pub fn create_registration(owner_key: PublicKey) -> Instruction {
     Action::Register { owner_key }.with_condition(Condition::ProposedAt(Timestamp::ZERO))
 }
 

@@ -151,8 +151,13 @@ fn describe_withdrawal(
     formatter: &ShardFormatter,
     update: &AccountUpdate,
 ) -> Option<(OrderNumber, Report)> {
-    let [Record::Executed { sequence, event: Event { action, number }, outcome: Outcome::Applied }] =
-        &update.records[..]
+    let [
+        Record::Executed {
+            sequence,
+            event: Event { number, action, .. },
+            outcome: Outcome::Applied,
+        },
+    ] = &update.records[..]
     else {
         return None;
     };

@@ -27,7 +27,7 @@ fn register_without_registry(workspace: &Workspace, shard: u16, owner_key: &str)
     let account = client.with_timeout(TIMEOUT).open_account(AccountId(7), keys[0].clone());
     let (shard, action) =
         (ShardId(shard), Action::Register { owner_key: owner_key.parse().unwrap() });
-    let events = vec![Event { number: client.allocate_number(), action }];
+    let events = vec![Event::new(client.allocate_number(), action)];
     let sign_approval = |key| account.sign_approval(shard, &events, Timestamp::MAX, key);
     let approvals = keys.iter().map(sign_approval).collect();
     account.submit_approved(shard, events, approvals).remove(0).wait().unwrap();

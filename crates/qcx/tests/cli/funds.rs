@@ -32,10 +32,8 @@ pub fn debit_transfer(workspace: &Workspace) {
     let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
     let key = KeyFile::load(&workspace.get_path("qcx-local/keys/account-2.key")).unwrap();
     let (asset, amount) = (cluster.genesis.find_asset("USD").unwrap(), Amount::from_integer(900));
-    let event = Event {
-        number: OrderNumber(5),
-        action: Action::TransferOut { destination: ShardId(1), asset, amount },
-    };
+    let event =
+        Event::new(OrderNumber(5), Action::TransferOut { destination: ShardId(1), asset, amount });
     client
         .open_account(AccountId(2), key.to_secret_key())
         .submit_event(ShardId(0), event)
@@ -167,7 +165,7 @@ fn return_before_the_registration_can_be_saved() {
         client.open_account(AccountId(7), KeyFile::load(&key_path).unwrap().to_secret_key());
     let (asset, amount) = (cluster.genesis.find_asset("USD").unwrap(), Amount::from_integer(1));
     let action = Action::TransferOut { destination: ShardId(1), asset, amount };
-    account.submit_event(ShardId(0), Event { number: OrderNumber(5), action }).wait().unwrap();
+    account.submit_event(ShardId(0), Event::new(OrderNumber(5), action)).wait().unwrap();
     workspace.run_command("refund-transfer 5 --from 0 -a 7");
     workspace.run_command(&format!("register {public_key} -a 7 --shard 1"));
     workspace.run_command("refund-transfer 5 --from 0 -a 7 --save-return return.json");

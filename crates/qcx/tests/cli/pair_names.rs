@@ -23,7 +23,7 @@ fn list_name(workspace: &Workspace, shards: &[u16]) -> Client {
         let (pair, name) = (PairId(50), "NEW-USD".into());
         let market = Box::new(Market { pair, name, shard, ..cluster.genesis.markets[0].clone() });
         let action = Action::ListPair { market, rules: Box::default() };
-        let events = vec![Event { number: client.allocate_number(), action }];
+        let events = vec![Event::new(client.allocate_number(), action)];
         let sign_approval = |key| account.sign_approval(shard, &events, Timestamp::MAX, key);
         let approvals = keys.iter().map(sign_approval).collect();
         let execution = account.submit_approved(shard, events, approvals).remove(0).wait().unwrap();

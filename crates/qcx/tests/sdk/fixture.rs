@@ -85,7 +85,7 @@ impl Fixture {
         };
         let keys = self.cluster.load_authority_keys(role).unwrap();
         let account = self.client.open_account(account, keys[0].clone());
-        let create_event = |action| Event { number: self.client.allocate_number(), action };
+        let create_event = |action| Event::new(self.client.allocate_number(), action);
         let events: Vec<_> = actions.into_iter().map(create_event).collect();
         let approvals = keys
             .iter()

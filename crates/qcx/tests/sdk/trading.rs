@@ -90,7 +90,7 @@ fn new_client_gets_the_original_outcome_through_any_one_operator() {
         let account = open_test_account(&connect_client(&fixture.cluster), 1);
         assert_eq!(account.get_summary(shard).wait().unwrap().value.open_order_count, 1);
         let account = account.with_recipients(OperatorSet::from_iter([operator]));
-        let event = Event { number, action: Action::CancelAll { pair: fixture.pair.pair } };
+        let event = Event::new(number, Action::CancelAll { pair: fixture.pair.pair });
         let execution = account.submit_event(shard, event).wait().unwrap();
         assert!(execution.is_resubmission);
         assert_eq!(execution.update().update, original.update().update);

@@ -9,7 +9,7 @@ fn withdrawal_and_transfer_take_effect_once_across_client_restarts() {
     let transfer = Transfer { number: OrderNumber(1), source, destination, asset: USD, amount };
     // The first client stops between the debit and the credit.
     let action = Action::TransferOut { destination, asset: USD, amount };
-    fixture.maker.submit_event(source, Event { number: transfer.number, action }).wait().unwrap();
+    fixture.maker.submit_event(source, Event::new(transfer.number, action)).wait().unwrap();
     for expected in [Outcome::Applied, Outcome::Rejected(RejectReason::TransferAlreadyCredited)] {
         let account = open_test_account(&connect_client(&fixture.cluster), 1);
         assert_eq!(*account.transfer_escrow(transfer).wait().unwrap().1.outcome(), expected);
@@ -144,7 +144,7 @@ fn deposit_is_denied_only_after_its_approvals_have_expired() {
         .with_recipients(OperatorSet::from_iter([OperatorId::ALL[0]]));
     let submit_deposit = |account: &Account, number, expires_at| {
         let action = Action::Deposit { asset: USD, amount: Amount::ONE };
-        let events = vec![Event { number: OrderNumber(number), action }];
+        let events = vec![Event::new(OrderNumber(number), action)];
         let sign = |key| custodian.sign_approval(shard, &events, expires_at, key);
         let approvals = keys.iter().map(sign).collect();
         account.submit_approved(shard, events.clone(), approvals).remove(0).wait()
@@ -170,7 +170,7 @@ fn transfer_to_an_unregistered_shard_is_never_denied_after_its_debit() {
     assert_eq!(get_available_usd(account, source), Amount::from_integer(INITIAL_BALANCE));
 
     let action = Action::TransferOut { destination, asset: USD, amount };
-    account.submit_event(source, Event { number: transfer.number, action }).wait().unwrap();
+    account.submit_event(source, Event::new(transfer.number, action)).wait().unwrap();
     let error = account.transfer_escrow(transfer).wait().unwrap_err();
     assert!(error.is_outcome_unknown(), "{error}");
 

@@ -380,8 +380,8 @@ impl Pipeline {
     pub fn find_standalone_tag(&mut self, event: EventId, tag: &Tag) -> Option<Digest> {
         let serial = self.requests.find_number(event.number)?;
         let request = &self.requests[serial];
-        let action = &request.submissions[request.find_submission(event.number)?].event.action;
-        (action.get_standalone_tag()?.tag == *tag).then(|| request.signed.digest())
+        let sent = &request.submissions[request.find_submission(event.number)?].event;
+        (sent.get_standalone_tag()?.tag == *tag).then(|| request.signed.digest())
     }
 
     fn remove_submission(

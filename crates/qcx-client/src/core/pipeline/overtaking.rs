@@ -32,13 +32,7 @@ impl Overtaking {
 }
 
 fn iter_referenced_numbers(submission: &Submission) -> impl Iterator<Item = OrderNumber> {
-    let target = match *submission.event.action.get_untagged() {
-        Action::Cancel { target, .. }
-        | Action::Reduce { target, .. }
-        | Action::Replace { target, .. }
-        | Action::ConditionalReplace { target, .. } => Some(target),
-        _ => None,
-    };
+    let target = submission.event.action.get_operands().and_then(|operands| operands.target);
     target.into_iter().chain([submission.event.number])
 }
 
@@ -52,7 +46,7 @@ impl Pipeline {
     /// Takes a new submission out of the chain if it may overtake.
     pub(super) fn unchain_if_independent(&mut self, submission: &mut Submission) {
         let is_candidate = submission.options.can_overtake
-            && matches!(submission.event.action.get_untagged(), Action::Cancel { .. })
+            && matches!(submission.event.action, Action::Cancel { .. })
             && self.is_chain_refused();
         if is_candidate && self.overtaking.reference_counts.is_none() {
             let counts = self.overtaking.reference_counts.insert(Default::default());

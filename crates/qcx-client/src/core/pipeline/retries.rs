@@ -19,10 +19,7 @@ impl InFlightRequest {
     /// Cancellations lower the venue's load and the trader's risk, so they are never throttled.
     fn needs_budget(&self) -> bool {
         let is_cancellation = |submission: &Submission| {
-            matches!(
-                submission.event.action.get_untagged(),
-                Action::Cancel { .. } | Action::CancelAll { .. }
-            )
+            matches!(submission.event.action, Action::Cancel { .. } | Action::CancelAll { .. })
         };
         self.was_shed && !self.submissions.iter().all(is_cancellation)
     }

@@ -13,8 +13,9 @@ use crate::book::{
 use crate::collections::{PrefetchQueue, Probe};
 use crate::ledger::{BalanceSlot, Owner};
 use crate::market::MarketIndex;
+use qcx_protocol::action_properties::Operands;
 use qcx_protocol::event::{Action, Order, Side, TimeInForce};
-use qcx_protocol::{AccountId, AssetId, OrderNumber, PairId, RequestPart};
+use qcx_protocol::{AccountId, AssetId, OrderNumber, RequestPart};
 use smallvec::SmallVec;
 
 /// A cancellation refills the free list, so a batch rarely takes more old entries than this.
@@ -99,23 +100,6 @@ impl<'a> Sweep<'a> {
             Some(maker)
         });
         makers.take(self.fill_count)
-    }
-}
-
-/// Returns the pair, the order that `action` places, and the one that it removes.
-#[inline]
-fn split_action(action: &Action) -> Option<(PairId, Option<&Order>, Option<OrderNumber>)> {
-    match *action.get_untagged() {
-        Action::Place(ref order) => Some((order.pair, Some(order), None)),
-        Action::Replace { target, ref order }
-        | Action::ConditionalReplace { target, ref order, .. } => {
-            Some((order.pair, Some(order), Some(target)))
-        }
-        Action::Cancel { pair, target } | Action::Reduce { pair, target, .. } => {
-            Some((pair, None, Some(target)))
-        }
-        Action::CancelAll { pair } => Some((pair, None, Some(OrderNumber(0)))),
-        _ => None,
     }
 }
 
@@ -243,7 +227,13 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
         books.prefetch_account_root(account, self.queue);
         let mut previous_market = None;
         for event in &request.events {
-            let Some((pair, order, target)) = split_action(&event.action) else { continue };
+            let Some(Operands { pair, order, mut target }) = event.action.get_trading_operands()
+            else {
+                continue;
+            };
+            if let Action::CancelAll { .. } = event.action {
+                target = Some(OrderNumber(0));
+            }
             let Some(market) = markets.find_pair(pair) else { continue };
             if previous_market.replace(market) != Some(market) {
                 markets.prefetch_market(market, self.queue);

@@ -67,7 +67,7 @@ async fn send_by_sdk(account: Account, pair: Pair, mut queue: EventQueue) -> Res
     loop {
         tokio::select! {
             Some((id, operation)) = queue.events.recv() => {
-                let event = Event { number: OrderNumber(id), action: create_action(&pair, operation)? };
+                let event = Event::new(OrderNumber(id), create_action(&pair, operation)?);
                 results.push(account.submit_event(pair.shard, event));
             }
             Some(result) = results.next() => queue.answers.record_answer(result?.event().number.0)?,

@@ -211,7 +211,7 @@ mod tests {
     #[test]
     fn over_quota_leader_supplies_one_burst_per_view() {
         let (key, action) = (SecretKey::from_seed(&[1; 32]), Action::CancelAll { pair: PairId(0) });
-        let create_event = |number| Event { number: OrderNumber(number), action: action.clone() };
+        let create_event = |number| Event::new(OrderNumber(number), action.clone());
         let request = Request {
             shard: ShardId(0),
             account: AccountId(0),

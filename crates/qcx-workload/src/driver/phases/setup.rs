@@ -83,7 +83,7 @@ fn list_funding_events(owner_key: PublicKey, deposits: &[Deposit]) -> Vec<Event>
     let deposits =
         deposits.iter().map(|&Deposit { asset, amount, .. }| Action::Deposit { asset, amount });
     (std::iter::once(Action::Register { owner_key }).chain(deposits).zip(0..))
-        .map(|(action, number)| Event { number: OrderNumber(number), action })
+        .map(|(action, number)| Event::new(OrderNumber(number), action))
         .collect()
 }
 
