@@ -173,7 +173,7 @@ impl Admission {
         self.config.requires_ready_destination
             && request.class() == RequestClass::Authenticated
             && request.decode_parts().any(|part| {
-                let mut actions = part.events.iter().map(|event| event.action.get_untagged());
+                let mut actions = part.events.iter().map(|event| &event.action);
                 actions.any(|action| *action == Action::MoveShard) && !is_ready(part.shard)
             })
     }
@@ -413,8 +413,7 @@ impl Admission {
 /// and the authorities' controls. Registrations and deposits can come in any number.
 fn is_allowed_on_full_disk(request: &SignedRequest, sender: Sender) -> bool {
     let has_action = |is_match: fn(&Action) -> bool| {
-        (request.decode_parts())
-            .any(|part| part.events.iter().any(|event| is_match(event.action.get_untagged())))
+        (request.decode_parts()).any(|part| part.events.iter().any(|event| is_match(&event.action)))
     };
     match sender {
         Sender::Account(_) => {
