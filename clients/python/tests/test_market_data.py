@@ -21,6 +21,7 @@ async def test_market_feed_delivers_one_pair_and_resumes(client, maker, taker):
     assert updates[0].changes == (qcx.BookChange("added", ask.sequence, "sell", 100, 3),)
     assert updates[1].trades == (qcx.BookChange("traded", ask.sequence, "sell", 100, 1),)
     assert (updates[1].trades[0].trade_id, updates[1].time) == (fill.trade_id, fill.time)
+    assert updates[1].header_time == fill.header_time >= fill.time
     async with client.open_market_feed(PAIR, first_index=first_index) as feed:
         assert [await anext(feed), await anext(feed)] == updates
 

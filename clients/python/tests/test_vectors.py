@@ -24,6 +24,8 @@ DOMAINS = {
     "CommitteeChange": Domain.COMMITTEE_CHANGE,
 }
 EXPECTED_ERRORS = {
+    "added_time": "Merkle path",
+    "changed_time": "Merkle path",
     "unknown_version": "format_version is 2",
     "changed_account": "Merkle path",
     "changed_leaf_index": "Merkle path",
@@ -105,7 +107,8 @@ def test_signature_rule_is_zip_215():
 @pytest.mark.parametrize("name", VECTORS["valid_receipts"])
 def test_valid_receipt(name):
     text = VECTORS["valid_receipts"][name]
-    assert to_text(qcx.verify_receipt(VENUE, from_text(text, wire.Receipt))) == text["update"]
+    receipt = from_text(text, wire.Receipt)
+    assert (qcx.verify_receipt(VENUE, receipt), to_text(receipt)) == (receipt.update, text)
 
 
 @pytest.mark.parametrize("name", VECTORS["invalid_receipts"])

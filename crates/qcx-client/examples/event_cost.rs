@@ -93,6 +93,7 @@ fn encode_results(
         let records = request.events.iter().cloned().map(create_record).collect();
         let (shard, account) = (request.shard, request.account);
         codec::encode(&Leaf::Account(AccountUpdate {
+            time: None,
             shard,
             account,
             feed_index: Some(height),

@@ -5,10 +5,12 @@ use crate::engine::CACHED_RECORD_COUNT;
 use crate::metering::AccountWork;
 use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::{Action, Authorizer, Event};
-use qcx_protocol::market_data::BookChange;
-use qcx_protocol::outcome::{Outcome, Record, SkipCause};
-use qcx_protocol::trade::TradeId;
-use qcx_protocol::{AccountId, OrderNumber, PublicKey, RequestPart, Sequence, ShardId, codec};
+use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
+use qcx_protocol::outcome::{Leaf, Outcome, Record, SkipCause};
+use qcx_protocol::trade::ShardTradeId;
+use qcx_protocol::{
+    AccountId, OrderNumber, PublicKey, RequestPart, Sequence, ShardId, Timestamp, codec,
+};
 use serde::Serialize;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,9 +18,10 @@ use std::sync::Arc;
 /// The records of a leaf have at most this size, unless there is only one.
 const MAX_LEAF_RECORD_BYTES: usize = 64 * 1024;
 const MAX_CHANGES_PER_LEAF: usize = 4096;
-/// Positions of the variants of `Leaf`.
-const ACCOUNT_LEAF_TAG: u8 = 0;
-const MARKET_LEAF_TAG: u8 = 1;
+/// Positions of the variants of `legacy::EncodedLeaf`.
+const UNTIMED_ACCOUNT_LEAF_TAG: u8 = 0;
+const ACCOUNT_LEAF_TAG: u8 = 2;
+const MARKET_LEAF_TAG: u8 = 3;
 /// Position of `Record::Executed`.
 const EXECUTED_RECORD_TAG: u8 = 0;
 
@@ -164,8 +167,8 @@ pub struct BatchOutput {
     feed_order: Vec<u64>,
     skipped_records: Vec<PendingRecord<(AccountId, PublicKey)>>,
     pub(crate) book_changes: Vec<BookChange>,
-    /// The indexes in `book_changes` of the trades that a marker precedes, in increasing order.
-    marked_trades: Vec<(usize, TradeId)>,
+    /// The IDs of the last trades in `book_changes`.
+    pub(crate) trade_ids: Vec<ShardTradeId>,
     pub(crate) key_changes: Vec<KeyChange>,
 }
 
@@ -221,36 +224,24 @@ impl BatchOutput {
         });
     }
 
-    /// The next book change must be the trade `id`. A later fill of its event in the same leaf
-    /// needs no marker.
-    pub(crate) fn mark_trade(&mut self, id: TradeId) {
-        let index = self.book_changes.len();
-        let is_implied = self.marked_trades.last().is_some_and(|(marked_index, marked)| {
-            marked.sequence == id.sequence
-                && marked_index / MAX_CHANGES_PER_LEAF == index / MAX_CHANGES_PER_LEAF
-        });
-        if !is_implied {
-            self.marked_trades.push((index, id));
-        }
-    }
-
     /// Appends the feed leaves, the leaves of skipped events and the market leaves to `leaves`.
     pub(crate) fn flush_leaves(
         &mut self,
         shard: ShardId,
         accounts: &mut Accounts,
         market_feed_index: &mut u64,
+        time: Option<Timestamp>,
         leaves: &mut LeafBuffer,
     ) {
-        self.write_feed_leaves(shard, accounts, leaves);
+        self.write_feed_leaves(shard, accounts, time, leaves);
 
         self.skipped_records.sort_unstable_by_key(|record| (record.routing, record.bytes.start));
         for (&(account, key), records) in split_into_leaves(self.skipped_records.iter(), |_| false)
         {
-            self.write_account_leaf((shard, account, None), records, [key], leaves);
+            self.write_account_leaf((shard, account, None), records, None, [key], leaves);
         }
 
-        self.write_market_leaves(shard, market_feed_index, leaves);
+        self.write_market_leaves(shard, market_feed_index, time, leaves);
 
         leaves.key_changes.extend(self.key_changes.drain(..).map(|change| (shard, change)));
         reset_buffer(&mut self.record_bytes);
@@ -258,27 +249,39 @@ impl BatchOutput {
         reset_buffer(&mut self.feed_order);
         reset_buffer(&mut self.skipped_records);
         reset_buffer(&mut self.book_changes);
-        reset_buffer(&mut self.marked_trades);
+        reset_buffer(&mut self.trade_ids);
     }
 
-    fn write_market_leaves(&self, shard: ShardId, feed_index: &mut u64, leaves: &mut LeafBuffer) {
-        let (mut marked_trades, mut start) = (&self.marked_trades[..], 0);
-        for changes in self.book_changes.chunks(MAX_CHANGES_PER_LEAF) {
-            *feed_index += 1;
-            let end = start + changes.len();
-            let count = changes.len() + 2 * marked_trades.partition_point(|trade| trade.0 < end);
-            codec::encode_into(&(MARKET_LEAF_TAG, shard, *feed_index, count), &mut leaves.bytes);
-            for (index, change) in (start..).zip(changes) {
-                if let [(marked_index, id), later_trades @ ..] = marked_trades
-                    && *marked_index == index
-                {
-                    codec::encode_into(&id.to_marker(change.pair), &mut leaves.bytes);
-                    marked_trades = later_trades;
-                }
-                codec::encode_into(change, &mut leaves.bytes);
+    fn write_market_leaves(
+        &self,
+        shard: ShardId,
+        last_index: &mut u64,
+        time: Option<Timestamp>,
+        leaves: &mut LeafBuffer,
+    ) {
+        let count_trades = |changes: &[BookChange]| {
+            changes.iter().filter(|change| change.kind == BookChangeKind::Traded).count()
+        };
+        let (mut later_changes, mut later_ids) = (&self.book_changes[..], &self.trade_ids[..]);
+        let mut later_trade_count = count_trades(later_changes);
+        while !later_changes.is_empty() {
+            let (changes, trade_ids);
+            (changes, later_changes) =
+                later_changes.split_at(later_changes.len().min(MAX_CHANGES_PER_LEAF));
+            later_trade_count -= count_trades(changes);
+            (trade_ids, later_ids) =
+                later_ids.split_at(later_ids.len().saturating_sub(later_trade_count));
+            *last_index += 1;
+            let feed_index = *last_index;
+            if time.is_some() {
+                let leaf = (MARKET_LEAF_TAG, shard, feed_index, changes, trade_ids, time);
+                codec::encode_into(&leaf, &mut leaves.bytes);
+            } else {
+                let (changes, trade_ids) = (changes.to_vec(), trade_ids.to_vec());
+                let update = MarketUpdate { shard, feed_index, changes, trade_ids, time };
+                codec::encode_into(&Leaf::Market(update), &mut leaves.bytes);
             }
             leaves.finish_leaf(shard, None);
-            start = end;
         }
     }
 
@@ -286,6 +289,7 @@ impl BatchOutput {
         &mut self,
         shard: ShardId,
         accounts: &mut Accounts,
+        time: Option<Timestamp>,
         leaves: &mut LeafBuffer,
     ) {
         if self.feed_records.len() > CACHED_RECORD_COUNT {
@@ -312,6 +316,7 @@ impl BatchOutput {
             self.write_account_leaf(
                 (shard, account.id, Some(account.feed_index)),
                 records,
+                time.filter(|_| !routing.is_standalone),
                 keys,
                 leaves,
             );
@@ -323,16 +328,21 @@ impl BatchOutput {
         &self,
         fields: (ShardId, AccountId, Option<u64>),
         records: impl ExactSizeIterator<Item = &'a PendingRecord<R>>,
+        time: Option<Timestamp>,
         keys: impl IntoIterator<Item = PublicKey>,
         leaves: &mut LeafBuffer,
     ) {
-        codec::encode_into(&(ACCOUNT_LEAF_TAG, fields, records.len()), &mut leaves.bytes);
+        let tag = if time.is_some() { ACCOUNT_LEAF_TAG } else { UNTIMED_ACCOUNT_LEAF_TAG };
+        codec::encode_into(&(tag, fields, records.len()), &mut leaves.bytes);
         let leaf_index = leaves.len() as u32;
         for record in records {
             if let Some((authorizer, number)) = record.event_id {
                 leaves.outcomes.push(OutcomeLocation { leaf_index, authorizer, number });
             }
             leaves.bytes.extend_from_slice(&self.record_bytes[record.bytes.clone()]);
+        }
+        if time.is_some() {
+            codec::encode_into(&time, &mut leaves.bytes);
         }
         let keys_start = leaves.keys.len();
         keys.into_iter().for_each(|key| leaves.keys.push(key));

@@ -1,7 +1,7 @@
 //! The table `balances`: the state that one header certifies.
 
 use crate::output::{Encoding, RowBuffer, TableWriter};
-use crate::row::{Position, define_row};
+use crate::row::{Origin, Position, define_row};
 use crate::{ExportError, ExportRequest, Table, replay_history};
 use qcx_client::MarketDirectory;
 use qcx_engine::ShardEngine;
@@ -57,6 +57,7 @@ pub fn write_balances(
         let (time, height, sequence) =
             (state.time().max(engine.time()), state.height(), engine.sequence());
         let position = Position { time, group_id, height, shard, sequence };
+        let origin = Origin { position, header_time: state.time() };
         let snapshot = engine.create_snapshot();
         let mut balances = Vec::from_iter(snapshot.iter_balances());
         balances.sort_unstable_by_key(|(account, balance)| (*account, balance.asset));
@@ -65,10 +66,7 @@ pub fn write_balances(
             let (asset, total) =
                 (markets.format_asset(shard, asset), Amount(available.0 + reserved.0));
             if total > Amount::ZERO {
-                rows.push_row(
-                    &position,
-                    &BalanceRow { account, asset, available, reserved, total },
-                )?;
+                rows.push_row(&origin, &BalanceRow { account, asset, available, reserved, total })?;
             }
         }
         writer.write_rows(rows)?;

@@ -1,14 +1,16 @@
 //! A certified batch's records, in execution order.
 
 use crate::ExportError;
-use crate::row::Position;
+use crate::row::{Origin, Position};
 use qcx_client::MarketDirectory;
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Record};
-use qcx_protocol::{AccountId, Sequence, ShardId, codec};
+use qcx_protocol::trade::AccountTrade;
+use qcx_protocol::{AccountId, Sequence, ShardId, Timestamp, codec};
 use qcx_replica::execution::CertifiedBatch;
 
 pub struct AccountRecord {
+    pub time: Timestamp,
     pub shard: ShardId,
     pub sequence: Sequence,
     /// Orders the records of one sequence number: the event, its makers' fills, then removals.
@@ -35,6 +37,7 @@ impl<'a> DecodedBatch<'a> {
         for leaf in &batch.leaves {
             let Leaf::Account(update) = codec::decode(leaf)? else { continue };
             let (shard, account) = (update.shard, update.account);
+            let time = update.get_time(&batch.certificate.header);
             for record in update.records {
                 let (sequence, rank, tag) = match record {
                     Record::Executed { sequence, ref event, .. } => {
@@ -52,15 +55,27 @@ impl<'a> DecodedBatch<'a> {
                     }
                     Record::Skipped { .. } | Record::Bot { .. } => continue,
                 };
-                records.push(AccountRecord { shard, sequence, rank, account, tag, record });
+                records.push(AccountRecord { time, shard, sequence, rank, account, tag, record });
             }
         }
         records.sort_by_cached_key(|record| (record.shard, record.sequence, record.rank));
         Ok(Self { header: batch.certificate.header, markets, records })
     }
 
-    pub fn get_position(&self, &AccountRecord { shard, sequence, .. }: &AccountRecord) -> Position {
-        let Header { time, group, height, .. } = self.header;
-        Position { time, group_id: group, height, shard, sequence }
+    pub fn get_origin(
+        &self,
+        &AccountRecord { time, shard, sequence, .. }: &AccountRecord,
+    ) -> Origin {
+        let Header { time: header_time, group, height, .. } = self.header;
+        Origin {
+            position: Position { time, group_id: group, height, shard, sequence },
+            header_time,
+        }
+    }
+}
+
+impl AccountRecord {
+    pub fn iter_trades(&self) -> impl Iterator<Item = AccountTrade> {
+        self.record.iter_trades(self.shard, self.time)
     }
 }

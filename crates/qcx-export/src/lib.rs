@@ -30,7 +30,9 @@ pub enum ExportError {
     History(#[from] AuditError),
     #[error("a certified leaf does not decode: {0}")]
     Decode(#[from] qcx_protocol::codec::DecodeError),
-    #[error("a certified fill in pair #{pair} of shard {shard} lacks its taker or its listing")]
+    #[error(
+        "a certified fill in pair #{pair} of shard {shard} lacks its other side or its listing"
+    )]
     IncompleteTrade { shard: ShardId, pair: PairId },
     #[error("{column} {value} exceeds Parquet's DECIMAL(38,18)")]
     DecimalOverflow { column: &'static str, value: Amount },

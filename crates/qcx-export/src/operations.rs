@@ -34,7 +34,7 @@ pub fn append_rows(batch: &DecodedBatch, rows: &mut RowBuffer) -> Result<(), Exp
             && get_order_pair(&event.action).is_none()
         {
             let row = describe_operation(batch.markets, source, event, outcome);
-            rows.push_row(&batch.get_position(source), &row)?;
+            rows.push_row(&batch.get_origin(source), &row)?;
         }
     }
     Ok(())

@@ -6,8 +6,8 @@ use crate::output::RowBuffer;
 use crate::row::{DECIMAL_LIMIT, define_row, get_variant_name};
 use qcx_client::Pair;
 use qcx_protocol::event::{Action, Event, Order, TimeInForce};
-use qcx_protocol::outcome::{Fill, Outcome, Record};
-use qcx_protocol::trade::TradeId;
+use qcx_protocol::outcome::{Outcome, Record};
+use qcx_protocol::trade::{AccountTrade, TradeId};
 use qcx_protocol::{AccountId, Amount, OrderNumber, PairId, Price, Quantity, Timestamp};
 
 define_row! {
@@ -46,31 +46,14 @@ pub fn append_rows(batch: &DecodedBatch, rows: &mut RowBuffer) -> Result<(), Exp
     for source in &batch.records {
         let create_builder =
             |pair| RowBuilder::new(source, batch.markets.get_pair(source.shard, pair));
-        let mut push_row = |row: OrderRow| rows.push_row(&batch.get_position(source), &row);
-        let mut fills = source.record.iter_fills(source.shard);
+        let mut push_row = |row: OrderRow| rows.push_row(&batch.get_origin(source), &row);
+        let mut maker_quantity = None;
         match source.record {
             Record::Executed { ref event, ref outcome, .. } => {
                 let Some(pair) = get_order_pair(&event.action) else { continue };
-                let row = create_builder(pair).describe_event(event, outcome);
-                let (order_id, side) = (row.order_id, row.side.clone());
-                push_row(row)?;
-                fills.try_for_each(|fill| {
-                    let row = create_builder(pair).describe_fill("taker_fill", fill);
-                    push_row(OrderRow { order_id, side: side.clone(), ..row })
-                })?;
+                push_row(create_builder(pair).describe_event(event, outcome))?;
             }
-            Record::MakerFill { pair, order, side, open_quantity, .. } => {
-                fills.try_for_each(|fill| {
-                    let mut builder = create_builder(pair);
-                    builder.row.open_quantity = builder.scale_quantity(open_quantity);
-                    let (order_id, side) = (Some(order), Some(get_variant_name(&side)));
-                    push_row(OrderRow {
-                        order_id,
-                        side,
-                        ..builder.describe_fill("maker_fill", fill)
-                    })
-                })?;
-            }
+            Record::MakerFill { open_quantity, .. } => maker_quantity = Some(open_quantity),
             Record::OrderRemoved { pair, order, quantity, cause, .. } => {
                 let mut builder = create_builder(pair);
                 builder.set_remainder(Quantity(0), quantity);
@@ -78,6 +61,9 @@ pub fn append_rows(batch: &DecodedBatch, rows: &mut RowBuffer) -> Result<(), Exp
                 push_row(OrderRow { event: "removal", order_id, removal_cause, ..builder.row })?;
             }
             _ => {}
+        }
+        for fill in source.iter_trades() {
+            push_row(create_builder(fill.trade.pair).describe_fill(fill, maker_quantity))?;
         }
     }
     Ok(())
@@ -186,8 +172,16 @@ impl<'a> RowBuilder<'a> {
         }
     }
 
-    fn describe_fill(mut self, event: &'a str, (trade_id, fill): (TradeId, Fill)) -> OrderRow<'a> {
-        let (price, quantity) = (self.scale_price(fill.price), self.scale_quantity(fill.quantity));
-        OrderRow { event, price, quantity, trade_id: Some(trade_id), ..self.row }
+    fn describe_fill(
+        mut self,
+        fill: AccountTrade,
+        open_quantity: Option<Quantity>,
+    ) -> OrderRow<'a> {
+        self.row.event = if fill.is_taker() { "taker_fill" } else { "maker_fill" };
+        self.row.price = self.scale_price(fill.trade.price);
+        self.row.quantity = self.scale_quantity(fill.trade.quantity);
+        self.row.open_quantity = open_quantity.and_then(|quantity| self.scale_quantity(quantity));
+        let (order_id, side) = (Some(fill.order), Some(get_variant_name(&fill.side)));
+        OrderRow { order_id, side, trade_id: Some(fill.trade.id), ..self.row }
     }
 }

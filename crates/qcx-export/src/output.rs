@@ -2,7 +2,7 @@
 
 use crate::csv_format::CsvRows;
 use crate::parquet_format::{ParquetRows, ParquetWriter};
-use crate::row::{Column, ColumnType, Position, Row, Value};
+use crate::row::{Column, ColumnType, Origin, Position, Row, Value};
 use crate::{ExportError, Table};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -32,7 +32,8 @@ pub struct Encoding {
 
 impl Encoding {
     fn iter_columns(&self, table: Table) -> impl Iterator<Item = Column> + Clone {
-        Position::COLUMNS.iter().chain(table.columns()).map(|&(name, column_type)| {
+        let columns = Position::COLUMNS.iter().chain(table.columns());
+        columns.chain(&[("header_time", ColumnType::Time)]).map(|&(name, column_type)| {
             (name, if self.text_columns.contains(&name) { ColumnType::Text } else { column_type })
         })
     }
@@ -58,9 +59,10 @@ impl RowBuffer {
         Self { rows, row_count: 0 }
     }
 
-    pub fn push_row(&mut self, position: &Position, row: &impl Row) -> Result<(), ExportError> {
+    pub fn push_row(&mut self, origin: &Origin, row: &impl Row) -> Result<(), ExportError> {
         self.row_count += 1;
-        let values = position.iter_values().chain(row.iter_values());
+        let values = origin.position.iter_values().chain(row.iter_values());
+        let values = values.chain([Value::Time(origin.header_time)]);
         match &mut self.rows {
             EncodedRows::Csv(rows) => Ok(rows.push_row(values)?),
             EncodedRows::Parquet(rows) => rows.push_row(values),

@@ -106,6 +106,12 @@ macro_rules! define_row {
 }
 pub(crate) use define_row;
 
+/// The values that every row has. `header_time` is the last column of every table.
+pub struct Origin {
+    pub position: Position,
+    pub header_time: Timestamp,
+}
+
 define_row! {
     /// The first columns of every table.
     Position {

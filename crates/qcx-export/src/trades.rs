@@ -1,12 +1,10 @@
-//! The table `trades`: each maker's fill, joined with its taker's.
+//! The table `trades`: the two sides of each trade, joined by its ID.
 
 use crate::ExportError;
 use crate::batch::{AccountRecord, DecodedBatch};
 use crate::output::RowBuffer;
 use crate::row::{define_row, get_variant_name};
-use qcx_protocol::event::Side;
-use qcx_protocol::outcome::{Outcome, Record};
-use qcx_protocol::trade::TradeId;
+use qcx_protocol::trade::{AccountTrade, TradeId};
 use qcx_protocol::{AccountId, Amount, OrderNumber};
 
 define_row! {
@@ -28,53 +26,44 @@ define_row! {
     }
 }
 
+/// One side of a trade, with the record that holds it.
+type Party<'a> = (&'a AccountRecord, AccountTrade);
+
 pub fn append_rows(batch: &DecodedBatch, rows: &mut RowBuffer) -> Result<(), ExportError> {
-    let get_event = |record: &AccountRecord| (record.shard, record.sequence);
-    for records in batch.records.chunk_by(|left, right| get_event(left) == get_event(right)) {
-        for maker in records {
-            if let Record::MakerFill { pair, .. } = maker.record {
-                let row = join_fills(batch, &records[0], maker)
-                    .ok_or(ExportError::IncompleteTrade { shard: maker.shard, pair })?;
-                rows.push_row(&batch.get_position(maker), &row)?;
-            }
-        }
+    let list_parties =
+        |source| AccountRecord::iter_trades(source).map(move |trade| (source, trade));
+    let mut parties: Vec<Party> = batch.records.iter().flat_map(list_parties).collect();
+    parties.sort_by_key(|(_, party)| (party.trade.id, party.side));
+    for parties in parties.chunk_by(|left, right| left.1.trade.id == right.1.trade.id) {
+        let (source, AccountTrade { trade, .. }) = parties[0];
+        let row = join_parties(batch, parties)
+            .ok_or(ExportError::IncompleteTrade { shard: source.shard, pair: trade.pair })?;
+        rows.push_row(&batch.get_origin(source), &row)?;
     }
     Ok(())
 }
 
-fn join_fills<'a>(
-    batch: &DecodedBatch<'a>,
-    taker: &AccountRecord,
-    maker: &AccountRecord,
-) -> Option<TradeRow<'a>> {
-    let Record::MakerFill { pair, order, side, .. } = maker.record else { return None };
-    let Record::Executed { event, outcome: Outcome::Placed { fills, .. }, .. } = &taker.record
-    else {
-        return None;
-    };
-    let pair = batch.markets.get_pair(maker.shard, pair)?;
-    let (trade_id, fill) = maker.record.iter_fills(maker.shard).next()?;
-    let taker = (taker.account, event.number, fills.get(trade_id.fill_index as usize)?.fee);
-    let maker = (maker.account, order, fill.fee);
-    let ((buyer_account, buyer_order_id, buyer_fee), (seller_account, seller_order_id, seller_fee)) =
-        if side == Side::Buy { (maker, taker) } else { (taker, maker) };
+fn join_parties<'a>(batch: &DecodedBatch<'a>, parties: &[Party]) -> Option<TradeRow<'a>> {
+    let &[(buyer, buy), (seller, sell)] = parties else { return None };
+    let trade = buy.trade;
+    let pair = batch.markets.get_pair(trade.id.shard, trade.pair)?;
     Some(TradeRow {
-        trade_id,
+        trade_id: trade.id,
         pair: &pair.name,
         base_asset: &pair.base_name,
         quote_asset: &pair.quote_name,
-        price: pair.tick_size.checked_scale(fill.price.0)?,
-        quantity: pair.lot_size.checked_scale(fill.quantity.0)?,
+        price: pair.tick_size.checked_scale(trade.price.0)?,
+        quantity: pair.lot_size.checked_scale(trade.quantity.0)?,
         value: pair
             .tick_lot_value()?
-            .checked_scale(fill.price.0)?
-            .checked_scale(fill.quantity.0)?,
-        taker_side: get_variant_name(&side.opposite()),
-        buyer_account,
-        buyer_order_id,
-        buyer_fee,
-        seller_account,
-        seller_order_id,
-        seller_fee,
+            .checked_scale(trade.price.0)?
+            .checked_scale(trade.quantity.0)?,
+        taker_side: get_variant_name(&trade.taker_side),
+        buyer_account: buyer.account,
+        buyer_order_id: buy.order,
+        buyer_fee: buy.fee,
+        seller_account: seller.account,
+        seller_order_id: sell.order,
+        seller_fee: sell.fee,
     })
 }

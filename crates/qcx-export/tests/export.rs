@@ -5,7 +5,7 @@ mod chain;
 use chain::{CONTEXTS, Chain, DEPOSIT, GROUP, create_order};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
-use qcx_export::{ExportError, ExportRequest, Format, Table, export_group};
+use qcx_export::{ExportError, ExportRequest, Format, Table, export_group, format_time};
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::tag::{EventTag, Tag};
 use qcx_protocol::{Amount, AssetId, Height, OrderNumber, PairId, Timestamp};
@@ -73,6 +73,27 @@ fn balances_of_a_lagging_shard_match_the_exported_events_at_every_height() {
     }
     deposit_counts.dedup();
     assert_eq!(deposit_counts, [0, 1]);
+}
+
+#[test]
+fn trade_of_a_lagging_shard_has_its_match_time_and_a_later_header_time() {
+    let mut chain = Chain::new(1);
+    let orders = Vec::from_iter((1..=15_000).map(|number| create_order(number, Side::Buy)));
+    chain.append_block(
+        orders.chunks(250).map(|events| chain.sign_request(1, events.to_vec())).collect(),
+    );
+    let cancel_all = Action::CancelAll { pair: PairId(0) };
+    let events = vec![Event::new(OrderNumber(20_000), cancel_all)];
+    let taker = chain.sign_request(2, vec![create_order(1, Side::Sell)]);
+    chain.append_block(vec![taker, chain.sign_request(1, events)]);
+    let match_time = format_time(chain.batches[2].certificate.header.time);
+    (0..8).for_each(|_| chain.append_block(Vec::new()));
+    for table in [Table::Trades, Table::Orders] {
+        let [times, header_times] =
+            ["time", "header_time"].map(|name| export_column(&chain, table, 3..=11, name));
+        assert_eq!(times.last(), Some(&match_time));
+        assert!(header_times.last() > times.last());
+    }
 }
 
 #[test]

@@ -15,6 +15,7 @@ pub mod genesis;
 pub mod hash;
 pub mod header;
 pub mod ids;
+pub mod legacy;
 pub mod market_data;
 pub mod merkle;
 pub mod message;

@@ -1,17 +1,31 @@
 //! The public, anonymous view of the books.
 
 use crate::event::Side;
+use crate::header::Header;
+use crate::trade::ShardTradeId;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
 /// Book changes of one shard, in execution order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MarketUpdate {
     pub shard: ShardId,
     /// Position in the shard's market feed, starting at 1, without gaps.
     pub feed_index: u64,
-    /// Includes the markers of trade IDs, which `iter_changes` decodes.
     pub changes: Vec<BookChange>,
+    /// The IDs of the last changes of kind `Traded`, in order. Only a trade under rules version 1
+    /// lacks one. `iter_changes` joins them.
+    pub trade_ids: Vec<ShardTradeId>,
+    /// The consensus time at which the shard made the changes. It is `None` before rules version 5.
+    /// Prefer `get_time`.
+    pub time: Option<Timestamp>,
+}
+
+impl MarketUpdate {
+    /// Returns the time of the update's changes and trades, like `AccountUpdate::get_time`.
+    pub fn get_time(&self, header: &Header) -> Timestamp {
+        self.time.unwrap_or(header.time)
+    }
 }
 
 /// `quantity` was added to, removed from or traded against one resting order.

@@ -1,14 +1,15 @@
 //! The results of execution. Variants are encoded by position: only append.
 
 use crate::event::{Event, Side};
+use crate::header::Header;
 use crate::market_data::MarketUpdate;
 use crate::tag::Tag;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
 /// One leaf of the Merkle tree under `Header::outcomes_root`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "crate::legacy::EncodedLeaf")]
 pub enum Leaf {
     Account(AccountUpdate),
     Market(MarketUpdate),
@@ -23,6 +24,18 @@ pub struct AccountUpdate {
     /// exactly when the records are `Record::Skipped`, which are not part of the feed.
     pub feed_index: Option<u64>,
     pub records: Vec<Record>,
+    /// The consensus time at which the shard executed the records. It is `None` before rules
+    /// version 5, for skipped events, and for an event of `Authorizer::AccountManagement`, whose
+    /// leaf custodians and other shards rebuild. Prefer `get_time`.
+    pub time: Option<Timestamp>,
+}
+
+impl AccountUpdate {
+    /// Returns the time of the update's events and trades. `header` certifies the update. Its time
+    /// can be up to 1 s later, and is the result only for an update without a time of its own.
+    pub fn get_time(&self, header: &Header) -> Timestamp {
+        self.time.unwrap_or(header.time)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ pub const RECEIPT_FORMAT_VERSION: u32 = 1;
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
     pub format_version: u32,
+    #[serde(serialize_with = "crate::legacy::serialize_receipt_update")]
     pub update: AccountUpdate,
     pub proof: MerkleProof,
     pub certificate: SignedHeader,

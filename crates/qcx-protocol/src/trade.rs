@@ -1,44 +1,65 @@
-//! The ID of a trade, which is the same in both accounts' feeds, the market feed and exports.
+//! A trade, which is the same in both accounts' feeds, the market feed and exports.
 //!
-//! A trade's time is the `time` of the one header that certifies all three of its leaves.
+//! The encoded records omit what their event or their update already holds. Consumers should read
+//! trades with the `iter_trades` methods, which give the maker and the taker the same type.
 
-use crate::event::Side;
+use crate::event::{Action, Side};
 use crate::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use crate::outcome::{Fill, Outcome, Record};
 use crate::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, iter};
 
 /// Unique in a venue, and ordered by execution within a shard. Its text form is `T3-1042-0`; the
 /// letter keeps a spreadsheet from reading it as a date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TradeId {
     pub shard: ShardId,
-    /// The sequence number of the taker's event.
+    /// The sequence number of the execution that made the trade.
     pub sequence: Sequence,
-    /// The index among that event's fills.
+    /// The index among that execution's trades.
     pub fill_index: u32,
+}
+
+/// A `TradeId` in an update, which names the shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardTradeId {
+    pub sequence: Sequence,
+    pub fill_index: u32,
+}
+
+/// The public facts of a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trade {
+    pub id: TradeId,
+    /// The consensus time at which the orders matched.
+    pub time: Timestamp,
+    pub pair: PairId,
+    pub price: Price,
+    pub quantity: Quantity,
+    pub taker_side: Side,
+}
+
+/// One account's side of a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountTrade {
+    pub trade: Trade,
+    pub order: OrderNumber,
+    pub side: Side,
+    /// What the account paid the venue, in the quote asset.
+    pub fee: Amount,
+}
+
+impl AccountTrade {
+    pub fn is_taker(&self) -> bool {
+        self.side == self.trade.taker_side
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0:?} is not a trade ID such as T3-1042-0")]
 pub struct InvalidTradeId(String);
-
-impl TradeId {
-    /// Returns the changes that give this ID to the next trade of a market update. They add and
-    /// remove an empty order, so a client that does not know trade IDs still keeps a correct book.
-    pub fn to_marker(self, pair: PairId) -> [BookChange; 2] {
-        [BookChangeKind::Added, BookChangeKind::Removed].map(|kind| BookChange {
-            kind,
-            pair,
-            order_sequence: self.sequence,
-            side: Side::Buy,
-            price: Price(self.fill_index.into()),
-            quantity: Quantity(0),
-        })
-    }
-}
 
 impl fmt::Display for TradeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -101,24 +122,54 @@ impl Record {
         };
         maker_fill.into_iter().chain(taker_fills.into_iter().flatten())
     }
+
+    /// Returns the account's side of each trade of this record. `time` is that of its update.
+    pub fn iter_trades(
+        &self,
+        shard: ShardId,
+        time: Timestamp,
+    ) -> impl Iterator<Item = AccountTrade> {
+        let traded_order = match *self {
+            Self::MakerFill { pair, order, side, .. } => Some((pair, order, side, side.opposite())),
+            Self::Executed { ref event, .. } => match event.action {
+                Action::Place(order)
+                | Action::Replace { order, .. }
+                | Action::ConditionalReplace { order, .. } => Some((order.pair, order.side)),
+                Action::BuyWithQuote { pair, .. } => Some((pair, Side::Buy)),
+                _ => None,
+            }
+            .map(|(pair, side)| (pair, event.number, side, side)),
+            _ => None,
+        };
+        self.iter_fills(shard).filter_map(move |(id, Fill { price, quantity, fee })| {
+            let (pair, order, side, taker_side) = traded_order?;
+            let trade = Trade { id, time, pair, price, quantity, taker_side };
+            Some(AccountTrade { trade, order, side, fee })
+        })
+    }
 }
 
 impl MarketUpdate {
-    /// Returns the changes without the markers. Each trade under rules version 2 has its ID.
+    /// Returns the changes, each trade with its ID. A trade under rules version 1 has none.
     pub fn iter_changes(&self) -> impl Iterator<Item = (BookChange, Option<TradeId>)> {
-        let mut next_id: Option<TradeId> = None;
-        self.changes.iter().filter_map(move |&change| {
-            if change.quantity.0 == 0 {
-                let (shard, sequence) = (self.shard, change.order_sequence);
-                next_id = Some(TradeId { shard, sequence, fill_index: change.price.0 as u32 });
-                return None;
-            }
-            let id = next_id.filter(|_| change.kind == BookChangeKind::Traded);
-            if let Some(id) = id {
-                next_id = Some(TradeId { fill_index: id.fill_index.wrapping_add(1), ..id });
-            }
-            Some((change, id))
+        let is_trade = |change: &BookChange| change.kind == BookChangeKind::Traded;
+        let trade_count = self.changes.iter().filter(|change| is_trade(change)).count();
+        let absent_ids = iter::repeat_n(None, trade_count.saturating_sub(self.trade_ids.len()));
+        let mut ids = absent_ids.chain(self.trade_ids.iter().map(|id| {
+            Some(TradeId { shard: self.shard, sequence: id.sequence, fill_index: id.fill_index })
+        }));
+        (self.changes.iter()).map(move |change| {
+            (*change, if is_trade(change) { ids.next().flatten() } else { None })
         })
+    }
+
+    /// Returns the trades that have an ID. `time` is that of the update.
+    pub fn iter_trades(&self, time: Timestamp) -> impl Iterator<Item = Trade> {
+        self.iter_changes().filter_map(
+            move |(BookChange { pair, side, price, quantity, .. }, id)| {
+                Some(Trade { id: id?, time, pair, price, quantity, taker_side: side.opposite() })
+            },
+        )
     }
 
     /// Like `iter_changes`, for one pair.

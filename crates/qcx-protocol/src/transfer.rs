@@ -91,8 +91,13 @@ impl TransferProof {
             },
         };
         let (shard, feed_index) = (self.source, Some(self.feed_index));
-        let leaf =
-            Leaf::Account(AccountUpdate { shard, account, feed_index, records: vec![record] });
+        let leaf = Leaf::Account(AccountUpdate {
+            shard,
+            account,
+            feed_index,
+            records: vec![record],
+            time: None,
+        });
         self.proof.verify(&codec::encode(&leaf), &self.certificate.header.outcomes_root)
             && self.certificate.verify_quorum(signers).is_ok()
     }

@@ -55,13 +55,16 @@ impl Feed {
     }
 
     async fn receive_update(&mut self) -> Result<Output, ClientError> {
-        let (changes, time) = match self {
+        let (changes, time, header_time) = match self {
             Self::Account(feed) => {
                 return Ok(Output::Encoded(encode(&feed.next_update().await?.to_receipt())));
             }
-            Self::Market(feed) => (feed.next_update().await?, feed.time()),
-            Self::Book(feed) => (feed.next_update_with_trade_ids().await?, feed.time()),
+            Self::Market(feed) => (feed.next_update().await?, feed.time(), feed.header_time()),
+            Self::Book(feed) => {
+                (feed.next_update_with_trade_ids().await?, feed.time(), feed.header_time())
+            }
         };
-        Ok(Output::MarketUpdate((self.get_cursor().next_index - 1, time.0, encode(&changes))))
+        let feed_index = self.get_cursor().next_index - 1;
+        Ok(Output::MarketUpdate((feed_index, time.0, header_time.0, encode(&changes))))
     }
 }

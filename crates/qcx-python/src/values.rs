@@ -24,8 +24,8 @@ pub enum Output {
     /// Like `Execution`, unless the number has not executed.
     Lookup((Option<(ExecutionLocation, bool)>,)),
     Transfer((ExecutionLocation, Option<ExecutionLocation>)),
-    /// The feed index, the consensus time and the encoded changes.
-    MarketUpdate((u64, u64, Vec<u8>)),
+    /// The feed index, the update's time, the header's time and the encoded changes.
+    MarketUpdate((u64, u64, u64, Vec<u8>)),
     ConnectionFailures(Vec<String>),
     /// A feed is open, and this is the index of its next update.
     FeedOpened(u64),

@@ -42,12 +42,15 @@ pub fn describe_certificate(genesis: &Genesis, receipt: &Receipt) -> Report {
     let signers: Vec<_> = seats.iter().map(|seat| names[seat.index()]).collect();
     let signer_list = join_values(signers.iter().map(|name| name.escape_debug()));
     let header = &receipt.certificate.header;
-    let (height, time, state_root) = (header.height, format_time(header.time), header.state_root);
+    let (height, state_root) = (header.height, header.state_root);
+    let [time, header_time] = [receipt.update.get_time(header), header.time].map(format_time);
+    let execution = if time == header_time { String::new() } else { format!(" (executed {time})") };
     describe!(
-        "Certified by {signer_list} at height {height}, {time}",
+        "Certified by {signer_list} at height {height}, {header_time}{execution}",
         signers,
         height,
         time,
+        header_time,
         state_root
     )
 }

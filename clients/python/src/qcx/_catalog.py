@@ -178,5 +178,8 @@ def _convert_fill(
     else:
         number, is_maker = record.event.number, False
     trade_id = format_trade_id(market.shard, record.sequence, fill_index)
-    time = convert_time(receipt.certificate.header.time)
-    return Fill(market.name, number, side, price, quantity, fill.fee, is_maker, trade_id, time)
+    header_time = convert_time(receipt.certificate.header.time)
+    time = header_time if receipt.update.time is None else convert_time(receipt.update.time)
+    return Fill(
+        market.name, number, side, price, quantity, fill.fee, is_maker, trade_id, time, header_time
+    )

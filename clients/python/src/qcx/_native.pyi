@@ -10,7 +10,7 @@ _Output_co = TypeVar("_Output_co", covariant=True)
 _Node: TypeAlias = tuple[int, list[int], str]
 _Submission: TypeAlias = tuple[int, int, bytes, int | None, int, float]
 _ExecutionLocation: TypeAlias = tuple[Update, int]
-_MarketUpdate: TypeAlias = tuple[int, int, bytes]
+_MarketUpdate: TypeAlias = tuple[int, int, int, bytes]
 
 @type_check_only
 class Token(int, Generic[_Output_co]):

@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 class BookChange:
     """`quantity` was added to, removed from or traded with a resting order of `side`.
 
-    Only a trade under rules version 2 has a `trade_id`.
+    A trade has a `trade_id`, except under rules version 1.
     """
 
     kind: wire.BookChangeKind
@@ -45,11 +45,15 @@ class BookOrder:
 
 @dataclass(frozen=True, slots=True)
 class MarketUpdate:
-    """One pair's changes in execution order. `feed_index` counts the updates of its shard."""
+    """One pair's changes in execution order. `feed_index` counts the updates of its shard.
+
+    The changes happened at `time`. The header that certifies them has `header_time`.
+    """
 
     feed_index: int
     time: datetime
     changes: tuple[BookChange, ...]
+    header_time: datetime
 
     @property
     def trades(self) -> tuple[BookChange, ...]:
@@ -70,11 +74,12 @@ class MarketFeed(Feed["_MarketUpdate"]):
     async def __anext__(self) -> MarketUpdate:
         async with self._lock:
             self._update = self._update or await self._receive_update()
-            feed_index, time_ns, encoded_changes = self._update
+            feed_index, time_ns, header_time_ns, encoded_changes = self._update
             decoded = decode(encoded_changes, tuple[tuple[wire.BookChange, str | None], ...])
             changes = [await self._convert_change(change, trade_id) for change, trade_id in decoded]
             self._update, self._next_index = None, feed_index + 1
-            return MarketUpdate(feed_index, convert_time(time_ns), tuple(changes))
+            time, header_time = convert_time(time_ns), convert_time(header_time_ns)
+            return MarketUpdate(feed_index, time, tuple(changes), header_time)
 
     async def _convert_change(self, change: wire.BookChange, trade_id: str | None) -> BookChange:
         market = await self._session.catalog.get_market(self._market.shard, change.pair)

@@ -31,6 +31,15 @@ def verify_merkle_path(leaf: bytes, proof: wire.MerkleProof, root: bytes) -> Non
         raise VerificationError("the Merkle path does not lead to the header's outcomes_root")
 
 
+def _encode_leaf(update: wire.AccountUpdate) -> bytes:
+    if update.time is not None:
+        return encode(wire.LeafAccount(update), wire.Leaf)
+    untimed = wire.UntimedAccountUpdate(
+        update.shard, update.account, update.feed_index, update.records
+    )
+    return encode(wire.LeafUntimedAccount(untimed), wire.Leaf)
+
+
 def verify_receipt(
     venue: Venue, receipt: wire.Receipt, *, allow_retired_signers: bool = False
 ) -> wire.AccountUpdate:
@@ -48,8 +57,7 @@ def verify_receipt(
     except ValueError as error:
         raise VerificationError(f"malformed receipt: {error}") from None
     header = receipt.certificate.header
-    leaf = encode(wire.LeafAccount(receipt.update), wire.Leaf)
-    verify_merkle_path(leaf, receipt.proof, header.outcomes_root)
+    verify_merkle_path(_encode_leaf(receipt.update), receipt.proof, header.outcomes_root)
     committees = CommitteeHistory(
         venue.cluster_id, venue.genesis.operators, receipt.committee_changes
     )

@@ -55,7 +55,10 @@ class Market:
 
 @dataclass(frozen=True, slots=True)
 class Fill:
-    """The account's side of one trade. `fee` is in the quote asset."""
+    """The account's side of one trade. `fee` is in the quote asset.
+
+    The orders matched at `time`. The header that certifies the trade has `header_time`.
+    """
 
     pair: str
     order_number: int
@@ -66,6 +69,7 @@ class Fill:
     is_maker: bool
     trade_id: str = field(default="", compare=False)
     time: datetime = field(default=_UNIX_EPOCH, compare=False)
+    header_time: datetime = field(default=_UNIX_EPOCH, compare=False)
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,6 +8,7 @@ from typing import Annotated, Any, get_args, get_origin
 
 from .amounts import from_units, to_units
 from .codec import get_field_types
+from .wire import Receipt
 
 
 def to_text(value: Any, wire_type: Any = None) -> Any:
@@ -27,6 +28,8 @@ def to_text(value: Any, wire_type: Any = None) -> Any:
         name: to_text(getattr(value, name), field_type)
         for name, field_type in get_field_types(struct).items()
     }
+    if isinstance(value, Receipt) and value.update.time is None:
+        del content["update"]["time"]
     if "tag" in content or not hasattr(struct, "tag"):
         return content
     return {struct.tag: content.get("value", content)} if content else struct.tag

@@ -887,6 +887,18 @@ class CertifiedCommitteeChange:
 
 
 @dataclass(frozen=True, slots=True)
+class LeafUntimedAccount:
+    tag: ClassVar[str] = "untimed_account"
+    value: UntimedAccountUpdate
+
+
+@dataclass(frozen=True, slots=True)
+class LeafUntimedMarket:
+    tag: ClassVar[str] = "untimed_market"
+    value: UntimedMarketUpdate
+
+
+@dataclass(frozen=True, slots=True)
 class LeafAccount:
     tag: ClassVar[str] = "account"
     value: AccountUpdate
@@ -898,7 +910,22 @@ class LeafMarket:
     value: MarketUpdate
 
 
-Leaf: TypeAlias = LeafAccount | LeafMarket
+Leaf: TypeAlias = LeafUntimedAccount | LeafUntimedMarket | LeafAccount | LeafMarket
+
+
+@dataclass(frozen=True, slots=True)
+class UntimedAccountUpdate:
+    shard: ShardId
+    account: AccountId
+    feed_index: U64 | None
+    records: tuple[Record, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class UntimedMarketUpdate:
+    shard: ShardId
+    feed_index: U64
+    changes: tuple[BookChange, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -907,6 +934,7 @@ class AccountUpdate:
     account: AccountId
     feed_index: U64 | None
     records: tuple[Record, ...]
+    time: Timestamp | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -1103,6 +1131,14 @@ class MarketUpdate:
     shard: ShardId
     feed_index: U64
     changes: tuple[BookChange, ...]
+    trade_ids: tuple[ShardTradeId, ...]
+    time: Timestamp | None
+
+
+@dataclass(frozen=True, slots=True)
+class ShardTradeId:
+    sequence: U64
+    fill_index: U32
 
 
 @dataclass(frozen=True, slots=True)

@@ -62,6 +62,11 @@ impl PairFeed {
         self.market_feed.time()
     }
 
+    /// See `MarketFeed::header_time`.
+    pub fn header_time(&self) -> Timestamp {
+        self.market_feed.header_time()
+    }
+
     /// Returns the shard's next update, and its changes under the name.
     pub(super) async fn receive_update(
         &mut self,

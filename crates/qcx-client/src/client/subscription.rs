@@ -166,13 +166,15 @@ impl AccountFeed {
 pub struct MarketFeed {
     subscription: Subscription,
     time: Timestamp,
+    header_time: Timestamp,
 }
 
 impl MarketFeed {
     pub async fn next_update(&mut self) -> Result<Arc<MarketUpdate>, ClientError> {
         match self.subscription.receive_event().await? {
             ClientEvent::MarketUpdate(update, certificate) => {
-                self.time = certificate.header().time;
+                let header = certificate.header();
+                (self.time, self.header_time) = (update.get_time(header), header.time);
                 Ok(update)
             }
             _ => unreachable!("a market feed carries only market updates"),
@@ -188,9 +190,15 @@ impl MarketFeed {
         self.subscription.cursor
     }
 
-    /// The consensus time of the latest update, or `Timestamp::ZERO` before the first.
+    /// The consensus time of the latest update's changes and trades, or `Timestamp::ZERO` before
+    /// the first update.
     pub fn time(&self) -> Timestamp {
         self.time
+    }
+
+    /// The time of the header that certifies the latest update. It is up to 1 s after `time`.
+    pub fn header_time(&self) -> Timestamp {
+        self.header_time
     }
 }
 
@@ -219,6 +227,11 @@ impl BookFeed {
     /// See `MarketFeed::time`.
     pub fn time(&self) -> Timestamp {
         self.feed.time()
+    }
+
+    /// See `MarketFeed::header_time`.
+    pub fn header_time(&self) -> Timestamp {
+        self.feed.header_time()
     }
 
     /// Applies the next update that changes this pair, and returns those changes. The trades are
@@ -299,6 +312,7 @@ impl Client {
         MarketFeed {
             subscription: Subscription::new(source, start.into(), 0),
             time: Timestamp::ZERO,
+            header_time: Timestamp::ZERO,
         }
     }
 

@@ -8,6 +8,7 @@ use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::outcome::AccountUpdate;
 use qcx_protocol::receipt::{RECEIPT_FORMAT_VERSION, Receipt};
 use qcx_protocol::signature::{SignatureDomain, SignedBytes, verify_batch};
+use qcx_protocol::trade::AccountTrade;
 use qcx_protocol::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -52,6 +53,17 @@ pub struct CertifiedUpdate {
 impl CertifiedUpdate {
     pub fn header(&self) -> &Header {
         self.certificate.header()
+    }
+
+    /// The consensus time of the update's events and trades. The header's can be up to 1 s later.
+    pub fn time(&self) -> Timestamp {
+        self.update.get_time(self.header())
+    }
+
+    /// Returns the account's side of each trade, as maker or taker, in execution order.
+    pub fn iter_trades(&self) -> impl Iterator<Item = AccountTrade> {
+        let (shard, time) = (self.update.shard, self.time());
+        self.update.records.iter().flat_map(move |record| record.iter_trades(shard, time))
     }
 
     /// Builds the self-contained proof that verifies offline from the genesis file.

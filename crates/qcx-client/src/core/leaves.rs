@@ -18,6 +18,8 @@ const LANE_COUNT: usize = 16;
 /// The leading fields of a `Leaf`, which every release encodes alike.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub(super) enum LeafPrefix {
+    UntimedAccount(ShardId, AccountId, Option<u64>),
+    UntimedMarket(ShardId, u64),
     Account(ShardId, AccountId, Option<u64>),
     Market(ShardId, u64),
 }
@@ -26,8 +28,12 @@ impl LeafPrefix {
     /// Returns the leaf's feed and its index there.
     pub fn get_update_id(self) -> Option<(FeedId, u64)> {
         match self {
-            Self::Account(shard, account, index) => Some((FeedId::Account(shard, account), index?)),
-            Self::Market(shard, index) => Some((FeedId::Market(shard), index)),
+            Self::Account(shard, account, index) | Self::UntimedAccount(shard, account, index) => {
+                Some((FeedId::Account(shard, account), index?))
+            }
+            Self::Market(shard, index) | Self::UntimedMarket(shard, index) => {
+                Some((FeedId::Market(shard), index))
+            }
         }
     }
 }
@@ -173,7 +179,7 @@ mod tests {
 
     fn encode_leaf(index: u32) -> Vec<u8> {
         let update =
-            MarketUpdate { shard: ShardId(0), feed_index: index.into(), changes: Vec::new() };
+            MarketUpdate { shard: ShardId(0), feed_index: index.into(), ..Default::default() };
         codec::encode(&Leaf::Market(update))
     }
 

@@ -227,7 +227,12 @@ impl Execution {
             || self.find_bot().is_some_and(|executed_bot| executed_bot != bot)
     }
 
-    /// The event's trades. Their time is that of the update's header.
+    /// The consensus time at which the event executed and its trades matched.
+    pub fn time(&self) -> Timestamp {
+        self.update.time()
+    }
+
+    /// The event's trades.
     pub fn iter_fills(&self) -> impl Iterator<Item = (trade::TradeId, outcome::Fill)> {
         self.outcome().iter_fills(self.update.update.shard, self.sequence())
     }

@@ -13,6 +13,7 @@ fn encode_forged_rejection() -> Vec<u8> {
     let outcome = Outcome::Rejected(RejectReason::InsufficientEscrow);
     let records = vec![Record::Executed { sequence: 7, event: create_buy(1), outcome }];
     codec::encode(&Leaf::Account(AccountUpdate {
+        time: None,
         shard: SHARD,
         account: TRADER,
         feed_index: Some(2),

@@ -85,7 +85,7 @@ fn book_from_pages_of_different_ages_converges_to_the_engine() {
         let expected = venue.engine.answer_query(&Query::Depth { pair: PAIR, max_levels: 5 });
         assert_eq!(Ok(QueryResult::Depth(book.get_depth(5))), expected);
         let skipping =
-            MarketUpdate { shard: SHARD, feed_index: book.feed_index() + 2, changes: Vec::new() };
+            MarketUpdate { shard: SHARD, feed_index: book.feed_index() + 2, ..Default::default() };
         assert!(matches!(book.apply_update(&skipping), Err(ClientError::InconsistentBook(_))));
     }
 }

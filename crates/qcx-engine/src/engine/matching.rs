@@ -12,7 +12,7 @@ use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::market_data::BookChangeKind;
 use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::rules::MarketRules;
-use qcx_protocol::trade::TradeId;
+use qcx_protocol::trade::ShardTradeId;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity, Timestamp};
 use std::cell::Cell;
 
@@ -339,8 +339,7 @@ impl ShardEngine {
     ) -> Fill {
         let maker = *self.books.get_order(maker_slot);
         if self.has_capability(Capability::PublicTradeIds) {
-            let (shard, sequence) = (self.shard, self.sequence);
-            self.output.mark_trade(TradeId { shard, sequence, fill_index });
+            self.output.trade_ids.push(ShardTradeId { sequence: self.sequence, fill_index });
         }
         self.remove_quantity(maker_slot, &maker, quantity, BookChangeKind::Traded);
 

@@ -161,7 +161,7 @@ impl ShardEngine {
         std::mem::swap(&mut self.output, output);
     }
 
-    /// Handles the deadlines up to `time`, the header's time, and appends the batch's leaves.
+    /// Handles the deadlines up to `time`, the block's time, and appends the batch's leaves.
     pub fn finish_batch(&mut self, time: Timestamp, leaves: &mut LeafBuffer) {
         self.advance_time(time);
         if !self.is_frozen {
@@ -173,10 +173,12 @@ impl ShardEngine {
             leaves.account_work.push((self.shard, account, work));
         }
         if !self.output.is_empty() {
+            let time = self.has_capability(Capability::ExecutionTime).then_some(self.time);
             self.output.flush_leaves(
                 self.shard,
                 &mut self.accounts,
                 &mut self.market_feed_index,
+                time,
                 leaves,
             );
         }

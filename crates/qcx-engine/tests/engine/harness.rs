@@ -259,6 +259,8 @@ impl TestShard {
     fn consume_leaves(&mut self) {
         self.updates.clear();
         let mut public_trades = Vec::new();
+        let expected_time =
+            (self.engine.rules_version() >= RulesVersion::V5).then(|| self.engine.time());
         for encoded in self.leaves.iter() {
             let leaf: Leaf = codec::decode(encoded.bytes).unwrap();
             assert_eq!(codec::encode(&leaf), encoded.bytes);
@@ -271,6 +273,10 @@ impl TestShard {
                             .iter()
                             .all(|record| is_skipped(record) == update.feed_index.is_none())
                     );
+                    let is_untimed = update.feed_index.is_none()
+                        || matches!(&update.records[..], [Record::Executed { event, .. }]
+                            if event.get_authorizer() == Authorizer::AccountManagement);
+                    assert_eq!(update.time, expected_time.filter(|_| !is_untimed));
                     if let Some(index) = update.feed_index {
                         assert_eq!(
                             self.feed_indexes.insert(update.account, index).unwrap_or(0) + 1,
@@ -283,11 +289,8 @@ impl TestShard {
                     self.market_feed_index += 1;
                     assert_eq!(update.feed_index, self.market_feed_index);
                     assert_eq!(encoded.recipients, Recipients::MarketSubscribers);
-                    public_trades.extend(
-                        update
-                            .iter_changes()
-                            .filter_map(|(change, id)| Some((id?, change.price, change.quantity))),
-                    );
+                    assert_eq!(update.time, expected_time);
+                    public_trades.extend(update.iter_trades(self.time));
                     for BookChange { kind, pair, order_sequence, side, price, quantity } in
                         update.changes
                     {
@@ -303,16 +306,16 @@ impl TestShard {
             }
         }
         self.feed_book.retain(|_, quantity| *quantity > 0);
-        self.assert_trade_ids_match(public_trades);
+        self.assert_trades_match(public_trades);
     }
 
     /// Each trade is in the market feed once, and in the accounts' feeds twice.
-    fn assert_trade_ids_match(&self, public_trades: Vec<(trade::TradeId, Price, Quantity)>) {
+    fn assert_trades_match(&self, public_trades: Vec<trade::Trade>) {
         let records = self.updates.iter().flat_map(|update| &update.records);
-        let fills = records.flat_map(|record| record.iter_fills(self.engine.shard()));
-        let mut expected = Vec::from_iter(fills.map(|(id, fill)| (id, fill.price, fill.quantity)));
+        let sides = records.flat_map(|record| record.iter_trades(self.engine.shard(), self.time));
+        let mut expected = Vec::from_iter(sides.map(|side| side.trade));
         expected.retain(|_| self.engine.rules_version() >= RulesVersion::V2);
-        expected.sort();
+        expected.sort_by_key(|trade| trade.id);
         assert_eq!(
             Vec::from_iter(public_trades.into_iter().flat_map(|trade| [trade; 2])),
             expected

@@ -171,7 +171,8 @@ impl Scenario {
                 asset_name: GENESIS.assets[0].clone(),
             },
         }];
-        let update = AccountUpdate { shard: source, account, feed_index: Some(1), records };
+        let update =
+            AccountUpdate { shard: source, account, feed_index: Some(1), records, time: None };
         let action = Action::ReturnTransfer(self.certify_transfer(update).into());
         self.execute_actions(1 - shard, account, vec![action.into()]);
         let (shard, reference) = &mut self.shards[shard];

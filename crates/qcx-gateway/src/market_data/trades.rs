@@ -219,7 +219,12 @@ mod tests {
                 price: Price(feed_index),
                 quantity: Quantity(1),
             };
-            let update = MarketUpdate { shard: pair.shard, feed_index, changes: vec![change] };
+            let update = MarketUpdate {
+                shard: pair.shard,
+                feed_index,
+                changes: vec![change],
+                ..Default::default()
+            };
             history.append_update(&update, get_time(feed_index));
         }
         history

@@ -117,7 +117,7 @@ impl OrderEntry {
         receipts.truncate(MAX_RECENT_RECEIPTS);
         drop(receipts);
 
-        let (directory, time) = (self.sdk.get_directory(), Time(certified.header().time));
+        let (directory, time) = (self.sdk.get_directory(), Time(certified.time()));
         let mut state = self.lock_state(account);
         // An update that has only a tag has no sequence number, and takes its predecessor's epoch.
         if certified.update.records.iter().all(|record| record.get_sequence().is_none())

@@ -210,13 +210,17 @@ def create_change(signers=(1, 2, 3), **overrides):
     return {"change": change, "signatures": sign_as_operators(signers, "CommitteeChange", change)}
 
 
-def create_receipt(signers=(0, 1, 2), epoch=0, changes=(), leaf_index=5, depth=3):
+def create_receipt(signers=(0, 1, 2), epoch=0, changes=(), leaf_index=5, depth=3, time=None):
     fill = {"price": 4200000, "quantity": 1000, "fee": "4.2"}
     outcome = {"placed": {"fills": [fill], "open_quantity": 1500, "cancelled_quantity": 0}}
     record = {"executed": {"sequence": 300, "event": EVENT, "outcome": outcome}}
     update = {"shard": 1, "account": 7, "feed_index": 3, "records": [record]}
+    leaf = {"untimed_account": update}
+    if time is not None:
+        update = update | {"time": time}
+        leaf = {"account": update}
     siblings = [rng.randbytes(32) for _ in range(depth)]
-    node = compute_hash("qcx/1/merkle-leaf", encode_value("Leaf", {"account": update}))
+    node = compute_hash("qcx/1/merkle-leaf", encode_value("Leaf", leaf))
     for level, sibling in enumerate(siblings):
         node = compute_hash(
             "qcx/1/merkle-node", sibling + node if leaf_index >> level & 1 else node + sibling
@@ -250,6 +254,7 @@ def create_receipt_vectors():
     valid_receipts = {
         "certified_by_a_later_committee": create_receipt((4, 1, 2), 0, [create_change()]),
         "three_signers": receipt,
+        "with_time": create_receipt(time=1_800_000_000_000_000_000),
         "four_signers": create_receipt(signers=(3, 1, 0, 2)),
         "single_leaf": create_receipt(leaf_index=0, depth=0),
         "after_committee_change": create_receipt((4, 1, 2), 1, [create_change()]),
@@ -260,6 +265,8 @@ def create_receipt_vectors():
     invalid_receipts = {
         "unknown_version": replace_field(receipt, ["format_version"], 2),
         "changed_account": replace_field(receipt, ["update", "account"], 8),
+        "added_time": receipt | {"update": receipt["update"] | {"time": 5}},
+        "changed_time": replace_field(create_receipt(time=4), ["update", "time"], 5),
         "changed_leaf_index": replace_field(receipt, ["proof", "leaf_index"], 4),
         "leaf_index_out_of_range": replace_field(receipt, ["proof", "leaf_index"], 13),
         "too_many_siblings": create_receipt(depth=33),
@@ -299,6 +306,8 @@ def create_vectors():
         if not isinstance(kind, str)
     }
     values["ClientMessage"][0] = submit
+    # The text form of a receipt omits a null time.
+    values["Receipt"][0]["update"]["time"] = generate_value("Timestamp")
     return {
         "genesis": GENESIS,
         "cluster_id": CLUSTER_ID.hex(),

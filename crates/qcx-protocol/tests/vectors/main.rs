@@ -64,6 +64,8 @@ fn every_action_and_envelope_field_encodes_as_documented() {
 
 #[test]
 fn every_type_and_variant_encodes_as_documented() {
+    use qcx_protocol::legacy::{EncodedLeaf as Leaf, UntimedAccountUpdate, UntimedMarketUpdate};
+    use qcx_protocol::trade::ShardTradeId;
     macro_rules! check_types {
         ($($name:ident)*) => { $(check_encodings::<$name>(stringify!($name));)* };
     }
@@ -72,7 +74,8 @@ fn every_type_and_variant_encodes_as_documented() {
         Approval Event Authorizer Order Side TimeInForce SelfTradePrevention ApiKey Scopes
         MarketRules MarketStatus PriceBand TransferProof Receipt ProvenLeaves ProvenLeaf
         MerkleProof SignedHeader Header OperatorSignature CommitteeChange CertifiedCommitteeChange
-        Leaf AccountUpdate Record Outcome Fill RemovalCause SkipCause RejectReason MarketUpdate
+        Leaf UntimedAccountUpdate UntimedMarketUpdate ShardTradeId
+        AccountUpdate Record Outcome Fill RemovalCause SkipCause RejectReason MarketUpdate
         BookChange BookChangeKind Read Query AccountQuery ReadAnswer ReadResult QueryError
         QueryResult Depth DepthLevel AccountSummary Balance OpenOrder OrderStatus ShardMarkets
         ListedAsset Listing BookOrders BookOrder AccountSettings FeedRange FeedReader

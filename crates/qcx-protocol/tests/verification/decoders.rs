@@ -4,7 +4,9 @@ use crate::fixture::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
+use qcx_protocol::event::Side;
 use qcx_protocol::event::{Action, Event};
+use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::message::{ClientMessage, Lookup, NodeMessage, ProvenLeaf, ProvenLeaves};
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::query::{Query, QueryResult, Read, ReadAnswer};
@@ -12,6 +14,7 @@ use qcx_protocol::receipt::Receipt;
 use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
 use qcx_protocol::testing::{create_test_genesis, derive_test_key};
 use qcx_protocol::topology::Topology;
+use qcx_protocol::trade::ShardTradeId;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use serde::Serialize;
@@ -76,8 +79,22 @@ fn list_valid_encodings() -> Vec<Vec<u8>> {
         result,
     };
     let signature = Signature([1; 64]);
+    let change = BookChange {
+        kind: BookChangeKind::Traded,
+        pair: PairId(0),
+        order_sequence: 1,
+        side: Side::Sell,
+        price: Price(5),
+        quantity: Quantity(2),
+    };
+    let trade_ids = [0, 1].map(|fill_index| ShardTradeId { sequence: 2, fill_index }).to_vec();
+    let update = MarketUpdate { changes: vec![change; 3], trade_ids, ..Default::default() };
+    let encode_market =
+        |time| codec::encode(&Leaf::Market(MarketUpdate { time, ..update.clone() }));
     vec![
         leaf,
+        encode_market(None),
+        encode_market(Some(Timestamp(1))),
         codec::encode(&receipt),
         codec::encode(&create_test_genesis(2, 2)),
         codec::encode(&ClientMessage::Submit(sign_varied_request())),

@@ -56,8 +56,13 @@ pub fn create_receipt(epoch: Epoch, key_indices: &[u64]) -> Receipt {
         cancelled_quantity: Quantity(0),
     };
     let records = vec![Record::Executed { sequence: 40, event: create_event(), outcome }];
-    let update =
-        AccountUpdate { shard: ShardId(1), account: AccountId(8), feed_index: Some(3), records };
+    let update = AccountUpdate {
+        shard: ShardId(1),
+        account: AccountId(8),
+        feed_index: Some(3),
+        records,
+        time: None,
+    };
     let leaf = codec::encode(&Leaf::Account(update.clone()));
     let tree = MerkleTree::new([&b"first"[..], b"second", &leaf].map(hash_leaf));
     let header = Header {

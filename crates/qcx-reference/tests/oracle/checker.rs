@@ -82,7 +82,8 @@ impl Scenario {
                 let index = feed_indexes.entry(account).or_default();
                 *index += 1;
                 let (feed_index, records) = (Some(*index), vec![record]);
-                let update = AccountUpdate { shard: SHARD, account, feed_index, records };
+                let update =
+                    AccountUpdate { shard: SHARD, account, feed_index, records, time: None };
                 scenario.updates.push((received_at, header, update));
             }
             let answer = read_summary(&reference, account, feed_indexes[&account]);

@@ -35,8 +35,26 @@ pub enum IndexKey {
 /// Decodes like `Leaf`, but stops before the records or the changes.
 #[derive(Deserialize)]
 enum LeafPrefix {
-    Account { shard: ShardId, account: AccountId, feed_index: Option<u64>, record_count: usize },
-    Market { shard: ShardId, feed_index: u64 },
+    UntimedAccount {
+        shard: ShardId,
+        account: AccountId,
+        feed_index: Option<u64>,
+        record_count: usize,
+    },
+    UntimedMarket {
+        shard: ShardId,
+        feed_index: u64,
+    },
+    Account {
+        shard: ShardId,
+        account: AccountId,
+        feed_index: Option<u64>,
+        record_count: usize,
+    },
+    Market {
+        shard: ShardId,
+        feed_index: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -159,10 +177,12 @@ fn parse_leaf(
     mut leaf: &[u8],
 ) -> (Option<IndexKey>, impl Iterator<Item = (Authorizer, OrderNumber)>) {
     let (feed_key, record_count) = match take_value(&mut leaf) {
-        LeafPrefix::Market { shard, feed_index } => {
+        LeafPrefix::Market { shard, feed_index }
+        | LeafPrefix::UntimedMarket { shard, feed_index } => {
             (Some(IndexKey::Feed { shard, account: None, index: feed_index }), 0)
         }
-        LeafPrefix::Account { shard, account, feed_index, record_count } => {
+        LeafPrefix::Account { shard, account, feed_index, record_count }
+        | LeafPrefix::UntimedAccount { shard, account, feed_index, record_count } => {
             let account = Some(account);
             (feed_index.map(|index| IndexKey::Feed { shard, account, index }), record_count)
         }

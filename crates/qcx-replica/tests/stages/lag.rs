@@ -64,7 +64,16 @@ fn mass_cancel_delays_only_its_own_shard_and_only_under_rules_version_2() {
     let (_, former_batches) = execute_serially(&venue, &generate_blocks(&venue));
     assert!(former_batches[1..].iter().all(|batch| has_results(batch, 0)));
     let [leaves, former_leaves] = [batches, former_batches].map(|batches| {
-        std::collections::BTreeSet::from_iter(batches.into_iter().flat_map(|batch| batch.leaves))
+        // The leaves of rules version 1 have no time.
+        let remove_time = |bytes: bytes::Bytes| {
+            let mut leaf = codec::decode(&bytes).unwrap();
+            let (outcome::Leaf::Account(outcome::AccountUpdate { time, .. })
+            | outcome::Leaf::Market(market_data::MarketUpdate { time, .. })) = &mut leaf;
+            *time = None;
+            codec::encode(&leaf)
+        };
+        let leaves = batches.into_iter().flat_map(|batch| batch.leaves);
+        std::collections::BTreeSet::from_iter(leaves.map(remove_time))
     });
     assert!(leaves == former_leaves);
 }
@@ -126,8 +135,7 @@ fn checkpoint_of_a_lagging_shard_does_not_depend_on_a_skipped_one() {
 }
 
 #[test]
-#[should_panic(expected = "the fill's header is later than the order's expiry")]
-fn known_issue_receipt_time_of_a_fill_exceeds_the_expiry_of_its_order() {
+fn trade_of_a_lagging_shard_has_the_time_at_which_it_matched() {
     let (venue, height) = (TestVenue::new(2, 1), CANCEL_HEIGHT as Height + 1);
     let expiry = compute_block_time(height + 1);
     let time_in_force = event::TimeInForce::GoodTillTime(expiry);
@@ -138,15 +146,28 @@ fn known_issue_receipt_time_of_a_fill_exceeds_the_expiry_of_its_order() {
     }));
     let mut blocks = generate_blocks(&venue);
     blocks[CANCEL_HEIGHT] = create_block(height, requests);
-    let has_fill = |batch: &ExecutedBatch| {
-        batch.leaves.iter().any(|leaf| match codec::decode(leaf).unwrap() {
-            outcome::Leaf::Account(update) => update
-                .records
-                .iter()
-                .any(|record| matches!(record, outcome::Record::MakerFill { .. })),
-            outcome::Leaf::Market(_) => false,
-        })
+    let decode_leaves = |batch: &ExecutedBatch| {
+        Vec::from_iter(
+            batch.leaves.iter().map(|leaf| codec::decode::<outcome::Leaf>(leaf).unwrap()),
+        )
     };
-    let batch = execute_serially(&venue, &blocks).1.into_iter().find(has_fill).unwrap();
-    assert!(batch.header.time < expiry, "the fill's header is later than the order's expiry");
+    let mut times = Vec::new();
+    for batch in execute_serially(&venue, &blocks).1 {
+        for leaf in decode_leaves(&batch) {
+            let trades = match leaf {
+                outcome::Leaf::Account(update) => {
+                    let time = update.get_time(&batch.header);
+                    let records = update.records.iter();
+                    let sides = records.flat_map(|record| record.iter_trades(update.shard, time));
+                    Vec::from_iter(sides.map(|side| side.trade))
+                }
+                outcome::Leaf::Market(update) => {
+                    update.iter_trades(update.get_time(&batch.header)).collect()
+                }
+            };
+            times.extend(trades.iter().map(|trade| (trade.time, batch.header.time > expiry)));
+        }
+    }
+    // The maker, the taker and the market feed, all under a header that follows the expiry.
+    assert_eq!(times, [(compute_block_time(height), true); 3]);
 }

@@ -47,8 +47,13 @@ fn assert_old_credit_is_found(convert_action: fn(Action) -> envelope::Instructio
     let header = Header { group: source, height: 5, ..chain.batches[0].certificate.header };
     let event = Event::new(OrderNumber(9), convert_action(create_credit(header)));
     let records = vec![Record::Executed { sequence: 1, event, outcome: Outcome::Applied }];
-    let update =
-        AccountUpdate { shard: ShardId(0), account: AccountId(1), feed_index: None, records };
+    let update = AccountUpdate {
+        shard: ShardId(0),
+        account: AccountId(1),
+        feed_index: None,
+        records,
+        time: None,
+    };
     chain.batches[1].leaves = vec![codec::encode(&Leaf::Account(update)).into()];
     chain.batches[2].certificate.header.time = header.time + std::time::Duration::from_secs(3600);
     let stored = StoredChain::read(&CONTEXTS[0].genesis, GROUP, &chain.write_history()).unwrap();

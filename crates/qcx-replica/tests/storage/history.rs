@@ -559,7 +559,13 @@ fn feeds_of_one_lookup_share_their_batches() {
     // Account `n` has an update in every `n`th batch.
     let create_leaf = |account: u64, height: Height| {
         let (account, feed_index) = (AccountId(account), Some(height / account));
-        Leaf::Account(AccountUpdate { shard: SHARD, account, feed_index, records: Vec::new() })
+        Leaf::Account(AccountUpdate {
+            shard: SHARD,
+            account,
+            feed_index,
+            records: Vec::new(),
+            time: None,
+        })
     };
     let list_accounts =
         |height: Height| (1..=40).filter(move |&account| height.is_multiple_of(account));

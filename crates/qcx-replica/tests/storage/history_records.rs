@@ -26,7 +26,13 @@ fn create_batch(leaf_count: u64) -> CertifiedBatch {
             Record::Executed { sequence: number, event, outcome: Outcome::Applied }
         });
         let (account, records) = (AccountId(index), records.collect());
-        Leaf::Account(AccountUpdate { shard: SHARD, account, feed_index: Some(1), records })
+        Leaf::Account(AccountUpdate {
+            shard: SHARD,
+            account,
+            feed_index: Some(1),
+            records,
+            time: None,
+        })
     });
     batch.leaves = leaves.map(|leaf| codec::encode(&leaf).into()).collect();
     batch.certificate.header.outcomes_root =

@@ -121,6 +121,14 @@ impl<'a> Replay<'a> {
             self.register_requests(&batch.requests);
             let mut batch_records = Vec::new();
             for leaf in leaves.by_ref().take(leaf_count) {
+                let (Leaf::Account(AccountUpdate { time, .. })
+                | Leaf::Market(MarketUpdate { time, .. })) = leaf;
+                require!(
+                    time.is_none_or(|time| time == batch.time),
+                    Matching,
+                    "shard {shard} executed {leaf:?} at {:?}",
+                    batch.time
+                );
                 if let Leaf::Account(AccountUpdate { account, records, .. }) = leaf {
                     batch_records.extend(records.into_iter().map(|record| (account, record)));
                 }

@@ -210,7 +210,12 @@ fn watch_market(
             let changes: Vec<_> =
                 update.iter_changes().filter(is_selected).map(describe_change).collect();
             if !changes.is_empty() {
-                let fields = json!({"pair": pair, "feed_index": feed_index, "time": time});
+                let fields = json!({
+                    "pair": pair,
+                    "feed_index": feed_index,
+                    "time": time,
+                    "header_time": format_time(feed.header_time()),
+                });
                 let report = Report::new("", fields).merge("", Report::join("changes", changes));
                 return Ok(add_recovery_epoch(report, feed.cursor()));
             }

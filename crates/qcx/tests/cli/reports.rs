@@ -53,10 +53,10 @@ fn audits_and_exports_follow_history_into_the_archive() {
     buys.push(workspace.run_command(BUY_ORDER));
     while follower.read_next()["fill_count"] != buys.len() {}
 
-    let [start, end] = [15, 18].map(|index| buys[index]["time"].as_str().unwrap());
+    let [start, end] = [15, 18].map(|index| buys[index]["header_time"].as_str().unwrap());
     let range = format!("--from {start} --to {end}");
     let expected = buys[15..18].iter().map(|buy| {
-        json!({"trade_id": buy["fills"][0]["trade_id"], "time": buy["time"], "seller_account": "1"})
+        json!({"trade_id": buy["fills"][0]["trade_id"], "time": buy["time"], "header_time": buy["header_time"], "seller_account": "1"})
     });
     assert_includes(
         &export_rows(&workspace, node, &format!("trades {range}")).into(),

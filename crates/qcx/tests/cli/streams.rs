@@ -21,7 +21,8 @@ fn market_streams_follow_the_book_through_a_node_failure_and_replay_history() {
     let id = format!("T0-{}-0", buy["sequence"]);
     assert_eq!(buy["fills"][0]["trade_id"], id);
     let trade = json!({"price": "100", "quantity": "0.25", "resting_side": "sell", "trade_id": id});
-    let expected = json!({"changes": [trade], "time": buy["time"]});
+    let expected =
+        json!({"changes": [trade], "time": buy["time"], "header_time": buy["header_time"]});
     workspace.assert_result("watch trades BTC-USD --from 1 --count 1", expected);
 }
 

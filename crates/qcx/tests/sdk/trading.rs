@@ -153,7 +153,8 @@ fn local_book_follows_a_paged_snapshot() {
         let trades = changes.iter().filter(|change| change.kind == BookChangeKind::Traded);
         traded_lot_count += trades.map(|trade| trade.quantity.0).sum::<u64>();
     }
-    assert_eq!((traded_lot_count, feed.time()), (420, buy.update().header().time));
+    assert_eq!((traded_lot_count, feed.time()), (420, buy.time()));
+    assert_eq!(feed.header_time(), buy.update().header().time);
     assert_eq!(feed.book().get_depth(60), expected_depth);
     let best_prices =
         [Side::Buy, Side::Sell].map(|side| feed.book().get_best_level(side).unwrap().price);
