@@ -1,9 +1,8 @@
 //! A shard's pairs and their rules, in names and decimals.
 
-use crate::values::scale_step;
 use qcx_client::{Client, ClientError, Verified};
 use qcx_protocol::rules::{Listing, MarketStatus};
-use qcx_protocol::{Amount, ShardId};
+use qcx_protocol::{Amount, ShardId, WideAmount};
 use serde::Serialize;
 use std::collections::HashMap;
 
@@ -21,7 +20,7 @@ pub struct ListedMarket {
     taker_fee_ppm: u32,
     min_notional: Amount,
     max_open_orders: Option<u32>,
-    price_band: Option<[Amount; 2]>,
+    price_band: Option<[WideAmount; 2]>,
 }
 
 pub async fn read_listings(
@@ -53,8 +52,9 @@ pub async fn read_listings(
         taker_fee_ppm: rules.taker_fee_ppm,
         min_notional: rules.min_notional,
         max_open_orders: rules.max_open_orders,
-        price_band: (rules.price_band)
-            .map(|band| [band.min, band.max].map(|price| scale_step(market.tick_size, price.0))),
+        price_band: (rules.price_band).map(|band| {
+            [band.min, band.max].map(|price| WideAmount::from_steps(market.tick_size, price.0))
+        }),
         pair: market.name,
     };
     let value = markets.listings.into_iter().filter(is_latest).map(describe_listing).collect();

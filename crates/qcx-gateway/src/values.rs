@@ -2,7 +2,7 @@
 
 use qcx_client::Client;
 use qcx_protocol::outcome::{AccountUpdate, Record};
-use qcx_protocol::{Amount, OrderNumber, ShardId, Timestamp, compute_recovery_epoch};
+use qcx_protocol::{OrderNumber, ShardId, Timestamp, compute_recovery_epoch};
 use serde::{Deserialize, Serialize, Serializer};
 use std::fmt;
 
@@ -138,18 +138,9 @@ impl fmt::Display for Time {
     }
 }
 
-/// Converts ticks or lots to a decimal.
-pub fn scale_step(step: Amount, count: impl Into<u128>) -> Amount {
-    Amount(step.0.saturating_mul(count.into()))
-}
-
 /// Returns the JSON name of an enum variant without fields.
 pub fn format_variant(value: impl Serialize) -> String {
     serde_json::json!(value).as_str().unwrap_or_default().to_owned()
-}
-
-pub fn add_amounts(left: Amount, right: Amount) -> Amount {
-    Amount(left.0.saturating_add(right.0))
 }
 
 pub fn iter_shards(sdk: &Client) -> impl Iterator<Item = ShardId> + use<> {

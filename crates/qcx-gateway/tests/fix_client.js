@@ -14,6 +14,38 @@ export function parseFields(text) {
   );
 }
 
+const AMOUNT_SCALE = 18;
+
+function parseAmount(text) {
+  const [integer, fraction = ""] = text.split(".");
+  return BigInt(integer + fraction.padEnd(AMOUNT_SCALE, "0"));
+}
+
+/** Lists the tags that the text of FIX 4.4 requires, which its data dictionary marks as optional. */
+function listConditionalTags(fields) {
+  const tags = fields[43] === "Y" ? [122] : [];
+  if (fields[35] === "9") tags.push(1);
+  if (fields[35] === "r" && fields[531] === "0") tags.push(532);
+  if (fields[35] === "j" && fields[380] !== "3") tags.push(379);
+  if (fields[35] !== "8") return tags;
+  tags.push(1, 11, fields[152] ? 152 : 38);
+  if (fields[37] !== "NONE" || fields[38] !== "0") tags.push(40, 59);
+  // A rejected order can itself lack these.
+  if (fields[39] !== "8" && fields[40] === "2") tags.push(44);
+  if (fields[39] !== "8" && fields[59] === "6") tags.push(126);
+  return tags.concat({ F: [31, 32], D: [378], 5: [41], 6: [41], E: [41] }[fields[150]] ?? []);
+}
+
+/** Every message that a test receives passes through this check. */
+export function assertConditionalFields(fields) {
+  const text = JSON.stringify(fields);
+  for (const tag of listConditionalTags(fields)) assert(fields[tag], `no tag ${tag} in ${text}`);
+  if (fields[35] === "8" && fields[38] && !"48C".includes(fields[39])) {
+    const [leaves, total, filled] = [151, 38, 14].map((tag) => parseAmount(fields[tag]));
+    assert.equal(leaves, total - filled, `LeavesQty is not OrderQty - CumQty in ${text}`);
+  }
+}
+
 /** By token, the messages that clients have accepted, without their headers. */
 const acceptedBodies = new Map();
 
@@ -71,6 +103,7 @@ export class FixClient {
       () => JSON.stringify(this.#answers) + this.#partialMessage,
     );
     const answers = this.#answers.splice(0);
+    answers.forEach(assertConditionalFields);
     assertIncludes(answers, expectedAnswers.map(parseFields));
     return answers;
   }

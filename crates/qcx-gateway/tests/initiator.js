@@ -5,7 +5,7 @@ import fs from "node:fs";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { after } from "node:test";
-import { parseFields } from "./fix_client.js";
+import { assertConditionalFields, parseFields } from "./fix_client.js";
 import { ChildProcess, assertIncludes, waitUntil } from "./harness.js";
 
 const buildDirectory = fs.mkdtempSync(path.join(tmpdir(), "qcx-initiator-"));
@@ -88,6 +88,7 @@ export class Initiator extends ChildProcess {
       if ((!fields.event || fields[35] === "3") && !isRepeated) answers.push(fields);
       this.#execIds.add(fields[17]);
     }
+    answers.forEach(assertConditionalFields);
     assertIncludes(answers, expectedAnswers.map(parseFields));
     return answers;
   }

@@ -7,6 +7,8 @@ use super::builder::Builder;
 use super::reports;
 use super::requests::{Echo, Instruction, RequestType};
 use super::session_store::Origin;
+use super::tags::{ACCOUNT, EXECUTION_REPORT, ORDER_CANCEL_REJECT};
+use super::unanswered_orders::UnansweredOrders;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::orders::{
@@ -40,6 +42,7 @@ pub struct Application {
     replies: mpsc::UnboundedReceiver<Reply>,
     /// The next reply, its message, and by shard the index of the last update that must precede it.
     next_reply: Option<(Reply, Builder, Vec<u64>)>,
+    unanswered_orders: UnansweredOrders,
     untranslated_update: Option<Arc<FeedUpdate>>,
     /// The next update that has messages for this client.
     next_reports: Option<(ReceiptId, Vec<Builder>)>,
@@ -71,6 +74,7 @@ impl Application {
             reply_sender,
             replies,
             next_reply,
+            unanswered_orders: UnansweredOrders::default(),
             untranslated_update: None,
             next_reports: None,
             logon_indexes: Vec::new(),
@@ -104,7 +108,7 @@ impl Application {
         }
     }
 
-    pub fn execute_instruction(&self, echo: Echo, instruction: Instruction) {
+    pub fn execute_instruction(&mut self, echo: Echo, instruction: Instruction) {
         let sender = self.reply_sender.clone();
         // Sending fails only while the gateway stops.
         let queue_reply = move |echo, result| drop(sender.send((echo, result)));
@@ -131,8 +135,11 @@ impl Application {
         }
     }
 
-    fn submit_command(&self, mut echo: Echo, command: Command) {
-        echo.command = Some(Arc::new(command.clone()));
+    fn submit_command(&mut self, mut echo: Echo, command: Command) {
+        let shared_command = echo.command.insert(Arc::new(command.clone()));
+        if matches!(echo.request_type, RequestType::NewOrder | RequestType::Replace) {
+            self.unanswered_orders.add_order(&echo.client_order_id, shared_command);
+        }
         let request = Request { client_order_id: Some(echo.client_order_id.clone()), command };
         let (target_order_id, sender) =
             (echo.order_id, Mutex::new(Some(self.reply_sender.downgrade())));
@@ -207,6 +214,12 @@ impl Application {
     }
 
     pub fn deliver_messages(&mut self, mut send: impl FnMut(Builder, Origin)) {
+        let account = self.principal.account;
+        let mut send = |message: Builder, origin| {
+            let has_account =
+                matches!(message.message_type, EXECUTION_REPORT | ORDER_CANCEL_REJECT);
+            send(message.add_optional(ACCOUNT, has_account.then_some(account)), origin);
+        };
         if let Some((id, messages)) = self.next_reports.take() {
             let logon_index = self.logon_indexes[usize::from(id.shard.0)].get();
             let is_possible_resend = logon_index.is_none_or(|&index| id.feed_index <= index);
@@ -284,7 +297,11 @@ impl Application {
             Err(error) if error.code == ErrorCode::Expired => result.and(Err(error.clone())),
             _ => result,
         };
-        let message = reports::create_reply(echo, &result, &order);
+        let placing_command = match echo.request_type {
+            RequestType::NewOrder => echo.command.clone(),
+            _ => self.unanswered_orders.find_command(echo.get_target_id()).or(echo.command.clone()),
+        };
+        let message = reports::create_reply(echo, &result, &order, placing_command.as_deref());
         self.next_reply = Some((reply, message, indexes));
     }
 }

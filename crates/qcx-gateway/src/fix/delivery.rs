@@ -6,7 +6,8 @@
 //! message only by answering a TestRequest that followed it on the same connection.
 
 use super::message::Message;
-use super::reports::{ORDER_STATUS, PENDING_CANCEL, PENDING_NEW, PENDING_REPLACE};
+use super::order_fields::{PENDING_CANCEL, PENDING_NEW, PENDING_REPLACE};
+use super::reports::ORDER_STATUS;
 use super::resend::MAX_LOOKUPS_PER_STEP;
 use super::session_store::{SessionStore, StoredMessage};
 use super::tags::*;

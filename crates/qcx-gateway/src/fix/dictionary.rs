@@ -147,6 +147,56 @@ pub fn find_body_fields(message_type: &str) -> Option<&'static [FieldList]> {
     })
 }
 
+/// Returns the field that identifies an unsupported message, for BusinessRejectRefID(379).
+pub fn find_id_tag(message_type: &str) -> Option<Tag> {
+    Some(match message_type {
+        "7" => 2, // AdvId
+        "9" | "AB" | "AC" => CL_ORD_ID,
+        "8" | "Q" => EXEC_ID,
+        "6" => 23, // IOIID
+        "r" => ORDER_ID,
+        "E" | "K" | "L" | "M" | "N" | "m" => 66, // ListID
+        "J" | "P" => 70,                         // AllocID
+        "S" | "Z" | "b" | "i" | "AI" => 117,     // QuoteID
+        "R" | "AG" => 131,                       // QuoteReqID
+        "B" => 148,                              // Headline
+        "C" => 164,                              // EmailThreadID
+        "V" | "W" | "X" | "Y" => 262,            // MDReqID
+        "c" | "v" | "x" | "z" => 320,            // SecurityReqID
+        "d" | "w" | "y" | "AA" => 322,           // SecurityResponseID
+        "e" | "f" => 324,                        // SecurityStatusReqID
+        "g" => 335,                              // TradSesReqID
+        "h" => TRADING_SESSION_ID,
+        "l" => 390,                // BidID
+        "k" => 391,                // ClientBidID
+        "o" | "p" => 513,          // RegistID
+        "s" | "t" | "u" => 548,    // CrossID
+        "AD" | "AQ" => 568,        // TradeRequestID
+        "AE" | "AR" => 571,        // TradeReportID
+        "AF" => 584,               // MassStatusReqID
+        "AH" => 644,               // RFQReqID
+        "a" => 649,                // QuoteStatusReqID
+        "AK" | "AU" => 664,        // ConfirmID
+        "AJ" => 693,               // QuoteRespID
+        "AL" | "AN" => 710,        // PosReqID
+        "AM" | "AO" | "AP" => 721, // PosMaintRptID
+        "AS" | "AT" => 755,        // AllocReportID
+        "T" => 777,                // SettlInstMsgID
+        "AV" => 791,               // SettlInstReqID
+        "AW" => 833,               // AsgnRptID
+        "BH" => 859,               // ConfirmReqID
+        "AX" => 894,               // CollReqID
+        "AY" => 902,               // CollAsgnID
+        "AZ" => 904,               // CollRespID
+        "BA" => 908,               // CollRptID
+        "BB" | "BG" => 909,        // CollInquiryID
+        "BE" | "BF" => 923,        // UserRequestID
+        "BD" => 932,               // NetworkResponseID
+        "BC" => 933,               // NetworkRequestID
+        _ => return None,
+    })
+}
+
 /// Whether `tag` is in the range of FIX 4.4, or is the gateway's own.
 pub fn is_defined_tag(tag: Tag) -> bool {
     matches!(tag, 1..=956 | SELF_TRADE_PREVENTION)

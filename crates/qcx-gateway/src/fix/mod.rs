@@ -14,6 +14,7 @@ mod dictionary;
 mod framing;
 mod message;
 mod message_store;
+mod order_fields;
 mod rejection;
 mod reports;
 mod requests;
@@ -21,6 +22,7 @@ mod resend;
 mod session;
 mod session_store;
 mod tags;
+mod unanswered_orders;
 mod validation;
 
 use crate::config::FixSection;

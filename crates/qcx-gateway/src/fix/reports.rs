@@ -1,57 +1,32 @@
 //! Builds the application messages that the gateway sends.
 
 use super::builder::{Builder, format_time};
+use super::order_fields::*;
 use super::requests::{Echo, NO_ORDER_ID, RequestType};
 use super::tags::*;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::orders::*;
-use crate::values::{add_amounts, format_variant};
-use qcx_protocol::Amount;
-use qcx_protocol::event::Side;
+use crate::values::format_variant;
 use qcx_protocol::outcome::RejectReason;
 
-// Values of ExecType. Those up to `EXPIRED` are also values of OrdStatus.
-const NEW: char = '0';
-const CANCELED: char = '4';
-pub const PENDING_CANCEL: char = '6';
-const REJECTED: char = '8';
-pub const PENDING_NEW: char = 'A';
-pub const PENDING_REPLACE: char = 'E';
-const EXPIRED: char = 'C';
+// Values of ExecType that are not values of OrdStatus.
 const REPLACED: char = '5';
 const RESTATED: char = 'D';
 const TRADE: char = 'F';
 pub const ORDER_STATUS: char = 'I';
-// Values of OrdStatus only.
-const PARTIALLY_FILLED: char = '1';
-const FILLED: char = '2';
 
+const UNKNOWN_SYMBOL: u8 = 1;
 const OTHER_REASON: u8 = 99;
 const ABSOLUTE_COMMISSION: u8 = 3;
 const PARTIAL_DECLINE: u8 = 5;
 const OTHER_BUSINESS_REASON: u8 = 0;
 const APPLICATION_NOT_AVAILABLE: u8 = 4;
 
-fn encode_side(side: Side) -> char {
-    if side == Side::Buy { '1' } else { '2' }
-}
-
-fn encode_status(order: &OrderState) -> char {
-    match order.status {
-        OrderStatus::Open if order.prior_filled_quantity == Amount::ZERO => NEW,
-        OrderStatus::Open | OrderStatus::PartiallyFilled => PARTIALLY_FILLED,
-        OrderStatus::Filled => FILLED,
-        OrderStatus::Cancelled | OrderStatus::Replaced => CANCELED,
-        OrderStatus::Expired => EXPIRED,
-        OrderStatus::Rejected => REJECTED,
-    }
-}
-
 /// Returns OrdRejReason and CxlRejReason.
 fn encode_reasons(error: &ApiError, has_order: bool) -> (u8, u8) {
     use RejectReason::*;
     match (error.code, error.reason) {
-        (ErrorCode::UnknownPair, _) | (_, Some(PairDelisted)) => (1, OTHER_REASON),
+        (ErrorCode::UnknownPair, _) | (_, Some(PairDelisted)) => (UNKNOWN_SYMBOL, OTHER_REASON),
         (_, Some(AccountFrozen)) => (0, 2),
         (_, Some(MarketHalted | CancelOnly)) => (2, 2),
         (_, Some(InsufficientEscrow | TooManyOpenOrders)) => (3, OTHER_REASON),
@@ -63,57 +38,8 @@ fn encode_reasons(error: &ApiError, has_order: bool) -> (u8, u8) {
     }
 }
 
-/// Returns `value / quantity`, rounded down to 12 decimal places.
-fn compute_average_price(value: Amount, quantity: Amount) -> Amount {
-    const DECIMAL_PLACES: u32 = 12;
-    let Some(mut quotient) = value.0.checked_div(quantity.0) else { return Amount::ZERO };
-    let mut remainder = value.0 % quantity.0;
-    for _ in 0..DECIMAL_PLACES {
-        remainder = remainder.saturating_mul(10);
-        quotient = quotient.saturating_mul(10).saturating_add(remainder / quantity.0);
-        remainder %= quantity.0;
-    }
-    Amount(quotient.saturating_mul(Amount::ONE.0 / 10u128.pow(DECIMAL_PLACES)))
-}
-
-fn describe_order(exec_type: char, order: &OrderState) -> Builder {
-    let (filled_quantity, filled_value) = order.sum_chain_fills();
-    let quantity = if order.is_open() || order.status == OrderStatus::Filled {
-        add_amounts(filled_quantity, order.open_quantity)
-    } else {
-        add_amounts(order.prior_filled_quantity, order.quantity)
-    };
-    Builder::new("8")
-        .add_field(EXEC_TYPE, exec_type)
-        .add_field(ORDER_ID, order.order_id)
-        .add_optional(CL_ORD_ID, order.client_order_id.as_ref())
-        .add_field(ORD_STATUS, encode_status(order))
-        .add_field(SYMBOL, &order.pair)
-        .add_field(SIDE, encode_side(order.side))
-        .add_field(ORD_TYPE, if order.price.is_some() { '2' } else { '1' })
-        .add_optional(PRICE, order.price)
-        .add_field(ORDER_QTY, quantity)
-        .add_optional(CASH_ORDER_QTY, order.quote_amount)
-        .add_field(LEAVES_QTY, order.open_quantity)
-        .add_field(CUM_QTY, filled_quantity)
-        .add_field(AVG_PX, compute_average_price(filled_value, filled_quantity))
-}
-
-/// For an order that has no certified state.
-fn describe_request(exec_type: char, status: char, echo: &Echo) -> Builder {
-    let builder = Builder::new("8")
-        .add_field(EXEC_TYPE, exec_type)
-        .add_field(ORDER_ID, NO_ORDER_ID)
-        .add_field(ORD_STATUS, status)
-        .add_optional(SYMBOL, echo.symbol.as_ref())
-        .add_optional(SIDE, echo.side.map(encode_side));
-    [LEAVES_QTY, CUM_QTY, AVG_PX]
-        .into_iter()
-        .fold(builder, |builder, tag| builder.add_field(tag, 0))
-}
-
 fn create_cancel_reject(is_replace: bool, error: &ApiError, order: Option<&OrderState>) -> Builder {
-    Builder::new("9")
+    Builder::new(ORDER_CANCEL_REJECT)
         .add_field(ORDER_ID, NO_ORDER_ID)
         .add_optional(ORDER_ID, order.map(|order| order.order_id))
         .add_field(ORD_STATUS, order.map_or(REJECTED, encode_status))
@@ -121,14 +47,25 @@ fn create_cancel_reject(is_replace: bool, error: &ApiError, order: Option<&Order
         .add_field(CXL_REJ_REASON, encode_reasons(error, order.is_some()).1)
 }
 
-/// `cancelled_count` is `None` for a rejection.
-fn create_mass_cancel_report(has_symbol: bool, cancelled_count: Option<u64>) -> Builder {
+/// `result` has the number of cancelled orders.
+fn create_mass_cancel_report(has_symbol: bool, result: Result<u64, &ApiError>) -> Builder {
     let request_type = if has_symbol { '1' } else { '7' };
-    Builder::new("r")
+    let builder = Builder::new(ORDER_MASS_CANCEL_REPORT)
         .add_field(ORDER_ID, NO_ORDER_ID)
-        .add_field(MASS_CANCEL_REQUEST_TYPE, request_type)
-        .add_field(MASS_CANCEL_RESPONSE, cancelled_count.map_or('0', |_| request_type))
-        .add_optional(TOTAL_AFFECTED_ORDERS, cancelled_count)
+        .add_field(MASS_CANCEL_REQUEST_TYPE, request_type);
+    match result {
+        Ok(cancelled_count) => builder
+            .add_field(MASS_CANCEL_RESPONSE, request_type)
+            .add_field(TOTAL_AFFECTED_ORDERS, cancelled_count),
+        Err(error) => {
+            // The standard dictionary types this field as one character, so that a validating
+            // engine rejects a report with 99, which means "other".
+            let is_unknown_pair = encode_reasons(error, false).0 == UNKNOWN_SYMBOL;
+            builder
+                .add_field(MASS_CANCEL_RESPONSE, '0')
+                .add_field(MASS_CANCEL_REJECT_REASON, if is_unknown_pair { '1' } else { '0' })
+        }
+    }
 }
 
 /// Returns the messages about the requests and orders of `source`.
@@ -137,7 +74,7 @@ pub fn translate_update(update: &FeedUpdate, source: &Source) -> Vec<Builder> {
     let suffix = update.recovery_epoch.map(|epoch| format!("-R{epoch}")).unwrap_or_default();
     let messages = update.reports.iter().enumerate().filter_map(|(index, report)| {
         let builder = translate_report(report, source)?.add_field(TRANSACT_TIME, &time);
-        if builder.message_type != "8" {
+        if builder.message_type != EXECUTION_REPORT {
             return Some(builder);
         }
         let builder = builder.add_field(SECONDARY_EXEC_ID, update.receipt_id);
@@ -163,8 +100,8 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
         ReportKind::CancelRejected => create_cancel_reject(false, error.as_ref()?, order),
         ReportKind::ReplaceRejected => create_cancel_reject(true, error.as_ref()?, order),
         ReportKind::CancelledAll | ReportKind::CancelAllRejected => {
-            create_mass_cancel_report(true, report.cancelled_count)
-                .add_field(ORDER_ID, request?.event_id)
+            let result = error.as_ref().map_or(Ok(report.cancelled_count.unwrap_or(0)), Err);
+            create_mass_cancel_report(true, result).add_field(ORDER_ID, request?.event_id)
         }
         ReportKind::Fill => return Some(describe_fill(order?, &report.fill?)),
         ReportKind::Replaced if request.is_some() => return None,
@@ -195,10 +132,12 @@ fn describe_fill(order: &OrderState, fill: &Fill) -> Builder {
 }
 
 /// Answers a status request, a repeated request, or a request without a certified outcome.
+/// `placing_command` has the terms of `order` while that has no certified state.
 pub fn create_reply(
     echo: &Echo,
     result: &ApiResult<u64>,
     order: &ApiResult<OrderState>,
+    placing_command: Option<&Command>,
 ) -> Builder {
     use {ErrorCode::*, RequestType::*};
     // OrdStatus Rejected would deny an order that may still execute.
@@ -212,7 +151,10 @@ pub fn create_reply(
             Some(order) => {
                 describe_order(exec_type, order).add_field(SECONDARY_EXEC_ID, order.receipt_id)
             }
-            None => describe_request(exec_type, in_flight_status.unwrap_or(default_status), echo),
+            None => {
+                let status = in_flight_status.unwrap_or(default_status);
+                describe_uncertified_order(exec_type, status, echo, placing_command)
+            }
         };
         builder
             .add_field(EXEC_ID, exec_id)
@@ -225,7 +167,7 @@ pub fn create_reply(
         _ => describe(status, status).add_field(ORD_STATUS, status),
     };
     let builder = match (echo.request_type, result.as_ref().map_err(|error| (error.code, error))) {
-        (MassCancel, Ok(&count)) => create_mass_cancel_report(echo.symbol.is_some(), Some(count)),
+        (MassCancel, Ok(&count)) => create_mass_cancel_report(echo.symbol.is_some(), Ok(count)),
         (_, Ok(_)) => describe(ORDER_STATUS, REJECTED),
         (NewOrder, Err((Unknown, _))) => describe_pending(PENDING_NEW),
         (Cancel, Err((Unknown, _))) => describe_pending(PENDING_CANCEL),
@@ -247,8 +189,9 @@ pub fn create_reply(
             return create_business_reject("G", echo, error)
                 .add_field(BUSINESS_REJECT_REASON, OTHER_BUSINESS_REASON);
         }
-        (MassCancel, Err((code, _))) => create_mass_cancel_report(echo.symbol.is_some(), None)
-            .add_optional(MASS_CANCEL_REJECT_REASON, (code == UnknownPair).then_some('1')),
+        (MassCancel, Err((_, error))) => {
+            create_mass_cancel_report(echo.symbol.is_some(), Err(error))
+        }
         (NewOrder, Err((NotExecuted, _))) => describe(EXPIRED, EXPIRED),
         (request_type @ (NewOrder | Status), Err((code, error))) => {
             let is_status = request_type == Status || code == Rejected;
@@ -267,24 +210,9 @@ pub fn create_reply(
 }
 
 fn create_business_reject(message_type: &str, echo: &Echo, error: &ApiError) -> Builder {
-    Builder::new("j")
+    Builder::new(BUSINESS_MESSAGE_REJECT)
         .add_field(REF_MSG_TYPE, message_type)
         .add_field(BUSINESS_REJECT_REF_ID, &echo.client_order_id)
         .add_field(BUSINESS_REJECT_REASON, APPLICATION_NOT_AVAILABLE)
         .add_field(TEXT, &error.message)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn average_price_is_rounded_down() {
-        for (value, quantity, expected) in
-            [("0", "0", "0"), ("32000.005", "0.5", "64000.01"), ("2", "3", "0.666666666666")]
-        {
-            let price = compute_average_price(value.parse().unwrap(), quantity.parse().unwrap());
-            assert_eq!(price.to_string(), expected);
-        }
-    }
 }

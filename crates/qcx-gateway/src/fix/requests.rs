@@ -205,9 +205,12 @@ fn decode_fields(fields: &Fields) -> DecodeResult<(Echo, Instruction)> {
 }
 
 impl Echo {
-    /// The order that the request concerns.
+    /// Returns the ClOrdID of the order that the request concerns.
+    pub fn get_target_id(&self) -> &Arc<str> {
+        self.target_client_order_id.as_ref().unwrap_or(&self.client_order_id)
+    }
+
     pub fn to_reference(&self) -> OrderReference {
-        let id = self.target_client_order_id.as_ref().unwrap_or(&self.client_order_id);
-        OrderReference::ClientOrderId(id.clone())
+        OrderReference::ClientOrderId(self.get_target_id().clone())
     }
 }

@@ -1,26 +1,26 @@
 //! One pair's book by order and by price level, in decimals.
 
 use super::trades::{Trade, iter_trades};
-use crate::values::{Time, scale_step};
+use crate::values::Time;
 use qcx_client::{ClientError, LocalBook, MarketDirectory, Pair};
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::{BookChangeKind, BookOrders, MarketUpdate};
-use qcx_protocol::{Amount, Price, Sequence};
+use qcx_protocol::{Price, Sequence, WideAmount};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
 const SIDES: [Side; 2] = [Side::Buy, Side::Sell];
 
 /// A price and the total quantity at it.
-pub type Level = [Amount; 2];
+pub type Level = [WideAmount; 2];
 
 #[derive(Serialize)]
 pub struct OrderChange {
     kind: BookChangeKind,
     order: Sequence,
     side: Side,
-    price: Amount,
-    quantity: Amount,
+    price: WideAmount,
+    quantity: WideAmount,
 }
 
 /// The effect of one market update on one pair. Arrays are indexed by `Side`.
@@ -52,7 +52,10 @@ impl Book {
     }
 
     fn to_level(&self, price: Price, lot_count: impl Into<u128>) -> Level {
-        [scale_step(self.pair.tick_size, price.0), scale_step(self.pair.lot_size, lot_count)]
+        [
+            WideAmount::from_steps(self.pair.tick_size, price.0),
+            WideAmount::from_steps(self.pair.lot_size, lot_count),
+        ]
     }
 
     /// Returns bids and asks, best first.
@@ -70,7 +73,7 @@ impl Book {
     }
 
     /// Returns the price, quantity and public number of all bids and asks, in priority order.
-    pub fn list_orders(&self) -> [Vec<(Amount, Amount, Sequence)>; 2] {
+    pub fn list_orders(&self) -> [Vec<(WideAmount, WideAmount, Sequence)>; 2] {
         SIDES.map(|side| {
             let orders = self.orders.iter_orders(side).map(|order| {
                 let [price, quantity] = self.to_level(order.price, order.quantity.0);

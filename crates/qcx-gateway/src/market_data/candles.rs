@@ -1,9 +1,9 @@
 //! Series of candles with a bounded length.
 
-use crate::values::{Time, scale_step};
+use crate::values::Time;
 use qcx_client::Pair;
 use qcx_protocol::market_data::BookChange;
-use qcx_protocol::{Amount, Timestamp};
+use qcx_protocol::{Amount, Timestamp, WideAmount};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -14,12 +14,12 @@ pub const SECONDS_PER_DAY: u64 = 86_400;
 #[derive(Serialize)]
 pub struct Candle {
     time: Time,
-    open: Amount,
-    high: Amount,
-    low: Amount,
-    close: Amount,
-    volume: Amount,
-    quote_volume: Amount,
+    open: WideAmount,
+    high: WideAmount,
+    low: WideAmount,
+    close: WideAmount,
+    volume: WideAmount,
+    quote_volume: WideAmount,
 }
 
 #[derive(Serialize)]
@@ -32,20 +32,20 @@ pub struct CandleList {
 /// The last price, and the trades from `since` on.
 #[derive(Serialize)]
 pub struct Statistics {
-    last: Option<Amount>,
+    last: Option<WideAmount>,
     since: Time,
-    open: Option<Amount>,
-    high: Option<Amount>,
-    low: Option<Amount>,
-    volume: Amount,
-    quote_volume: Amount,
+    open: Option<WideAmount>,
+    high: Option<WideAmount>,
+    low: Option<WideAmount>,
+    volume: WideAmount,
+    quote_volume: WideAmount,
 }
 
 impl Statistics {
     /// `total` is in decimals.
-    pub fn new(last: Option<Amount>, since_s: u64, total: Option<CandleRecord>) -> Self {
+    pub fn new(last: Option<WideAmount>, since_s: u64, total: Option<CandleRecord>) -> Self {
         let total = total.map(CandleRecord::to_candle);
-        let get_field = |select: fn(&Candle) -> Amount| total.as_ref().map(select);
+        let get_field = |select: fn(&Candle) -> WideAmount| total.as_ref().map(select);
         Self {
             last,
             since: convert_seconds(since_s),
@@ -58,29 +58,30 @@ impl Statistics {
     }
 }
 
-/// A candle in ticks and lots, or after `to_decimals` in the units of `Amount`.
+/// A candle whose smallest unit is a tick or a lot, or after `to_decimals` a candle in decimals.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct CandleRecord {
     start_s: u64,
     /// Open, high, low and close.
-    prices: [u128; 4],
-    volume: u128,
-    quote_volume: u128,
+    prices: [WideAmount; 4],
+    volume: WideAmount,
+    quote_volume: WideAmount,
 }
 
 impl CandleRecord {
     pub fn from_trade(time: Timestamp, change: BookChange) -> Self {
-        let (price, volume) = (u128::from(change.price.0), u128::from(change.quantity.0));
+        let (tick_count, lot_count) = (u128::from(change.price.0), u128::from(change.quantity.0));
+        let [price, volume, quote_volume] =
+            [tick_count, lot_count, tick_count * lot_count].map(|count| Amount(count).into());
         let start_s = time.0 / NANOSECONDS_PER_SECOND;
-        Self { start_s, prices: [price; 4], volume, quote_volume: price * volume }
+        Self { start_s, prices: [price; 4], volume, quote_volume }
     }
 
     pub fn to_decimals(self, pair: &Pair) -> Self {
         Self {
-            prices: self.prices.map(|price| scale_step(pair.tick_size, price).0),
-            volume: scale_step(pair.lot_size, self.volume).0,
-            quote_volume: scale_step(pair.tick_lot_value().unwrap_or_default(), self.quote_volume)
-                .0,
+            prices: self.prices.map(|price| price.scale(pair.tick_size.0)),
+            volume: self.volume.scale(pair.lot_size.0),
+            quote_volume: self.quote_volume.scale(pair.tick_lot_value().unwrap_or_default().0),
             ..self
         }
     }
@@ -89,16 +90,15 @@ impl CandleRecord {
         let ([open, high, low, _], [_, next_high, next_low, close]) = (self.prices, next.prices);
         Self {
             prices: [open, high.max(next_high), low.min(next_low), close],
-            volume: self.volume.saturating_add(next.volume),
-            quote_volume: self.quote_volume.saturating_add(next.quote_volume),
+            volume: self.volume + next.volume,
+            quote_volume: self.quote_volume + next.quote_volume,
             ..self
         }
     }
 
     fn to_candle(self) -> Candle {
-        let [open, high, low, close] = self.prices.map(Amount);
-        let [volume, quote_volume] = [self.volume, self.quote_volume].map(Amount);
-        Candle { time: convert_seconds(self.start_s), open, high, low, close, volume, quote_volume }
+        let Self { start_s, prices: [open, high, low, close], volume, quote_volume } = self;
+        Candle { time: convert_seconds(start_s), open, high, low, close, volume, quote_volume }
     }
 }
 

@@ -1,12 +1,12 @@
 //! The trades and candles of a contiguous range of one shard's market feed.
 
 use super::candles::*;
-use crate::values::{Time, scale_step};
+use crate::values::Time;
 use qcx_client::Pair;
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::trade::TradeId;
-use qcx_protocol::{Amount, PairId, Timestamp};
+use qcx_protocol::{PairId, Timestamp, WideAmount};
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, VecDeque};
 use std::num::NonZeroU32;
@@ -20,8 +20,8 @@ const STATISTICS_INTERVAL_S: u64 = 60;
 #[derive(Serialize)]
 pub struct Trade {
     trade_id: Option<TradeId>,
-    price: Amount,
-    quantity: Amount,
+    price: WideAmount,
+    quantity: WideAmount,
     taker_side: Side,
     time: Time,
 }
@@ -54,8 +54,8 @@ impl TradeRecord {
     pub fn to_trade(self, pair: &Pair) -> Trade {
         Trade {
             trade_id: self.id,
-            price: scale_step(pair.tick_size, self.change.price.0),
-            quantity: scale_step(pair.lot_size, self.change.quantity.0),
+            price: WideAmount::from_steps(pair.tick_size, self.change.price.0),
+            quantity: WideAmount::from_steps(pair.lot_size, self.change.quantity.0),
             taker_side: self.change.side.opposite(),
             time: Time(self.time),
         }
@@ -262,7 +262,8 @@ mod tests {
             let list = history
                 .select_pair(|_| Some(&pair))
                 .list_candles(interval_s.try_into().unwrap(), usize::MAX);
-            let volume = scale_step(pair.lot_size, u64::from(interval_s) * UPDATES_PER_SECOND);
+            let volume =
+                WideAmount::from_steps(pair.lot_size, u64::from(interval_s) * UPDATES_PER_SECOND);
             assert_eq!(json!(list)["complete_since"], json!(convert_seconds(since_s)));
             assert_eq!(list.candles.len(), candle_count);
             assert!(list.candles.iter().all(|candle| json!(candle)["volume"] == json!(volume)));
@@ -277,8 +278,11 @@ mod tests {
             let actual = json!(history.select_pair(|_| Some(&pair)).compute_statistics(start_s));
             let first_index = since_s * UPDATES_PER_SECOND;
             assert_eq!(actual["since"], json!(convert_seconds(since_s)));
-            assert_eq!(actual["open"], json!(scale_step(pair.tick_size, first_index)));
-            assert_eq!(actual["volume"], json!(scale_step(pair.lot_size, 600 - first_index)));
+            assert_eq!(actual["open"], json!(WideAmount::from_steps(pair.tick_size, first_index)));
+            assert_eq!(
+                actual["volume"],
+                json!(WideAmount::from_steps(pair.lot_size, 600 - first_index))
+            );
         }
     }
 }

@@ -7,12 +7,12 @@ use super::queue::Call;
 use super::report::{Completion, iter_event_reports, summarize_reports};
 use super::state::*;
 use crate::error::{ApiResult, ErrorCode, StoreError};
-use crate::values::{OrderId, scale_step};
+use crate::values::OrderId;
 use qcx_client::{Client, MarketDirectory, Pair};
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, MAX_TEXT_BYTES, Order};
 use qcx_protocol::tag::EventTag;
-use qcx_protocol::{Amount, PairId, Quantity, ShardId};
+use qcx_protocol::{PairId, Quantity, ShardId, WideAmount};
 
 pub fn check_shard(sdk: &Client, shard: ShardId) -> ApiResult<ShardId> {
     let describe =
@@ -165,14 +165,15 @@ impl State {
             Command::Amend { target, terms } => {
                 let (pair, target, order) = find_target(target)?;
                 let id = OrderId { shard: pair.shard, number: target };
-                let submitted = scale_step(pair.lot_size, order.quantity.0);
+                let submitted = WideAmount::from_steps(pair.lot_size, order.quantity.0);
                 let (filled, open) = match self.find_fill_state(id, submitted)? {
                     // The shard rejects any quantities for a closed target as `unknown_target`.
-                    (_, Amount::ZERO) => (Amount::ZERO, pair.lot_size),
+                    (_, WideAmount::ZERO) => (WideAmount::ZERO, pair.lot_size.into()),
                     quantities => quantities,
                 };
                 let order = terms.to_remainder(pair, order.side, filled)?;
-                let open_quantity = count_lots(pair, open)?;
+                let open_quantity =
+                    Quantity(open.count_steps(pair.lot_size).ok_or(StoreError::MissingRecord)?);
                 (pair.shard, Action::ConditionalReplace { target, order, open_quantity })
             }
             Command::Cancel(target) => {
@@ -220,15 +221,15 @@ impl State {
     fn find_fill_state(
         &mut self,
         id: OrderId,
-        submitted_quantity: Amount,
-    ) -> ApiResult<(Amount, Amount)> {
+        submitted_quantity: WideAmount,
+    ) -> ApiResult<(WideAmount, WideAmount)> {
         if let Some(order) = self.find_order(id)? {
             return Ok((order.sum_chain_fills().0, order.open_quantity));
         }
         match self.drafts.get(&id).ok_or(StoreError::MissingRecord)?.chain_quantity {
             Some(quantity) => {
-                let filled_quantity = Amount(quantity.0.saturating_sub(submitted_quantity.0));
-                Ok((filled_quantity, submitted_quantity))
+                let filled_quantity = WideAmount::from(quantity).checked_sub(submitted_quantity);
+                Ok((filled_quantity.unwrap_or_default(), submitted_quantity))
             }
             _ => Err(ErrorCode::Unavailable
                 .with_message("the filled quantity is unknown until the target has a receipt")),
@@ -249,17 +250,6 @@ impl State {
             return Ok((id, submitted.ok_or_else(|| describe_unknown_order(id))?));
         };
         let pair = get_listed_pair(directory, id.shard, order.pair_id)?;
-        let terms = OrderTerms {
-            pair: String::new(),
-            side: order.side,
-            order_type: order.order_type,
-            price: order.price,
-            // A buy with a `quote_amount` can have no quantity.
-            quantity: order.quantity.max(pair.lot_size),
-            time_in_force: Some(order.time_in_force),
-            expire_time: order.expire_time,
-            self_trade_prevention: order.self_trade_prevention,
-        };
-        Ok((id, terms.to_order(pair)?))
+        Ok((id, order.to_order(pair).ok_or(StoreError::MissingRecord)?))
     }
 }

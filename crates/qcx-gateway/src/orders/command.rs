@@ -6,7 +6,7 @@ use crate::values::{OrderId, Time};
 use qcx_client::Pair;
 use qcx_protocol::event::{self, Authorizer, Order, SelfTradePrevention, Side};
 use qcx_protocol::hash::HashDomain;
-use qcx_protocol::{Amount, Price, Quantity, ShardId};
+use qcx_protocol::{Amount, Price, Quantity, ShardId, WideAmount};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -232,6 +232,10 @@ impl OrderType {
 }
 
 impl OrderTerms {
+    pub fn get_time_in_force(&self) -> TimeInForce {
+        self.time_in_force.unwrap_or(self.order_type.get_default_time_in_force())
+    }
+
     /// Returns the order that is sized by `amount` instead of `quantity`, if the terms permit that.
     pub fn into_quote_buy(self, amount: Amount) -> Option<Command> {
         let is_valid = (self.side, self.order_type) == (Side::Buy, OrderType::Market)
@@ -242,28 +246,27 @@ impl OrderTerms {
     }
 
     /// Returns the order that amends one of `pair` and `side`.
-    pub fn to_remainder(&self, pair: &Pair, side: Side, filled: Amount) -> ApiResult<Order> {
+    pub fn to_remainder(&self, pair: &Pair, side: Side, filled: WideAmount) -> ApiResult<Order> {
         let message = if side != self.side || !pair.name.eq_ignore_ascii_case(&self.pair) {
             "a replace cannot change the order's pair or side".to_owned()
-        } else if self.quantity <= filled {
-            format!("quantity {} is not above the filled quantity {filled}", self.quantity)
-        } else {
+        } else if let Some(filled) = filled.to_amount().filter(|&filled| filled < self.quantity) {
             let quantity = Amount(self.quantity.0 - filled.0);
             return Self { quantity, ..self.clone() }.to_order(pair);
+        } else {
+            format!("quantity {} is not above the filled quantity {filled}", self.quantity)
         };
         Err(ErrorCode::InvalidRequest.with_message(message))
     }
 
     pub fn to_order(&self, pair: &Pair) -> ApiResult<Order> {
         let fail = |message| Err(ErrorCode::InvalidRequest.with_message(message));
-        let default = self.order_type.get_default_time_in_force();
         let price = match (self.order_type, self.price) {
             (OrderType::Limit, Some(price)) => Some(count_ticks(pair, price)?),
             (OrderType::Market, None) => None,
             (OrderType::Limit, None) => return fail("a limit order requires a price"),
             (OrderType::Market, Some(_)) => return fail("a market order must not have a price"),
         };
-        let time_in_force = match (self.time_in_force.unwrap_or(default), self.expire_time) {
+        let time_in_force = match (self.get_time_in_force(), self.expire_time) {
             (TimeInForce::Gtt, Some(time)) => event::TimeInForce::GoodTillTime(time.0),
             (TimeInForce::Gtt, None) => return fail("time_in_force gtt requires an expire_time"),
             (_, Some(_)) => return fail("an expire_time requires time_in_force gtt"),

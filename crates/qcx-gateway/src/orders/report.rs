@@ -8,7 +8,7 @@ use qcx_client::{MarketDirectory, Pair};
 use qcx_protocol::event::{self, Action, Order, SelfTradePrevention, Side};
 use qcx_protocol::outcome::{self, RejectReason, RemovalCause};
 use qcx_protocol::trade::TradeId;
-use qcx_protocol::{Amount, PairId, ShardId};
+use qcx_protocol::{Amount, PairId, Price, Quantity, ShardId, WideAmount};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -37,9 +37,9 @@ pub struct OrderState {
     pub side: Side,
     #[serde(rename = "type")]
     pub order_type: OrderType,
-    pub price: Option<Amount>,
+    pub price: Option<WideAmount>,
     /// The placed quantity less its reductions.
-    pub quantity: Amount,
+    pub quantity: WideAmount,
     /// The most that the order spends, if it is sized in the quote asset.
     pub quote_amount: Option<Amount>,
     pub time_in_force: TimeInForce,
@@ -49,14 +49,14 @@ pub struct OrderState {
     /// Why the venue removed or rejected the order.
     pub removal_cause: Option<RemovalCause>,
     pub reject_reason: Option<RejectReason>,
-    pub open_quantity: Amount,
-    pub filled_quantity: Amount,
+    pub open_quantity: WideAmount,
+    pub filled_quantity: WideAmount,
     /// In the quote asset, without fees.
-    pub filled_value: Amount,
-    pub fees: Amount,
+    pub filled_value: WideAmount,
+    pub fees: WideAmount,
     /// Totals of the chain of orders that this order replaced.
-    pub prior_filled_quantity: Amount,
-    pub prior_filled_value: Amount,
+    pub prior_filled_quantity: WideAmount,
+    pub prior_filled_value: WideAmount,
     pub created_at: Time,
     pub updated_at: Time,
     pub receipt_id: ReceiptId,
@@ -71,7 +71,7 @@ impl OrderState {
             event::TimeInForce::PostOnly => (TimeInForce::PostOnly, None),
             event::TimeInForce::GoodTillTime(time) => (TimeInForce::Gtt, Some(Time(time))),
         };
-        let quantity = scale_step(pair.lot_size, order.quantity.0);
+        let quantity = WideAmount::from_steps(pair.lot_size, order.quantity.0);
         Self {
             order_id: id,
             client_order_id: None,
@@ -80,7 +80,7 @@ impl OrderState {
             pair_id: pair.pair,
             side: order.side,
             order_type: order.price.map_or(OrderType::Market, |_| OrderType::Limit),
-            price: order.price.map(|price| scale_step(pair.tick_size, price.0)),
+            price: order.price.map(|price| WideAmount::from_steps(pair.tick_size, price.0)),
             quantity,
             quote_amount: None,
             time_in_force,
@@ -90,15 +90,38 @@ impl OrderState {
             removal_cause: None,
             reject_reason: None,
             open_quantity: quantity,
-            filled_quantity: Amount::ZERO,
-            filled_value: Amount::ZERO,
-            fees: Amount::ZERO,
-            prior_filled_quantity: Amount::ZERO,
-            prior_filled_value: Amount::ZERO,
+            filled_quantity: WideAmount::ZERO,
+            filled_value: WideAmount::ZERO,
+            fees: WideAmount::ZERO,
+            prior_filled_quantity: WideAmount::ZERO,
+            prior_filled_value: WideAmount::ZERO,
             created_at: time,
             updated_at: time,
             receipt_id,
         }
+    }
+
+    /// Returns the terms in ticks and lots, or `None` if `pair` is not the order's listing.
+    pub fn to_order(&self, pair: &Pair) -> Option<Order> {
+        let time_in_force = match self.time_in_force {
+            TimeInForce::Gtc => event::TimeInForce::Gtc,
+            TimeInForce::Ioc => event::TimeInForce::Ioc,
+            TimeInForce::Fok => event::TimeInForce::Fok,
+            TimeInForce::PostOnly => event::TimeInForce::PostOnly,
+            TimeInForce::Gtt => event::TimeInForce::GoodTillTime(self.expire_time?.0),
+        };
+        let price = match self.price {
+            Some(price) => Some(Price(price.count_steps(pair.tick_size)?)),
+            None => None,
+        };
+        Some(Order {
+            pair: self.pair_id,
+            side: self.side,
+            price,
+            quantity: Quantity(self.quantity.count_steps(pair.lot_size)?),
+            time_in_force,
+            self_trade: self.self_trade_prevention,
+        })
     }
 
     pub fn is_open(&self) -> bool {
@@ -106,30 +129,30 @@ impl OrderState {
     }
 
     pub fn add_fill(&mut self, fill: &Fill) {
-        self.open_quantity.0 = self.open_quantity.0.saturating_sub(fill.quantity.0);
-        self.filled_quantity = add_amounts(self.filled_quantity, fill.quantity);
-        self.filled_value = add_amounts(self.filled_value, fill.value);
-        self.fees = add_amounts(self.fees, fill.fee);
+        self.open_quantity = self.open_quantity.checked_sub(fill.quantity).unwrap_or_default();
+        self.filled_quantity = self.filled_quantity + fill.quantity;
+        self.filled_value = self.filled_value + fill.value;
+        self.fees = self.fees + fill.fee.into();
         self.status = match self.open_quantity {
-            Amount::ZERO => OrderStatus::Filled,
+            WideAmount::ZERO => OrderStatus::Filled,
             _ => OrderStatus::PartiallyFilled,
         };
     }
 
-    pub fn set_open_quantity(&mut self, open_quantity: Amount) {
-        self.quantity = add_amounts(self.filled_quantity, open_quantity);
+    pub fn set_open_quantity(&mut self, open_quantity: WideAmount) {
+        self.quantity = self.filled_quantity + open_quantity;
         self.open_quantity = open_quantity;
     }
 
     pub fn close(&mut self, status: OrderStatus) {
-        (self.status, self.open_quantity) = (status, Amount::ZERO);
+        (self.status, self.open_quantity) = (status, WideAmount::ZERO);
     }
 
     /// The filled quantity and value of this order and of the orders that it replaced.
-    pub fn sum_chain_fills(&self) -> (Amount, Amount) {
+    pub fn sum_chain_fills(&self) -> (WideAmount, WideAmount) {
         (
-            add_amounts(self.prior_filled_quantity, self.filled_quantity),
-            add_amounts(self.prior_filled_value, self.filled_value),
+            self.prior_filled_quantity + self.filled_quantity,
+            self.prior_filled_value + self.filled_value,
         )
     }
 }
@@ -145,9 +168,9 @@ pub enum Liquidity {
 pub struct Fill {
     pub trade_id: TradeId,
     pub time: Time,
-    pub price: Amount,
-    pub quantity: Amount,
-    pub value: Amount,
+    pub price: WideAmount,
+    pub quantity: WideAmount,
+    pub value: WideAmount,
     pub fee: Amount,
     pub liquidity: Liquidity,
 }
@@ -163,9 +186,12 @@ impl Fill {
         Self {
             trade_id,
             time,
-            price: scale_step(pair.tick_size, fill.price.0),
-            quantity: scale_step(pair.lot_size, fill.quantity.0),
-            value: scale_step(pair.tick_lot_value().unwrap_or_default(), tick_lot_count),
+            price: WideAmount::from_steps(pair.tick_size, fill.price.0),
+            quantity: WideAmount::from_steps(pair.lot_size, fill.quantity.0),
+            value: WideAmount::from_steps(
+                pair.tick_lot_value().unwrap_or_default(),
+                tick_lot_count,
+            ),
             fee: fill.fee,
             liquidity,
         }

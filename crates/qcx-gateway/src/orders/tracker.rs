@@ -10,12 +10,12 @@ use super::refusals::RefusalRecord;
 use super::report::*;
 use super::state::{Binding, EventLabel, State, StoredRequest, find_event_order, find_terms};
 use crate::error::StoreError;
-use crate::values::{OrderId, ReceiptId, Time, scale_step};
+use crate::values::{OrderId, ReceiptId, Time};
 use qcx_client::MarketDirectory;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
-use qcx_protocol::{Amount, OrderNumber, PairId};
+use qcx_protocol::{OrderNumber, PairId, WideAmount};
 use std::collections::VecDeque;
 
 pub struct Tracker<'a> {
@@ -310,7 +310,7 @@ impl<'a> Tracker<'a> {
                 if open_quantity.0 > 0 =>
             {
                 let pair = self.find_pair(*pair).ok_or(StoreError::MissingRecord)?;
-                let quantity = scale_step(pair.lot_size, open_quantity.0);
+                let quantity = WideAmount::from_steps(pair.lot_size, open_quantity.0);
                 let order =
                     self.change_order(*target, |order| order.set_open_quantity(quantity))?;
                 self.add_report(ReportKind::Reduced, Some(order));
@@ -409,7 +409,10 @@ impl<'a> Tracker<'a> {
             && let Some(pair) = self.find_pair(order.pair_id)
         {
             let filled_lots: u64 = fills.iter().map(|fill| fill.quantity.0).sum();
-            order.set_open_quantity(scale_step(pair.lot_size, filled_lots + cancelled_quantity.0));
+            order.set_open_quantity(WideAmount::from_steps(
+                pair.lot_size,
+                filled_lots + cancelled_quantity.0,
+            ));
         }
         (order.prior_filled_quantity, order.prior_filled_value) =
             replaced.map(OrderState::sum_chain_fills).unwrap_or_default();
@@ -418,7 +421,7 @@ impl<'a> Tracker<'a> {
             order.add_fill(&fill);
             self.add_report(ReportKind::Fill, Some(order.clone())).fill = Some(fill);
         }
-        if cancelled_quantity.0 > 0 || order.quantity == Amount::ZERO {
+        if cancelled_quantity.0 > 0 || order.quantity == WideAmount::ZERO {
             order.close(OrderStatus::Cancelled);
             self.add_report(ReportKind::Cancelled, Some(order.clone()));
         }

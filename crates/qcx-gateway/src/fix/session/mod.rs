@@ -6,7 +6,7 @@
 
 use super::builder::{Builder, Header, SessionId, format_time};
 use super::delivery::{Repetition, confirm_messages};
-use super::dictionary::{ROUTING_TAGS, find_body_fields};
+use super::dictionary::{ROUTING_TAGS, find_body_fields, find_id_tag};
 use super::framing::FIX_VERSION;
 use super::message::Message;
 use super::rejection::{Reason, Rejection, require_value};
@@ -333,7 +333,9 @@ impl<'a, S: SessionStore> Session<'a, S> {
             LOGON => return Err(Reason::Other.with_text("the session is already logged on")),
             _ if find_body_fields(message_type).is_some() => return Ok(true),
             _ => {
+                let id = find_id_tag(message_type).and_then(|tag| message.find_text(tag));
                 let answer = create_answer(BUSINESS_MESSAGE_REJECT, message)
+                    .add_optional(BUSINESS_REJECT_REF_ID, id)
                     .add_field(BUSINESS_REJECT_REASON, UNSUPPORTED_MESSAGE_TYPE)
                     .add_field(TEXT, "MsgType(35) is not supported");
                 self.send_message(answer, Origin::Reply);
