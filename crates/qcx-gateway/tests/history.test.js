@@ -1,6 +1,10 @@
 import assert from "node:assert/strict";
+import fs from "node:fs";
 import { test } from "node:test";
-import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { PAIRS, startCluster } from "./cells.js";
+import { BUYER, FREE_PORTS, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { addProxiedGateway } from "./proxy.js";
 
 /** Reads all pages of `target`, whose answers have the list `field`. */
 async function listRows(venue, account, target, field) {
@@ -104,4 +108,42 @@ test("pruned fills are reported as missing, and deposits remain", async (context
     deposits: [{ asset: "USD" }],
     complete_since: null,
   });
+});
+
+test("no row appears later below one that a page has shown", async (context) => {
+  const venue = startCluster(context);
+  const fundSeller = (shard) =>
+    venue.runCommand(`deposit 10 ${PAIRS[shard].slice(0, 3)} -a ${SELLER}`);
+  for (const [shard, pair] of PAIRS.entries()) {
+    fundSeller(shard);
+    venue.runCommand(`deposit 1000 USD --pair ${pair} -a ${BUYER}`);
+  }
+  venue.runCommand(`gateway init -a ${SELLER} -a ${BUYER} ${FREE_PORTS}`);
+  await venue.startGateway();
+  const first = await addProxiedGateway(context, venue, undefined, [0, 1, 2, 3]);
+  fs.symlinkSync(venue.getPath("nodes"), first.getPath("nodes"));
+  const reader = await addProxiedGateway(context, first, undefined, [4, 5, 6, 7]);
+  const proxies = [first.proxy, reader.proxy];
+  const addRows = (shard) => {
+    fundSeller(shard);
+    venue.runCommand(`order sell 1 ${PAIRS[shard]} --price 1 -a ${SELLER}`);
+    venue.runCommand(`order buy 1 ${PAIRS[shard]} --price 1 -a ${BUYER}`);
+  };
+  const lists = { fills: "fills", "closed-orders": "orders", deposits: "deposits" };
+  for (const [target, field] of Object.entries(lists)) {
+    await context.test(target, async () => {
+      const readRows = (gateway) => listRows(gateway, SELLER, `${target}?limit=100`, field);
+      await readRows(reader);
+      // Shard 1 answers the page's read before its new row, and shard 0 after its later one.
+      proxies[0].setState("requests-stalled");
+      const page = readRows(reader);
+      await sleep(500);
+      proxies[1].setState("stalled");
+      [1, 0].forEach(addRows);
+      proxies[0].setState("open");
+      await sleep(500);
+      proxies[1].setState("open");
+      assert.deepEqual(await page, await readRows(venue));
+    });
+  }
 });

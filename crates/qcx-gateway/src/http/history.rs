@@ -1,6 +1,6 @@
 //! REST endpoints that page through the account's history.
 
-use super::account::{PairFilter, check_page_size};
+use super::account::check_page_size;
 use super::bodies::convert_time;
 use super::extractors::*;
 use crate::error::{ApiResult, ErrorCode};
@@ -119,15 +119,14 @@ pub async fn list_history(
         Some(name) => Some(services.market_data.find_pair(name, Freshness::Current).await?),
         None => None,
     };
-    let query = HistoryQuery {
+    let mut query = HistoryQuery {
         kind,
         pair,
         positions: parameters.to_positions()?,
         max_count: check_page_size(parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE))?,
     };
     let account = principal.account;
-    PairFilter { pair: parameters.pair }.read_summaries(&services, account).await?;
-    services.orders.flush_store().await;
+    services.orders.synchronize_history(account, &mut query).await?;
     let encode_page = move || match services.orders.list_history(account, &query) {
         Ok(page) => {
             let rows = page

@@ -8,9 +8,10 @@ use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::values::iter_shards;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use qcx_client::Client;
+use qcx_client::{Client, ClientError};
 use qcx_protocol::message::FeedReader;
-use qcx_protocol::{AccountId, ShardId};
+use qcx_protocol::query::{Query, QueryResult};
+use qcx_protocol::{AccountId, ShardId, Timestamp};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -24,9 +25,24 @@ pub struct FeedStatus {
     /// 0 if the account is not registered or its key may not read it.
     index: u64,
     pub is_registered: bool,
+    /// The consensus time at which `is_registered` held.
+    pub time: Timestamp,
 }
 
 pub type IndexRequest = (FeedReader, oneshot::Sender<FeedStatus>);
+
+/// Returns whether each of `accounts` is registered, and the consensus time of that state.
+async fn read_registrations(
+    sdk: &Client,
+    shard: ShardId,
+    accounts: Vec<AccountId>,
+) -> Result<(Vec<bool>, Timestamp), ClientError> {
+    let read = sdk.read_state(shard, Query::Registrations(accounts)).await?;
+    match read.value {
+        QueryResult::Registrations(flags) => Ok((flags, read.time)),
+        _ => Err(ClientError::UnexpectedAnswer),
+    }
+}
 
 /// Answers each request from a read that starts after it. It retries while a caller waits.
 pub async fn serve_index_requests(
@@ -41,12 +57,12 @@ pub async fn serve_index_requests(
         let indexes = sdk.get_feed_indexes(shard, &readers);
         // The directory starts with the genesis listings, and requests wait for the first answer.
         let listings = listings_read.get_or_try_init(|| sdk.get_markets(shard).map_ok(drop));
-        match tokio::try_join!(indexes, sdk.get_registrations(shard, &accounts), listings) {
-            Ok((indexes, flags, ())) => {
+        match tokio::try_join!(indexes, read_registrations(&sdk, shard, accounts), listings) {
+            Ok((indexes, (flags, time), ())) => {
                 for (((_, reply), index), is_registered) in batch.drain(..).zip(indexes).zip(flags)
                 {
                     // A caller may have timed out.
-                    let _ = reply.send(FeedStatus { index, is_registered });
+                    let _ = reply.send(FeedStatus { index, is_registered, time });
                 }
             }
             Err(error) => {

@@ -22,7 +22,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
-type SummaryRead = (Instant, ApiResult<Option<AccountSummary>>);
+/// The consensus time of a read, and the account's summary if it was registered by then.
+pub(super) type TimedSummary = (Timestamp, Option<AccountSummary>);
+type SummaryRead = (Instant, ApiResult<TimedSummary>);
 
 /// One account's feed in one shard.
 #[derive(Default)]

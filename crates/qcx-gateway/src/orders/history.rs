@@ -1,16 +1,22 @@
 //! Lists an account's closed orders, fills and funds changes by time, through an index of updates.
+//!
+//! The shards' feeds advance independently. A list therefore ends at a time that every shard has
+//! passed, so that no row can later appear below one that a client has seen.
 
 use super::database::split_value;
 use super::entry::OrderEntry;
 use super::keys::{HistoryKind, Key, get_keyspace_index};
 use super::report::{FeedUpdate, FundsKind, Report, ReportKind};
 use super::state::State;
-use crate::error::StoreError;
-use crate::values::{ReceiptId, Time};
+use crate::error::{ApiResult, ErrorCode, StoreError};
+use crate::values::{ReceiptId, Time, iter_shards};
+use futures_util::future::try_join_all;
 use qcx_client::Pair;
 use qcx_protocol::{AccountId, ShardId, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 /// A page ends early after this many index entries and reports, which bounds a filter's cost.
 const MAX_SCANNED_COUNT: usize = 100_000;
@@ -74,10 +80,26 @@ pub struct HistoryPage {
     pub complete_since: Option<Time>,
 }
 
+/// Returns the first time that is shown as later than `time`.
+fn compute_next_time(Time(time): Time) -> Time {
+    Time(Timestamp((time.0 + 1).next_multiple_of(TIME_STEP_NS)))
+}
+
 impl HistoryPage {
-    fn record_pruned_time(&mut self, Time(time): Time) {
-        let next_time = Time(Timestamp((time.0 + 1).next_multiple_of(TIME_STEP_NS)));
-        self.complete_since = self.complete_since.max(Some(next_time));
+    fn record_pruned_time(&mut self, time: Time) {
+        self.complete_since = self.complete_since.max(Some(compute_next_time(time)));
+    }
+}
+
+impl HistoryQuery {
+    /// Returns the range of index entries, whose last one can be beyond `positions`.
+    fn encode_keys(&self, account: AccountId) -> RangeInclusive<Vec<u8>> {
+        let encode_key = |HistoryPosition { time, receipt_id, .. }| {
+            let mut key = Vec::new();
+            Key::HistoryIndex(account, self.kind, time, receipt_id).encode_into(&mut key);
+            key
+        };
+        encode_key(self.positions.start)..=encode_key(self.positions.end)
     }
 }
 
@@ -126,7 +148,77 @@ impl State {
 }
 
 impl OrderEntry {
-    /// Blocks, and reads committed data only. Call `synchronize_shard` and `flush_store` first.
+    /// Commits the rows of `query` that precede the call, and lowers its end to a time before
+    /// which no shard can add a row. Only a list with a very recent row needs a second read.
+    pub async fn synchronize_history(
+        self: &Arc<Self>,
+        account: AccountId,
+        query: &mut HistoryQuery,
+    ) -> ApiResult<()> {
+        let is_listed =
+            |shard: &ShardId| query.pair.as_ref().is_none_or(|pair| pair.shard == *shard);
+        let read_time = async |shard| {
+            ApiResult::Ok((shard, self.synchronize_with_time(account, shard).await?.0))
+        };
+        let times = try_join_all(iter_shards(&self.sdk).filter(is_listed).map(read_time)).await?;
+        self.flush_store().await;
+        let (entry, keys) = (self.clone(), query.encode_keys(account));
+        let latest_row_time = tokio::task::spawn_blocking(move || entry.find_latest_time(keys))
+            .await
+            .map_err(|error| ErrorCode::Unavailable.with_message(error))??;
+        let latest_read_time = times.iter().map(|&(_, time)| Time(time)).max();
+        // Without a row, the list ends at time 0, which also excludes the rows that arrive now.
+        let end_time = latest_row_time.min(latest_read_time).map(compute_next_time);
+        let end_time = end_time.unwrap_or_default();
+        query.positions.end = query.positions.end.min(HistoryPosition::from_time(end_time));
+        if times.iter().any(|&(_, time)| time < end_time.0) {
+            let wait = |(shard, time)| self.extend_complete_time(account, shard, time, end_time.0);
+            try_join_all(times.into_iter().map(wait)).await?;
+            self.flush_store().await;
+        }
+        Ok(())
+    }
+
+    /// Returns once the feed, which is complete before `read_time`, is complete before `end_time`.
+    async fn extend_complete_time(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+        mut read_time: Timestamp,
+        end_time: Timestamp,
+    ) -> ApiResult<()> {
+        let wait = async {
+            while read_time < end_time {
+                read_time = self.synchronize_with_time(account, shard).await?.0;
+                if read_time < end_time {
+                    tokio::time::sleep(end_time - read_time).await;
+                }
+            }
+            Ok(())
+        };
+        tokio::time::timeout(self.timeout, wait).await.unwrap_or_else(|_| {
+            let message = format!("shard {shard} has not reached the time {}", Time(end_time));
+            Err(ErrorCode::Unavailable.with_message(message))
+        })
+    }
+
+    /// Yields the committed index entries among `keys`, newest first.
+    fn iter_entries(
+        &self,
+        keys: RangeInclusive<Vec<u8>>,
+    ) -> impl Iterator<Item = Result<IndexEntry, StoreError>> {
+        let keyspace = &self.database.keyspaces[get_keyspace_index(keys.start())];
+        keyspace.range(keys).rev().map(|entry| {
+            let value = self.database.check_read(entry.value())?;
+            Ok(codec::decode(split_value(&value)?.1)?)
+        })
+    }
+
+    fn find_latest_time(&self, keys: RangeInclusive<Vec<u8>>) -> Result<Option<Time>, StoreError> {
+        Ok(self.iter_entries(keys).next().transpose()?.map(|entry| entry.time))
+    }
+
+    /// Blocks, and reads committed data only. Call `synchronize_history` first.
     pub fn list_history(
         &self,
         account: AccountId,
@@ -147,21 +239,12 @@ impl OrderEntry {
     fn collect_rows(
         &self,
         state: &mut State,
-        HistoryQuery { kind, pair, positions, max_count }: &HistoryQuery,
+        query @ HistoryQuery { kind, pair, positions, max_count }: &HistoryQuery,
         page: &mut HistoryPage,
     ) -> Result<Option<HistoryPosition>, StoreError> {
-        let [first_key, last_key] = [positions.start, positions.end].map(|position| {
-            let mut key = Vec::new();
-            Key::HistoryIndex(state.account, *kind, position.time, position.receipt_id)
-                .encode_into(&mut key);
-            key
-        });
-        let keyspace = &self.database.keyspaces[get_keyspace_index(&first_key)];
         let mut scanned_count = 0;
-        for entry in keyspace.range(first_key..=last_key).rev() {
-            let value = self.database.check_read(entry.value())?;
-            let entry @ IndexEntry { time, receipt_id, .. } =
-                codec::decode(split_value(&value)?.1)?;
+        for entry in self.iter_entries(query.encode_keys(state.account)) {
+            let entry @ IndexEntry { time, receipt_id, .. } = entry?;
             let mut reports = Vec::new();
             if pair.as_ref().is_none_or(|pair| pair.shard == receipt_id.shard) {
                 match state.load_rows(*kind, entry)? {

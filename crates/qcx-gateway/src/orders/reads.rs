@@ -1,7 +1,7 @@
 //! Reads of an account's orders.
 
 use super::command::{Command, OrderReference, Request, check_client_order_id};
-use super::entry::OrderEntry;
+use super::entry::{OrderEntry, TimedSummary};
 use super::keys::Key;
 use super::report::OrderState;
 use super::state::{Binding, describe_unknown_order, describe_unknown_outcome};
@@ -24,16 +24,26 @@ impl OrderEntry {
         account: AccountId,
         shard: ShardId,
     ) -> ApiResult<Option<AccountSummary>> {
+        Ok(self.synchronize_with_time(account, shard).await?.1)
+    }
+
+    /// Like `synchronize_shard`. No later update has a time before the one returned.
+    pub(super) async fn synchronize_with_time(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> ApiResult<TimedSummary> {
         if self.sdk.genesis().get_group(shard).is_none() {
             return Err(ClientError::Input(InputError::UnknownShard(shard)).into());
         }
         let synchronize = async {
-            let Some(summary) = self.read_summary(account, shard).await? else { return Ok(None) };
+            let (time, summary) = self.read_summary(account, shard).await?;
+            let Some(summary) = summary else { return Ok((time, None)) };
             let feed = self.get_feed(account, shard);
             feed.set_start_index(summary.feed_index);
             self.activate_feed(account, shard);
             feed.wait_until(|index| index >= summary.feed_index).await;
-            Ok(Some(summary))
+            Ok((time, Some(summary)))
         };
         tokio::time::timeout(self.timeout, synchronize).await.unwrap_or_else(|_| {
             let message = format!("the account feed of shard {shard} could not be read in time");
@@ -41,17 +51,14 @@ impl OrderEntry {
         })
     }
 
-    async fn read_summary(
-        &self,
-        account: AccountId,
-        shard: ShardId,
-    ) -> ApiResult<Option<AccountSummary>> {
+    async fn read_summary(&self, account: AccountId, shard: ShardId) -> ApiResult<TimedSummary> {
         // The first read of the status also reads the listings.
         let is_starting = self.get_feed(account, shard).start_index.get().is_none();
         if (is_starting || !self.is_registered(account, shard))
-            && !self.read_feed_status(account, shard).await?.is_registered
+            && let status = self.read_feed_status(account, shard).await?
+            && !status.is_registered
         {
-            return Ok(None);
+            return Ok((status.time, None));
         }
         let called_at = Instant::now();
         let mut last_read = self.get_feed(account, shard).summary_read.lock().await;
@@ -62,7 +69,7 @@ impl OrderEntry {
         }
         let started_at = Instant::now();
         let result = self.get_account(account).get_summary(shard).await;
-        let result = result.map(|summary| Some(summary.value)).map_err(Into::into);
+        let result = result.map(|summary| (summary.time, Some(summary.value))).map_err(Into::into);
         last_read.insert(Box::new((started_at, result))).1.clone()
     }
 
