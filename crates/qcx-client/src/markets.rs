@@ -37,7 +37,7 @@ impl Pair {
     }
 
     pub fn format_price(&self, price: Price) -> String {
-        format_multiple(self.tick_size, price.0.into())
+        WideAmount::from_steps(self.tick_size, price.0).to_string()
     }
 
     pub fn format_quantity(&self, quantity: Quantity) -> String {
@@ -46,7 +46,7 @@ impl Pair {
 
     /// Formats `DepthLevel::lot_count`.
     pub fn format_lot_count(&self, lot_count: u128) -> String {
-        format_multiple(self.lot_size, lot_count)
+        WideAmount::from_steps(self.lot_size, lot_count).to_string()
     }
 
     /// Returns a good-till-cancelled order with the default self-trade prevention.
@@ -77,13 +77,6 @@ impl Pair {
 }
 
 /// A product that exceeds the range of `Amount` is shown as its factors.
-fn format_multiple(step: Amount, count: u128) -> String {
-    match step.0.checked_mul(count) {
-        Some(product) => Amount(product).to_string(),
-        None => format!("{count}*{step}"),
-    }
-}
-
 /// The pairs and assets of the genesis file, and those that shards have listed since.
 /// Names are compared without ASCII case.
 #[derive(Clone, Debug)]

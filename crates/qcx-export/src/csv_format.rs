@@ -31,6 +31,7 @@ impl CsvRows {
                 Value::Integer(integer) => write!(field, "{integer}")?,
                 Value::Time(time) => field.extend(format_time(time).as_bytes()),
                 Value::Decimal(amount) => write!(field, "{amount}")?,
+                Value::WideDecimal(amount) => write!(field, "{amount}")?,
                 Value::Text(text) => {
                     for part in text.split_inclusive(CELL_SEPARATORS) {
                         field.extend(part.starts_with(ESCAPED_PREFIXES).then_some(b'\''));

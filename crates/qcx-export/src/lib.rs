@@ -18,7 +18,7 @@ use batch::DecodedBatch;
 use output::{Encoding, RowBuffer, TableWriter};
 use qcx_client::MarketDirectory;
 use qcx_protocol::query::{Query, QueryResult};
-use qcx_protocol::{Amount, Height, PairId, ShardId, Timestamp};
+use qcx_protocol::{Height, PairId, ShardId, Timestamp};
 use qcx_replica::audit::{Audit, AuditError, CertifiedHistory};
 use row::{Column, Row};
 use std::ops::RangeInclusive;
@@ -34,8 +34,8 @@ pub enum ExportError {
         "a certified fill in pair #{pair} of shard {shard} lacks its other side or its listing"
     )]
     IncompleteTrade { shard: ShardId, pair: PairId },
-    #[error("{column} {value} exceeds Parquet's DECIMAL(38,18)")]
-    DecimalOverflow { column: &'static str, value: Amount },
+    #[error("a value of {column} exceeds Parquet's DECIMAL(38,18)")]
+    DecimalOverflow { column: &'static str },
     #[error(transparent)]
     Parquet(#[from] parquet::errors::ParquetError),
     #[error(transparent)]
@@ -94,7 +94,7 @@ pub fn export_group(
     loop {
         // A Parquet file has one schema, so a change of a column's type restarts the export.
         match write_tables(history, request, &encoding, &mut report_progress) {
-            Err(ExportError::DecimalOverflow { column, .. }) => encoding.text_columns.push(column),
+            Err(ExportError::DecimalOverflow { column }) => encoding.text_columns.push(column),
             result => return result,
         }
     }

@@ -46,10 +46,15 @@ impl ColumnBuffer {
             Value::Decimal(amount) if matches!(self.column.1, ColumnType::Text) => {
                 self.push_bytes(amount.to_string().as_bytes())
             }
-            Value::Decimal(value) if value >= DECIMAL_LIMIT => {
-                return Err(ExportError::DecimalOverflow { column: self.column.0, value });
+            Value::WideDecimal(amount) if matches!(self.column.1, ColumnType::Text) => {
+                self.push_bytes(amount.to_string().as_bytes())
             }
-            Value::Decimal(amount) => self.push_bytes(&amount.0.to_be_bytes()),
+            Value::Decimal(amount) if amount < DECIMAL_LIMIT => {
+                self.push_bytes(&amount.0.to_be_bytes())
+            }
+            Value::Decimal(_) | Value::WideDecimal(_) => {
+                return Err(ExportError::DecimalOverflow { column: self.column.0 });
+            }
             Value::Text(text) => self.push_bytes(text.as_bytes()),
             Value::TradeId(id) => self.push_bytes(id.to_string().as_bytes()),
         }

@@ -1,7 +1,9 @@
 //! Typed rows, independent of the file format.
 
 use qcx_protocol::trade::TradeId;
-use qcx_protocol::{AccountId, Amount, GroupId, Height, OrderNumber, Sequence, ShardId, Timestamp};
+use qcx_protocol::{
+    AccountId, Amount, GroupId, Height, OrderNumber, Sequence, ShardId, Timestamp, WideAmount,
+};
 use std::time::{Duration, UNIX_EPOCH};
 
 /// The smallest amount that DECIMAL(38,18) cannot hold.
@@ -36,6 +38,8 @@ pub enum Value<'a> {
     Integer(u64),
     Time(Timestamp),
     Decimal(Amount),
+    /// A decimal above the range of `Amount`.
+    WideDecimal(&'a WideAmount),
     Text(&'a str),
     TradeId(TradeId),
 }
@@ -67,6 +71,7 @@ implement_cells! {
     ShardId: Integer, |cell| Value::Integer(cell.0.into());
     Timestamp: Time, |cell| Value::Time(*cell);
     Amount: Decimal, |cell| Value::Decimal(*cell);
+    WideAmount: Decimal, |cell| cell.to_amount().map_or(Value::WideDecimal(cell), Value::Decimal);
     &str: Text, |cell| Value::Text(cell);
     String: Text, |cell| Value::Text(cell);
     TradeId: Text, |cell| Value::TradeId(*cell);

@@ -5,7 +5,7 @@ use crate::batch::{AccountRecord, DecodedBatch};
 use crate::output::RowBuffer;
 use crate::row::{define_row, get_variant_name};
 use qcx_protocol::trade::{AccountTrade, TradeId};
-use qcx_protocol::{AccountId, Amount, OrderNumber};
+use qcx_protocol::{AccountId, Amount, OrderNumber, WideAmount};
 
 define_row! {
     TradeRow<'a> {
@@ -13,7 +13,7 @@ define_row! {
         pair: &'a str,
         base_asset: &'a str,
         quote_asset: &'a str,
-        price: Amount,
+        price: WideAmount,
         quantity: Amount,
         value: Amount,
         taker_side: String,
@@ -52,7 +52,7 @@ fn join_parties<'a>(batch: &DecodedBatch<'a>, parties: &[Party]) -> Option<Trade
         pair: &pair.name,
         base_asset: &pair.base_name,
         quote_asset: &pair.quote_name,
-        price: pair.tick_size.checked_scale(trade.price.0)?,
+        price: WideAmount::from_steps(pair.tick_size, trade.price.0),
         quantity: pair.lot_size.checked_scale(trade.quantity.0)?,
         value: pair
             .tick_lot_value()?

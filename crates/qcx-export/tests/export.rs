@@ -6,7 +6,8 @@ use chain::{CONTEXTS, Chain, DEPOSIT, GROUP, create_order};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use qcx_export::{ExportError, ExportRequest, Format, Table, export_group, format_time};
-use qcx_protocol::event::{Action, Event, Side};
+use qcx_protocol::event::{Action, Event, Order, Side};
+use qcx_protocol::genesis::Market;
 use qcx_protocol::tag::{EventTag, Tag};
 use qcx_protocol::{Amount, AssetId, Height, OrderNumber, PairId, Timestamp};
 use qcx_replica::audit::{AuditError, CertifiedHistory};
@@ -40,6 +41,12 @@ fn export_column(
     let mut reader = csv::Reader::from_reader(&bytes[..]);
     let index = reader.headers().unwrap().iter().position(|header| header == name).unwrap();
     reader.records().map(|record| record.unwrap()[index].to_owned()).collect()
+}
+
+fn export_first_row(chain: &Chain, table: Table, height: Height) -> BTreeMap<String, Field> {
+    let bytes = export_table(chain, table, Format::Parquet, height..=height).unwrap();
+    let reader = SerializedFileReader::new(bytes::Bytes::from(bytes)).unwrap();
+    BTreeMap::from_iter(reader.get_row_iter(None).unwrap().next().unwrap().unwrap().into_columns())
 }
 
 fn append_action(
@@ -149,12 +156,26 @@ fn a_balance_of_39_digits_is_exact_in_csv_and_parquet() {
         (Table::Balances, "total", total, "reserved"),
         (Table::Operations, "credit", Amount(total.0 - DEPOSIT.0), "debit"),
     ] {
-        let bytes = export_table(&chain, table, Format::Parquet, 2..=2).unwrap();
-        let reader = SerializedFileReader::new(bytes::Bytes::from(bytes)).unwrap();
-        let row = BTreeMap::from_iter(
-            reader.get_row_iter(None).unwrap().next().unwrap().unwrap().into_columns(),
-        );
+        let row = export_first_row(&chain, table, 2);
         assert_eq!(row[name], Field::Str(expected.to_string()));
         assert!(!matches!(row[decimal_name], Field::Str(_)));
     }
+}
+
+#[test]
+fn a_trade_price_above_128_bits_is_exact_in_csv_and_parquet() {
+    let mut chain = Chain::new(1);
+    let (pair, name) = (PairId(7), "WIDE-USD".to_owned());
+    let (tick_size, lot_size) = (Amount(10u128.pow(37)), Amount(1));
+    let market =
+        Market { pair, name, tick_size, lot_size, ..CONTEXTS[0].genesis.markets[0].clone() };
+    append_action(&mut chain, 1, Action::ListPair { market: market.into(), rules: Box::default() });
+    for (account, side) in [(1, Side::Buy), (2, Side::Sell)] {
+        let Action::Place(order) = create_order(1, side).action else { unreachable!() };
+        append_action(&mut chain, account, Action::Place(Order { pair, ..order }));
+    }
+    let expected = "1000000000000000000000";
+    assert_eq!(export_column(&chain, Table::Trades, 1..=4, "price"), [expected]);
+    assert_eq!(export_column(&chain, Table::Trades, 1..=4, "value"), ["1000"]);
+    assert_eq!(export_first_row(&chain, Table::Trades, 4)["price"], Field::Str(expected.into()));
 }

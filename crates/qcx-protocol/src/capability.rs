@@ -38,6 +38,8 @@ pub enum Capability {
     ExactFillOrKill,
     /// A `BuyWithQuote` whose quantity can exceed 64 bits is rejected, instead of truncated.
     QuoteBuyOverflowCheck,
+    /// A change of the tick size converts a price band exactly, also above the range of `Amount`.
+    ExactBandConversion,
     /// An update has the consensus time at which the shard executed its batch.
     ExecutionTime,
 }
@@ -57,7 +59,10 @@ impl Capability {
             | Self::ExtendedSnapshot => V2,
             Self::DepthIndex | Self::BotRecordWithOutcome => V3,
             Self::UntimedRegistrationPrecedence | Self::IdempotentRecoveryAnchor => V4,
-            Self::ExactFillOrKill | Self::QuoteBuyOverflowCheck | Self::ExecutionTime => V5,
+            Self::ExactFillOrKill
+            | Self::QuoteBuyOverflowCheck
+            | Self::ExactBandConversion
+            | Self::ExecutionTime => V5,
         }
     }
 }

@@ -41,6 +41,15 @@ impl WideAmount {
         count.try_into().ok()
     }
 
+    /// Returns `self / step` rounded down and rounded up, each if it fits 64 bits.
+    ///
+    /// # Panics
+    /// If `step` is zero.
+    pub fn round_to_steps(self, step: Amount) -> (Option<u64>, Option<u64>) {
+        let step = U256::from(step.0);
+        ((self.0 / step).try_into().ok(), self.0.div_ceil(step).try_into().ok())
+    }
+
     /// Returns `None` above the range of `Amount`.
     pub fn to_amount(self) -> Option<Amount> {
         self.0.try_into().ok().map(Amount)

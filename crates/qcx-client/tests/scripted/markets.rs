@@ -19,7 +19,7 @@ fn names_and_decimals_convert_exactly() {
         [pair.format_price(Price(850)), pair.format_quantity(order.quantity)],
         ["42.5", "1.5"]
     );
-    assert_eq!(pair.format_lot_count(u128::MAX), format!("{}*0.001", u128::MAX));
+    assert_eq!(pair.format_lot_count(u128::MAX), "340282366920938463463374607431768211.455");
     let error = pair.create_limit_order(Side::Buy, "42.51", "1").unwrap_err();
     assert_eq!(error.to_string(), "invalid price: 42.51 is not a positive multiple of 0.05");
     assert_eq!(directory.find_pair("A9").unwrap_err().to_string(), "pair \"A9\" is not listed");

@@ -3,26 +3,28 @@
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::book::LevelKey;
 use crate::market::MarketIndex;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Side;
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
 use qcx_protocol::rules::{Listing, MarketRules, MarketStatus, PriceBand};
-use qcx_protocol::{Amount, PairId, Price};
-
-/// Returns the multiples of `new_tick` in `band`. If there are none, the result is not valid.
-fn convert_band(band: PriceBand, old_tick: Amount, new_tick: Amount) -> PriceBand {
-    let [min, max] = [band.min, band.max].map(|price| old_tick.0.saturating_mul(price.0.into()));
-    let new_tick = new_tick.0.max(1);
-    match u64::try_from(min.div_ceil(new_tick)) {
-        Ok(min) => PriceBand {
-            min: Price(min),
-            max: Price((max / new_tick).try_into().unwrap_or(u64::MAX)),
-        },
-        Err(_) => PriceBand { min: Price(1), max: Price(0) },
-    }
-}
+use qcx_protocol::{Amount, PairId, Price, WideAmount};
 
 impl ShardEngine {
+    /// Returns the multiples of `new_tick` in `band`. If there are none, the result is not valid.
+    fn convert_band(&self, band: PriceBand, old_tick: Amount, new_tick: Amount) -> PriceBand {
+        let [(_, min), (max, _)] = [band.min, band.max].map(|price| {
+            let mut value = WideAmount::from_steps(old_tick, price.0);
+            if !self.has_capability(Capability::ExactBandConversion) {
+                value = value.min(Amount(u128::MAX).into());
+            }
+            value.round_to_steps(new_tick.max(Amount(1)))
+        });
+        // A maximum above the largest price admits the same orders as the largest price.
+        let (min, max) = min.map_or((1, 0), |min| (min, max.unwrap_or(u64::MAX)));
+        PriceBand { min: Price(min), max: Price(max) }
+    }
+
     pub(super) fn find_listed_market(&self, pair: PairId) -> Result<MarketIndex, RejectReason> {
         reject_if(
             self.extension.controls.delisted_pairs.contains(&pair),
@@ -69,7 +71,7 @@ impl ShardEngine {
         let index = usize::from(self.find_listed_market(pair)?);
         let Listing { market, mut rules } = self.markets.catalog().listings[index].clone();
         rules.price_band =
-            rules.price_band.map(|band| convert_band(band, market.tick_size, tick_size));
+            rules.price_band.map(|band| self.convert_band(band, market.tick_size, tick_size));
         self.list_pair(&Market { pair: successor, tick_size, ..market }, &rules, Some(pair))?;
         self.delist_pair(pair)
     }

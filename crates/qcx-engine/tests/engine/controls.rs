@@ -296,3 +296,20 @@ fn known_issue_owner_key_from_the_second_release_applies_only_where_the_account_
     });
     assert_eq!(first, second, "the replacement applies in only one shard");
 }
+
+#[test]
+fn a_price_band_above_128_bits_is_converted_exactly_from_rules_version_5() {
+    let clamped_max = (u128::MAX / (3 * 10u128.pow(30))) as u64;
+    for (format_version, expected_max) in [(4, clamped_max), (5, 333_333_333_333)] {
+        let mut genesis = Genesis { format_version, ..GENESIS.clone() };
+        genesis.markets[0].tick_size = Amount(10u128.pow(30));
+        let mut shard = TestShard::new(&genesis, 0);
+        let price_band = Some(PriceBand { min: Price(4), max: Price(10u64.pow(12)) });
+        let rules = Box::new(MarketRules { price_band, ..MarketRules::default() });
+        shard.assert_applied(A, Action::SetRules { pair: PAIR, rules, expected_rules: None });
+        let (successor, tick_size) = (PairId(9), Amount(3 * 10u128.pow(30)));
+        shard.assert_applied(A, Action::ChangeTickSize { pair: PAIR, successor, tick_size });
+        let expected = PriceBand { min: Price(2), max: Price(expected_max) };
+        assert_eq!(shard.get_markets().listings[1].rules.price_band, Some(expected));
+    }
+}

@@ -192,10 +192,22 @@ impl ReferenceShard {
         if let Some(band) = &mut rules.price_band
             && tick_size.0 > 0
         {
-            let get_value = |price: Price| u128::from(price.0).saturating_mul(market.tick_size.0);
-            let min = get_value(band.min).div_ceil(tick_size.0);
-            let max = (get_value(band.max) / tick_size.0).min(u64::MAX.into());
-            let (min, max) = if min <= max { (min as u64, max as u64) } else { (1, 0) };
+            let [min_value, max_value] = [band.min, band.max].map(|price| {
+                let value = WideAmount::from_steps(market.tick_size, price.0);
+                let is_clamped = self.rules_version < RulesVersion::V5;
+                if is_clamped { value.min(Amount(u128::MAX).into()) } else { value }
+            });
+            let get_value = |price: u64| WideAmount::from_steps(tick_size, price);
+            let find_floor = |value| {
+                let bits = (0..u64::BITS).rev().map(|bit| 1 << bit);
+                bits.fold(
+                    0,
+                    |price, bit| if get_value(price | bit) <= value { price | bit } else { price },
+                )
+            };
+            let (floor, max) = (find_floor(min_value), find_floor(max_value));
+            let min = floor.checked_add((get_value(floor) < min_value).into());
+            let (min, max) = min.filter(|&min| min <= max).map_or((1, 0), |min| (min, max));
             (band.min, band.max) = (Price(min), Price(max));
         }
         self.add_pair(&Market { pair: successor, tick_size, ..market.clone() }, rules, Some(pair))?;

@@ -103,8 +103,10 @@ impl Chain {
             expires_at: Timestamp::MAX,
         };
         let approval_count = if matches!(events[0].action, Action::Place(_)) { 0 } else { 2 };
+        let is_listing = matches!(events[0].action, Action::ListPair { .. });
+        let role = if is_listing { "administrator" } else { "custodian" };
         let approvals = (0..approval_count)
-            .map(|index| statement.sign(cluster_id, &derive_test_key("custodian", index)))
+            .map(|index| statement.sign(cluster_id, &derive_test_key(role, index)))
             .collect();
         let expires_at = self.state.time() + Duration::from_secs(2);
         let request = Request {
