@@ -298,11 +298,15 @@ pub fn describe_execution(
     outcome: &Outcome,
 ) -> Report {
     let pair = get_pair(&event.action).unwrap_or_default();
+    let has_fills = matches!(outcome, Outcome::Placed { fills, .. } if !fills.is_empty());
     let describe_remainder = |open: Quantity, cancelled: Quantity| {
         let [open_quantity, cancelled_quantity] =
             [open, cancelled].map(|quantity| formatter.format_quantity(pair, quantity));
         match (open.0, cancelled.0) {
-            (0, 0) => ("filled", describe!("completely filled", open_quantity, cancelled_quantity)),
+            // A buy with a quote amount can end without a fill and without a cancelled lot.
+            (0, 0) if has_fills => {
+                ("filled", describe!("completely filled", open_quantity, cancelled_quantity))
+            }
             (0, _) => (
                 "cancelled",
                 describe!("{cancelled_quantity} cancelled", open_quantity, cancelled_quantity),
@@ -397,4 +401,23 @@ pub fn describe_update(formatter: &ShardFormatter, update: &AccountUpdate) -> Re
     }
     let records = update.records.iter().map(|record| describe_record(formatter, record));
     origin.merge("\n", Report::join("records", records.collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buy_with_quote_without_a_fill_is_not_filled() {
+        let genesis = qcx_protocol::testing::create_test_genesis(1, 1);
+        let directory = qcx_client::MarketDirectory::from_genesis(&genesis);
+        let formatter = ShardFormatter::new(directory.into(), ShardId(0));
+        let self_trade = Default::default();
+        let action = Action::BuyWithQuote { pair: PairId(0), amount: Amount::ONE, self_trade };
+        let (open_quantity, cancelled_quantity) = (Quantity(0), Quantity(0));
+        let outcome = Outcome::Placed { fills: Vec::new(), open_quantity, cancelled_quantity };
+        let report =
+            describe_execution(&formatter, 1, &Event::new(OrderNumber(1), action), &outcome);
+        assert_eq!(report.json["status"], "cancelled");
+    }
 }

@@ -183,12 +183,12 @@ impl FillState {
 
 impl Books {
     /// A restored shard has no index until its first use.
-    pub fn find_or_build_depth_index(
+    pub fn ensure_depth_index(
         &mut self,
         (market, side): BookSide,
         units: Units,
         settings: IndexSettings,
-    ) -> &DepthIndex {
+    ) {
         if self.depth_indexes.get(&(market, side)).is_none_or(|index| index.settings != settings) {
             let [by_rank, by_account] = [&[][..]; 2].map(SumTree::from_sorted);
             let mut index = DepthIndex { settings, units, by_rank, by_account };
@@ -208,7 +208,11 @@ impl Books {
             index.by_account = SumTree::from_sorted(&entries);
             self.depth_indexes.insert((market, side), index);
         }
-        &self.depth_indexes[&(market, side)]
+    }
+
+    /// `ensure_depth_index` must precede this.
+    pub fn get_depth_index(&self, side: BookSide) -> &DepthIndex {
+        &self.depth_indexes[&side]
     }
 
     pub fn remove_expired_indexes(&mut self, sequence: Sequence) {

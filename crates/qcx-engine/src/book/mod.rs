@@ -158,6 +158,14 @@ impl Books {
         }
     }
 
+    /// Removes the order in `slot` and returns it.
+    #[inline]
+    pub fn take_order(&mut self, slot: OrderSlot) -> RestingOrder {
+        let order = *self.get_order(slot);
+        self.reduce_order(slot, order.quantity);
+        order
+    }
+
     /// Returns the oldest order of a level that exists.
     pub fn get_first_order(&self, key: LevelKey) -> OrderSlot {
         self.levels.slots[self.levels.get_slot(key)].first

@@ -3,15 +3,15 @@
 mod controls;
 mod custody;
 mod deadlines;
-mod indexed_checks;
+mod execution;
 mod keys;
 mod listings;
-mod matching;
 mod orders;
 mod prefetch;
 mod queries;
 mod recovery;
 mod requests;
+mod scans;
 mod shard_move;
 mod tagging;
 
@@ -42,7 +42,7 @@ use std::sync::atomic::AtomicU64;
 /// An action that returns an error has changed nothing.
 type ActionResult = Result<Outcome, RejectReason>;
 
-fn reject_if(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
+pub(crate) fn reject_if(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
     if condition { Err(reason) } else { Ok(()) }
 }
 

@@ -1,14 +1,14 @@
 //! Validation of order events, and cancellation. Every check precedes the first change.
 
-use super::matching::{Scan, Taker};
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::AccountIndex;
 use crate::book::{OrderSlot, RestingOrder};
 use crate::market::MarketIndex;
+use crate::matching::Taker;
 use crate::metering::BOOK_CHANGE_WORK;
 use crate::output::Routing;
 use qcx_protocol::capability::Capability;
-use qcx_protocol::event::{Order, TimeInForce};
+use qcx_protocol::event::{Order, Side, TimeInForce};
 use qcx_protocol::market_data::{BookChange, BookChangeKind};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::rules::{DEFAULT_MAX_OPEN_ORDERS, MarketStatus};
@@ -41,7 +41,6 @@ impl ShardEngine {
         quote_amount: Option<Amount>,
     ) -> ActionResult {
         let market = self.find_active_market(order.pair)?;
-        let rules = self.markets.get_rules(market);
         reject_if(self.accounts[account].is_frozen, RejectReason::AccountFrozen)?;
         reject_if(self.get_status(market) == MarketStatus::CancelOnly, RejectReason::CancelOnly)?;
         let find_target = |target| {
@@ -50,14 +49,13 @@ impl ShardEngine {
         let target_slot = target.map(find_target).transpose()?;
         let target = target_slot.map(|slot| self.books.get_order(slot));
 
-        let taker = Taker::new(account, self.accounts[account].id, market, order, rules);
-        let taker = taker.with_quote_amount(quote_amount);
+        let taker = Taker::new(account, &self.markets, market, order, quote_amount);
         let required_escrow = match quote_amount {
             Some(amount) => self.validate_quote_amount(&taker, amount)?,
             None => self.validate_order(&taker, target.is_some())?,
         };
-        let units = self.markets.get_units(market);
-        let (owner, asset) = (Some(taker.account_id), units.get_funding_asset(order.side));
+        let units = &taker.units;
+        let (owner, asset) = (Some(self.accounts[account].id), units.get_funding_asset(order.side));
         let (funding_slot, released_escrow) = match target {
             Some(target) if target.side == order.side => {
                 (Some(target.funding_slot), target.compute_reserve(units, target.quantity))
@@ -68,22 +66,14 @@ impl ShardEngine {
             released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
         reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
         let available = quote_amount.map_or(available, |amount| amount.0);
-        let scan = Scan::default();
-        let mut result = self.check_against_book(&taker, target, available, &scan);
-        self.meter.add_work(scan.visit_count());
-        if result == Err(RejectReason::ScanLimitExceeded)
-            && self.has_capability(Capability::DepthIndex)
-        {
-            result = self.check_against_index(&taker, target_slot, available);
-        }
-        result.inspect_err(|_| self.charge_rejected_scan(&taker, &scan))?;
+        self.check_against_book(&taker, target_slot, available)?;
 
         if let Some(slot) = target_slot {
             self.cancel_order(slot);
         }
         let funding_slot =
             funding_slot.unwrap_or_else(|| self.ledger.find_or_create_slot(owner, asset));
-        Ok(self.match_order(&taker, number, bot, funding_slot))
+        Ok(self.execute_order(&taker, number, bot, funding_slot, available))
     }
 
     pub(super) fn check_open_quantity(
@@ -99,11 +89,28 @@ impl ShardEngine {
         reject_if(self.books.get_order(slot).quantity != expected.0, RejectReason::TargetChanged)
     }
 
+    /// Checks that a `BuyWithQuote` pays for 1 to `u64::MAX` lots at the best ask, and returns its
+    /// required escrow.
+    fn validate_quote_amount(
+        &self,
+        taker: &Taker,
+        Amount(amount): Amount,
+    ) -> Result<u128, RejectReason> {
+        let best_ask = self.books.levels.get_best_price(taker.market, Side::Sell);
+        let lot_cost =
+            taker.units.compute_escrow(Side::Buy, best_ask.unwrap_or(1), 1, taker.fee_ppm);
+        reject_if(lot_cost.is_none_or(|cost| cost > amount), RejectReason::InvalidQuantity)?;
+        // No lot costs less than the best ask without a fee, so this bounds the order's quantity.
+        let lot_value = best_ask.and_then(|price| taker.units.compute_notional(price, 1));
+        let can_overflow = self.has_capability(Capability::QuoteBuyOverflowCheck)
+            && lot_value.is_some_and(|lot_value| amount / lot_value > u64::MAX.into());
+        reject_if(can_overflow, RejectReason::Overflow).map(|()| amount)
+    }
+
     /// Checks the order against the pair's rules and returns the escrow that it requires.
     fn validate_order(&self, taker: &Taker, is_replace: bool) -> Result<u128, RejectReason> {
         let Order { side, price, quantity: Quantity(quantity), time_in_force, .. } = *taker.order;
-        let (units, rules) =
-            (self.markets.get_units(taker.market), self.markets.get_rules(taker.market));
+        let (units, rules) = (&taker.units, self.markets.get_rules(taker.market));
         reject_if(quantity == 0, RejectReason::InvalidQuantity)?;
         let is_price_missing = price.is_none() && time_in_force == TimeInForce::PostOnly;
         reject_if(price == Some(Price(0)) || is_price_missing, RejectReason::InvalidPrice)?;
@@ -149,7 +156,8 @@ impl ShardEngine {
         reject_if(quantity == 0, RejectReason::InvalidQuantity)?;
         let order = *self.books.get_order(slot);
         let quantity = quantity.min(order.quantity);
-        self.remove_quantity(slot, &order, quantity, BookChangeKind::Removed);
+        self.books.reduce_order(slot, quantity);
+        self.apply_reduction(&order, quantity, BookChangeKind::Removed);
         Ok(Outcome::Reduced {
             cancelled_quantity: Quantity(quantity),
             open_quantity: Quantity(order.quantity - quantity),
@@ -164,19 +172,24 @@ impl ShardEngine {
         let market = self.find_active_market(pair)?;
         let orders = self.books.list_account_orders(account, market, OrderNumber(0));
         let slots = Vec::from_iter(orders.map(|(_, slot)| slot));
-        self.remove_prefetched(&slots, |engine, slot| _ = engine.cancel_order(slot));
+        self.remove_prefetched(&slots, Self::cancel_order);
         Ok(Outcome::CancelledAll { order_count: slots.len() as u64 })
     }
 
-    fn cancel_order(&mut self, slot: OrderSlot) -> RestingOrder {
-        let order = *self.books.get_order(slot);
-        self.remove_quantity(slot, &order, order.quantity, BookChangeKind::Removed);
-        order
+    fn cancel_order(&mut self, slot: OrderSlot) {
+        let order = self.books.take_order(slot);
+        self.apply_reduction(&order, order.quantity, BookChangeKind::Removed);
     }
 
     /// Cancels an order that its account did not ask to cancel, and reports that to the account.
     pub(super) fn remove_order(&mut self, slot: OrderSlot, cause: RemovalCause) {
-        let order = self.cancel_order(slot);
+        let order = self.books.take_order(slot);
+        self.apply_removal(&order, cause);
+    }
+
+    /// Settles and publishes the removal of `order`, which has left the book.
+    pub(super) fn apply_removal(&mut self, order: &RestingOrder, cause: RemovalCause) {
+        self.apply_reduction(order, order.quantity, BookChangeKind::Removed);
         let record = Record::OrderRemoved {
             sequence: self.sequence,
             pair: self.markets.get_pair(order.market),
@@ -192,19 +205,14 @@ impl ShardEngine {
         self.remove_prefetched(&slots, |engine, slot| engine.remove_order(slot, cause));
     }
 
-    /// Takes `quantity` of `order`, which is in `slot`, off the book and releases its escrow.
-    pub(super) fn remove_quantity(
+    /// Releases the escrow of `quantity` lots of `order`, which have left the book, and publishes that.
+    pub(super) fn apply_reduction(
         &mut self,
-        slot: OrderSlot,
         order: &RestingOrder,
         quantity: u64,
         kind: BookChangeKind,
     ) {
-        let units = self.markets.get_units(order.market);
-        let reserve = order.compute_reserve(units, order.quantity);
-        let remaining_reserve = order.compute_reserve(units, order.quantity - quantity);
-        self.ledger.release(order.funding_slot, reserve - remaining_reserve);
-        self.books.reduce_order(slot, quantity);
+        self.ledger.release_escrow(self.markets.get_units(order.market), order, quantity);
         self.publish_book_change(kind, order, quantity);
     }
 
