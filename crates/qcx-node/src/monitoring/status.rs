@@ -65,7 +65,7 @@ pub enum ReplicaState {
     VerifyingHistory,
     /// The dedicated group could run its shard, which has not arrived.
     AwaitingShard,
-    /// The replica refuses orders.
+    /// The replica refuses orders, because its own disk or those of two peers are nearly full.
     DiskFull,
     Ready,
 }
@@ -162,7 +162,10 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
     // A dedicated group's execution sends no report before it has a state.
     let lacks_shard =
         handle.group.get_dedicated_shard().is_some() && !handle.reports.has_execution.load();
-    let state = if lacks_shard && is_participating && voter_count >= QUORUM && !history.is_disk_full
+    let state = if lacks_shard
+        && is_participating
+        && voter_count >= QUORUM
+        && !history.is_refusing_orders()
     {
         ReplicaState::AwaitingShard
     } else if !is_serving {
@@ -178,7 +181,7 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         || history.stored_height < handle.reports.catch_up_height.load()
     {
         ReplicaState::VerifyingHistory
-    } else if history.is_disk_full {
+    } else if history.is_refusing_orders() {
         ReplicaState::DiskFull
     } else {
         ReplicaState::Ready

@@ -72,6 +72,8 @@ pub enum HistoryMessage {
     /// A prefix of the requested headers, in descending order. An empty one also precedes an empty
     /// `Batches` if the sender has later batches. Its `first_height` is then the lowest of those.
     Headers { first_height: Height, headers: Vec<Header> },
+    /// The sender has less than its `min_free_bytes`. It repeats this for as long as that holds.
+    DiskFull,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +130,8 @@ pub struct HistoryStatus {
     pub lookup_count: u64,
     pub queued_lookup_count: u64,
     pub is_disk_full: bool,
+    /// Two peers report a full disk, so this replica refuses orders too.
+    pub are_peer_disks_full: bool,
     /// The archive has not been listed since the start, so it may lack batches that count as stored.
     #[serde(default)]
     pub is_archive_unverified: bool,
@@ -137,4 +141,10 @@ pub struct HistoryStatus {
     /// The index lacks stored batches, so lookups cannot find them yet.
     #[serde(default)]
     pub is_reindexing: bool,
+}
+
+impl HistoryStatus {
+    pub fn is_refusing_orders(&self) -> bool {
+        self.is_disk_full || self.are_peer_disks_full
+    }
 }

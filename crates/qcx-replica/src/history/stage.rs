@@ -17,7 +17,9 @@ use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Epoch, Height, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{
+    Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp, WEAK_QUORUM,
+};
 use qcx_storage::Disk;
 use qcx_storage::gap_markers::GapMarkers;
 use std::io;
@@ -25,6 +27,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A peer's `HistoryMessage::DiskFull` counts for this long.
+const DISK_REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 
 pub struct HistoryStage {
     context: ReplicaContext,
@@ -52,6 +56,8 @@ pub struct HistoryStage {
     index_maintenance: IndexMaintenance,
     sync_at: Option<Timestamp>,
     space_check_at: Timestamp,
+    /// By operator: until when its disk counts as full.
+    peer_full_until: [Timestamp; OPERATOR_COUNT],
     status: HistoryStatus,
     reporter: StatusReporter<HistoryStatus>,
     has_started: bool,
@@ -91,6 +97,7 @@ impl HistoryStage {
             replay_reader: ReplayReader::default(),
             sync_at: None,
             space_check_at: Timestamp::ZERO,
+            peer_full_until: Default::default(),
             status: HistoryStatus::default(),
             reporter: StatusReporter::default(),
             has_started: false,
@@ -179,6 +186,9 @@ impl HistoryStage {
             }
             HistoryInput::Peer(peer, HistoryMessage::BatchRequest { first_height, end_height }) => {
                 self.peer_server.batch_requests.push_request(peer, first_height..end_height);
+            }
+            HistoryInput::Peer(peer, HistoryMessage::DiskFull) => {
+                self.peer_full_until[peer.index()] = now + DISK_REPORT_LIFETIME;
             }
             HistoryInput::Peer(peer, HistoryMessage::Batches { first_height, records }) => {
                 if let Some(request) = self.backfill.accept_response(peer, first_height, now) {
@@ -396,6 +406,7 @@ impl HistoryStage {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> io::Result<Option<Timestamp>> {
+        let was_refusing = self.status.is_refusing_orders();
         if now >= self.space_check_at {
             self.space_check_at = now + SPACE_CHECK_INTERVAL;
             self.store.records.close_files();
@@ -405,11 +416,21 @@ impl HistoryStage {
                 self.disk.get_available_bytes()?.saturating_sub(hysteresis) < self.min_free_bytes;
             if std::mem::replace(&mut self.status.is_disk_full, is_full) != is_full {
                 tracing::warn!(is_full, self.min_free_bytes, "available disk space changed");
-                let notice = FrontendNotice::DiskFull(is_full);
-                outbox.push(Effect::NotifyFrontends(self.context.group, notice));
+            }
+            if is_full {
+                let message = PeerMessage::History(HistoryMessage::DiskFull);
+                outbox.push(Effect::Broadcast(self.context.group, message));
             }
         }
-        Ok(self.status.is_disk_full.then_some(self.space_check_at))
+        // Every replica stores what any one admits, and the group needs one of two full peers.
+        let full_peer_count = self.peer_full_until.iter().filter(|&&time| time > now).count();
+        self.status.are_peer_disks_full = full_peer_count >= WEAK_QUORUM;
+        let is_refusing = self.status.is_refusing_orders();
+        if is_refusing != was_refusing {
+            let notice = FrontendNotice::DiskFull(is_refusing);
+            outbox.push(Effect::NotifyFrontends(self.context.group, notice));
+        }
+        Ok(is_refusing.then_some(self.space_check_at))
     }
 
     /// A block that is only in the archive ends the replay: a peer's checkpoint is then faster.

@@ -116,8 +116,8 @@ fn find_warning(statuses: &[NodeStatus]) -> Option<&'static str> {
     let has_replica = |is_match: fn(&GroupStatus) -> bool| {
         statuses.iter().flat_map(|status| &status.groups).any(is_match)
     };
-    if has_replica(|replica| replica.history.is_disk_full) {
-        Some("a replica refuses orders because its disk is nearly full. Enlarge the volume.")
+    if has_replica(|replica| replica.history.is_refusing_orders()) {
+        Some("a replica refuses orders because a disk is nearly full. Enlarge the volume.")
     } else if has_replica(|replica| {
         replica.history.missing_batch_count > 0 || replica.state == ReplicaState::Backfilling
     }) {
