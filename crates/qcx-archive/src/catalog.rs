@@ -71,16 +71,6 @@ pub fn list_archived_heights(local: &dyn Disk) -> io::Result<RangeSet<u64>> {
     Ok(heights)
 }
 
-/// Returns the files that the markers and listings of `local` name.
-pub fn list_marked_files(local: &dyn Disk) -> io::Result<FileSizes> {
-    let names = local.list_files()?;
-    let mut sizes = parse_markers(&names);
-    for listing in names.iter().filter_map(|name| Listing::parse(name)) {
-        sizes.extend(listing.read_entries(local)?);
-    }
-    Ok(sizes)
-}
-
 pub fn parse_names(sizes: &FileSizes) -> Vec<FileName> {
     sizes.keys().filter_map(|name| FileName::parse(name)).collect()
 }

@@ -58,6 +58,7 @@ impl Mover {
             if self.catalog.verify_files(&self.archive)? {
                 self.set_mount_deadline();
             }
+            self.archive.remove_partial_uploads()?;
             *due_at = Instant::now() + VERIFICATION_INTERVAL;
         }
         Ok(())

@@ -290,6 +290,22 @@ impl ObjectDirectory {
         })
     }
 
+    /// An interrupted upload to a directory leaves a file `<name>#<number>`, which no listing shows.
+    /// No other upload may be running.
+    pub(crate) fn remove_partial_uploads(&self) -> io::Result<()> {
+        let Some(directory) = self.local_directory.as_ref().filter(|path| path.is_dir()) else {
+            return Ok(());
+        };
+        for entry in directory.read_dir()? {
+            let path = entry?.path();
+            let suffix = path.file_name().and_then(|name| name.to_str()?.rsplit_once('#'));
+            if suffix.is_some_and(|(_, number)| number.parse::<u64>().is_ok()) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn remove_file(&self, name: &str) -> io::Result<()> {
         self.run_request(self.open_store()?.delete(&self.get_path(name)?))
     }

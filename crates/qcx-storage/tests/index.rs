@@ -55,13 +55,12 @@ fn assert_matches_model(index: &mut HistoryIndex) {
 #[test]
 fn merges_keep_every_key_and_bound_the_run_count() {
     let disk = Arc::new(MemoryDisk::new());
-    disk.replace_file("0.index-spare", vec![1]);
     let mut index = HistoryIndex::open(disk.clone(), 100, 1 << 20).unwrap();
     let interleaved_heights = (1..1500).flat_map(|height| [height + 1500, height]);
     insert_heights(&mut index, interleaved_heights.chain([1500])).unwrap();
     assert_matches_model(&mut index);
     let names = disk.list_files().unwrap();
-    assert!(names.len() < 50 && !names.contains(&"0.index-spare".to_owned()), "{disk:?}");
+    assert!(names.len() < 50, "{disk:?}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::manifest::*;
 use super::{CopySummary, Recoveries, create_data_error};
 use crate::ObjectDirectory;
-use crate::catalog::{list_archived_heights, list_marked_files};
+use crate::catalog::{list_archived_heights, parse_names};
 use bytes::Bytes;
 use qcx_storage::disk::{Disk, FileReader};
 use qcx_storage::gap_markers::list_marked_gaps;
@@ -13,6 +13,7 @@ use qcx_storage::verification::verify_file;
 use qcx_storage::wal::SAVED_WAL_FILE_NAME;
 use qcx_storage::{MemoryDisk, RecordReader, is_data_loss, parse_frame, write_frame_file};
 use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -21,15 +22,27 @@ use std::sync::Arc;
 /// repair the directory meanwhile, and its backup may be the only way to continue from its tip.
 pub const JOIN_MARKER: &str = "recovery.joined";
 
-/// `height` is that of the last batch that `join` has read. A backup must reach it.
+/// What `join` has read.
+#[derive(Serialize, Deserialize)]
+struct JoinRecord {
+    /// A backup must reach this height.
+    height: u64,
+    /// The damage in these segments hides no batch that the plan counts on.
+    open_segment_hashes: Vec<String>,
+}
+
+/// `height` is that of the last batch that `join` has read.
 pub fn write_join_marker(disk: &dyn Disk, height: u64) -> io::Result<()> {
-    write_frame_file(disk, JOIN_MARKER, 0, &height.to_le_bytes())
+    let mut files = FileName::list_files(disk)?;
+    files.retain(|file| matches!(file, FileName::OpenSegment { .. }));
+    let hashes = files.iter().map(|file| compute_hash(&*disk.open_reader(&file.to_string())?));
+    let record = JoinRecord { height, open_segment_hashes: hashes.collect::<io::Result<_>>()? };
+    write_frame_file(disk, JOIN_MARKER, 0, &serde_json::to_vec(&record)?)
 }
 
 /// A damaged marker counts as none.
-fn read_joined_height(disk: &dyn Disk) -> Option<u64> {
-    let bytes = disk.read_file(JOIN_MARKER).ok()?;
-    Some(u64::from_le_bytes(parse_frame(&bytes, 0).ok()?.try_into().ok()?))
+fn read_join_record(disk: &dyn Disk) -> Option<JoinRecord> {
+    serde_json::from_slice(parse_frame(&disk.read_file(JOIN_MARKER).ok()?, 0).ok()?).ok()
 }
 
 /// Backs up the checkpoints, history, index and committee files of `disk`. `saved_log` is the
@@ -44,7 +57,7 @@ pub fn create_backup(
 ) -> io::Result<CopySummary> {
     let mut writer = BackupWriter {
         location,
-        joined_height: read_joined_height(disk),
+        join_record: read_join_record(disk),
         objects: location.list_files()?,
         manifest: Manifest {
             format_version: FORMAT_VERSION,
@@ -57,20 +70,21 @@ pub fn create_backup(
         missing_heights: RangeSet::new(),
         summary: CopySummary::default(),
     };
+    let generations = list_generations(&writer.objects);
+    if generations.is_empty() && !parse_names(&writer.objects).is_empty() {
+        return Err(io::Error::other(
+            "the location holds an archive, or a backup of release 0.1.0 or 0.2.0, which a new backup \
+             would hide from `qcx restore`; use a new location",
+        ));
+    }
+    location.remove_partial_uploads()?;
     writer.add_replica_files(disk)?;
     writer.check_completeness(disk)?;
     saved_log.map_or(Ok(()), |log| {
         writer.add_file(SAVED_WAL_FILE_NAME.into(), compute_hash(&log)?, &log)
     })?;
-    let generations = list_generations(&writer.objects);
-    match generations.last() {
-        Some(&generation) => {
-            writer.extend_previous(Manifest::read(location, generation)?, recoveries)?
-        }
-        None => {
-            writer.check_end_height(writer.find_legacy_end_height()?, 0, recoveries)?;
-            writer.add_legacy_files(disk, recoveries)?;
-        }
+    if let Some(&generation) = generations.last() {
+        writer.extend_previous(Manifest::read(location, generation)?, recoveries)?;
     }
     writer.manifest.write(location, generations.last().map_or(1, |last| last + 1))?;
     writer.remove_superseded(&generations, recoveries)?;
@@ -95,7 +109,7 @@ impl FileReader for FilePrefix {
 
 struct BackupWriter<'a> {
     location: &'a ObjectDirectory,
-    joined_height: Option<u64>,
+    join_record: Option<JoinRecord>,
     /// The sizes of the objects that `location` had before this backup.
     objects: BTreeMap<String, u64>,
     manifest: Manifest,
@@ -147,10 +161,13 @@ impl BackupWriter<'_> {
         // The hash precedes the verification, so that later damage fails the upload's check.
         let hash = compute_hash(&*file)?;
         let verification = verify_file(name, file.clone())?;
-        // The segment then ends before its damaged record. `check_completeness` requires `joined_height`.
+        // The segment then ends before its damaged record. `check_completeness` requires the joined height.
         if let &FileName::OpenSegment { first_height } = name
             && !verification.is_intact
-            && self.joined_height.is_some()
+            && self
+                .join_record
+                .as_ref()
+                .is_some_and(|join| join.open_segment_hashes.contains(&hash))
         {
             let mut segment = RecordReader::new(file, first_height..first_height)?;
             segment.continue_scan()?;
@@ -210,12 +227,13 @@ impl BackupWriter<'_> {
                 Some(FileName::Checkpoint { height, .. }) => Some(height),
                 _ => None,
             });
-        let joined_end_height = self.joined_height.map_or(0, |height| height.saturating_add(1));
+        let joined_end_height =
+            self.join_record.as_ref().map_or(0, |join| join.height.saturating_add(1));
         let expected_heights = 1..self.manifest.end_height.max(joined_end_height);
         self.missing_heights = heights.gaps(&expected_heights).collect();
         self.summary.missing_batch_count =
             self.missing_heights.iter().map(|gap| gap.end - gap.start).sum();
-        let permanent_gaps = match self.joined_height.is_some() {
+        let permanent_gaps = match self.join_record.is_some() {
             true => Vec::from_iter(self.missing_heights.clone()),
             false => list_marked_gaps(disk)?,
         };
@@ -227,41 +245,6 @@ impl BackupWriter<'_> {
             let cause = format!("the node's batch at height {} is missing or corrupt", gap.start);
             Err(describe_incomplete_source(cause))
         })
-    }
-
-    /// Of a backup without a manifest.
-    fn find_legacy_end_height(&self) -> io::Result<u64> {
-        self.objects.iter().try_fold(0, |end_height, (name, &size)| {
-            Ok(end_height.max(match FileName::parse(name) {
-                Some(FileName::SealedSegment { heights }) => heights.end,
-                Some(file @ FileName::OpenSegment { .. }) => {
-                    verify_file(&file, Arc::new(self.location.open_reader(name, size)))?.end_height
-                }
-                _ => 0,
-            }))
-        })
-    }
-
-    /// Copies the intact files of a backup without a manifest that the node has archived or lost since.
-    /// Its other files may be of a chain that a recovery without a record has abandoned.
-    fn add_legacy_files(&mut self, disk: &dyn Disk, recoveries: &Recoveries) -> io::Result<()> {
-        let limit = find_abandoned_height(recoveries, 0);
-        let archived_sizes = list_marked_files(disk)?;
-        for (name, size) in self.objects.clone() {
-            if let Some(file) = FileName::parse(&name)
-                && !self.manifest.files.contains_key(&name)
-                && limit.is_none_or(|limit| file.is_below(limit))
-                && (archived_sizes.get(&name) == Some(&size)
-                    || self.holds_missing_batch(&file, &name)?)
-            {
-                let object = Arc::new(self.location.open_reader(&name, size));
-                let hash = compute_hash(&*object)?;
-                if verify_file(&file, object.clone())?.is_intact {
-                    self.add_file(name, hash, &*object)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     fn holds_missing_batch(&self, file: &FileName, object_name: &str) -> io::Result<bool> {
@@ -341,6 +324,7 @@ impl BackupWriter<'_> {
 fn describe_incomplete_source(cause: String) -> io::Error {
     create_data_error(format!(
         "{cause}; the previous backup is unchanged. Repeat the backup once the running node has \
-         fetched the data from its peers"
+         fetched the data from its peers. If none has it, run `qcx salvage` and \
+         `qcx disaster-recovery join` first"
     ))
 }

@@ -124,7 +124,7 @@ impl Backup {
                 manifest.files.iter().map(|(name, hash)| (name, Some(hash))).collect()
             }
             None => (self.objects.keys())
-                .filter(|name| FileName::parse(name).is_some() || *name == SAVED_WAL_FILE_NAME)
+                .filter(|name| is_replica_file(name))
                 .map(|name| (name, None))
                 .collect(),
         }
@@ -141,6 +141,34 @@ impl Backup {
         recoveries: &Recoveries,
         end_height: Option<u64>,
     ) -> io::Result<CopySummary> {
+        let missing_height = match self.try_restore(disk, archive, recoveries, end_height)? {
+            Attempt::Complete(summary) => return Ok(summary),
+            Attempt::MissingBatch(height) => height,
+        };
+        // A lower limit can omit a checkpoint, and then needs older batches, so only a trial proves it.
+        let mut limit = missing_height;
+        while limit > 1 {
+            let mut names = disk.list_files()?.into_iter().filter(|name| is_replica_file(name));
+            names.try_for_each(|name| disk.remove_file(&name))?;
+            match self.try_restore(disk, archive, recoveries, Some(limit))? {
+                Attempt::Complete(_) => break,
+                Attempt::MissingBatch(height) => limit = height.min(limit - 1),
+            }
+        }
+        Err(create_data_error(format!(
+            "the batch at height {missing_height} is missing or corrupt in the backup and the archive. \
+             Use another backup, or take one of the node's former directory. To restore only the \
+             earlier batches, use --group and pass --below-height {limit}"
+        )))
+    }
+
+    fn try_restore(
+        &self,
+        disk: &dyn Disk,
+        archive: Option<&ObjectDirectory>,
+        recoveries: &Recoveries,
+        end_height: Option<u64>,
+    ) -> io::Result<Attempt> {
         let mut restore = Restore {
             disk,
             limit: self.find_limit(recoveries, end_height),
@@ -173,22 +201,11 @@ impl Backup {
         let archived_heights = archive
             .map(|archive| restore.add_archived_files(archive, &archived_sizes))
             .transpose()?;
-        if let Some(height) =
-            restore.find_missing_height(archived_heights, self.manifest.is_some())?
-        {
-            return Err(create_data_error(format!(
-                "the batch at height {0} is missing or corrupt in the backup and the archive; use \
-                 another backup, or restore the earlier batches with --group and --below-height {0}",
-                height
-            )));
-        }
-        if let Some(height) = end_height.filter(|&height| height > restore.end_height) {
-            return Err(create_data_error(format!(
-                "--below-height {height} needs the batches from height {0} on, but the backup and the \
-                 archive end before it. If the node's former directory has them, move it back and take \
-                 a new backup. Otherwise pass --below-height {0}",
-                restore.end_height
-            )));
+        let missing_height = restore
+            .find_missing_height(archived_heights, self.manifest.is_some())?
+            .or((end_height > Some(restore.end_height)).then_some(restore.end_height));
+        if let Some(height) = missing_height {
+            return Ok(Attempt::MissingBatch(height));
         }
         restore.truncate_files()?;
         // A backup without a manifest can have index runs that are newer than its history.
@@ -197,8 +214,17 @@ impl Backup {
                 disk.remove_file(&file.to_string())?;
             }
         }
-        Ok(restore.summary)
+        Ok(Attempt::Complete(restore.summary))
     }
+}
+
+enum Attempt {
+    Complete(CopySummary),
+    MissingBatch(u64),
+}
+
+fn is_replica_file(name: &str) -> bool {
+    FileName::parse(name).is_some() || name == SAVED_WAL_FILE_NAME
 }
 
 struct Restore<'a> {

@@ -151,9 +151,6 @@ fn backup_of_an_earlier_release_restores_unless_it_has_a_gap() {
     std::fs::remove_file(find_object(&directory, "00000000000011-")).unwrap();
     assert_error(restore_backup(&location, &MemoryDisk::new(), None), "--below-height 11");
     assert_restored(&location, Some(11), 1..11);
-    assert_error(save_replica(&create_replica(1..33), &location), "reaches height 35");
-    save_replica(&source, &location).unwrap();
-    assert_restored(&location, None, 1..36);
 }
 
 #[test]
@@ -267,15 +264,10 @@ fn segment_with_an_archived_repair_does_not_replace_the_intact_object() {
 }
 
 #[test]
-fn first_backup_after_an_upgrade_keeps_the_archived_segments() {
-    let (source, archive_directory) = (create_replica(1..46), TempDir::new().unwrap());
-    let directory = store_by_name(&source);
-    let _disk = start_disk(&source, &archive_directory, 0);
-    wait_until(|| count_local_segments(&source) == 2);
-    for _ in 0..2 {
-        save_replica(&source, &open_objects(&directory)).unwrap();
-        assert_restored(&open_objects(&directory), None, 1..46);
-    }
+fn backup_of_an_earlier_release_is_not_extended() {
+    let directory = store_by_name(&create_replica(1..26));
+    assert_error(save_replica(&create_replica(1..46), &open_objects(&directory)), "a new location");
+    assert_restored(&open_objects(&directory), None, 1..26);
 }
 
 #[test]
@@ -337,16 +329,18 @@ fn backup_accepts_only_an_old_gap_that_no_peer_can_fill() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged batch counts as stored")]
-fn known_issue_damaged_archived_batch_counts_as_stored_until_it_is_read() {
+fn damaged_archived_batch_counts_as_stored_until_it_is_read() {
     let directory = store_by_name(&create_replica(1..21));
     corrupt_object(&directory, FIRST_SEGMENT, 100);
     let local = Arc::new(MemoryDisk::new());
     replace_markers(local.clone(), &open_objects(&directory)).unwrap();
     let disk = start_disk(&local, &directory, 0);
     wait_until(|| disk.take_segment_changes().is_some());
-    let history = HistoryStore::open(disk, SEGMENT_BYTES).unwrap();
-    assert!(!history.contains_height(1), "a damaged batch counts as stored");
+    let mut history = HistoryStore::open(disk, SEGMENT_BYTES).unwrap();
+    assert!(history.contains_height(1));
+    wait_for_gap(&mut history, 1);
+    assert!(!history.contains_height(1));
+    assert_readable(&mut history, 2..11);
 }
 
 #[test]
@@ -472,4 +466,46 @@ fn backup_during_a_recovery_needs_the_batch_of_its_checkpoint_only_as_the_tip() 
     [FIRST_SEGMENT, OPEN_SEGMENT].iter().for_each(|name| source.remove_file(name).unwrap());
     write_join_marker(&*source, 10).unwrap();
     assert_error(save_replica(&source, &open_objects(&directory)), "is missing");
+}
+
+#[test]
+fn backup_during_a_recovery_refuses_damage_that_the_join_has_not_seen() {
+    // The first copy is damaged directly above the joined height, and the second one later.
+    for damaged_offset in [350_000, 600_000] {
+        let (source, directory) = (create_replica(1..14), TempDir::new().unwrap());
+        write_join_marker(&*source, 13).unwrap();
+        source.replace_file(OPEN_SEGMENT, create_replica(1..20).read_file(OPEN_SEGMENT).unwrap());
+        source.corrupt_byte(OPEN_SEGMENT, damaged_offset);
+        assert_error(save_replica(&source, &open_objects(&directory)), "is damaged");
+    }
+}
+
+#[test]
+fn restore_suggests_a_height_limit_that_succeeds() {
+    // A limit of 16 omits the checkpoint of height 18, so the replay also needs height 4.
+    let (source, directory) = (create_replica(1..36), TempDir::new().unwrap());
+    source.corrupt_byte(FIRST_SEGMENT, 350_000);
+    write_join_marker(&*source, 35).unwrap();
+    let location = open_objects(&directory);
+    save_replica(&source, &location).unwrap();
+    corrupt_object(&directory, "00000000000011-", 600_000);
+    for end_height in [None, Some(16), Some(50)] {
+        let message = restore_backup(&location, &MemoryDisk::new(), end_height).unwrap_err();
+        assert!(message.to_string().ends_with("--below-height 4"), "{message}");
+    }
+    assert_restored(&location, Some(4), 1..4);
+}
+
+#[test]
+fn next_upload_removes_the_partial_files_of_an_interrupted_one() {
+    let (source, directory, location) = create_saved_replica(1..46);
+    let archive_directory = store_by_name(&MemoryDisk::new());
+    let [backup_path, archive_path] = [&directory, &archive_directory]
+        .map(|root| root.path().join("group").join(format!("{FIRST_SEGMENT}#1")));
+    [&backup_path, &archive_path].iter().for_each(|path| std::fs::write(path, "partial").unwrap());
+    save_replica(&source, &location).unwrap();
+    assert!(!backup_path.exists());
+    let _disk = start_disk(&source, &archive_directory, 0);
+    wait_until(|| count_local_segments(&source) == 2);
+    assert!(!archive_path.exists());
 }

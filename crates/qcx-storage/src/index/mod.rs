@@ -30,8 +30,6 @@ use summary::RunSummary;
 const TEMPORARY_NAME: &str = "index-flush.tmp";
 /// One for new batches, one for backfill, one for reindexing and one that is being flushed.
 const MAX_MEMTABLE_COUNT: usize = 4;
-/// Ends the names of the obsolete files that version 0.1.0 kept for overwriting.
-const OBSOLETE_FILE_SUFFIX: &str = "-spare";
 const ENTRIES_PER_FLUSH_STEP: usize = BUFFER_SIZE / PAGE_SIZE * ENTRIES_PER_PAGE;
 
 pub(crate) fn verify_run(
@@ -84,8 +82,6 @@ impl HistoryIndex {
         for name in index.disk.list_files()? {
             if let Some(FileName::IndexRun { heights, page_count }) = FileName::parse(&name) {
                 index.add_run(Run { heights, page_count }, None)?;
-            } else if name.ends_with(OBSOLETE_FILE_SUFFIX) {
-                index.disk.remove_file(&name)?;
             }
         }
         Ok(index)

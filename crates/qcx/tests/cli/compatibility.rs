@@ -86,12 +86,12 @@ fn stored_backups_and_archives_restore() {
         let archive = format!("archive.location = {:?}", workspace.get_path("archive"));
         node.override_config(&archive.parse().unwrap()).unwrap();
         let config = format!("--config {}", node.config_path().display());
-        // The second pass restores a backup that this release has added to the stored one.
-        for _ in 0..2 {
-            workspace.run_command(&format!("restore backups {config}"));
+        // The second pass restores a backup that this release has made of the stored one.
+        for location in ["backups", "new"] {
+            workspace.run_command(&format!("restore {location} {config}"));
             let expected = json!({"groups": [{"fill_count": 2 * FILL_COUNT}]});
             workspace.assert_result(&format!("audit {config}"), expected);
-            workspace.run_command(&format!("backup backups {config}"));
+            workspace.run_command(&format!("backup new {config}"));
             node.wipe().unwrap();
         }
     }

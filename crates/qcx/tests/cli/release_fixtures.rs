@@ -141,13 +141,14 @@ fn check_data_directories(version: &str) {
 /// The backup is operator 0's, whose oldest segments are only in its archive.
 fn check_backup_and_archive(version: &str) {
     let mut release = Release::unpack(version);
-    // The second pass restores a backup that this build has added to the stored one.
-    for _ in 0..2 {
+    // The second pass restores this build's backup, which extends the stored one if that has a manifest.
+    let new_location = if matches!(version, "0.1.0" | "0.2.0") { "new" } else { "backups" };
+    for location in ["backups", new_location] {
         release.cluster.nodes[0].wipe().unwrap();
-        release.run_on_node("restore backups", 0);
+        release.run_on_node(&format!("restore {location}"), 0);
         // The release made two fills after the backup.
         assert_eq!(release.count_audited_fills(0), release.count_stored_fills() - 2);
-        release.run_on_node("backup backups", 0);
+        release.run_on_node(&format!("backup {new_location}"), 0);
     }
 
     // Without node 1, every answer needs the restored node.
