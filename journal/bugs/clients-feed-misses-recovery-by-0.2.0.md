@@ -1,4 +1,4 @@
-# A feed does not detect a recovery that 0.2.0 made (open)
+# A feed does not detect a recovery that 0.2.0 made (superseded by [the rules for old data](../old-stored-data.md))
 
 **Found** by a review of [the cursor check](clients-feed-skips-updates-after-recovery.md), and reproduced with data that the released program recovered. A feed that resumes after lost updates skips their replacements.
 

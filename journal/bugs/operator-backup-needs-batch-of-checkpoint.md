@@ -1,4 +1,4 @@
-# A recovery's backup needs the batch of its checkpoint (open)
+# A recovery's backup needs the batch of its checkpoint (superseded by [the salvage](../salvage.md))
 
 Found by a model-run test of [the backup during a recovery](operator-recovery-remedy-needs-refused-backup.md). The only current disk had checkpoint 40 and all later batches, but not batch 40.
 `approve` asked for its backup, and `backup` refused. A node that is killed between a checkpoint's download and its backfill has such a disk.

@@ -21,4 +21,4 @@ stores those whose header a second peer has sent too. One of two current members
 **Failed attempt.** Accepting one peer's batches there fetched them, but also stored the forged ones of `one_peer_cannot_forge_the_batches_below_a_gap`. In both tests, the replica receives valid certificates of retired keys from one peer, and no header above them.
 
 **Test.** `qcx-replica`, `storage`: `backfill_fetches_the_batches_above_a_gap_that_every_peer_has`, `backfill_fetches_the_batches_of_a_retired_committee_on_both_sides_of_a_gap`,
-`one_peer_cannot_forge_the_batches_below_a_gap`, `known_issue_retired_batches_of_one_peer_below_a_gap_are_not_backfilled`.
+`one_peer_cannot_forge_the_batches_below_a_gap`, `retired_batches_below_a_gap_are_backfilled_only_from_two_peers`.

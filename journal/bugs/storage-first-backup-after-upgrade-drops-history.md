@@ -1,4 +1,4 @@
-# The first backup after an upgrade dropped archived history
+# The first backup after an upgrade dropped archived history (superseded by [the rules for old data](../old-stored-data.md))
 
 Found by a model-run test of the backup fixes. 0.2.0 had saved a segment and archived it later. After a new backup to that location,
 a restore without the archive lacked the segment.

@@ -10,7 +10,7 @@ operator adds the `owner.toml` of the data directory that it came from. **Cost.*
 
 **Test.** `qcx`, `cli`: `node_refuses_the_group_directory_of_another_operator`, `moved_group_directory_needs_the_owner_file_of_its_origin`.
 
-**Remains.** `known_issue_group_directory_that_was_replaced_before_the_upgrade_is_adopted`. No file of an earlier release's group names its operator, and two
+**Remains.** `group_directories_of_an_earlier_release_belong_to_the_owner_of_their_data_directory`. No file of an earlier release's group names its operator, and two
 operators' files can be equal: a log holds views and the quorum's blocks and certificates, and checkpoints are the same on all replicas. So any check that refuses
 every such directory also refuses some node's own. 
 **Failed attempt.** The upgrade set every such log aside, so that its replica rejoined as one that may have forgotten its votes. All nodes upgrade together, so no quorum was left:

@@ -31,7 +31,7 @@ An audit and an export also refuse a history whose last batch a recorded recover
 **Cost.** One manual entry if an earlier release rotated three seats in order and an older backup or archive is then used. Earlier builds cannot read a file with `[[rotations]]`.
 
 **Not covered.** Two chains that 0.2.0 has already mixed on one disk stay there, and the audit reports them
-(`known_issue_abandoned_batches_of_an_earlier_release_are_not_replaced`). The first attempt above failed on them. The check needs a current `committee.toml`.
+([a node now refuses them](../old-stored-data.md)). The first attempt above failed on them. The check needs a current `committee.toml`.
 
 On processes, 0.2.0 recovered beside a slow, newer archive, and traded until it had archived the new chain too. After the upgrade, the resubmission of an executed order got "never executed".
 That release never stored the new chain's batches at those heights, so no fix can restore the outcome; it can only answer that it is unknown.

@@ -1,4 +1,4 @@
-# One damaged record of an open segment hides the later batches (open)
+# One damaged record of an open segment hides the later batches (superseded by [the salvage](../salvage.md))
 
 Found by a model-run test of the operator's tools. Three disks were lost, and one bit of the fourth's open segment was flipped, far below its checkpoints.
 `join` reported an intact batch as missing. The restart that `backup` advised then deleted the segment, which was the last copy.

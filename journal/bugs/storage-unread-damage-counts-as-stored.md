@@ -19,5 +19,5 @@ A background pass would avoid the wait, but `/ready` would still pass before it 
 gives the same answer. Even a full read for each request leaves the bits that flip during that read. A lookup verifies what it reads, so no client gets a wrong answer.
 
 **Test.** `qcx-replica`, `storage`: `no_status_shows_a_complete_history_before_the_scrub_has_found_the_damage`,
-`known_issue_local_damage_counts_as_stored_until_the_next_scrub`. `qcx-archive`:
-`known_issue_damaged_archived_batch_counts_as_stored_until_it_is_read`.
+`local_damage_counts_as_stored_until_the_next_scrub`. `qcx-archive`:
+`damaged_archived_batch_counts_as_stored_until_it_is_read`.

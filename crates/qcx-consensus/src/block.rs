@@ -68,7 +68,7 @@ impl Block {
 
     /// Whether a disaster recovery created the block. The pending requests were only in
     /// write-ahead logs, so no replica may hold them any more.
-    fn is_anchor(&self) -> bool {
+    pub fn is_anchor(&self) -> bool {
         self.extensions.iter().all(|segments| matches!(&segments[..], [only] if only.is_anchor()))
     }
 

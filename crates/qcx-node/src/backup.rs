@@ -140,6 +140,7 @@ pub fn restore_backup(
                 None => disk.remove_file(TRUNCATION_MARKER)?,
             }
             disk.remove_file(qcx_archive::JOIN_MARKER)?;
+            disk.remove_file(crate::legacy::CHECK_MARKER)?;
             backup.refresh_objects()?;
             let summary = backup.restore_files(&**disk, archive, &recoveries, end_height)?;
             if backup.is_foreign() {

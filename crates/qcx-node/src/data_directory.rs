@@ -5,6 +5,7 @@ use crate::abandoned_history::{
     prepare_archive_import,
 };
 use crate::identity::NodeIdentity;
+use crate::legacy::check_old_recoveries;
 use crate::monitoring::metrics::Metrics;
 use crate::shared_log::{create_shared_log, split_shared_log};
 use crate::{NodeConfig, NodeError};
@@ -306,6 +307,7 @@ fn open_replica(
     check_stored_epochs(config, identity, group, &*disk, objects.as_ref())?;
     check_log_is_current(&disk, group, &recoveries)?;
     discard_abandoned_files(&disk, objects.as_ref(), &recoveries)?;
+    check_old_recoveries(config, identity, group, &disk, objects.as_ref())?;
     disk.remove_file(TRUNCATION_MARKER)?;
     disk.remove_file(qcx_archive::JOIN_MARKER)?;
     let lost_peer = take_lost_peer(&directory, &*disk)?;

@@ -24,6 +24,7 @@ mod handshake_table;
 mod heap;
 mod identity;
 mod intake;
+mod legacy;
 mod lifecycle;
 mod mailbox;
 pub mod maintenance;

@@ -334,6 +334,35 @@ fn frontends_learn_when_the_disk_fills_and_recovers() {
     }
 }
 
+fn list_disk_notices(history: &mut History, duration: Duration) -> Vec<bool> {
+    let notices = history.advance_time(duration).into_iter().filter_map(|effect| match effect {
+        Effect::NotifyFrontends(_, FrontendNotice::DiskFull(is_full)) => Some(is_full),
+        _ => None,
+    });
+    notices.collect()
+}
+
+#[test]
+fn replica_with_free_space_refuses_orders_while_two_peers_are_full() {
+    let full_disk = MemoryDisk::new();
+    let (mut full_history, mut history) =
+        (open_history(&full_disk), open_history(&MemoryDisk::new()));
+    full_disk.set_capacity(Some(1 << 19));
+    for (sender_count, expected) in [(1, &[][..]), (2, &[true]), (2, &[]), (1, &[false])] {
+        let mut notices = Vec::new();
+        for _ in 0..3 {
+            for effect in full_history.advance_time(SECOND) {
+                let Effect::Broadcast(_, PeerMessage::History(message)) = effect else { continue };
+                for &peer in &OperatorId::ALL[1..=sender_count] {
+                    history.send_input(HistoryInput::Peer(peer, message.clone()));
+                }
+            }
+            notices.extend(list_disk_notices(&mut history, SECOND));
+        }
+        assert_eq!(notices, expected);
+    }
+}
+
 #[test]
 fn no_altered_record_verifies_as_a_different_batch() {
     let record = encode_batch(&BATCHES[1]);
@@ -738,17 +767,18 @@ fn large_batch_of_one_peer_is_stored_if_another_lacks_it() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged batch counts as stored")]
-fn known_issue_local_damage_counts_as_stored_until_the_next_scrub() {
+fn local_damage_counts_as_stored_until_the_next_scrub() {
     let disk = MemoryDisk::new();
     let mut history = open_history_with_scrub(&disk, CONTEXTS[0].clone(), Some(TICK));
     append_batches(&mut history, &BATCHES);
     disk.corrupt_byte(&list_segments(&disk)[0], 100);
-    let has_gap = history.advance_time(10 * SECOND).iter().any(|effect| {
-        matches!(effect, Effect::Report(_, qcx_replica::stage::StageReport::History(status))
-            if status.missing_batch_count > 0)
-    });
-    assert!(has_gap, "a damaged batch counts as stored");
+    for (duration, expected) in [(10 * SECOND, false), (55 * SECOND, true)] {
+        let has_gap = history.advance_time(duration).iter().any(|effect| {
+            matches!(effect, Effect::Report(_, qcx_replica::stage::StageReport::History(status))
+                if status.missing_batch_count > 0)
+        });
+        assert_eq!(has_gap, expected);
+    }
 }
 
 /// Returns the heights that an empty disk lacks at the end of its backfill, if all peers lack `gaps`.
@@ -842,15 +872,18 @@ fn one_peer_cannot_forge_the_batches_below_a_gap() {
     assert_eq!(gaps, [expected]);
 }
 
+/// One peer's true copy looks like the forgery of `one_peer_cannot_forge_the_batches_below_a_gap`.
 #[test]
-#[should_panic(expected = "the only copy of a retired committee's batches was not fetched")]
-fn known_issue_retired_batches_of_one_peer_below_a_gap_are_not_backfilled() {
-    let (context, gaps) =
-        (create_context_after_two_seat_changes(), std::slice::from_ref(&(10..20)));
-    let actual = list_gaps_after_backfill(context, gaps, |peer, batches| {
-        batches.drain(..if peer == 1 { 0 } else { 9 });
-    });
-    assert_eq!(actual, gaps, "the only copy of a retired committee's batches was not fetched");
+fn retired_batches_below_a_gap_are_backfilled_only_from_two_peers() {
+    let gap = 10..20;
+    for (holder_count, expected) in [(1, 1..20), (2, gap.clone())] {
+        let context = create_context_after_two_seat_changes();
+        let gaps =
+            list_gaps_after_backfill(context, std::slice::from_ref(&gap), |peer, batches| {
+                batches.drain(..if peer <= holder_count { 0 } else { 9 });
+            });
+        assert_eq!(gaps, [expected]);
+    }
 }
 
 /// The requests alternate between the gaps, and most of the responses are empty.

@@ -69,11 +69,3 @@ fn archive_outage_does_not_block_a_rejoin() {
         "the rejoin waits for the archive"
     );
 }
-
-#[test]
-#[should_panic(expected = "an abandoned batch counts as stored")]
-fn known_issue_abandoned_batches_of_an_earlier_release_are_not_replaced() {
-    let effects = start_history(&[Some(0), Some(3), Some(3)], false);
-    let has_request = effects.iter().any(|effect| matches!(effect, Effect::SendToPeer(..)));
-    assert!(has_request, "an abandoned batch counts as stored");
-}

@@ -402,14 +402,22 @@ fn moved_group_directory_needs_the_owner_file_of_its_origin() {
     workspace.assert_error(&format_command(&cluster, "node"), 1, "belongs to operator 1");
 }
 
+/// Releases 0.1.0 and 0.2.0 wrote no file in a group's directory that names its operator.
 #[test]
-#[should_panic(expected = "node 0 accepted the directory of operator 1")]
-fn known_issue_group_directory_that_was_replaced_before_the_upgrade_is_adopted() {
+fn group_directories_of_an_earlier_release_belong_to_the_owner_of_their_data_directory() {
     let (workspace, mut cluster) = start_cluster();
-    move_directory_without_owner(&mut cluster);
-    std::fs::remove_file(cluster.nodes[0].data_directory().join("groups.claimed")).unwrap();
-    let output = workspace.create_command(&format_command(&cluster, "backup backups")).output();
-    assert!(!output.unwrap().status.success(), "node 0 accepted the directory of operator 1");
+    let directory = move_directory_without_owner(&mut cluster);
+    let node = &mut cluster.nodes[0];
+    std::fs::remove_file(node.data_directory().join("groups.claimed")).unwrap();
+    node.start().unwrap();
+    crate::shard_move::wait_for_status(node, |_| true);
+    let [group_owner, node_owner] = [directory, node.data_directory()]
+        .map(|directory| std::fs::read_to_string(directory.join("owner.toml")).unwrap());
+    assert_eq!(group_owner, node_owner);
+    // The exception applies only to the first start after the upgrade.
+    node.stop().unwrap();
+    std::fs::remove_file(node.data_directory().join("group-0/owner.toml")).unwrap();
+    workspace.assert_error(&format_command(&cluster, "node"), 1, "has no owner.toml");
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod funds;
 mod harness;
 mod history;
 mod lifecycle;
+mod old_recoveries;
 mod pair_names;
 mod recovered_ids;
 mod recovery_plans;

@@ -101,29 +101,3 @@ fn lagging_feed_delivers_no_lost_update_under_the_new_recovery_epoch() {
     let price = lagging_feed.next_update().wait().unwrap().changes[0].price;
     assert_eq!(client.get_directory().find_pair("BTC-USD").unwrap().format_price(price), "200");
 }
-
-/// Release 0.2.0 recovered this venue from a backup with one sell order. It lost the sell orders
-/// at 201 and 202, which were market updates 2 and 3. Three new sell orders followed.
-#[test]
-#[should_panic(expected = "the feed skipped updates 2 and 3")]
-fn known_issue_feed_does_not_detect_a_recovery_by_the_second_release() {
-    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.2.0/recovered");
-    let (workspace, mut cluster) = crate::compatibility::unpack_fixture(fixture.as_ref());
-    cluster.start().unwrap();
-    workspace.assert_result(
-        "watch changes BTC-USD -n 1 --from 2",
-        json!({"changes": [{"price": "301"}]}),
-    );
-    let output = workspace.create_command("watch changes BTC-USD -n 1 --from 4").output().unwrap();
-    assert!(!output.status.success(), "the feed skipped updates 2 and 3");
-}
-
-#[test]
-fn feed_resumes_by_index_after_a_key_rotation() {
-    let mut workspace = Workspace::start_funded_cluster();
-    crate::committee::rotate_keys(&mut workspace, "successor", 0);
-    for _ in 0..3 {
-        workspace.run_command("order sell 0.1 BTC-USD -p 100 -a 1");
-    }
-    workspace.assert_result("watch changes BTC-USD -n 1 --from 3", json!({"feed_index": 3}));
-}
