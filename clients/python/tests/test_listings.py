@@ -101,31 +101,6 @@ async def test_pair_listed_after_genesis_needs_only_its_own_group(cluster, clien
     assert order.open_quantity == 1
 
 
-async def test_first_use_of_a_pair_delays_no_read_and_no_other_account(
-    cluster, client, maker, taker, monkeypatch, caplog
-):
-    cluster.run_command(LIST_PAIR)
-    catalog, can_answer = client._session.catalog, asyncio.Event()
-
-    async def load_shard(shard, load=catalog.load_shard):
-        if shard == 1:
-            await can_answer.wait()
-        await load(shard)
-
-    monkeypatch.setattr(catalog, "load_shard", load_shard)
-    monkeypatch.setattr("qcx._resolver._SEARCH_TIMEOUT_SECONDS", 60)
-    calls = asyncio.gather(
-        client.get_market("ETH-BTC"), *map(taker.cancel_all_orders, ["ETH-BTC", PAIR])
-    )
-    for _ in range(2):
-        await maker.cancel_all_orders(PAIR)
-        await client.get_market(PAIR)
-    assert "cannot check shard 1" not in caplog.text, "the calls waited until the search timed out"
-    can_answer.set()
-    _, first, second = await calls
-    assert first.sequence < second.sequence
-
-
 async def test_subscriptions_do_not_stay_on_a_replaced_listing(cluster, client, maker):
     async with client.open_book(PAIR) as book, client.open_market_feed(PAIR) as market_feed:
         await maker.place_order(PAIR, "sell", 1, price=100)

@@ -1,89 +1,50 @@
-"""The search for a second listing of a pair's name, with scripted answers."""
+"""Pair names and the order of calls while a name is being resolved, with real nodes."""
 
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 
-from qcx import wire
-from qcx._catalog import Catalog
-from qcx._resolver import Resolver
-
-GENESIS_PAIR = "BTC-USD"
-PAIR = "NEW-USD"
+PAIR = "BTC-USD"
+# The name shard of BTC-ETH is shard 1.
+LIST_PAIR = "admin list-pair BTC ETH --shard 0 --tick-size 1 --lot-size 1"
 
 
-async def run_ready_tasks():
-    for _ in range(20):
-        await asyncio.sleep(0)
+async def test_names_ignore_letter_case(maker):
+    order = await maker.place_order(PAIR.lower(), "buy", 1, price=1)
+    (open_order,) = await maker.get_open_orders(PAIR.lower())
+    assert (open_order.pair, open_order.number) == (PAIR, order.number)
+    withdrawal = await maker.withdraw_funds(PAIR, "usd", 1, "address", number=1)
+    assert withdrawal.reject_reason is None
 
 
-def create_market(pair_id, name, shard):
-    return wire.Market(
-        pair=pair_id, name=name, shard=shard, base=0, quote=1, tick_size=1, lot_size=1
-    )
+async def test_name_resolves_once_it_is_listed_outside_its_name_shard(cluster, client):
+    with pytest.raises(ValueError, match="is not listed"):
+        await client.get_market("BTC-ETH")
+    cluster.run_command(LIST_PAIR)
+    assert (await client.get_market("BTC-ETH")).shard == 0
 
 
-def create_resolver(wait_for_second_shard, second_name=PAIR):
-    """Shard 0 lists `GENESIS_PAIR` and `PAIR`, and shard 1 lists `second_name`."""
-
-    async def read_markets(shard):
-        if shard == 1:
-            await wait_for_second_shard()
-        market = create_market(50, [PAIR, second_name][shard], shard)
-        return SimpleNamespace(assets=[], listings=[SimpleNamespace(market=market)])
-
-    catalog = Catalog(SimpleNamespace(markets=[create_market(0, GENESIS_PAIR, 0)]), read_markets)
-    return catalog, Resolver(catalog, shard_count=2, timeout=60)
-
-
-@pytest.mark.parametrize("is_first_listing_known", [False, True])
-@pytest.mark.parametrize("second_name", [PAIR, PAIR.lower()])
-async def test_name_in_two_shards_is_refused(is_first_listing_known, second_name):
-    catalog, resolver = create_resolver(run_ready_tasks, second_name)
-    if is_first_listing_known:
-        await catalog.load_shard(0)
-    with pytest.raises(ValueError, match="several shards"):
-        await resolver.run_with_market(PAIR, lambda market: market.shard)
-
-
-async def test_unavailable_shard_is_reported_once_and_blocks_no_pair(caplog):
-    _, resolver = create_resolver(asyncio.Event().wait)
-    for _ in range(2):
-        assert await resolver.run_with_market(PAIR, lambda market: market.shard) == 0
-    assert caplog.text.count("cannot check shard 1") == 1
-
-
-async def test_genesis_name_in_another_case_does_not_select_another_shard():
-    _, resolver = create_resolver(run_ready_tasks, GENESIS_PAIR.lower())
-    with pytest.raises(ValueError, match="not listed"):
-        await resolver.run_with_market(GENESIS_PAIR.lower(), lambda market: market.shard)
-    assert await resolver.run_with_market(GENESIS_PAIR, lambda market: market.shard) == 0
-
-
-@pytest.mark.parametrize("is_first_listing_known", [False, True])
-async def test_search_holds_only_the_later_calls_of_its_account(
-    is_first_listing_known, monkeypatch
+async def test_search_holds_only_later_calls_of_its_account_and_shard(
+    cluster, client, maker, taker, monkeypatch
 ):
-    monkeypatch.setattr("qcx._resolver._SEARCH_TIMEOUT_SECONDS", 60)
-    can_answer, completed, tasks = asyncio.Event(), [], []
-    catalog, resolver = create_resolver(can_answer.wait, "OTHER-USD")
-    if is_first_listing_known:
-        await catalog.load_shard(0)
+    cluster.run_command(LIST_PAIR)
+    catalog, can_answer = client._session.catalog, asyncio.Event()
 
-    def start_call(name, pair, account_id):
-        call = resolver.run_with_market(pair, lambda _: completed.append(name), account_id)
-        tasks.append(asyncio.create_task(call))
+    async def load_pair(name, load=catalog.load_pair):
+        await can_answer.wait()
+        await load(name)
 
-    start_call("searching read", PAIR, None)
-    start_call("searching order", PAIR, 1)
-    for name in ["first", "second"]:
-        start_call(f"{name} held order", GENESIS_PAIR, 1)
-        start_call(f"{name} free order", GENESIS_PAIR, 2)
-        start_call(f"{name} read", GENESIS_PAIR, None)
-        await run_ready_tasks()
-    assert completed == ["first free order", "first read", "second free order", "second read"]
+    monkeypatch.setattr(catalog, "load_pair", load_pair)
+    # Only the name shard's answer would tell this client where the pair is.
+    first, second = (
+        asyncio.create_task(taker.cancel_all_orders(pair)) for pair in ["BTC-ETH", PAIR]
+    )
+    misspelled = asyncio.create_task(maker.cancel_all_orders("BTC-UDS"))
+    for _ in range(2):
+        await maker.cancel_all_orders(PAIR)
+        await client.get_market(PAIR)
+    assert not any(task.done() for task in [first, second, misspelled])
     can_answer.set()
-    await asyncio.gather(*tasks)
-    expected = ["searching read", "searching order", "first held order", "second held order"]
-    assert completed[4:] == expected
+    assert (await first).sequence < (await second).sequence
+    with pytest.raises(ValueError, match="is not listed"):
+        await misspelled

@@ -23,8 +23,6 @@ pub enum ClientError {
     UnexpectedAnswer,
     #[error("pair {0:?} is not listed")]
     UnknownPair(String),
-    #[error("pair {0:?} is listed in several shards")]
-    AmbiguousPair(String),
     #[error("pair {0:?} has a new listing; subscribe to it again")]
     PairReplaced(String),
     #[error("asset {0:?} is not listed")]

@@ -3,7 +3,8 @@
 use crate::ClientError;
 use qcx_protocol::event::{Order, Side, TimeInForce};
 use qcx_protocol::genesis::Market;
-use qcx_protocol::query::ShardMarkets;
+use qcx_protocol::pair_name::compute_name_shard;
+use qcx_protocol::query::{ShardCatalog, ShardMarkets};
 use qcx_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -84,39 +85,45 @@ pub struct MarketDirectory {
     genesis_assets: Vec<String>,
     listed_assets: BTreeMap<(ShardId, AssetId), String>,
     pairs: BTreeMap<(PairId, ShardId), Pair>,
-    /// Keyed by upper-case name.
-    /// Within a shard, a later listing of a name replaces the earlier one, which is delisted.
-    pair_names: BTreeMap<String, (PairId, ShardId)>,
-    replaced_pairs: BTreeSet<(PairId, ShardId)>,
-    /// Upper case. Every client resolves these to their genesis shard, whatever other shards list.
-    genesis_names: BTreeSet<String>,
-    /// The other upper-case names that several shards have listed.
-    ambiguous_names: BTreeSet<String>,
-    /// The shards whose listings have been added.
+    /// The latest listing of each upper-case name in each shard. The earlier ones are delisted.
+    latest_listings: BTreeMap<String, BTreeMap<ShardId, PairId>>,
+    /// The shard of each upper-case name that the genesis or its name shard has decided.
+    assigned_shards: BTreeMap<String, ShardId>,
+    /// The shards whose catalog has been added.
     pub(crate) read_shards: BTreeSet<ShardId>,
+    shard_count: usize,
+    may_have_unreserved_names: bool,
 }
 
 impl MarketDirectory {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        let (listed_assets, pairs, pair_names, replaced_pairs, read_shards) = Default::default();
-        let names = genesis.markets.iter().map(|market| market.name.to_ascii_uppercase());
+        let names =
+            genesis.markets.iter().map(|market| (market.name.to_ascii_uppercase(), market.shard));
         let mut directory = Self {
-            genesis_names: names.collect(),
-            ambiguous_names: BTreeSet::new(),
             genesis_assets: genesis.assets.clone(),
-            listed_assets,
-            pairs,
-            pair_names,
-            replaced_pairs,
-            read_shards,
+            listed_assets: BTreeMap::new(),
+            pairs: BTreeMap::new(),
+            latest_listings: BTreeMap::new(),
+            assigned_shards: names.collect(),
+            read_shards: BTreeSet::new(),
+            shard_count: genesis.shard_groups.len(),
+            may_have_unreserved_names: genesis.may_have_unreserved_names(),
         };
         genesis.markets.iter().for_each(|market| directory.add_market(market));
         directory
     }
 
-    /// Adds the answer to a `Query::Markets`.
-    pub fn add_listings(&mut self, shard: ShardId, markets: &ShardMarkets) {
+    /// Adds the answer to a `Query::Catalog`.
+    pub fn add_catalog(&mut self, shard: ShardId, catalog: &ShardCatalog) {
         self.read_shards.insert(shard);
+        for reserved in &catalog.reserved_names {
+            self.assigned_shards.entry(reserved.name.clone()).or_insert(reserved.shard);
+        }
+        self.add_listings(shard, &catalog.markets);
+    }
+
+    /// Adds the answer to a `Query::Markets`, which suffices for lookups by ID.
+    pub fn add_listings(&mut self, shard: ShardId, markets: &ShardMarkets) {
         for listed in &markets.assets {
             if listed.asset.0 as usize >= self.genesis_assets.len() {
                 self.listed_assets.insert((shard, listed.asset), listed.name.clone());
@@ -128,31 +135,46 @@ impl MarketDirectory {
     fn add_market(&mut self, market: &Market) {
         let [base_name, quote_name] =
             [market.base, market.quote].map(|asset| self.format_asset(market.shard, asset));
-        let key = (market.pair, market.shard);
         let pair = Pair { market: market.clone(), base_name, quote_name };
-        let is_new = self.pairs.insert(key, pair).is_none();
+        if self.pairs.insert((market.pair, market.shard), pair).is_some() {
+            return;
+        }
         let name = market.name.to_ascii_uppercase();
-        let named = self.pair_names.entry(name.clone()).or_insert(key);
-        if named.1 != market.shard && !self.genesis_names.contains(&name) {
-            self.ambiguous_names.insert(name);
+        if compute_name_shard(&name, self.shard_count) == market.shard {
+            self.assigned_shards.entry(name.clone()).or_insert(market.shard);
         }
-        if is_new && named.1 == market.shard && *named != key {
-            self.replaced_pairs.insert(std::mem::replace(named, key));
-        }
+        self.latest_listings.entry(name).or_default().insert(market.shard, market.pair);
     }
 
-    pub(crate) fn is_genesis_name(&self, name: &str) -> bool {
-        self.genesis_names.contains(&name.to_ascii_uppercase())
+    /// Yields the shards that can decide a `name` that the genesis lacks, in order of precedence.
+    pub fn iter_deciding_shards(&self, name: &str) -> impl Iterator<Item = ShardId> + use<> {
+        let name_shard = compute_name_shard(name, self.shard_count);
+        let searched_count = if self.may_have_unreserved_names { self.shard_count } else { 0 };
+        let other_shards = (0..searched_count as u16).map(ShardId);
+        std::iter::once(name_shard).chain(other_shards.filter(move |&shard| shard != name_shard))
     }
 
-    /// Fails with `AmbiguousPair` if several shards have listed a `name` that the genesis lacks.
+    /// Returns the shard to which `name` belongs, if the answers so far prove one.
+    pub fn get_assigned_shard(&self, name: &str) -> Option<ShardId> {
+        let name = name.to_ascii_uppercase();
+        self.assigned_shards.get(&name).copied().or_else(|| {
+            let listings = self.latest_listings.get(&name)?;
+            (self.iter_deciding_shards(&name))
+                .take_while(|shard| self.read_shards.contains(shard))
+                .find(|shard| listings.contains_key(shard))
+        })
+    }
+
+    /// Returns the latest known listing of `name` in the shard to which that name belongs.
+    /// `UnknownPair` covers only the answers so far; `Client::find_pair` proves it.
     pub fn find_pair(&self, name: &str) -> Result<&Pair, ClientError> {
-        let upper_case_name = name.to_ascii_uppercase();
-        if self.ambiguous_names.contains(&upper_case_name) {
-            return Err(ClientError::AmbiguousPair(name.to_owned()));
-        }
-        let key = self.pair_names.get(&upper_case_name);
-        key.map(|key| &self.pairs[key]).ok_or_else(|| ClientError::UnknownPair(name.to_owned()))
+        let pair = self.get_assigned_shard(name).and_then(|shard| self.find_listing(shard, name));
+        pair.ok_or_else(|| ClientError::UnknownPair(name.to_owned()))
+    }
+
+    /// Returns the latest known listing of `name` in `shard`, even if the name belongs to another.
+    pub fn find_listing(&self, shard: ShardId, name: &str) -> Option<&Pair> {
+        self.get_pair(shard, *self.latest_listings.get(&name.to_ascii_uppercase())?.get(&shard)?)
     }
 
     pub fn get_pair(&self, shard: ShardId, pair: PairId) -> Option<&Pair> {
@@ -164,9 +186,11 @@ impl MarketDirectory {
         self.pairs.values().filter(|other| other.shard == pair.shard && other.name == pair.name)
     }
 
-    /// Omits a listing whose name has a later one. `get_pair` still finds it.
+    /// Yields the listings that `find_pair` returns. `get_pair` also finds the others.
     pub fn iter_pairs(&self) -> impl Iterator<Item = &Pair> {
-        self.pairs.values().filter(|pair| !self.replaced_pairs.contains(&(pair.pair, pair.shard)))
+        let is_named =
+            |pair: &&Pair| self.find_pair(&pair.name).is_ok_and(|named| std::ptr::eq(named, *pair));
+        self.pairs.values().filter(is_named)
     }
 
     pub fn find_asset(&self, shard: ShardId, name: &str) -> Result<AssetId, ClientError> {

@@ -29,6 +29,8 @@ pub struct ClusterSpec {
     /// the group count, each replica is a process.
     pub cell_count: u16,
     pub checkpoint_interval: u64,
+    /// It selects the rules version under which the venue begins.
+    pub genesis_format_version: u32,
     /// Merged into every node's configuration file.
     pub config_overrides: toml::Table,
 }
@@ -48,6 +50,7 @@ impl ClusterSpec {
             shard_loads,
             group_count: DEFAULT_GROUP_COUNT,
             cell_count: 1,
+            genesis_format_version: GENESIS_FORMAT_VERSION,
             checkpoint_interval: DEFAULT_CHECKPOINT_INTERVAL,
             config_overrides: toml::Table::new(),
         }
@@ -133,7 +136,7 @@ fn create_genesis(directory: &Path, spec: &ClusterSpec) -> (Genesis, Vec<(PathBu
             .collect(),
     };
     let genesis = Genesis {
-        format_version: GENESIS_FORMAT_VERSION,
+        format_version: spec.genesis_format_version,
         name: spec.name.clone(),
         checkpoint_interval: spec.checkpoint_interval,
         shard_groups: balance_shards(&spec.shard_loads, spec.group_count),

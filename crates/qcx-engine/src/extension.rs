@@ -4,6 +4,8 @@
 //! format 1, so every field keeps its default value until the activation.
 //!
 //! Format 3 is a `SnapshotPrefix` followed by a snapshot of format 1 or 2.
+//!
+//! Format 4 is `reserved_names` followed by a snapshot of an earlier format.
 
 use crate::book::BookSide;
 use crate::controls::{AccountControlState, LatestProposal, ShardControlState};
@@ -28,6 +30,9 @@ pub(crate) struct ShardExtension {
     pub controls: ShardControlState,
     #[serde(skip)]
     pub prefix: SnapshotPrefix,
+    /// The shard for which each upper-case pair name is reserved.
+    #[serde(skip)]
+    pub reserved_names: Arc<BTreeMap<String, ShardId>>,
 }
 
 /// No block of releases 0.1.0 and 0.2.0 changes this. A snapshot omits the default value, so their

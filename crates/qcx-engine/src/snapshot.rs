@@ -16,12 +16,13 @@ use qcx_protocol::query::Balance;
 use qcx_protocol::rules::MAX_FEE_PPM;
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
 use qcx_protocol::{AccountId, Amount, AssetId, RequestPart, Sequence, ShardId, Timestamp};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use triomphe::Arc;
 
-const SNAPSHOT_FORMAT_VERSION: u32 = 3;
+const SNAPSHOT_FORMAT_VERSION: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
@@ -131,8 +132,11 @@ impl ShardSnapshot {
         let record_count = state.order_slots.len() as usize + state.balances.len() as usize;
         // Typical sizes. Growing the buffer would copy it about once more.
         let mut bytes = Vec::with_capacity(32 * record_count + 128 * state.accounts.len() as usize);
+        if !state.extension.reserved_names.is_empty() {
+            codec::encode_into(&(4u32, &state.extension.reserved_names), &mut bytes);
+        }
         if state.extension.prefix != SnapshotPrefix::default() {
-            codec::encode_into(&(SNAPSHOT_FORMAT_VERSION, &state.extension.prefix), &mut bytes);
+            codec::encode_into(&(3u32, &state.extension.prefix), &mut bytes);
         }
         if !state.extension.rules_version.has_capability(Capability::ExtendedSnapshot) {
             // A replayed checkpoint must have the digest that release 0.1.0 computed for it.
@@ -153,12 +157,8 @@ impl ShardSnapshot {
     /// Decodes `bytes` and checks the invariants that the engine relies on. The caller must have
     /// authenticated `bytes`: a consistent state is not necessarily the committed one.
     pub fn decode(venue: &Venue, bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let (prefix, bytes) = match postcard::take_from_bytes(bytes) {
-            Ok((SNAPSHOT_FORMAT_VERSION, remainder)) => {
-                postcard::take_from_bytes(remainder).map_err(DecodeError::from)?
-            }
-            _ => (SnapshotPrefix::default(), bytes),
-        };
+        let (reserved_names, bytes) = take_section(4, bytes)?;
+        let (prefix, bytes) = take_section(3, bytes)?;
         let (version, bytes) = postcard::take_from_bytes(bytes).map_err(DecodeError::from)?;
         let mut state: ShardState = match version {
             1 => codec::decode(bytes)?,
@@ -166,8 +166,20 @@ impl ShardSnapshot {
             _ => return Err(SnapshotError::UnsupportedVersion(version)),
         };
         state.extension.prefix = prefix;
+        state.extension.reserved_names = reserved_names;
         state.validate(venue).map_err(SnapshotError::Inconsistent)?;
         Ok(Self(state))
+    }
+}
+
+/// Splits off the leading section of format `version`, or returns the default if `bytes` lack it.
+fn take_section<T: DeserializeOwned + Default>(
+    version: u32,
+    bytes: &[u8],
+) -> Result<(T, &[u8]), DecodeError> {
+    match postcard::take_from_bytes::<u32>(bytes) {
+        Ok((found, remainder)) if found == version => Ok(postcard::take_from_bytes(remainder)?),
+        _ => Ok((T::default(), bytes)),
     }
 }
 

@@ -132,7 +132,7 @@ impl ErrorCode {
 impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let code = match error {
-            ClientError::UnknownPair(_) | ClientError::AmbiguousPair(_) => ErrorCode::UnknownPair,
+            ClientError::UnknownPair(_) => ErrorCode::UnknownPair,
             ClientError::TransferRejected { reason, .. } => return reason.into(),
             ClientError::UnknownAsset(_) => ErrorCode::InvalidRequest,
             ClientError::Query(QueryError::Unauthorized) => ErrorCode::Forbidden,

@@ -42,6 +42,8 @@ pub enum Capability {
     ExactBandConversion,
     /// An update has the consensus time at which the shard executed its batch.
     ExecutionTime,
+    /// A shard reserves a pair's name for another shard, as `crate::pair_name` explains.
+    PairNameReservation,
 }
 
 impl Capability {
@@ -62,7 +64,8 @@ impl Capability {
             Self::ExactFillOrKill
             | Self::QuoteBuyOverflowCheck
             | Self::ExactBandConversion
-            | Self::ExecutionTime => V5,
+            | Self::ExecutionTime
+            | Self::PairNameReservation => V5,
         }
     }
 }

@@ -22,6 +22,7 @@ pub mod message;
 pub mod multi_proof;
 pub mod open_enum;
 pub mod outcome;
+pub mod pair_name;
 pub mod prefetch;
 pub mod query;
 pub mod rate_limit;

@@ -4,6 +4,7 @@ use crate::controls::{AccountControls, ShardControls};
 use crate::event::{ApiKey, Authorizer, Side};
 use crate::market_data::{BookOrders, Depth};
 use crate::message::FeedReader;
+use crate::pair_name::ReservedName;
 use crate::rules::Listing;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
@@ -52,17 +53,26 @@ pub enum Query {
     /// The index of each account's latest update, or 0 if the key may not read the account.
     /// Every key must be logged in on the connection.
     FeedIndexes(Vec<FeedReader>),
-    /// The owner key of each account. It needs no key, so that anyone can propose a deposit.
-    OwnerKeys(Vec<AccountId>),
+    /// Like `AccountOwners`, for the `qcx` of release 0.3.0. `key` must be a custodian's, and logged in.
+    OwnerKeys {
+        key: PublicKey,
+        accounts: Vec<AccountId>,
+    },
     /// Whether each account is registered in the shard. It needs no key.
     Registrations(Vec<AccountId>),
+    /// The owner key of each account. It needs no key, so that anyone can propose a deposit.
+    AccountOwners(Vec<AccountId>),
+    /// The answer to `Markets`, and the pair names that the shard has reserved for other shards.
+    Catalog,
 }
 
 impl Query {
     /// The number of accounts that the query names, by which a node meters it.
     pub fn count_accounts(&self) -> usize {
         match self {
-            Self::OwnerKeys(accounts) | Self::Registrations(accounts) => accounts.len(),
+            Self::OwnerKeys { accounts, .. }
+            | Self::AccountOwners(accounts)
+            | Self::Registrations(accounts) => accounts.len(),
             _ => self.iter_keys().count(),
         }
     }
@@ -70,7 +80,7 @@ impl Query {
     /// The keys that must be logged in.
     pub fn iter_keys(&self) -> impl Iterator<Item = &PublicKey> {
         let (key, readers) = match self {
-            Self::Account { key, .. } => (Some(key), &[][..]),
+            Self::Account { key, .. } | Self::OwnerKeys { key, .. } => (Some(key), &[][..]),
             Self::FeedIndexes(readers) => (None, &readers[..]),
             _ => (None, &[][..]),
         };
@@ -113,6 +123,14 @@ pub enum QueryResult {
     /// `None` for an account that is not registered in the shard.
     OwnerKeys(Vec<Option<PublicKey>>),
     Registrations(Vec<bool>),
+    Catalog(ShardCatalog),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCatalog {
+    pub markets: ShardMarkets,
+    /// In name order.
+    pub reserved_names: Vec<ReservedName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

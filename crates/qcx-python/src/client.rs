@@ -1,5 +1,6 @@
 //! An SDK client and its operations. A `start_` method returns a token for `poll_operation`.
 
+use crate::directory::Directory;
 use crate::error::convert_error;
 use crate::key::SigningKey;
 use crate::operation::{Feed, Operation};
@@ -102,20 +103,9 @@ fn create_cursor(first_index: Option<u64>, recovery_epoch: u64) -> Option<FeedCu
     Some(FeedCursor { next_index: first_index?, recovery_epoch: Some(recovery_epoch) })
 }
 
-async fn find_listing(
-    client: &qcx_client::Client,
-    shard: u16,
-    pair: u32,
-) -> Result<Pair, ClientError> {
-    let (shard, pair) = (ShardId(shard), PairId(pair));
-    if client.get_directory().get_pair(shard, pair).is_none() {
-        client.get_markets(shard).await?;
-    }
-    client
-        .get_directory()
-        .get_pair(shard, pair)
-        .cloned()
-        .ok_or_else(|| ClientError::UnknownPair(pair.to_string()))
+fn get_listing(client: &qcx_client::Client, shard: u16, pair: u32) -> Result<Pair, ClientError> {
+    let listing = client.get_directory().get_pair(ShardId(shard), PairId(pair)).cloned();
+    listing.ok_or_else(|| ClientError::UnknownPair(pair.to_string()))
 }
 
 #[pymethods]
@@ -312,6 +302,31 @@ impl Client {
         })
     }
 
+    fn get_directory(&self) -> PyResult<Directory> {
+        self.with_state(|state| Ok(Directory(state.client.get_directory())))
+    }
+
+    /// Reads the listings of `shard`. The output is `shard`.
+    fn start_listing_read(&self, shard: u16) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let client = state.client.clone();
+            Operation::from_call(async move {
+                client.get_markets(ShardId(shard)).await?;
+                Ok(Output::Shard(shard))
+            })
+        })
+    }
+
+    /// Finds the shard of the pair `name`. `get_directory` then has the pair.
+    fn start_pair_search(&self, name: String) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let client = state.client.clone();
+            Operation::from_call(async move {
+                Ok(Output::Shard(client.find_pair_shard(&name).await?.0))
+            })
+        })
+    }
+
     fn start_outcome_lookup(
         &self,
         account_index: usize,
@@ -402,7 +417,7 @@ impl Client {
         self.start_operation(|state| {
             let client = state.client.clone();
             let opening = async move {
-                let pair = find_listing(&client, shard, pair).await?;
+                let pair = get_listing(&client, shard, pair)?;
                 let depth = client.get_depth(&pair, 0).await?;
                 let current = FeedCursor::from_state(depth.value.feed_index, depth.sequence);
                 let cursor = create_cursor(first_index, recovery_epoch).unwrap_or(current);
@@ -416,10 +431,7 @@ impl Client {
         self.start_operation(|state| {
             let client = state.client.clone();
             let opening = async move {
-                client
-                    .subscribe_book(&find_listing(&client, shard, pair).await?)
-                    .await
-                    .map(Feed::Book)
+                client.subscribe_book(&get_listing(&client, shard, pair)?).await.map(Feed::Book)
             };
             Operation::OpeningFeed(opening.boxed())
         })

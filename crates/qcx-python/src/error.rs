@@ -19,7 +19,10 @@ pub fn convert_error(error: ClientError) -> PyErr {
         ClientError::ReadTimeout(_) | ClientError::Input(InputError::TooManyPending(_)) => {
             "unavailable"
         }
-        ClientError::Input(_) | ClientError::Genesis(_) | ClientError::UnknownAsset(_) => {
+        ClientError::Input(_)
+        | ClientError::Genesis(_)
+        | ClientError::UnknownPair(_)
+        | ClientError::UnknownAsset(_) => {
             return PyValueError::new_err(error.to_string());
         }
         ClientError::PairReplaced(_) => "pair_replaced",

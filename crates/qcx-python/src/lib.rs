@@ -5,6 +5,7 @@
 //! `clients/python/src/qcx/_native.pyi` declares the module's types.
 
 mod client;
+mod directory;
 mod error;
 mod key;
 mod operation;
@@ -15,7 +16,7 @@ mod values;
 mod _native {
     #[pymodule_export]
     use crate::{
-        client::Client, error::NativeError, key::SigningKey, values::Update,
+        client::Client, directory::Directory, error::NativeError, key::SigningKey, values::Update,
         values::format_trade_id,
     };
 }

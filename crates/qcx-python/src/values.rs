@@ -26,6 +26,7 @@ pub enum Output {
     Transfer((ExecutionLocation, Option<ExecutionLocation>)),
     /// The feed index, the update's time, the header's time and the encoded changes.
     MarketUpdate((u64, u64, u64, Vec<u8>)),
+    Shard(u16),
     ConnectionFailures(Vec<String>),
     /// A feed is open, and this is the index of its next update.
     FeedOpened(u64),

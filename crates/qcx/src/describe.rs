@@ -249,6 +249,14 @@ fn describe_order(formatter: &ShardFormatter, order: Order) -> Report {
 
 fn describe_listing(formatter: &ShardFormatter, market: &Market, rules: &MarketRules) -> Report {
     let Market { pair: pair_id, name: pair, tick_size, lot_size, .. } = market;
+    if market.shard != formatter.shard {
+        let listing_shard = market.shard;
+        return describe!(
+            "reserve the name {pair:?} for shard {listing_shard}",
+            pair,
+            listing_shard
+        );
+    }
     let [base, quote] = [market.base, market.quote].map(|asset| formatter.format_asset(asset));
     let listed = qcx_client::Pair {
         market: market.clone(),

@@ -9,6 +9,7 @@ mod describe;
 mod failure;
 mod json_file;
 mod listing_names;
+mod name_reservation;
 mod proposal;
 mod proposal_arguments;
 mod proposal_file;

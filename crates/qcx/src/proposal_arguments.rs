@@ -73,7 +73,15 @@ fn get_authority_role(authorizer: Authorizer) -> AuthorityRole {
 }
 
 /// Returns the events that order `actions` against conflicting proposals for other shards.
-fn list_prerequisites(actions: &[ProposedAction]) -> Vec<ProposedAction> {
+fn list_prerequisites(genesis: &Genesis, actions: &[ProposedAction]) -> Vec<ProposedAction> {
+    if let [(shard, account, action)] = actions
+        && let Action::ListPair { market, .. } = &action.action
+    {
+        let name_shard = genesis.get_name_shard(&market.name);
+        return Vec::from_iter(
+            (name_shard != *shard).then(|| (name_shard, *account, action.clone())),
+        );
+    }
     let registrations =
         actions.iter().filter(|(.., action)| get_registered_key(&action.action).is_some());
     let in_registry = registrations.clone().filter(|&&(shard, ..)| shard == ShardId::REGISTRY);
@@ -226,7 +234,8 @@ impl ProposalArguments {
         let expires_at = local_time + self.lifetime;
         let genesis_directory = MarketDirectory::from_genesis(session.genesis());
         let (directory, mut unused_ids) = (session.client.get_directory(), BTreeMap::new());
-        let (prerequisites, action_count) = (list_prerequisites(&actions), actions.len());
+        let (prerequisites, action_count) =
+            (list_prerequisites(session.genesis(), &actions), actions.len());
         let actions = actions.into_iter().chain(prerequisites).enumerate();
         let proposals = actions.map(|(index, (shard, account, action))| {
             let action = set_proposal_time(action, time, local_time, expires_at)?;

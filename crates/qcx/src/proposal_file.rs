@@ -5,6 +5,7 @@ use crate::decimals::ShardFormatter;
 use crate::describe::{describe_event, describe_origin};
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_text_bytes};
+use crate::name_reservation::reserve_pair_name;
 use crate::proposal::Proposal;
 use crate::registry::RegistrationGate;
 use crate::report::{Report, join_values};
@@ -14,7 +15,6 @@ use anyhow::{Context, Result, ensure};
 use qcx_client::{MarketDirectory, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::genesis::Authority;
-use qcx_protocol::query::ShardMarkets;
 use qcx_protocol::*;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -238,8 +238,13 @@ impl ProposalFile {
         {
             prerequisites.clear();
         }
-        if let Action::ListPair { market, .. } = &first.event.action {
-            check_pair_name(session, first.shard, &market.name)?;
+        for submission in &submissions {
+            reserve_pair_name(session, submission, prerequisites.first()).or_else(|error| {
+                let failure = error
+                    .downcast()
+                    .unwrap_or_else(|error| Failure::new(FailureKind::Error, format!("{error:#}")));
+                submission.refuse_unless_executed(failure).wait()
+            })?;
         }
         let is_directory = |path: &Path| path.is_dir() || path.to_string_lossy().ends_with('/');
         match &submissions[..] {
@@ -262,18 +267,4 @@ impl ProposalFile {
             ),
         }
     }
-}
-
-/// Fails if `name` is new in `shard` and another shard lists it, which no shard can detect.
-fn check_pair_name(session: &Session, shard: ShardId, name: &str) -> Result<()> {
-    let has_name = |markets: &ShardMarkets| {
-        markets.listings.iter().any(|listing| listing.market.name.eq_ignore_ascii_case(name))
-    };
-    if !has_name(&session.fetch_listings(&[shard])?[0])
-        && let Some(other) =
-            session.fetch_listings(&session.list_shards())?.iter().position(has_name)
-    {
-        anyhow::bail!("the proposal was not sent, because shard {other} already lists {name}");
-    }
-    Ok(())
 }

@@ -252,18 +252,25 @@ impl Session {
 
     /// Asks the cluster only for the first use of a name that the genesis lacks.
     pub fn resolve_pair_shard(&self, name: &str) -> Result<ShardId> {
-        if let Some(shard) = self.client.get_resolved_shard(name) {
-            return Ok(shard);
+        if let Ok(pair) = self.client.get_directory().find_pair(name) {
+            return Ok(pair.shard);
         }
-        self.connect_any_shard(&self.list_shards())?;
-        match self.client.find_pair(name).wait() {
-            Ok(pair) => Ok(pair.shard),
+        self.connect_shard(self.genesis().get_name_shard(name))
+            .with_context(|| format!("cannot read which shard has the pair {name:?}"))?;
+        match self.client.find_pair_shard(name).wait() {
+            Ok(shard) => Ok(shard),
             Err(ClientError::ReadTimeout(cause)) => bail!(Failure::new(
                 FailureKind::Unavailable,
-                format!("pair {name:?} is not in a shard that answered: {cause}")
+                format!("cannot read which shard has the pair {name:?}: {cause}")
             )),
             Err(error) => bail!("{error}; `qcx markets` prints the pairs"),
         }
+    }
+
+    /// Returns the shard to which the pair name `name` belongs, or `None` if it is unused.
+    pub fn fetch_assigned_shard(&self, name: &str) -> Result<Option<ShardId>> {
+        let name_shard = self.genesis().get_name_shard(name);
+        self.read_shard(name_shard, || self.client.find_assigned_shard(name))
     }
 
     /// Asks the cluster only for a name that is not in the directory.

@@ -95,16 +95,7 @@ impl SenderArguments {
         pair_name: &str,
         create_action: impl Fn(&Pair, Option<&Action>) -> Result<T>,
     ) -> Result<Report> {
-        self.submit_market_action(session, session.resolve_market(pair_name)?, create_action)
-    }
-
-    /// Like `submit_pair_action`, for the current listing `market`.
-    pub fn submit_market_action<T: Into<Instruction>>(
-        &self,
-        session: &Session,
-        market: Pair,
-        create_action: impl Fn(&Pair, Option<&Action>) -> Result<T>,
-    ) -> Result<Report> {
+        let market = session.resolve_market(pair_name)?;
         let directory = session.client.get_directory();
         let list_actions = |executed: Option<&Action>| -> Vec<_> {
             let listings = directory.iter_listings(&market);

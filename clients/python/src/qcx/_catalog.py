@@ -1,67 +1,76 @@
-"""Resolves pair and asset names, and converts wire records to results."""
+"""Converts wire records to results, with the pairs and assets that the Rust SDK has read."""
 
 from collections.abc import Awaitable, Callable
 from decimal import Decimal
 
 from . import wire
-from ._native import format_trade_id
+from ._native import Directory, format_trade_id
+from .codec import decode
 from .results import Execution, FeedUpdate, Fill, Market, OpenOrder, Removal, convert_time
 
 
 class Catalog:
-    """The genesis listings, extended by verified reads when a name or an ID is unknown."""
+    """The Rust SDK's directory, which verified reads extend when a name or an ID is unknown."""
 
     def __init__(
-        self, genesis: wire.Genesis, read_markets: Callable[[int], Awaitable[wire.ShardMarkets]]
+        self, directory: Directory, read_directory: Callable[[int | str], Awaitable[Directory]]
     ) -> None:
-        self._genesis = genesis
-        self._read_markets = read_markets
-        self._markets = {(entry.shard, entry.pair): Market(entry) for entry in genesis.markets}
-        self._markets_by_name = {market.name: market for market in self._markets.values()}
-        self._asset_names: dict[tuple[int, int], str] = {}
+        self._directory = directory
+        self._read_directory = read_directory
+        self._markets: dict[tuple[int, int], Market] = {}
         self._current_shards: set[int] = set()
-        # By upper-case name, the shards that list it. The Rust SDK ignores the case of a name.
-        self._genesis_shards = {entry.name.upper(): entry.shard for entry in genesis.markets}
-        self._listing_shards: dict[str, set[int]] = {}
-        # The names that need no search for a second listing. A genesis name keeps its shard.
-        self.resolved_names = set(self._markets_by_name)
 
-    def get_known_market(self, name: str) -> Market | None:
-        return self._markets_by_name.get(name)
+    async def load_shard(self, shard: int) -> None:
+        self._directory = await self._read_directory(shard)
+        self._current_shards.add(shard)
 
-    def get_current_market(self, name: str) -> Market | None:
-        """Returns None until the pair's shard is read, because its tick size may have changed."""
-        market = self._markets_by_name.get(name)
-        is_current = market and market.shard in self._current_shards
-        return market if is_current and not self.is_ambiguous(name) else None
-
-    def is_ambiguous(self, name: str) -> bool:
-        """Whether several shards have listed a `name` that the genesis lacks, in any case."""
-        return len(self._listing_shards.get(name.upper(), ())) > 1
-
-    def list_listings(self, market: Market) -> list[Market]:
-        """Returns all known listings of the name of `market`, including replaced ones."""
-        key = (market.shard, market.name)
-        return [other for other in self._markets.values() if (other.shard, other.name) == key]
+    async def load_pair(self, name: str) -> None:
+        """Raises `ValueError` if the venue does not list `name`."""
+        self._directory = await self._read_directory(name)
 
     def invalidate_shard(self, shard: int) -> None:
         """Makes the next call in `shard` read its listings again."""
         self._current_shards.discard(shard)
 
+    def get_known_market(self, name: str) -> Market | None:
+        key = self._directory.find_pair(name)
+        return self._get_listing(*key) if key else None
+
+    def get_current_market(self, name: str) -> Market | None:
+        """Returns None until the pair's shard is read, because its tick size may have changed."""
+        market = self.get_known_market(name)
+        return market if market and market.shard in self._current_shards else None
+
+    def has_listing(self, shard: int, name: str) -> bool:
+        return self._directory.has_listing(shard, name)
+
+    def list_listings(self, market: Market) -> list[Market]:
+        """Returns all known listings of the name of `market`, including replaced ones."""
+        pair_ids = self._directory.list_pair_ids(market.shard, market.pair_id)
+        return [other for pair in pair_ids if (other := self._get_listing(market.shard, pair))]
+
+    def _get_listing(self, shard: int, pair_id: int) -> Market | None:
+        key = (shard, pair_id)
+        if key not in self._markets and (encoded := self._directory.encode_market(*key)):
+            self._markets[key] = Market(decode(encoded, wire.Market))
+        return self._markets.get(key)
+
+    async def get_market(self, shard: int, pair_id: int) -> Market:
+        if not self._get_listing(shard, pair_id):
+            await self.load_shard(shard)
+        market = self._get_listing(shard, pair_id)
+        assert market, "a shard lists every pair of its records"
+        return market
+
     def find_asset(self, shard: int, name: str) -> int:
-        if name in self._genesis.assets:
-            return self._genesis.assets.index(name)
-        for (listing_shard, asset), asset_name in self._asset_names.items():
-            if (listing_shard, asset_name) == (shard, name):
-                return asset
-        raise ValueError(f"asset {name!r} is not listed in shard {shard}; names are case-sensitive")
+        return self._directory.find_asset(shard, name)
 
     async def get_asset_name(self, shard: int, asset: int) -> str:
-        if asset < len(self._genesis.assets):
-            return self._genesis.assets[asset]
-        if (shard, asset) not in self._asset_names:
+        if not self._directory.get_asset_name(shard, asset):
             await self.load_shard(shard)
-        return self._asset_names[shard, asset]
+        name = self._directory.get_asset_name(shard, asset)
+        assert name, "a shard lists every asset of its balances"
+        return name
 
     async def convert_order(self, shard: int, order: wire.OpenOrder) -> OpenOrder:
         market = await self.get_market(shard, order.pair)
@@ -127,28 +136,6 @@ class Catalog:
                     quantity = market.to_quantity(record.quantity)
                     removals.append(Removal(market.name, record.order, quantity, record.cause))
         return FeedUpdate(feed_index, tuple(executions), tuple(fills), tuple(removals), receipt)
-
-    async def get_market(self, shard: int, pair_id: int) -> Market:
-        if (shard, pair_id) not in self._markets:
-            await self.load_shard(shard)
-        return self._markets[shard, pair_id]
-
-    async def load_shard(self, shard: int) -> None:
-        listed = await self._read_markets(shard)
-        for listing in listed.listings:
-            if (shard, listing.market.pair) not in self._markets:
-                market = self._markets[shard, listing.market.pair] = Market(listing.market)
-                upper_case_name = market.name.upper()
-                if upper_case_name not in self._genesis_shards:
-                    self._listing_shards.setdefault(upper_case_name, set()).add(shard)
-                elif self._genesis_shards[upper_case_name] != shard:
-                    continue
-                predecessor = self._markets_by_name.get(market.name)
-                if not predecessor or predecessor.shard == shard:
-                    self._markets_by_name[market.name] = market
-        for asset in listed.assets:
-            self._asset_names[shard, asset.asset] = asset.name
-        self._current_shards.add(shard)
 
 
 def _get_pair_and_side(action: wire.Action) -> tuple[int, wire.Side]:

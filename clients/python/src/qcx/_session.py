@@ -13,8 +13,8 @@ from typing import TypeVar
 
 from . import _native, wire
 from ._bridge import Bridge, Call, ExecutionLocation
+from ._call_order import CallQueue
 from ._catalog import Catalog
-from ._resolver import Resolver
 from .codec import decode, encode
 from .errors import (
     NumberBelowFloorError,
@@ -50,10 +50,10 @@ class Session:
             seed=secrets.randbits(64),
         )
         self.bridge = Bridge(client)
-        self.catalog = Catalog(venue.genesis, self.read_markets)
+        self.catalog = Catalog(client.get_directory(), self._read_directory)
         # Identifies each account's latest call that takes part in call order.
         self.latest_calls: dict[int, object] = {}
-        self._resolver = Resolver(self.catalog, len(venue.genesis.shard_groups), self._timeout)
+        self._call_queue = CallQueue(self.catalog, self._timeout)
         self._logging_task: asyncio.Task[None] | None = None
 
     async def close(self) -> None:
@@ -80,17 +80,16 @@ class Session:
     async def run_with_market(
         self, pair: str, callback: Callable[[Market], _Result], account_id: int | None = None
     ) -> _Result:
-        """See `Resolver.run_with_market`."""
+        """See `CallQueue.run_with_market`."""
         try:
-            return await self._resolver.run_with_market(pair, callback, account_id)
+            return await self._call_queue.run_with_market(pair, callback, account_id)
         except _native.NativeError as error:
             raise await self.convert_error(error, f"pair {pair}") from None
 
     async def find_shard(self, pair: str) -> int:
         """A name never changes its shard, so a resolved name needs no read."""
         market = self.catalog.get_known_market(pair)
-        is_resolved = pair in self.catalog.resolved_names
-        if market and is_resolved and not self.catalog.is_ambiguous(pair):
+        if market:
             return market.shard
         return await self.run_with_market(pair, lambda market: market.shard)
 
@@ -143,8 +142,16 @@ class Session:
             raise QcxError(f"shard {shard} answered {query} with {result}")
         return result
 
-    async def read_markets(self, shard: int) -> wire.ShardMarkets:
-        return (await self.read_state(shard, wire.QueryMarkets(), wire.QueryResultMarkets)).value
+    async def _read_directory(self, target: int | str) -> _native.Directory:
+        """Reads the listings of a shard, or those that resolve a pair's name."""
+        client = self.bridge.client
+        if isinstance(target, str):
+            token, subject = client.start_pair_search(target), f"pair {target}"
+        else:
+            token, subject = client.start_listing_read(target), f"shard {target}"
+        await self.complete_call(self.bridge.start_call(token), subject)
+        # Concurrent reads can complete in any order, so only the current directory has them all.
+        return client.get_directory()
 
     async def _list_connection_failures(self) -> list[str]:
         try:

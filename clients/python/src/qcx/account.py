@@ -252,7 +252,7 @@ class Account:
                 await session.catalog.convert_order(shard, row)
                 for row in decode(rows, tuple[wire.OpenOrder, ...])
             ]
-        return [order for order in orders if order.pair == pair]
+        return [order for order in orders if order.pair.upper() == pair.upper()]
 
     async def get_order_status(
         self, pair: str, number: int, *, number_space: NumberSpace | None = None

@@ -1208,13 +1208,25 @@ class QueryFeedIndexes:
 @dataclass(frozen=True, slots=True)
 class QueryOwnerKeys:
     tag: ClassVar[str] = "owner_keys"
-    value: tuple[AccountId, ...]
+    key: PublicKey
+    accounts: tuple[AccountId, ...]
 
 
 @dataclass(frozen=True, slots=True)
 class QueryRegistrations:
     tag: ClassVar[str] = "registrations"
     value: tuple[AccountId, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class QueryAccountOwners:
+    tag: ClassVar[str] = "account_owners"
+    value: tuple[AccountId, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class QueryCatalog:
+    tag: ClassVar[str] = "catalog"
 
 
 Query: TypeAlias = (
@@ -1226,6 +1238,8 @@ Query: TypeAlias = (
     | QueryFeedIndexes
     | QueryOwnerKeys
     | QueryRegistrations
+    | QueryAccountOwners
+    | QueryCatalog
 )
 
 
@@ -1369,6 +1383,12 @@ class QueryResultRegistrations:
     value: tuple[bool, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultCatalog:
+    tag: ClassVar[str] = "catalog"
+    value: ShardCatalog
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1382,6 +1402,7 @@ QueryResult: TypeAlias = (
     | QueryResultFeedIndexes
     | QueryResultOwnerKeys
     | QueryResultRegistrations
+    | QueryResultCatalog
 )
 
 
@@ -1453,6 +1474,18 @@ OrderStatus: TypeAlias = (
 class ShardMarkets:
     assets: tuple[ListedAsset, ...]
     listings: tuple[Listing, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ShardCatalog:
+    markets: ShardMarkets
+    reserved_names: tuple[ReservedName, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ReservedName:
+    name: str
+    shard: ShardId
 
 
 @dataclass(frozen=True, slots=True)

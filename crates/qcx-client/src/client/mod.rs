@@ -27,7 +27,6 @@ use qcx_protocol::message::FeedReader;
 use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardMarkets};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use worker::{Reply, Worker, WorkerHandle, send_reply};
@@ -88,8 +87,6 @@ struct Shared {
     genesis: Genesis,
     cluster_id: Digest,
     markets: Mutex<Arc<MarketDirectory>>,
-    /// The pair names that `find_pair` has searched for in all shards.
-    searched_names: Mutex<BTreeSet<String>>,
     numbers: Mutex<NumberAllocator>,
     subscription_queue_capacity: usize,
     worker: WorkerHandle,
@@ -119,7 +116,6 @@ impl Client {
             genesis: genesis.clone(),
             cluster_id: core.committee().cluster_id,
             markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
-            searched_names: Mutex::default(),
             numbers: Mutex::default(),
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
@@ -270,9 +266,10 @@ impl Client {
 
     /// Reads the shard's assets, pairs and trading rules, and adds them to `get_directory`.
     pub async fn get_markets(&self, shard: ShardId) -> Result<Verified<ShardMarkets>, ClientError> {
-        let markets = extract_result!(self.read_state(shard, Query::Markets).await?, Markets)?;
-        Arc::make_mut(&mut self.lock_directory()).add_listings(shard, &markets.value);
-        Ok(markets)
+        let Verified { value: catalog, height, time, sequence } =
+            extract_result!(self.read_state(shard, Query::Catalog).await?, Catalog)?;
+        Arc::make_mut(&mut self.lock_directory()).add_catalog(shard, &catalog);
+        Ok(Verified { value: catalog.markets, height, time, sequence })
     }
 
     /// Reads the venue's status, the current authorities and the delisted pairs in one shard.
@@ -321,7 +318,7 @@ impl Client {
     ) -> Result<Vec<Option<PublicKey>>, ClientError> {
         let mut keys = Vec::with_capacity(accounts.len());
         for chunk in accounts.chunks(OWNER_KEYS_PER_READ) {
-            let answer = self.read_state(shard, Query::OwnerKeys(chunk.to_vec())).await?;
+            let answer = self.read_state(shard, Query::AccountOwners(chunk.to_vec())).await?;
             keys.extend(extract_result!(answer, OwnerKeys)?.value);
         }
         Ok(keys)

@@ -25,6 +25,42 @@ fn names_and_decimals_convert_exactly() {
     assert_eq!(directory.find_pair("A9").unwrap_err().to_string(), "pair \"A9\" is not listed");
 }
 
+/// Shard 0 is the name shard of "X", which shards 1 and 2 list.
+#[test]
+fn name_resolves_to_one_shard_in_any_order_of_answers() {
+    for (format_version, reserved_shard, expected) in
+        [(4, None, Some(1)), (4, Some(2), Some(2)), (5, Some(2), Some(2)), (5, None, None)]
+    {
+        let genesis = Genesis { format_version, ..create_test_genesis(3, 1) };
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let mut directory = MarketDirectory::from_genesis(&genesis);
+            let mut resolved_shard = None;
+            for shard in order.map(ShardId) {
+                let (pair, name) = (PairId(50), "x".into());
+                let market = genesis::Market { pair, name, shard, ..genesis.markets[0].clone() };
+                let markets = query::ShardMarkets { assets: vec![], listings: vec![] };
+                let mut catalog = query::ShardCatalog { markets, reserved_names: vec![] };
+                if shard == ShardId(0) {
+                    catalog.reserved_names.extend(reserved_shard.map(|shard| {
+                        pair_name::ReservedName { name: "X".into(), shard: ShardId(shard) }
+                    }));
+                } else {
+                    catalog
+                        .markets
+                        .listings
+                        .push(rules::Listing { market, rules: Default::default() });
+                }
+                directory.add_catalog(shard, &catalog);
+                resolved_shard =
+                    resolved_shard.or(directory.find_pair("X").ok().map(|pair| pair.shard.0));
+            }
+            assert_eq!(resolved_shard, expected, "format {format_version}, order {order:?}");
+            let listings = directory.iter_pairs().filter(|pair| pair.name == "x");
+            assert_eq!(Vec::from_iter(listings.map(|pair| pair.shard.0)), Vec::from_iter(expected));
+        }
+    }
+}
+
 fn read_book_page(
     venue: &Venue,
     side: Side,

@@ -2,11 +2,12 @@
 
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::book::LevelKey;
-use crate::market::MarketIndex;
+use crate::market::{MarketIndex, is_valid_text};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Side;
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
+use qcx_protocol::pair_name::compute_name_shard;
 use qcx_protocol::rules::{Listing, MarketRules, MarketStatus, PriceBand};
 use qcx_protocol::{Amount, PairId, Price, WideAmount};
 
@@ -40,10 +41,36 @@ impl ShardEngine {
         rules: &MarketRules,
         predecessor: Option<PairId>,
     ) -> ActionResult {
+        if market.shard != self.shard
+            && self.has_capability(Capability::PairNameReservation)
+            && compute_name_shard(&market.name, self.venue.genesis.shard_groups.len()) == self.shard
+        {
+            return self.reserve_pair_name(market);
+        }
+        let is_reserved =
+            self.extension.reserved_names.contains_key(&market.name.to_ascii_uppercase());
+        reject_if(is_reserved, RejectReason::AlreadyListed)?;
         let delisted_pairs = &self.extension.controls.delisted_pairs;
         let is_name_reusable = |pair| delisted_pairs.contains(&pair) || Some(pair) == predecessor;
         self.markets.add_pair(&self.venue, self.shard, market, rules, is_name_reusable)?;
         self.books.levels.add_market();
+        Ok(Outcome::Applied)
+    }
+
+    /// Assigns the name of `market` to its shard for good. Repeating that changes nothing.
+    fn reserve_pair_name(&mut self, market: &Market) -> ActionResult {
+        let name = market.name.to_ascii_uppercase();
+        let mut listings = self.markets.catalog().listings.iter();
+        let is_listed = listings.any(|listing| listing.market.name.eq_ignore_ascii_case(&name))
+            || self.venue.genesis.find_market(&name).is_some();
+        let reserved_shard = self.extension.reserved_names.get(&name);
+        reject_if(
+            is_listed || reserved_shard.is_some_and(|&shard| shard != market.shard),
+            RejectReason::AlreadyListed,
+        )?;
+        let is_valid = is_valid_text(&name) && self.venue.genesis.get_group(market.shard).is_some();
+        reject_if(!is_valid, RejectReason::InvalidListing)?;
+        triomphe::Arc::make_mut(&mut self.extension.reserved_names).insert(name, market.shard);
         Ok(Outcome::Applied)
     }
 

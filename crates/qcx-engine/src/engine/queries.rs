@@ -8,6 +8,7 @@ use qcx_protocol::controls::{AccountControls, BotDeadline, PairControls, ShardCo
 use qcx_protocol::event::{Authorizer, Side};
 use qcx_protocol::market_data::{BookOrder, BookOrders, Depth, DepthLevel};
 use qcx_protocol::message::FeedReader;
+use qcx_protocol::pair_name::ReservedName;
 use qcx_protocol::query::*;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, PublicKey, Quantity, Sequence};
 
@@ -63,6 +64,7 @@ impl ShardEngine {
                 }))
             }
             Query::Markets => Ok(QueryResult::Markets(self.get_markets())),
+            Query::Catalog => Ok(QueryResult::Catalog(self.get_catalog())),
             Query::Controls => Ok(QueryResult::ShardControls(self.get_controls())),
             Query::FeedIndexes(ref readers) => {
                 let get_index = |&FeedReader { account, ref key }| {
@@ -75,7 +77,12 @@ impl ShardEngine {
                 let flags = accounts.iter().map(|&id| self.find_account(id).is_some_and(has_owner));
                 Ok(QueryResult::Registrations(flags.collect()))
             }
-            Query::OwnerKeys(ref accounts) => {
+            Query::OwnerKeys { ref key, .. }
+                if !self.authorities().custodians.keys.contains(key) =>
+            {
+                Err(QueryError::Unauthorized)
+            }
+            Query::OwnerKeys { ref accounts, .. } | Query::AccountOwners(ref accounts) => {
                 let get_owner = |&id| self.accounts[self.find_account(id)?].owner_key;
                 Ok(QueryResult::OwnerKeys(accounts.iter().map(get_owner).collect()))
             }
@@ -127,6 +134,12 @@ impl ShardEngine {
             listing.rules.status = self.get_status(market);
         }
         ShardMarkets { assets: assets.collect(), listings }
+    }
+
+    fn get_catalog(&self) -> ShardCatalog {
+        let reserved_names = (self.extension.reserved_names.iter())
+            .map(|(name, &shard)| ReservedName { name: name.clone(), shard });
+        ShardCatalog { markets: self.get_markets(), reserved_names: reserved_names.collect() }
     }
 
     fn get_controls(&self) -> ShardControls {

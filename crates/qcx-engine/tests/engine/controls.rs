@@ -243,15 +243,34 @@ fn second_owner_of_a_number_gets_no_deposit_for_the_first() {
 }
 
 #[test]
-#[should_panic(expected = "two pairs have one name")]
-fn known_issue_shards_accept_different_pairs_of_one_name() {
-    let outcomes = [0, 1].map(|shard: u16| {
-        let (pair, name) = (PairId(50 + u32::from(shard)), "NEW-USD".into());
-        let market = Box::new(Market { pair, name, ..GENESIS.markets[usize::from(shard)].clone() });
-        TestShard::new(&GENESIS, shard)
-            .execute_action(A, Action::ListPair { market, rules: Box::default() })
-    });
-    assert_ne!(outcomes, [Outcome::Applied, Outcome::Applied], "two pairs have one name");
+fn name_shard_assigns_a_name_to_one_shard_for_good() {
+    let genesis = create_test_genesis(3, 1);
+    let create_listing = |name: &str, pair, shard| {
+        let (pair, name, shard) = (PairId(pair), name.into(), ShardId(shard));
+        let market = Box::new(Market { pair, name, shard, ..genesis.markets[0].clone() });
+        Action::ListPair { market, rules: Box::default() }
+    };
+    assert_eq!(["X", "y"].map(|name| genesis.get_name_shard(name)), [ShardId(0); 2]);
+    TestShard::new(&genesis, 2).assert_rejected(A, create_listing("X", 50, 1), InvalidListing);
+    let mut shard = TestShard::new(&genesis, 0);
+    shard.assert_rejected(A, create_listing("X", 50, 3), InvalidListing);
+    for name in ["X", "x"] {
+        shard.assert_applied(A, create_listing(name, 50, 1));
+    }
+    shard.engine = shard.restore_engine();
+    for other_shard in [0, 2] {
+        shard.assert_rejected(A, create_listing("x", 50, other_shard), AlreadyListed);
+    }
+    shard.assert_applied(A, create_listing("Y", 51, 0));
+    shard.assert_applied(A, Action::DelistPair { pair: PairId(51) });
+    shard.assert_rejected(A, create_listing("y", 52, 1), AlreadyListed);
+    let expected = pair_name::ReservedName { name: "X".into(), shard: ShardId(1) };
+    let catalog =
+        query::ShardCatalog { markets: shard.get_markets(), reserved_names: vec![expected] };
+    assert_eq!(
+        shard.engine.answer_query(&query::Query::Catalog),
+        Ok(query::QueryResult::Catalog(catalog))
+    );
 }
 
 #[test]

@@ -74,7 +74,8 @@ prop_compose! {
 
 fn generate_management_action() -> impl Strategy<Value = Action> {
     let generate_key = || (1..6u8).prop_map(|byte| PublicKey([byte; 32]));
-    let generate_name = || select(vec!["", "usd", "a0-usd", "X", "Y"]).prop_map(str::to_owned);
+    let generate_name =
+        || select(vec!["", "usd", "a0-usd", "X", "Y", "y", "Z"]).prop_map(str::to_owned);
     let generate_asset = || (0..6u32).prop_map(AssetId);
     let set_key =
         (generate_key(), any::<[bool; 3]>()).prop_map(|(key, [read, trade, withdraw])| {
@@ -86,13 +87,19 @@ fn generate_management_action() -> impl Strategy<Value = Action> {
     });
     let list_asset = (generate_asset(), generate_name())
         .prop_map(|(asset, name)| Action::ListAsset { asset, name });
-    let list_pair = (1..5u32, generate_name(), generate_asset(), generate_rules()).prop_map(
-        |(pair, name, base, rules)| {
-            let market =
-                genesis::Market { pair: PairId(pair), name, base, ..GENESIS.markets[0].clone() };
-            Action::ListPair { market: Box::new(market), rules }
-        },
-    );
+    let list_pair =
+        (1..5u32, generate_name(), generate_asset(), generate_rules(), select(vec![0, 0, 0, 1, 9]))
+            .prop_map(|(pair, name, base, rules, shard)| {
+                let shard = ShardId(shard);
+                let market = genesis::Market {
+                    pair: PairId(pair),
+                    name,
+                    shard,
+                    base,
+                    ..GENESIS.markets[0].clone()
+                };
+                Action::ListPair { market: Box::new(market), rules }
+            });
     prop_oneof![set_key, revoke_key, transfer, list_asset, list_pair]
 }
 

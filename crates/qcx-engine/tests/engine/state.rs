@@ -90,7 +90,7 @@ fn corrupt_snapshot_is_refused_or_still_consistent() {
         &shard.create_request(B, [create_buy(30, 200), create_sell(30, 1)].map(Action::Place)),
     );
     let decode = |bytes: &[u8]| ShardSnapshot::decode(&shard.venue, bytes);
-    assert_eq!(decode(&[4]).unwrap_err(), SnapshotError::UnsupportedVersion(4));
+    assert_eq!(decode(&[5]).unwrap_err(), SnapshotError::UnsupportedVersion(5));
     for index in 0..bytes.len() {
         assert!(decode(&bytes[..index]).is_err());
         for bit in 0..8 {

@@ -118,7 +118,7 @@ fn pair_listed_at_run_time_trades_and_shares_escrow() {
     shard.assert_applied(VENUE, Action::ListAsset { asset, name: "NEW".into() });
     for (invalid, reason) in [
         (Market { pair: PairId(1), ..market.clone() }, AlreadyListed),
-        (Market { shard: ShardId(1), ..market.clone() }, InvalidListing),
+        (Market { shard: ShardId(9), ..market.clone() }, InvalidListing),
         (Market { base: QUOTE, ..market.clone() }, InvalidListing),
         (Market { tick_size: Amount(1), ..market.clone() }, InvalidListing),
     ] {

@@ -52,6 +52,8 @@ pub struct ReferenceShard {
     assets: BTreeMap<AssetId, String>,
     /// The genesis markets of all shards, then the markets listed in this shard.
     markets: Vec<Market>,
+    /// Each upper-case pair name that this shard has reserved, with the shard that may list it.
+    reserved_names: BTreeMap<String, ShardId>,
     listings: HashMap<PairId, Listing>,
     book: Book,
     ledger: Ledger,
@@ -92,6 +94,7 @@ impl ReferenceShard {
             controls: Controls::new(genesis),
             assets: (0..).map(AssetId).zip(genesis.assets.iter().cloned()).collect(),
             markets: genesis.markets.clone(),
+            reserved_names: BTreeMap::new(),
             listings: listings.collect(),
             book: Book::default(),
             ledger: Ledger::default(),

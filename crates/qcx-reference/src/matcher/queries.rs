@@ -36,7 +36,21 @@ impl ReferenceShard {
                 QueryResult::BookOrders(BookOrders { feed_index: 0, orders: orders.collect() })
             }
             Query::Markets => QueryResult::Markets(self.describe_markets()),
-            Query::OwnerKeys(ref accounts) => {
+            Query::Catalog => {
+                let reserved_names = (self.reserved_names.clone().into_iter())
+                    .map(|(name, shard)| pair_name::ReservedName { name, shard })
+                    .collect();
+                QueryResult::Catalog(ShardCatalog {
+                    markets: self.describe_markets(),
+                    reserved_names,
+                })
+            }
+            Query::OwnerKeys { ref key, .. }
+                if !self.controls.authorities.custodians.keys.contains(key) =>
+            {
+                return Err(QueryError::Unauthorized);
+            }
+            Query::OwnerKeys { ref accounts, .. } | Query::AccountOwners(ref accounts) => {
                 let get_owner = |id| self.accounts.get(id).map(|keys| keys.owner_key);
                 QueryResult::OwnerKeys(accounts.iter().map(get_owner).collect())
             }

@@ -228,6 +228,24 @@ impl ReferenceShard {
         rules: MarketRules,
         predecessor: Option<PairId>,
     ) -> Result<(), RejectReason> {
+        let name = market.name.to_ascii_uppercase();
+        let namesake = self.markets.iter().find(|listed| listed.name.eq_ignore_ascii_case(&name));
+        let shard_count = self.shard_groups.len();
+        let is_name_shard = pair_name::compute_name_shard(&name, shard_count) == self.shard;
+        if self.rules_version >= rules::RulesVersion::V5
+            && market.shard != self.shard
+            && is_name_shard
+        {
+            let holder = *self.reserved_names.get(&name).unwrap_or(&market.shard);
+            require_that(namesake.is_none() && holder == market.shard, AlreadyListed)?;
+            require_that(
+                is_valid_text(&name) && usize::from(holder.0) < shard_count,
+                InvalidListing,
+            )?;
+            self.reserved_names.insert(name, holder);
+            return Ok(());
+        }
+        require_that(!self.reserved_names.contains_key(&name), AlreadyListed)?;
         let is_listed = (self.markets.iter()).any(|listed| {
             let is_retired = Some(listed.pair) == predecessor
                 || self.controls.delisted_pairs.contains(&listed.pair);

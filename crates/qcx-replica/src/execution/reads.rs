@@ -63,11 +63,11 @@ fn estimate_cost(query: &Query) -> VirtualTime {
         | Query::Account { query: AccountQuery::OpenOrders { max_count, .. }, .. } => {
             max_count.min(MAX_QUERY_ROWS)
         }
-        Query::OwnerKeys(ref accounts) | Query::Registrations(ref accounts) => {
-            ROWS_PER_ACCOUNT_SEARCH * accounts.len() as u32
-        }
+        Query::OwnerKeys { ref accounts, .. }
+        | Query::AccountOwners(ref accounts)
+        | Query::Registrations(ref accounts) => ROWS_PER_ACCOUNT_SEARCH * accounts.len() as u32,
         Query::FeedIndexes(ref readers) => ROWS_PER_ACCOUNT_SEARCH * readers.len() as u32,
-        Query::Account { .. } | Query::Markets | Query::Controls => 0,
+        Query::Account { .. } | Query::Markets | Query::Catalog | Query::Controls => 0,
     };
     ANSWER_COST + u64::from(row_count) * ROW_COST
 }

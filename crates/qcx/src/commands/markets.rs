@@ -6,7 +6,6 @@ use crate::session::Session;
 use anyhow::Result;
 use qcx_protocol::rules::Listing;
 use serde_json::json;
-use std::collections::BTreeSet;
 
 /// List the pairs with their shards, tick and lot sizes, fees and status
 ///
@@ -29,10 +28,9 @@ pub fn run(context: &Context, Arguments { shard }: Arguments) -> Result<Report> 
         delisted_pairs.extend(pairs.map(|pair| (shard, pair.pair)));
     }
     let directory = session.client.get_directory();
-    let latest_pairs =
-        BTreeSet::from_iter(directory.iter_pairs().map(|pair| (pair.shard, pair.pair)));
     let is_selected = |listing: &Listing| {
-        latest_pairs.contains(&(listing.market.shard, listing.market.pair))
+        let latest = directory.find_listing(listing.market.shard, &listing.market.name);
+        latest.is_some_and(|latest| latest.pair == listing.market.pair)
             && shard
                 .pair
                 .as_ref()

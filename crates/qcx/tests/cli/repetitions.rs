@@ -117,9 +117,9 @@ fn unavailable_shard_blocks_no_revocation_and_no_other_pair() {
     let mut workspace = start_separate_shards();
     let key = workspace.generate_key("bot.key");
     workspace.run_command(&format!("api-key add {key} --scopes read -a 1"));
-    workspace.run_command("admin list-pair USD BTC --shard 0 --tick-size 1 --lot-size 1");
+    workspace.run_command("admin list-pair USD BTC --name NEW-USD --tick-size 1 --lot-size 1");
     kill_second_shard(&mut workspace);
-    workspace.run_command("order buy 1 USD-BTC -p 1 -a 1");
+    workspace.run_command("order buy 1 NEW-USD -p 1 -a 1");
     let revocation = format!("api-key revoke {key} -a 1 --timeout 10s");
     workspace.assert_error(&revocation, 4, "completed only in shards 0");
     workspace

@@ -4,6 +4,7 @@ use super::VENUE_ACCOUNT;
 use super::rules::RuleArguments;
 use crate::arguments::ShardArguments;
 use crate::listing_names::hash_listing_id;
+use crate::name_reservation::check_assigned_shard;
 use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
@@ -36,9 +37,10 @@ pub struct PairArguments {
     /// The pair's name, such as that of a delisted pair [default: BASE-QUOTE]
     #[arg(long, value_parser = parse_asset_name)]
     name: Option<String>,
-    /// The shard that lists the pair
+    /// The shard that lists the pair [default: the shard that its name determines]. With another
+    /// shard, a client's first use of the name needs an answer from both
     #[arg(long)]
-    shard: ShardId,
+    shard: Option<ShardId>,
     /// The price increment
     #[arg(long)]
     tick_size: Amount,
@@ -87,16 +89,13 @@ pub fn propose_asset(session: &Session, arguments: AssetArguments) -> Result<Rep
 pub fn propose_pair(session: &Session, arguments: PairArguments) -> Result<Report> {
     let PairArguments { base, quote, name, shard, tick_size, lot_size, pair_id, rules, proposal } =
         arguments;
-    session.check_shard(shard)?;
     session.fetch_listings(&session.list_shards())?;
     let name = name.unwrap_or_else(|| format!("{base}-{quote}").to_ascii_uppercase());
     let directory = session.client.get_directory();
-    let is_duplicate = |market: &&qcx_client::Pair| {
-        market.shard != shard && market.name.eq_ignore_ascii_case(&name)
-    };
-    if let Some(market) = directory.iter_pairs().find(is_duplicate) {
-        bail!("shard {} already lists {name}", market.shard);
-    }
+    let assigned_shard = directory.get_assigned_shard(&name);
+    let default_shard = assigned_shard.unwrap_or(session.genesis().get_name_shard(&name));
+    let shard = session.check_shard(shard.unwrap_or(default_shard))?;
+    check_assigned_shard(&name, assigned_shard, shard)?;
     let controls = session.fetch_controls(&[shard])?.remove(0);
     let predecessor = directory.find_pair(&name).ok().filter(|market| {
         controls.pairs.iter().any(|pair| pair.pair == market.pair && pair.is_delisted)
@@ -113,11 +112,24 @@ pub fn propose_pair(session: &Session, arguments: PairArguments) -> Result<Repor
     proposal.propose_action(session, shard, VENUE_ACCOUNT, Action::ListPair { market, rules })
 }
 
+/// Proposes the reservation of a name that a shard listed before rules version 5.
+pub fn propose_reservation(
+    session: &Session,
+    pair: &str,
+    proposal: &ProposalArguments,
+) -> Result<Report> {
+    let market = Box::new(session.resolve_market(pair)?.market);
+    let name_shard = session.genesis().get_name_shard(pair);
+    ensure!(market.shard != name_shard, "{pair} is in its name shard, so it needs no reservation");
+    let action = Action::ListPair { market, rules: Box::default() };
+    proposal.propose_action(session, name_shard, VENUE_ACCOUNT, action)
+}
+
 /// Returns the latest listing of `name` in `shard`.
 pub fn fetch_market(session: &Session, shard: ShardId, name: &str) -> Result<Market> {
-    let listings = session.fetch_listings(&[shard])?.remove(0).listings.into_iter();
-    (listings.map(|listing| listing.market).rfind(|market| market.name.eq_ignore_ascii_case(name)))
-        .with_context(|| format!("shard {shard} does not list the pair {name:?}"))
+    session.fetch_listings(&[shard])?;
+    let listing = session.client.get_directory().find_listing(shard, name).cloned();
+    Ok(listing.with_context(|| format!("shard {shard} does not list the pair {name:?}"))?.market)
 }
 
 fn check_increments(market: &Market) -> Result<()> {

@@ -70,11 +70,20 @@ enum Command {
     ListAsset(AssetArguments),
     /// List a new pair in a shard
     ListPair(PairArguments),
+    /// Record the shard of a pair that was listed before rules version 5
+    ///
+    /// Clients then find the pair without an answer from unrelated shards.
+    ReserveName {
+        /// Pair name, such as BTC-USD
+        pair: String,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Cancel all orders in a pair and close it. `list-pair` can list its name again
     Delist {
         /// Pair name, such as BTC-USD
         pair: String,
-        /// The shard of the listing, if several shards list the name
+        /// The shard of the listing, if the name belongs to another shard
         #[arg(long)]
         shard: Option<qcx_protocol::ShardId>,
         #[command(flatten)]
@@ -129,6 +138,9 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         }
         Command::ListAsset(arguments) => propose_asset(session, arguments),
         Command::ListPair(arguments) => propose_pair(session, arguments),
+        Command::ReserveName { pair, proposal } => {
+            listings::propose_reservation(session, &pair, &proposal)
+        }
         Command::Control(command) => controls::run(session, command),
         Command::Delist { pair, shard, proposal } => {
             let market = match shard {
