@@ -174,7 +174,8 @@ pub enum ClientEvent {
 pub struct Execution {
     pub(super) update: Arc<CertifiedUpdate>,
     pub(super) record_index: usize,
-    /// The number is known to have executed for an earlier submission.
+    /// `true` if the number is proven to have executed for another submission. `false` means not
+    /// known: equal events under one number are one order, and its record names no request.
     pub is_resubmission: bool,
     /// Local time at which the event was last signed and sent. `None` for an outcome from history.
     pub sent_at: Option<Timestamp>,

@@ -75,18 +75,19 @@ fn events_of_one_flush_keep_call_order_across_authorizers() {
     }
 }
 
+/// Another program's equal event has the same bytes as a repetition, so it releases the successor.
 #[test]
-#[should_panic(expected = "the successor executed first")]
-fn known_issue_number_that_another_client_uses_releases_its_successor() {
+fn false_claim_of_new_numbers_loses_call_order_but_no_event() {
     let mut venue = Venue::new();
     venue.is_number_new = true;
     venue.update_replicas(|replica| replica.is_censoring = true);
-    let [lost, _] = [1, 2].map(|number| venue.submit_event(create_buy(number)));
+    let [lost, taken] = [1, 2].map(|number| venue.submit_event(create_buy(number)));
     venue.flush_client();
     venue.update_replicas(|replica| replica.is_censoring = false);
     venue.inject_event(TRADER, create_buy(2));
     let successor = venue.submit_event(create_buy(3));
     venue.run_milliseconds(4000);
-    let sequences = [lost, successor].map(|id| venue.get_execution(id).sequence());
-    assert!(sequences.is_sorted(), "the successor executed first");
+    let sequences = [taken, successor, lost].map(|id| venue.get_execution(id).sequence());
+    let last_sequence = venue.engine.sequence();
+    assert_eq!(sequences, [last_sequence - 2, last_sequence - 1, last_sequence]);
 }

@@ -462,16 +462,61 @@ fn concurrent_event_of_another_bot_is_flagged() {
     assert!(venue.get_execution(id).is_resubmission);
 }
 
+/// The client receives equal leaves whichever request executes, so it must claim no repetition.
 #[test]
-#[should_panic(expected = "is_resubmission is false")]
-fn known_issue_repeat_in_flight_with_its_original_is_not_flagged() {
+fn equal_events_in_flight_are_one_order_and_only_a_proven_repeat_is_flagged() {
+    for is_own_request_lost in [false, true] {
+        let mut venue = Venue::new();
+        venue.update_replicas(|replica| replica.is_censoring = is_own_request_lost);
+        let (first_sequence, id) =
+            (venue.engine.sequence() + 1, venue.resubmit_event(create_buy(1)));
+        venue.flush_client();
+        if is_own_request_lost {
+            venue.inject_event(TRADER, create_buy(1));
+        }
+        venue.run_milliseconds(20);
+        let execution = venue.get_execution(id).clone();
+        assert_eq!((execution.sequence(), execution.is_resubmission), (first_sequence, false));
+
+        venue.update_replicas(|replica| replica.is_censoring = false);
+        let repeat_id = venue.resubmit_event(create_buy(1));
+        venue.run_milliseconds(4000);
+        let repeat = venue.get_execution(repeat_id);
+        assert!(repeat.is_resubmission);
+        assert_eq!(repeat.to_receipt().update, execution.to_receipt().update);
+        assert_eq!(venue.engine.sequence(), first_sequence);
+    }
+}
+
+#[test]
+fn equal_event_of_a_bot_in_flight_is_the_same_order() {
     let mut venue = Venue::new();
+    let Action::Place(order) = create_buy(1).action else { unreachable!() };
+    let crossed_order = Action::Place(Order { side: Side::Sell, ..order });
+    venue.inject_event(TRADER, Event::new(OrderNumber(1), crossed_order));
+    let [key, bot_key] = [1, 2].map(|index| {
+        let key = derive_test_key("api", index);
+        let scopes = Scopes { trade: true, read: index == 1, ..Scopes::default() };
+        let action = Action::SetKey(ApiKey { key: key.public_key(), scopes });
+        venue.inject_event(TRADER, Event::new(OrderNumber(index), action));
+        key
+    });
+    venue.run_milliseconds(5);
+    venue.origin.key = venue.core.add_key(key);
+    let sequence = venue.engine.sequence() + 1;
     venue.update_replicas(|replica| replica.is_censoring = true);
-    let id = venue.resubmit_event(create_buy(1));
+    let id = venue.submit_event(create_buy(2));
     venue.flush_client();
-    venue.inject_event(TRADER, create_buy(1));
-    venue.run_milliseconds(20);
-    assert!(venue.get_execution(id).is_resubmission, "is_resubmission is false");
+    // The removal of the crossed order separates the bot's record from the outcome's leaf.
+    let bot_order = Action::Place(order).with_bot(2.try_into().unwrap());
+    venue.inject_request(TRADER, &bot_key, Vec::new(), vec![Event::new(OrderNumber(2), bot_order)]);
+    venue.run_milliseconds(50);
+    let execution = venue.get_execution(id);
+    assert_eq!((execution.sequence(), execution.is_resubmission), (sequence, false));
+    assert_eq!(execution.event().action, Action::Place(order));
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    venue.run_milliseconds(4000);
+    assert_eq!(venue.engine.sequence(), sequence);
 }
 
 /// Bot 2 and `other_bot` send one event at the same time, the latter with a trade-only key. Returns

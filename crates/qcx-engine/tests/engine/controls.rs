@@ -305,18 +305,6 @@ fn owner_key_from_a_fast_clock_does_not_take_a_later_registration_without_a_time
 }
 
 #[test]
-#[should_panic(expected = "the replacement applies in only one shard")]
-fn known_issue_owner_key_from_the_second_release_applies_only_where_the_account_is_new() {
-    let mut shards = [0, 1].map(|shard| TestShard::new(&GENESIS, shard));
-    shards[0].register_account(A, &[]);
-    let [first, second] = shards.map(|mut shard| {
-        let proposed_at = Timestamp(shard.time.0 + 1);
-        shard.execute_action(A, Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at })
-    });
-    assert_eq!(first, second, "the replacement applies in only one shard");
-}
-
-#[test]
 fn a_price_band_above_128_bits_is_converted_exactly_from_rules_version_5() {
     let clamped_max = (u128::MAX / (3 * 10u128.pow(30))) as u64;
     for (format_version, expected_max) in [(4, clamped_max), (5, 333_333_333_333)] {

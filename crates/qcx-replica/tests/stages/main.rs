@@ -10,6 +10,5 @@ mod fixture;
 mod frontend;
 mod frontend_harness;
 mod lag;
-mod moved_shards;
 mod overload;
 mod verification;

@@ -244,14 +244,18 @@ fn custodian_accepts_no_debit_that_retired_keys_forged() {
 }
 
 #[test]
-#[should_panic(expected = "the forged receipt verifies")]
-fn known_issue_retired_keys_forge_a_receipt_for_an_offline_verifier() {
+fn only_the_committee_file_shows_an_offline_verifier_that_signers_have_retired() {
     let mut workspace = Workspace::start_funded_cluster();
     workspace.run_command("withdraw 0.5 BTC --to bc1q -a 1 --receipt withdrawal.json");
     rotate_keys(&mut workspace, "first", 0);
     forge_receipt(&workspace, "withdrawal.json");
     std::fs::create_dir(workspace.get_path("offline")).unwrap();
     workspace.write_file("offline/genesis.toml", workspace.read_file("qcx-local/genesis.toml"));
-    let output = workspace.create_command("verify forged.json -C offline").output().unwrap();
-    assert!(!output.status.success(), "the forged receipt verifies");
+    let unknown = json!({"latest_known_epoch": 0, "has_current_signers": null});
+    workspace.assert_result("verify forged.json -C offline", unknown);
+    workspace.assert_error("verify --withdrawal forged.json -C offline", 2, "--offline");
+    workspace.write_file("offline/committee.toml", workspace.read_file("qcx-local/committee.toml"));
+    workspace.assert_result("verify forged.json -C offline", json!({"has_current_signers": false}));
+    let payment = "verify --withdrawal --offline forged.json -C offline";
+    workspace.assert_error(payment, 5, "retired signers");
 }
