@@ -267,7 +267,7 @@ fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
             assert_eq!(actual, Ok(QueryResult::OrderStatus(expected)));
         }
     }
-    for query in [Query::Markets, Query::Controls] {
+    for query in [Query::Markets, Query::Catalog, Query::Controls] {
         assert_eq!(shard.engine.answer_query(&query), reference.answer_query(&query));
     }
     for side in [Side::Buy, Side::Sell] {
