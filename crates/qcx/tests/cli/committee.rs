@@ -248,6 +248,7 @@ fn only_the_committee_file_shows_an_offline_verifier_that_signers_have_retired()
     let mut workspace = Workspace::start_funded_cluster();
     workspace.run_command("withdraw 0.5 BTC --to bc1q -a 1 --receipt withdrawal.json");
     rotate_keys(&mut workspace, "first", 0);
+    rotate_keys(&mut workspace, "second", 1);
     forge_receipt(&workspace, "withdrawal.json");
     std::fs::create_dir(workspace.get_path("offline")).unwrap();
     workspace.write_file("offline/genesis.toml", workspace.read_file("qcx-local/genesis.toml"));
