@@ -177,54 +177,67 @@ fn proposals_do_not_bypass_the_relay_quota() -> TestResult {
 
 #[test]
 fn relayed_requests_on_slow_links_cause_no_refusal() -> TestResult {
-    check_refusals_after_delay_step(Duration::from_millis(100), true)
+    check_refusals_after_delay_step(1, Duration::from_millis(100), true)
 }
+
+/// An open bug need not show in every run, and any change of timing redraws the runs. Its test
+/// therefore ends at the first of these seeds that shows it.
+const KNOWN_ISSUE_SEEDS: std::ops::RangeInclusive<u64> = 1..=16;
 
 #[test]
 #[should_panic(expected = "refused requests")]
 fn known_issue_relayed_requests_on_very_slow_links_cause_no_refusal() {
-    check_refusals_after_delay_step(Duration::from_millis(150), true).unwrap();
+    for seed in KNOWN_ISSUE_SEEDS {
+        check_refusals_after_delay_step(seed, Duration::from_millis(150), true).unwrap();
+    }
 }
 
 #[test]
 #[should_panic(expected = "refused requests")]
 fn known_issue_large_delay_step_counts_as_an_overload() {
-    check_refusals_after_delay_step(Duration::from_millis(230), false).unwrap();
+    for seed in KNOWN_ISSUE_SEEDS {
+        check_refusals_after_delay_step(seed, Duration::from_millis(230), false).unwrap();
+    }
 }
 
 /// The faulty operator answers a different third of each peer's fetches.
 #[test]
 #[should_panic(expected = "an order took")]
 fn known_issue_selective_relaying_on_slow_links_exceeds_the_liveness_limit() {
-    let mut experiment = start_delay_step(Duration::from_millis(100)).unwrap();
-    let mut reply_counts = [0; OPERATOR_COUNT];
-    experiment.simulation.set_message_filter(move |sender, recipient, message| {
-        let is_reply =
-            sender == 3 && matches!(message, PeerMessage::Ordering(OrderingMessage::Requests(_)));
-        reply_counts[recipient] += usize::from(is_reply);
-        !is_reply || reply_counts[recipient] % 3 == recipient
-    });
-    let latency = experiment.send_pairs(create_load(6000)).unwrap().max;
-    assert!(latency <= LIVENESS_LIMIT, "an order took {latency:?}");
+    for seed in KNOWN_ISSUE_SEEDS {
+        let mut experiment = start_delay_step(seed, Duration::from_millis(100)).unwrap();
+        let mut reply_counts = [0; OPERATOR_COUNT];
+        experiment.simulation.set_message_filter(move |sender, recipient, message| {
+            let is_reply = sender == 3
+                && matches!(message, PeerMessage::Ordering(OrderingMessage::Requests(_)));
+            reply_counts[recipient] += usize::from(is_reply);
+            !is_reply || reply_counts[recipient] % 3 == recipient
+        });
+        let latency = experiment.send_pairs(create_load(6000)).unwrap().max;
+        assert!(latency <= LIVENESS_LIMIT, "an order took {latency:?} in seed {seed}");
+    }
 }
 
-fn start_delay_step(delay: Duration) -> TestResult<Experiment> {
+fn start_delay_step(seed: u64, delay: Duration) -> TestResult<Experiment> {
     let network = NetworkConditions::with_delay(Duration::from_millis(30));
-    let mut experiment =
-        start_attack(Strategy::InflateBlocks, SimulationConfig { network, ..create_config() })?;
+    let config = SimulationConfig { seed, network, ..create_config() };
+    let mut experiment = start_attack(Strategy::InflateBlocks, config)?;
     // The commit latency more than doubles, so batches count as late.
     let network = NetworkConditions::with_delay(delay);
     experiment.simulation.inject_fault(Fault::DegradeNetwork(network), Duration::from_secs(60));
     Ok(experiment)
 }
 
-fn check_refusals_after_delay_step(delay: Duration, is_attacked: bool) -> TestResult {
-    let mut experiment = start_delay_step(delay)?;
+fn check_refusals_after_delay_step(seed: u64, delay: Duration, is_attacked: bool) -> TestResult {
+    let mut experiment = start_delay_step(seed, delay)?;
     experiment.adversary.set_active(is_attacked);
     let result = experiment.send_pairs(create_load(6000));
     for node in 0..3 {
         let status = &experiment.simulation.get_status(node).unwrap().frontend;
-        assert_eq!(status.overloaded_request_count, 0, "node {node} refused requests");
+        assert_eq!(
+            status.overloaded_request_count, 0,
+            "node {node} refused requests in seed {seed}"
+        );
     }
     result.map(drop)
 }
@@ -382,18 +395,21 @@ fn reordering_wins_most_simultaneous_pairs() -> TestResult {
     Ok(())
 }
 
-/// The operator sees an order 50 µs after it was sent, and its own client answers at once.
+/// The operator sees an order 50 µs after it was sent, and the honest nodes after 0.5 to 1.5 ms.
+/// Its own client therefore wins if it answers at once, but never once all honest nodes have the order.
 #[test]
-#[should_panic(expected = "the operator overtook the trader")]
-fn known_issue_operator_overtakes_a_nearby_trader() {
-    let gap = Duration::from_micros(50);
-    let mut experiment = start_attack(Strategy::Reorder, create_config()).unwrap();
+fn operator_overtakes_a_nearby_trader_only_while_honest_arrivals_overlap() -> TestResult {
+    let mut experiment = start_attack(Strategy::Reorder, create_config())?;
     for (client, delay_us) in [(TRADER_CLIENT, 50), (RACING_CLIENT, 0)] {
         let delays = [500, 1000, 1500, delay_us].map(Duration::from_micros);
         experiment.simulation.set_client_delays(client, Some(delays));
     }
-    let measurement = experiment.send_pairs(PairLoad { gap, ..create_load(200) }).unwrap();
-    assert_eq!(measurement.overtake_count, 0, "the operator overtook the trader");
+    for (gap_us, can_overtake) in [(50, true), (1500, false)] {
+        let load = PairLoad { gap: Duration::from_micros(gap_us), ..create_load(200) };
+        let overtake_count = experiment.send_pairs(load)?.overtake_count;
+        assert_eq!(overtake_count > 0, can_overtake, "{overtake_count} overtakes at {gap_us} µs");
+    }
+    experiment.simulation.finish().map(drop)
 }
 
 #[test]

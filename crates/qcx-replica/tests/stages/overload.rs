@@ -4,8 +4,9 @@ use crate::fixture::*;
 use crate::frontend_harness::*;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::event::Action;
-use qcx_protocol::message::RefusalCause::Overloaded;
+use qcx_protocol::message::RefusalCause::{self, Overloaded};
 use qcx_protocol::request::Request;
+use qcx_replica::ConnectionId;
 use qcx_replica::execution::GroupState;
 use qcx_replica::frontend::{FrontendConfig, FrontendNotice};
 use qcx_replica::verification::VerifiedBlock;
@@ -363,27 +364,35 @@ fn full_disk_admits_a_cancellation_beside_an_order() {
     assert_eq!(harness.submit_requests(connection, &[request]), [Ok(())]);
 }
 
-/// Returns the admitted count of 1,000 requests, each of which holds an order and a cancellation.
-fn submit_mixed_requests_on_full_disk() -> usize {
-    let mut harness = FrontendHarness::new(FrontendConfig::default());
-    let connection = harness.connect_registered_account(1);
+/// Returns the verdicts of 1,000 requests, each of which holds an order and a cancellation.
+fn submit_mixed_requests_on_full_disk(
+    harness: &mut FrontendHarness,
+    connection: ConnectionId,
+) -> Vec<Result<(), RefusalCause>> {
     harness.send_notice(0, FrontendNotice::DiskFull(true));
     let requests = Vec::from_iter(
         (0..1_000).map(|_| harness.sign_actions(0, 1, vec![create_place(), create_cancel()])),
     );
-    let verdicts = harness.submit_requests(connection, &requests);
-    assert_eq!(harness.submit_action(connection, 0, 1, create_cancel()), Ok(()));
-    verdicts.iter().flatten().count()
+    harness.submit_requests(connection, &requests)
 }
 
 #[test]
 fn full_disk_limits_the_orders_beside_cancellations() {
-    assert_eq!(submit_mixed_requests_on_full_disk(), 500);
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let verdicts = submit_mixed_requests_on_full_disk(&mut harness, connection);
+    assert_eq!(verdicts.iter().flatten().count(), 500);
+    assert_eq!(harness.submit_action(connection, 0, 1, create_cancel()), Ok(()));
 }
 
 /// A signed request cannot be split; see journal/bugs/admission-full-disk-refuses-mixed-request.md.
 #[test]
-#[should_panic(expected = "a cancellation was refused")]
-fn known_issue_full_disk_admits_every_cancellation_beside_an_order() {
-    assert_eq!(submit_mixed_requests_on_full_disk(), 1_000, "a cancellation was refused");
+fn full_disk_refuses_a_mixed_request_whole_and_admits_its_cancellation_alone() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let verdicts = submit_mixed_requests_on_full_disk(&mut harness, connection);
+    assert_eq!(verdicts[500..], [Err(RefusalCause::DiskFull); 500]);
+    for _ in 500..1_000 {
+        assert_eq!(harness.submit_action(connection, 0, 1, create_cancel()), Ok(()));
+    }
 }

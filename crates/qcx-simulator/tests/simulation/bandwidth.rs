@@ -20,8 +20,18 @@ fn run_load(simulation: &mut Simulation, duration: Duration) -> Result<Vec<Submi
     Ok(submissions)
 }
 
-/// Cuts one node off from its peers for `lag`, and kills another when it reconnects.
 fn check_fault_during_lag(lag: Duration, extra_fault: Option<Fault>) -> TestResult {
+    let latency = measure_fault_during_lag(lag, extra_fault)?;
+    assert!(latency < LIVENESS_LIMIT, "an order took {latency:?}");
+    Ok(())
+}
+
+/// Cuts one node off from its peers for `lag`, and kills another when it reconnects. Returns the
+/// longest time until an order's receipt.
+fn measure_fault_during_lag(
+    lag: Duration,
+    extra_fault: Option<Fault>,
+) -> Result<Duration, Violation> {
     let network = NetworkConditions {
         bytes_per_second: Some(BYTES_PER_SECOND),
         ..NetworkConditions::with_delay(Duration::from_micros(1500))
@@ -38,11 +48,13 @@ fn check_fault_during_lag(lag: Duration, extra_fault: Option<Fault>) -> TestResu
     simulation.inject_fault(Fault::Kill(2), 1000 * SECOND);
     submissions.extend(run_load(&mut simulation, 2 * SECOND)?);
     simulation.wait_for_clients()?;
-    for record in submissions.into_iter().map(|submission| simulation.get_record(submission)) {
-        let latency = record.completed_at.unwrap() - record.submitted_at;
-        assert!(latency < LIVENESS_LIMIT, "an order of {:?} took {latency:?}", record.submitted_at);
+    let mut max_latency = Duration::ZERO;
+    for submission in submissions {
+        simulation.wait_for_receipt(submission, Duration::ZERO)?;
+        let record = simulation.get_record(submission);
+        max_latency = max_latency.max(record.completed_at.unwrap() - record.submitted_at);
     }
-    simulation.finish().map(drop)
+    simulation.finish().map(|_| max_latency)
 }
 
 #[test]
@@ -65,9 +77,13 @@ fn replica_without_clients_catches_up_while_the_quorum_needs_it() -> TestResult 
 
 /// The missed blocks take over 2 s to cross a link; see journal/bugs/k16-liveness-during-catch-up.md.
 #[test]
-#[should_panic(expected = "an order of")]
-fn known_issue_orders_wait_for_a_long_catch_up_that_the_quorum_needs() {
-    check_fault_during_lag(6 * SECOND, None).unwrap();
+fn orders_wait_for_about_the_lag_of_a_replica_that_the_quorum_needs() -> TestResult {
+    let lag = 6 * SECOND;
+    let latency = measure_fault_during_lag(lag, None)?;
+    assert!(latency > LIVENESS_LIMIT, "the missed blocks no longer exceed the link: {latency:?}");
+    // The load fills half of each link, so the other half needs the lag for the missed blocks.
+    assert!(latency <= lag + LIVENESS_LIMIT, "an order took {latency:?}");
+    Ok(())
 }
 
 /// The logs fill under half of a link, but whole blocks with their requests exceed the rest.

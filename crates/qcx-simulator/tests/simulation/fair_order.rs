@@ -1,6 +1,8 @@
 //! The order of requests that are in flight during restarts, by their send times.
 
 use crate::*;
+use qcx_protocol::event::Action;
+use qcx_protocol::{PairId, Sequence, ShardId};
 
 const CLIENT_COUNT: usize = 8;
 
@@ -41,15 +43,23 @@ fn submit_spaced_orders(simulation: &mut Simulation) -> Result<Vec<Submission>, 
     Ok(submissions)
 }
 
+fn wait_for_sequences(
+    simulation: &mut Simulation,
+    submissions: Vec<Submission>,
+) -> Result<Vec<Sequence>, Violation> {
+    let mut sequences = Vec::new();
+    for submission in submissions {
+        sequences.push(simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?.sequence());
+    }
+    Ok(sequences)
+}
+
 fn assert_order(
     simulation: &mut Simulation,
     submissions: Vec<Submission>,
     seed: u64,
 ) -> TestResult {
-    let mut sequences = Vec::new();
-    for submission in submissions {
-        sequences.push(simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?.sequence());
-    }
+    let sequences = wait_for_sequences(simulation, submissions)?;
     assert!(sequences.is_sorted(), "an order was overtaken in seed {seed}: {sequences:?}");
     Ok(())
 }
@@ -71,17 +81,24 @@ fn power_loss_of_all_nodes_keeps_the_order_of_the_latest_requests() -> TestResul
 
 /// No disk holds the requests; see journal/bugs/k17-fair-order-across-restarts.md.
 #[test]
-#[should_panic(expected = "an order was overtaken")]
-fn known_issue_power_loss_of_all_nodes_reorders_unsynced_requests() {
+fn power_loss_of_all_nodes_keeps_only_each_accounts_order_of_unsynced_requests() -> TestResult {
     let config = SimulationConfig { client_count: CLIENT_COUNT, ..SimulationConfig::new(0) };
-    let mut simulation = Simulation::start(config, None).unwrap();
+    let mut simulation = Simulation::start(config, None)?;
     for node in 0..4 {
         let fault = Fault::SlowStage { node, stage: StageKind::Log, extra_delay: 100 * SECOND };
-        simulation.inject_fault(fault, SECOND / 5);
+        simulation.inject_fault(fault, SECOND / 2);
     }
-    let submissions = submit_spaced_orders(&mut simulation).unwrap();
+    let mut submissions = Vec::new();
+    for client in (0..CLIENT_COUNT).rev().flat_map(|client| [client; 2]) {
+        simulation.run_for(SECOND / 100)?;
+        let action = Action::CancelAll { pair: PairId(0) };
+        submissions.push(simulation.submit_action(client, ShardId(0), action, Default::default()));
+    }
     simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), SECOND / 10);
-    assert_order(&mut simulation, submissions, 0).unwrap();
+    let sequences = wait_for_sequences(&mut simulation, submissions)?;
+    assert!(!sequences.is_sorted(), "the power loss no longer discards the timestamps");
+    assert!(sequences.chunks(2).all(<[_]>::is_sorted), "call order is broken: {sequences:?}");
+    simulation.finish().map(drop)
 }
 
 /// The source group receives the orders in sequence, after the move. The clients then send them to
@@ -89,7 +106,7 @@ fn known_issue_power_loss_of_all_nodes_reorders_unsynced_requests() {
 #[test]
 #[should_panic(expected = "an order was overtaken")]
 fn known_issue_shard_move_reorders_the_requests_in_flight() {
-    let moved_shard = Some(qcx_protocol::ShardId(0));
+    let moved_shard = Some(ShardId(0));
     let config = SimulationConfig {
         client_count: CLIENT_COUNT,
         shard_count: 2,

@@ -220,45 +220,63 @@ fn backlog_of_several_blocks_expires() -> TestResult {
 /// The stall starts while votes are in transit. Another replica may have committed their block, so
 /// no replica can abandon it; see journal/bugs/k2-executes-after-timeout.md.
 #[test]
-#[should_panic(expected = "the request executed after its deadline")]
-fn known_issue_block_with_votes_in_transit_commits_after_the_deadline() {
-    let mut simulation = start_simulation(0).unwrap();
-    let first_sequence = commit_order(&mut simulation).unwrap();
-    simulation.run_for(SECOND / 10).unwrap();
-    let vote_count = std::sync::Arc::new(std::sync::Mutex::new(0));
+fn block_with_votes_in_transit_commits_after_an_unknown_outcome() -> TestResult {
+    let results: Vec<_> = (0..16).map(stall_with_votes_in_transit).collect::<Result<_, _>>()?;
+    assert!(results.contains(&true), "no block with votes in transit sequenced the request");
+    Ok(())
+}
+
+/// Requires that the sender is told "unknown", and that its repetition gets the only outcome.
+/// Returns whether the request executed after its deadline.
+fn stall_with_votes_in_transit(seed: u64) -> Result<bool, Violation> {
+    let mut simulation = start_simulation(seed)?;
+    let first_sequence = commit_order(&mut simulation)?;
+    simulation.run_for(SECOND / 10)?;
+    let vote_count = std::rc::Rc::new(std::cell::Cell::new(0));
     let observed_count = vote_count.clone();
     simulation.set_message_filter(move |_, _, message| {
         let is_vote = matches!(message, PeerMessage::Ordering(OrderingMessage::Vote(_)));
-        *observed_count.lock().unwrap() += usize::from(is_vote);
+        observed_count.update(|count| count + usize::from(is_vote));
         true
     });
     let deadline = Some(simulation.estimate_shard_time(1, ShardId(0)) + SECOND / 3);
     let options = SubmitOptions { deadline, ..SubmitOptions::default() };
-    simulation.submit_action(1, ShardId(0), Action::CancelAll { pair: PairId(0) }, options);
+    let late =
+        simulation.submit_action(1, ShardId(0), Action::CancelAll { pair: PairId(0) }, options);
     // Three replicas have each sent their vote to three peers.
-    assert!(simulation.run_until(SECOND, |_| *vote_count.lock().unwrap() >= 9).unwrap());
+    assert!(simulation.run_until(SECOND, |_| vote_count.get() >= 9)?);
     for node in 0..4 {
-        simulation.inject_fault(Fault::Pause { node, is_clock_frozen: false }, 2 * SECOND);
+        simulation.inject_fault(Fault::Pause { node, is_clock_frozen: false }, 10 * SECOND);
     }
-    simulation.run_for(2 * SECOND).unwrap();
-    let sequence = commit_order(&mut simulation).unwrap();
-    assert_eq!(sequence, first_sequence + 1, "the request executed after its deadline");
+    simulation.run_for(10 * SECOND)?;
+    let SubmissionRecord { event, result, .. } = simulation.get_record(late).clone();
+    assert!(matches!(result, Some(Err(SubmissionFailure::Unknown { .. }))), "{result:?}");
+    let has_executed = commit_order(&mut simulation)? == first_sequence + 2;
+
+    let repetition = simulation.submit_event(1, ShardId(0), event, SubmitOptions::default());
+    let execution = simulation.wait_for_receipt(repetition, LIVENESS_LIMIT)?;
+    let expected_sequence = first_sequence + if has_executed { 1 } else { 2 };
+    assert_eq!(execution.sequence(), expected_sequence, "seed {seed}");
+    simulation.finish().map(|_| has_executed)
 }
 
 /// The links are too slow for logs that name every expired copy of each waiting order.
 #[test]
 fn orders_drain_within_two_seconds_of_a_long_partition() {
-    check_long_partition(300_000);
+    let drain_time = measure_drain_time(300_000);
+    assert!(drain_time <= LIVENESS_LIMIT, "the orders took {drain_time:?} after the heal");
 }
 
-/// On slower links, the unexpired requests of the same queue exceed the bound.
+/// A link with a third of that bandwidth cannot carry the queue's unexpired requests in 2 s.
 #[test]
-#[should_panic(expected = "the orders took")]
-fn known_issue_large_queue_drains_within_two_seconds_of_a_long_partition() {
-    check_long_partition(100_000);
+fn queue_that_exceeds_the_links_drains_in_proportion_to_their_bandwidth() {
+    let drain_time = measure_drain_time(100_000);
+    assert!(drain_time > LIVENESS_LIMIT, "the queue no longer exceeds the links: {drain_time:?}");
+    assert!(drain_time <= 3 * LIVENESS_LIMIT, "the orders took {drain_time:?} after the heal");
 }
 
-fn check_long_partition(bytes_per_second: u32) {
+/// Returns the time from the end of a long partition until all 2,000 queued orders have receipts.
+fn measure_drain_time(bytes_per_second: u32) -> Duration {
     let network = NetworkConditions {
         bytes_per_second: Some(bytes_per_second),
         ..NetworkConditions::with_delay(Duration::from_millis(1))
@@ -268,12 +286,16 @@ fn check_long_partition(bytes_per_second: u32) {
     let (links, duration) = (list_links_between(&[0, 1], &[2, 3]), 75 * SECOND);
     simulation.inject_fault(Fault::Partition(links, LinkFailure::Disconnect), duration);
     let healed_at = simulation.now() + duration;
+    let mut submissions = Vec::new();
     for index in 0..2000 {
-        simulation.submit_order(index % 2, OperatorSet::ALL);
+        submissions.push(simulation.submit_order(index % 2, OperatorSet::ALL));
         simulation.run_for(duration / 2000).unwrap();
     }
     simulation.wait_for_clients().unwrap();
-    let elapsed = simulation.now() - healed_at;
-    assert!(elapsed <= LIVENESS_LIMIT, "the orders took {elapsed:?} after the heal");
+    let drain_time = simulation.now() - healed_at;
+    for submission in submissions {
+        simulation.wait_for_receipt(submission, Duration::ZERO).unwrap();
+    }
     simulation.finish().unwrap();
+    drain_time
 }

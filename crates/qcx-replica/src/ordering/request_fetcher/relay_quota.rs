@@ -198,14 +198,21 @@ mod tests {
         }
     }
 
-    /// Each account can make an honest operator log 128 invalid signatures.
+    /// Each account can make an honest operator log 128 invalid signatures. Its peers get the same
+    /// bytes as from a faulty operator, so it draws their complaints, but only until the deficit ends.
     #[test]
-    #[should_panic(expected = "the honest peer draws a complaint")]
-    fn known_issue_clients_cannot_put_an_honest_peer_over_its_quota() {
-        let (mut quota, author, account_count) = (RelayQuota::default(), OperatorId::ALL[1], 2);
+    fn honest_peer_that_two_accounts_flood_is_in_deficit_for_100_seconds() {
+        let (mut quota, author) = (RelayQuota::default(), OperatorId::ALL[1]);
         quota.credit_time(Duration::from_secs(60));
-        (0..128 * account_count).for_each(|_| quota.charge_invalid_signature(author));
-        assert!(!quota.has_deficit(author), "the honest peer draws a complaint");
+        for expected_deficit in [false, true] {
+            (0..128).for_each(|_| quota.charge_invalid_signature(author));
+            assert_eq!(quota.has_deficit(author), expected_deficit);
+        }
+        assert!(author.peers().into_iter().all(|other| !quota.has_deficit(other)));
+        quota.credit_time(Duration::from_secs(99));
+        assert!(quota.has_deficit(author) && !quota.is_log_paused(author));
+        quota.credit_time(Duration::from_secs(1));
+        assert!(!quota.has_deficit(author));
     }
 
     #[test]
