@@ -1,4 +1,5 @@
-//! The liveness bound and fair order on real processes, in forms that hold on a busy machine.
+//! Liveness and fair order on real processes. No assertion depends on the machine's speed. The
+//! simulator checks the bound of 2 s in simulated time, and `qcx-lab chaos` measures it.
 
 #[allow(dead_code, unused_imports, reason = "the SDK's tests use the rest")]
 #[path = "sdk/fixture.rs"]
@@ -8,32 +9,20 @@ use fixture::*;
 use qcx_cluster::{Node, fetch_endpoint};
 use std::time::Instant;
 
-const LIVENESS_LIMIT: Duration = Duration::from_secs(2);
-/// A timeout that is too long delays every attempt. Other processes delay only some.
-const MAX_ATTEMPT_COUNT: usize = 10;
-
-/// Returns the longest latency of four orders, so that every operator's turn to lead comes.
-fn measure_latency(fixture: &Fixture) -> Duration {
-    let latencies = (0..OPERATOR_COUNT).map(|_| {
-        let started_at = Instant::now();
-        wait_for_outcome(fixture.place_order(&fixture.maker, Side::Buy, "1", "1"));
-        started_at.elapsed()
-    });
-    latencies.max().unwrap()
-}
-
 #[test]
-fn orders_commit_within_two_seconds_while_any_node_is_paused() {
+fn orders_commit_while_any_node_is_paused() {
     let mut fixture = Fixture::start();
-    for index in 0..OPERATOR_COUNT {
-        let mut latencies = Vec::new();
-        while latencies.iter().all(|&latency| latency > LIVENESS_LIMIT) {
-            assert!(latencies.len() < MAX_ATTEMPT_COUNT, "node {index}: {latencies:?}");
-            fixture.cluster.nodes[index].pause().unwrap();
-            latencies.push(measure_latency(&fixture));
-            fixture.cluster.nodes[index].resume().unwrap();
-            fixture.cluster.nodes[index].wait_until_ready(TIMEOUT).unwrap();
+    for paused in OperatorId::ALL {
+        fixture.cluster.nodes[paused.index()].pause().unwrap();
+        // With four orders, every operator's turn to lead comes.
+        for _ in 0..OPERATOR_COUNT {
+            let order = fixture.place_order(&fixture.maker, Side::Buy, "1", "1");
+            let certificate = order.wait().unwrap().to_receipt().certificate;
+            let signers = Vec::from_iter(certificate.signatures.iter().map(|share| share.operator));
+            assert!(!signers.contains(&paused), "{paused:?} signed although it is paused");
         }
+        fixture.cluster.nodes[paused.index()].resume().unwrap();
+        fixture.cluster.nodes[paused.index()].wait_until_ready(TIMEOUT).unwrap();
     }
 }
 

@@ -376,3 +376,21 @@ fn committed_watermark_of_a_retired_key_does_not_count() -> TestResult {
     assert_eq!(is_counted_by_epoch, [Some(true), Some(false)]);
     Ok(())
 }
+
+/// Each order is measured once, from its send to its receipt, while the leaders rotate.
+#[test]
+fn every_order_commits_within_two_seconds_while_any_node_is_paused() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_simulation(seed)?;
+        for node in 0..4 {
+            let pause_time = 8 * LIVENESS_LIMIT;
+            let resumed_at = simulation.now() + pause_time;
+            simulation.inject_fault(Fault::Pause { node, is_clock_frozen: false }, pause_time);
+            commit_orders(&mut simulation, 8)?;
+            simulation.run_for(resumed_at - simulation.now())?;
+            simulation.wait_for_convergence()?;
+        }
+        simulation.finish()?;
+    }
+    Ok(())
+}
