@@ -8,6 +8,7 @@ pub mod codec;
 pub mod committee;
 pub mod condition;
 pub mod controls;
+pub mod coverage;
 pub mod decode_limit;
 pub mod envelope;
 pub mod event;

@@ -65,11 +65,8 @@ impl Simulation {
         self.add_client_with_key(account, derive_test_key("account", account.0))
     }
 
-    pub(crate) fn add_client_with_key(
-        &mut self,
-        account: AccountId,
-        secret_key: SecretKey,
-    ) -> usize {
+    /// Connects a client that signs for `account` with `secret_key`, and returns its index.
+    pub fn add_client_with_key(&mut self, account: AccountId, secret_key: SecretKey) -> usize {
         let create_address = |(group, operator)| NodeAddress {
             operator,
             groups: vec![group],
@@ -144,6 +141,19 @@ impl Simulation {
         self.record_submission(client, shard, event, options)
     }
 
+    /// Like `submit_event`, for a client whose key may lack the scope. The checks accept a denial.
+    pub fn submit_unauthorized_event(
+        &mut self,
+        client: usize,
+        shard: ShardId,
+        event: Event,
+    ) -> Submission {
+        let options = SubmitOptions { is_number_new: true, ..SubmitOptions::default() };
+        let submission = self.submit_event(client, shard, event, options);
+        self.clients[client].submissions[submission.index].may_be_unauthorized = true;
+        submission
+    }
+
     pub(crate) fn record_submission(
         &mut self,
         client: usize,
@@ -171,6 +181,10 @@ impl Simulation {
 
     pub fn get_record(&self, submission: Submission) -> &SubmissionRecord {
         &self.clients[submission.client].submissions[submission.index]
+    }
+
+    pub fn get_client_statistics(&self, client: usize) -> ClientStatistics {
+        self.clients[client].core.statistics()
     }
 
     /// The highest index in the feed of the client's account for which a receipt has arrived.

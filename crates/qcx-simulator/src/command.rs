@@ -1,6 +1,6 @@
 //! `qcx-lab simulate`.
 
-use crate::{LIVENESS_LIMIT, Scenario, Statistics, Violation, run_twins_seed};
+use crate::{LIVENESS_LIMIT, Scenario, Statistics, Violation, run_seed, run_twins_seed};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -24,7 +24,7 @@ pub struct Arguments {
     /// Run scenarios in which a shard moves to its dedicated group.
     #[arg(long, conflicts_with = "twins")]
     move_shard: bool,
-    /// Start with the latest rules version instead of version 3. Each seed then gives another run.
+    /// Start every seed with the latest rules. Otherwise one in nine activates them under load.
     #[arg(long, conflicts_with = "twins")]
     latest_rules: bool,
     /// Start no further seed after this many have failed.
@@ -43,15 +43,13 @@ fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { twins, move_shard, latest_rules, .. } = arguments;
-    if twins {
-        return run_with(arguments, run_twins_seed);
-    }
-    let generate = if move_shard { Scenario::generate_shard_move } else { Scenario::generate };
-    run_with(arguments, |seed| {
-        let scenario = generate(seed);
-        if latest_rules { scenario.with_latest_rules() } else { scenario }.run(None)
-    })
+    let simulate: fn(u64) -> Result<Statistics, Violation> = match arguments {
+        Arguments { twins: true, .. } => run_twins_seed,
+        Arguments { move_shard: true, .. } => |seed| Scenario::generate_shard_move(seed).run(None),
+        Arguments { latest_rules: true, .. } => |seed| Scenario::generate(seed).run(None),
+        _ => run_seed,
+    };
+    run_with(arguments, simulate)
 }
 
 /// Calls `simulate` for each seed, and prints the failures, the slow recoveries and the summed statistics.

@@ -2,6 +2,7 @@
 
 use crate::{NetworkConditions, NodeStages};
 use qcx_protocol::OperatorId;
+use qcx_protocol::genesis::GENESIS_FORMAT_VERSION;
 use qcx_replica::{ReplicaConfig, ReplicaContext};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ pub struct SimulationConfig {
     /// Client `i` owns `AccountId(i)` in every shard, with `derive_test_key("account", i)`.
     pub client_count: usize,
     pub checkpoint_interval: u64,
+    /// The rules version with which the venue starts.
     pub genesis_format_version: u32,
     pub replica: ReplicaConfig,
     /// Per operator: how many active groups its node reports to the replica.
@@ -43,8 +45,7 @@ impl SimulationConfig {
             moved_shard: None,
             client_count: 2,
             checkpoint_interval: 1000,
-            // The cluster ID covers this, so another value changes the run of every seed.
-            genesis_format_version: 3,
+            genesis_format_version: GENESIS_FORMAT_VERSION,
             replica,
             active_group_counts: [1; _],
             network: NetworkConditions::with_delay(Duration::from_micros(500)),

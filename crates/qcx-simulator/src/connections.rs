@@ -206,6 +206,8 @@ impl Simulation {
         select_stream: fn(&mut Connection) -> &mut Stream,
     ) -> Option<Duration> {
         self.hash_frame(frame);
+        self.statistics.add_count("client messages", 1);
+        self.statistics.add_count("client bytes", frame.len() as u64);
         let (now, arrival) = (self.now(), self.draw_frame_arrival(id));
         let stream = select_stream(self.connections.get_mut(&id)?);
         let sent_at = stream.queue_frame(frame, now, self.network.get_conditions(now));

@@ -167,10 +167,13 @@ impl Simulation {
             return self.schedule_stage(index, stage, now);
         }
         let (local_time, mut outbox) = (node.clock_origin + now, Outbox::new());
-        let deadline = match stage {
-            StageKind::Jobs => process.run_jobs(local_time, &mut self.rng, &mut outbox),
-            _ => process.run_stage(stage, local_time, &mut outbox),
-        };
+        let mut deadline = None;
+        (self.stage_runner)(&mut || {
+            deadline = match stage {
+                StageKind::Jobs => process.run_jobs(local_time, &mut self.rng, &mut outbox),
+                _ => process.run_stage(stage, local_time, &mut outbox),
+            }
+        });
         self.statistics.add_count("stage runs", 1);
         if let Some(deadline) = deadline.filter(|&deadline| deadline != Timestamp::MAX) {
             self.schedule_stage(index, stage, now + (deadline - local_time));
@@ -292,6 +295,8 @@ impl Simulation {
                 && node.context.group == self.nodes[sender].context.group
                 && (self.message_filter)(sender, recipient, message)
             {
+                self.statistics.add_count("peer messages", 1);
+                self.statistics.add_count("peer bytes", frame.len() as u64);
                 let link = (sender, recipient);
                 for time in self.network.route_message(link, lane, &frame, now, &mut self.rng) {
                     let frame = frame.clone();

@@ -30,6 +30,7 @@ pub use fault::{DiskDamage, Fault};
 pub use network::{LinkFailure, NetworkConditions, list_links_between};
 pub use node::{NodeIndex, NodeStages, NodeStatus, StageKind};
 pub use phases::LIVENESS_LIMIT;
+pub use qcx_protocol::coverage::RarePath;
 pub use scenario::{Scenario, Step, run_seed};
 pub use simulation::{GROUP, Simulation, Statistics};
 pub use twins::run_twins_seed;

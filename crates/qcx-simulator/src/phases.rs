@@ -3,6 +3,7 @@
 use crate::checker::{Replay, require};
 use crate::*;
 use qcx_client::{Execution, FeedId, SubmissionFailure};
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::query::{AccountQuery, Query, QueryResult};
 use qcx_protocol::{GroupId, Height, OperatorId, ShardId};
 use qcx_reference::checker::ExecutedEvent;
@@ -194,6 +195,10 @@ impl Simulation {
         self.statistics.add_count("reads", report.read_count);
         self.statistics.add_count("blocks", self.checker.get_committed_height());
         self.statistics.add_count("simulated milliseconds", self.now().as_millis() as u64);
+        for &path in RarePath::ALL {
+            let is_reached = self.get_path_count(path) > 0;
+            self.statistics.add_count(path.get_counter_name(), is_reached.into());
+        }
         Ok(self.statistics)
     }
 

@@ -48,8 +48,17 @@ pub struct Scenario {
     pub checkpoint_only_node: Option<NodeIndex>,
 }
 
+/// One seed in nine starts under older rules, and activates the latest at one of its steps.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
-    Scenario::generate(seed).run(None)
+    let mut scenario = Scenario::generate(seed);
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(5);
+    if rng.random_ratio(1, 9) {
+        let (activation_time, _) = scenario.steps[rng.random_range(0..scenario.steps.len())];
+        let rules_version = rng.random_range(1..GENESIS_FORMAT_VERSION);
+        scenario = scenario.with_rules_activation(rules_version, activation_time);
+    }
+    scenario.run(None)
 }
 
 pub(crate) fn catch_panic(
@@ -138,9 +147,11 @@ impl Scenario {
         }
     }
 
-    /// Uses the genesis of a new venue, which starts with the latest rules version.
-    pub fn with_latest_rules(mut self) -> Self {
-        self.config.genesis_format_version = GENESIS_FORMAT_VERSION;
+    /// Starts under the older `rules_version`, and activates the latest rules at `activation_time`.
+    pub fn with_rules_activation(mut self, rules_version: u32, activation_time: Duration) -> Self {
+        self.config.genesis_format_version = rules_version;
+        self.steps.push((activation_time, Step::RulesActivation));
+        self.steps.sort_by_key(|&(time, _)| time);
         self
     }
 

@@ -8,6 +8,7 @@ use crate::node::Node;
 use crate::scheduler::{Scheduler, Task};
 use crate::venue_workload::VenueClients;
 use crate::*;
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::testing::{create_test_genesis, derive_test_key};
 use qcx_protocol::*;
 use qcx_reference::ClientLog;
@@ -43,6 +44,7 @@ impl Statistics {
 }
 
 type MessageFilter = Box<dyn FnMut(NodeIndex, NodeIndex, &PeerMessage) -> bool>;
+type StageRunner = Box<dyn FnMut(&mut dyn FnMut())>;
 
 pub struct Simulation {
     pub(crate) config: SimulationConfig,
@@ -51,6 +53,7 @@ pub struct Simulation {
     pub(crate) scheduler: Scheduler,
     pub(crate) network: Network,
     pub(crate) message_filter: MessageFilter,
+    pub(crate) stage_runner: StageRunner,
     pub(crate) nodes: Vec<Node>,
     pub(crate) clients: Vec<Client>,
     pub(crate) venue_clients: VenueClients,
@@ -62,6 +65,8 @@ pub struct Simulation {
     pub(crate) execution_order: Vec<(GroupId, Height)>,
     pub(crate) client_log: ClientLog,
     pub(crate) statistics: Statistics,
+    /// The thread's count of each `RarePath` before this simulation began.
+    initial_path_counts: Vec<u64>,
 }
 
 impl Simulation {
@@ -93,6 +98,7 @@ impl Simulation {
             scheduler: Scheduler::default(),
             network: Network::new(config.network),
             message_filter: Box::new(|_, _, _| true),
+            stage_runner: Box::new(|run_stage| run_stage()),
             nodes: replicas.into_iter().map(create_node).collect(),
             clients: Vec::new(),
             venue_clients: VenueClients::default(),
@@ -103,6 +109,7 @@ impl Simulation {
             execution_order: Vec::new(),
             client_log: ClientLog::default(),
             statistics: Statistics::default(),
+            initial_path_counts: RarePath::ALL.iter().map(|path| path.get_count()).collect(),
             config,
             adversary,
         };
@@ -133,12 +140,28 @@ impl Simulation {
         self.nodes[node].process.as_ref().map(|process| &process.status)
     }
 
+    /// Returns how often the nodes and clients have reached `path` since the start.
+    pub fn get_path_count(&self, path: RarePath) -> u64 {
+        path.get_count() - self.initial_path_counts[path as usize]
+    }
+
+    /// Returns the counters so far. `finish` adds those of the whole record.
+    pub fn get_statistics(&self) -> &Statistics {
+        &self.statistics
+    }
+
     /// Drops each later message for which `filter(sender, recipient, message)` is false.
     pub fn set_message_filter(
         &mut self,
         filter: impl FnMut(NodeIndex, NodeIndex, &PeerMessage) -> bool + 'static,
     ) {
         self.message_filter = Box::new(filter);
+    }
+
+    /// Passes each later run of a node's stage to `runner`, which must call it once. A test can
+    /// thus measure the nodes' code apart from the simulator's and the clients'.
+    pub fn set_stage_runner(&mut self, runner: impl FnMut(&mut dyn FnMut()) + 'static) {
+        self.stage_runner = Box::new(runner);
     }
 
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {

@@ -45,6 +45,7 @@ use lookups::Lookups;
 use outcomes::{DetachCause, DetachedSubmission};
 use pipeline::{ApprovedEvents, REQUEST_OVERHEAD_BYTES, Submission};
 use qcx_protocol::committee::CertifiedCommitteeChange;
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::query::{Query, Read};
@@ -413,6 +414,7 @@ impl ClientCore {
         self.pending_since = if has_pending { self.pending_since.min(now) } else { Timestamp::MAX };
         if self.next_clock_sample_at <= now && now - self.pending_since >= CLOCK_SAMPLE_DELAY {
             self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
+            RarePath::ClocksSampledWhileWaiting.record_if(true);
             self.context.sessions.resample_clocks(now);
         }
         if self.next_tick_at <= now {

@@ -7,6 +7,7 @@ use super::lookups::{LookupTarget, MissReports};
 use super::pipeline::{ApprovedEvents, SentSubmission, Submission};
 use super::reads::{ReadPurpose, ReadResult};
 use super::types::*;
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::message::{Lookup, RefusalCause};
 use qcx_protocol::outcome::{AccountUpdate, Record, SkipCause};
@@ -350,6 +351,7 @@ impl ClientCore {
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
         let limit =
             if sent.submission.was_expired_early { Timestamp::MAX } else { deadline + timeout };
+        RarePath::ExpiryCheckExtended.record_if(timeout_at < deadline);
         let timeout_at = timeout_at.clamp(deadline, limit);
         let detached =
             DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);

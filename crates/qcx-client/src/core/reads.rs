@@ -7,6 +7,7 @@ use super::calls::CallTable;
 use super::context::Context;
 use super::types::*;
 use foldhash::HashMap;
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::message::{CallId, ClientMessage, RefusalCause};
 use qcx_protocol::query::{Read, ReadAnswer};
 use qcx_protocol::*;
@@ -125,7 +126,10 @@ impl Reads {
             pending.attempt_count += 1;
             context.statistics.read_attempt_count += 1;
             // The limit binds if `time` is too low, as after a restart with a skewed clock.
-            *now + (pending.read.min_time - time).min(config.request_lifetime) + timeout
+            let wait_time = pending.read.min_time - time;
+            RarePath::ReadTimeoutCapped
+                .record_if(wait_time > config.request_lifetime + MAX_LEAD_TIME);
+            *now + wait_time.min(config.request_lifetime) + timeout
         });
     }
 

@@ -5,6 +5,7 @@ use super::outputs::OutputQueue;
 use super::paced_logins::{MIN_PACED_KEY_COUNT, PacedLogins};
 use super::types::{InputError, KeyId, NodeIndex, OperatorSet};
 use foldhash::{HashMap, HashSet};
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::message::{CallId, ClientMessage, LoginStatement, RefusalCause};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
@@ -350,8 +351,10 @@ impl Sessions {
             let connected = nodes.clone().filter(|node| node.session.is_some());
             group.connected = connected.clone().map(|node| node.operator).collect();
             // A disconnected node's sample is never corrected, so it counts only when it is needed.
-            group.clock_offset = find_median(connected.filter_map(|node| node.clock_offset))
-                .or_else(|| find_median(nodes.filter_map(|node| node.clock_offset)));
+            let offset_of_all = find_median(nodes.filter_map(|node| node.clock_offset));
+            group.clock_offset =
+                find_median(connected.filter_map(|node| node.clock_offset)).or(offset_of_all);
+            RarePath::StaleClockSampleIgnored.record_if(group.clock_offset != offset_of_all);
         }
         for node in &mut self.nodes {
             let counts = node.groups.iter().map(|&group| self.groups[group].connected.len());
@@ -619,7 +622,9 @@ impl Sessions {
             .zip(sessions)
             .any(|(session_count, session)| session_count == QUORUM || now >= session.usable_at);
         let can_send = can_send && now >= self.groups[self.get_group(shard)].usable_at;
-        can_send.then(|| self.estimate_time(now, shard))?
+        let time = self.estimate_time(now, shard)?;
+        RarePath::SigningWaitsForSession.record_if(!can_send);
+        can_send.then_some(time)
     }
 
     /// A new client waits for a listed dedicated group, whose announcements precede its first pongs.

@@ -22,6 +22,7 @@ use crate::frontend::FrontendNotice;
 use crate::verification::RelayedRequest;
 use crate::wal_writer::{WalInput, WalRecord};
 use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::{Height, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{RequestKey, Segment, SignedSegment};
 use rand::{Rng, SeedableRng};
@@ -393,7 +394,12 @@ impl Ordering {
             let Some((block, qc)) = id.and_then(|id| consensus.commit_block(id)) else { break };
             let request_count = chain.apply_block(block, qc, |keys| store.remove_requests(keys));
             logs.credit_sequenced_requests(request_count);
-            logs.advance_clock(chain.sequencer().get_clock_floor(), env.now);
+            let (horizon, clock_floor) =
+                (chain.sequencer().horizon(), chain.sequencer().get_clock_floor());
+            let log_time = env.now + logs.clock_offset();
+            RarePath::ClockRaisedToHorizon.record_if(horizon > log_time);
+            RarePath::ClockRaisedToFairTime.record_if(clock_floor > horizon.max(log_time));
+            logs.advance_clock(clock_floor, env.now);
         }
         if consensus.tree().root() != previous_root {
             self.commit_root_cut();
@@ -473,6 +479,8 @@ impl Ordering {
             self.store.quarantine_restored_requests(&self.env, self.chain.sequencer());
             // A block that this replica voted for before its restart can still commit.
             let clock_floor = self.consensus.compute_written_clock_floor(self.chain.sequencer());
+            let log_time = self.env.now + self.logs.clock_offset();
+            RarePath::ClockRaisedToWrittenBlock.record_if(clock_floor > log_time);
             self.logs.advance_clock(clock_floor, self.env.now);
             self.reopen_arrival_log();
             self.heartbeats.schedule_round(self.env.now);

@@ -37,6 +37,8 @@ fn admitted_order_that_a_step_expires_is_retried_promptly() -> TestResult {
     simulation.wait_for_receipt(expiring, LIVENESS_LIMIT)?;
     let latency = simulation.now() - simulation.get_record(expiring).submitted_at;
     assert!(latency < SECOND, "{latency:?}");
+    assert_reached(&simulation, RarePath::ClocksSampledWhileWaiting);
+    assert!(simulation.get_client_statistics(0).retry_count > 0, "the request did not expire");
     simulation.finish().map(drop)
 }
 
@@ -110,6 +112,7 @@ fn replica_timestamps_a_committed_request_that_it_missed_in_a_partition() -> Tes
     simulation.set_message_filter(|sender, recipient, _| sender != 2 && recipient != 2);
     assert!(simulation.get_record(submission).result.is_none());
     simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?;
+    assert_reached(&simulation, RarePath::CommittedRequestFetched);
     simulation.heal_faults();
     simulation.finish().map(drop)
 }
@@ -139,6 +142,7 @@ fn request_with_committed_timestamps_is_sequenced_after_the_clocks_step_back() -
     simulation.inject_fault(Fault::LosePower(vec![0, 1, 2]), Duration::ZERO);
     simulation.set_message_filter(|_, _, _| true);
     assert!(simulation.run_until(LIVENESS_LIMIT, is_confirmed)?);
+    assert_reached(&simulation, RarePath::ClockRaisedToFairTime);
     simulation.heal_faults();
     simulation.finish().map(drop)
 }
@@ -166,6 +170,7 @@ fn restarted_logs_pass_the_time_of_a_block_without_a_known_qc() -> TestResult {
             true
         });
         commit_orders(&mut simulation, 1)?;
+        assert_reached(&simulation, RarePath::ClockRaisedToWrittenBlock);
         simulation.finish()?;
     }
     Ok(())

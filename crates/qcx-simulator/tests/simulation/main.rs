@@ -11,6 +11,7 @@ mod messages;
 mod operations;
 mod pacing;
 mod partitions;
+mod rare_paths;
 mod reputation;
 mod restarts;
 mod seeds;
@@ -37,6 +38,11 @@ fn select_operators(nodes: &[NodeIndex]) -> OperatorSet {
 
 fn get_status(simulation: &Simulation, node: NodeIndex) -> &NodeStatus {
     simulation.get_status(node).expect("the node is running")
+}
+
+#[track_caller]
+fn assert_reached(simulation: &Simulation, path: RarePath) {
+    assert!(simulation.get_path_count(path) > 0, "the scenario no longer reaches {path:?}");
 }
 
 /// Submits orders one after another, and requires a receipt for each.

@@ -68,6 +68,7 @@ fn history_is_committed_after_a_restart_without_any_peer() -> TestResult {
     simulation.inject_fault(Fault::LosePower(vec![0]), Duration::ZERO);
     simulation.run_for(SECOND)?;
     assert_eq!(get_status(&simulation, 0).ordering.committed_height, expected_height);
+    assert_reached(&simulation, RarePath::HistoryTailCommitted);
     Ok(())
 }
 

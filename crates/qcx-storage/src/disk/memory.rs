@@ -19,6 +19,7 @@ struct DiskState {
     capacity_bytes: Option<u64>,
     remaining_sync_count: Option<u64>,
     read_bytes: u64,
+    sync_count: u64,
 }
 
 #[derive(Clone, Default)]
@@ -88,6 +89,11 @@ impl MemoryDisk {
     }
 
     /// Sets the durable contents of a file.
+    /// Returns how often a file or the directory has been synced.
+    pub fn get_sync_count(&self) -> u64 {
+        lock_state(&self.0).sync_count
+    }
+
     pub fn replace_file(&self, name: &str, bytes: Vec<u8>) {
         let file = FileState { durable_size: bytes.len(), bytes, ..FileState::default() };
         lock_state(&self.0).files.insert(name.to_owned(), Arc::new(Mutex::new(file)));
@@ -133,6 +139,7 @@ impl DiskState {
     }
 
     fn count_sync(&mut self) -> io::Result<()> {
+        self.sync_count += 1;
         if let Some(count) = &mut self.remaining_sync_count {
             *count = count.checked_sub(1).ok_or(io::Error::other("injected fsync failure"))?;
         }

@@ -27,6 +27,7 @@ use super::request_store::RequestStore;
 use super::safety_rules::SafetyRules;
 use super::{CertifiedBlock, LatestStatements, Proposal};
 use qcx_consensus::*;
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::{Epoch, OPERATOR_COUNT, OperatorId, Timestamp};
 use qcx_sequencer::{AvailabilityCheck, Cut, Segment, Sequencer};
 use std::collections::VecDeque;
@@ -260,6 +261,8 @@ impl Consensus {
     pub fn find_commit_path(&self, fetched_target: Option<BlockId>) -> Vec<BlockId> {
         let fetched_target = fetched_target.filter(|target| target.view > self.tree.root().view);
         let qc_target = fetched_target.unwrap_or(self.pacemaker.commit_target());
+        RarePath::HistoryTailCommitted
+            .record_if(qc_target.view > self.pacemaker.commit_target().view);
         // With a gap below the target, the blocks before the gap commit. No peer may hold them.
         let qc_path = self.tree.find_path(qc_target).or_else(|| {
             let certificates = self.tree.list_connected_certificates();

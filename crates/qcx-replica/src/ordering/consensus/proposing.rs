@@ -4,6 +4,7 @@ use super::{Consensus, Dependencies};
 use crate::ordering::{OrderingMessage, Proposal};
 use foldhash::HashSet;
 use qcx_consensus::{Block, View, select_leader};
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::{OperatorId, QUORUM, Signature};
 use qcx_sequencer::{Cut, RequestKey, Segment, TipStatement};
 use std::sync::Arc;
@@ -81,11 +82,14 @@ impl Consensus {
         // After a failed view, the leader proposes only what it holds: peers that have committed
         // one more block may have discarded the request, and the quorum may need the leader's vote.
         let Dependencies { env, store, logs, sequencer, .. } = dependencies;
-        let expected_keys = env
+        let mut expected_keys = env
             .hedging_nonce
-            .filter(|_| self.pacemaker.high_tc().is_none())
             .map(|_| logs.find_expected_keys(|key| store.is_available(sequencer, key)))
             .unwrap_or_default();
+        if self.pacemaker.high_tc().is_some() {
+            RarePath::LeaderOmitsMissingRequests.record_if(!expected_keys.is_empty());
+            expected_keys.clear();
+        }
         let tip_signatures = OperatorId::ALL.map(|author| {
             let (segments, signature) =
                 select_signed_extension(dependencies, author, &parent_cut, &expected_keys)?;
@@ -113,6 +117,7 @@ impl Consensus {
         // After a restart, no known QC may commit the root. Peers that lack it need further views.
         let is_root_proven = self.pacemaker.commit_target().view >= self.tree.root().view;
         let has_uncommitted_segments = self.has_uncommitted_segments(dependencies.sequencer);
+        RarePath::UnprovenRootNeedsView.record_if(!is_root_proven && !has_uncommitted_segments);
         if let Some(interval) = dependencies.env.pacing.interval() {
             // If another round follows, its block proves the root.
             let idle_at = dependencies.env.pacing.sealed_at() + interval * 5 / 4;

@@ -4,6 +4,7 @@ use super::{BodyCheck, Candidate, Consensus, ConsensusEvent, Dependencies};
 use crate::ordering::Proposal;
 use crate::ordering::message::PeerError;
 use qcx_consensus::{BlockId, VoteStatement, select_excluded};
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::{CommitteeChain, OperatorId};
 use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, Segment, Sequencer, TipStatement};
 use std::borrow::Cow;
@@ -86,9 +87,12 @@ impl Consensus {
         let compute_horizon = || self.replay_sequencer(sequencer, proposal.block.parent).horizon();
         // Peers that have committed the parent have discarded the requests that it expires.
         let is_available = |key: &RequestKey| {
-            store.is_available(sequencer, key)
-                || (key.expires_at < env.now + logs.clock_offset()
-                    && key.expires_at < *parent_horizon.get_or_init(compute_horizon))
+            store.is_available(sequencer, key) || {
+                let is_expired = key.expires_at < env.now + logs.clock_offset()
+                    && key.expires_at < *parent_horizon.get_or_init(compute_horizon);
+                RarePath::VoterSkipsExpiredRequest.record_if(is_expired);
+                is_expired
+            }
         };
         checks.retain_mut(|check| !check.availability.resume(is_available));
         self.add_voters_as_holders(dependencies, candidate);

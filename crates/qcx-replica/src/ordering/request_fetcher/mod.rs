@@ -16,6 +16,7 @@ use super::request_store::RequestStore;
 use super::validation::MAX_FETCH_KEYS;
 use super::{Defence, OrderingMessage, heartbeats};
 use foldhash::HashMap;
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, RequestSize, Segment};
 use relay_quota::RelayQuota;
@@ -297,6 +298,7 @@ impl RequestFetcher {
     ) {
         let scheduled = sequencer.iter_scheduled_keys();
         let mut keys: Vec<_> = scheduled.filter(|key| store.get_request(key).is_none()).collect();
+        RarePath::CommittedRequestFetched.record_if(!keys.is_empty());
         keys.sort_unstable();
         keys.truncate(MAX_FETCH_KEYS);
         let new_fetch = Fetch::new(env.operator, env.operator, env.now);
