@@ -1,242 +1,125 @@
 #!/usr/bin/env python3
-"""Plants one bug at a time in a copy of the repository and runs tests until one fails.
+"""Plants each bug of planted-bugs.toml in a copy of the repository, and runs tests until one fails.
 
-Prints which check catches each bug. Exits with status 1 if a bug is not caught.
+Prints which check catches each bug. Exits with status 1 if a bug does not apply or is not caught.
 """
 
 import argparse
+import difflib
 import os
 import re
-import shutil
 import subprocess
 import sys
+import tomllib
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-SAFETY = "qcx-consensus/src/safety.rs"
-SAFETY_RULES = "qcx-replica/src/ordering/safety_rules/mod.rs"
-QUORUMS = "qcx-replica/src/ordering/safety_rules/quorums.rs"
-VOTING = "qcx-replica/src/ordering/consensus/voting.rs"
+TARGET_DIRECTORY = (REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
+BUG_FILE = Path(__file__).with_suffix(".toml")
 
-# name: (file under crates/, original code with any whitespace, replacement)
-BUGS = {
-    # Safe code cannot express this bug.
-    "vote-before-fsync": (
-        VOTING,
-        "self.write_record(dependencies, header, candidate.id);",
-        "#[allow(unsafe_code)] let synced = unsafe { std::mem::transmute(header.sequence()) };"
-        "self.write_record(dependencies, header, candidate.id);"
-        "self.send_durable_statements(dependencies, synced);",
-    ),
-    "voter-needs-expired-request": (
-        VOTING,
-        "key.expires_at < env.now + logs.clock_offset()",
-        "false",
-    ),
-    "client-signs-without-a-session": (
-        "qcx-client/src/core/sessions.rs",
-        "can_send.then(|| self.estimate_time(now, shard))?",
-        "self.estimate_time(now, shard)",
-    ),
-    "next-record-counts-as-synced": (
-        SAFETY_RULES,
-        "record.sequence <= synced.get()",
-        "record.sequence <= synced.get() + 1",
-    ),
-    "read-of-uncommitted-state": (
-        "qcx-replica/src/ordering/consensus/mod.rs",
-        "find_path(qc_target)",
-        "find_path(self.pacemaker.high_qc().block())",
-    ),
-    "empty-disk-votes-at-once": (
-        SAFETY_RULES,
-        "phase: Phase::Rejoining { rejoin_view: None },",
-        "phase: Phase::Restarting,",
-    ),
-    "skipped-views-not-durable": (
-        SAFETY_RULES,
-        "last_skipped_view: self.last_skipped_view,",
-        "last_skipped_view: 0,",
-    ),
-    "retired-qc-accepted": (
-        QUORUMS,
-        "self.check_epoch_is_trusted(committees, qc.statement.epoch)?;",
-        "",
-    ),
-    "retired-clock-counts": (
-        "qcx-replica/src/ordering/arrival_logs/mod.rs",
-        "self.clock.reset_seat(seat);",
-        "",
-    ),
-    "transfer-credited-twice": (
-        "qcx-engine/src/engine/custody.rs",
-        "InvalidTransferProof)?; reject_if(self.is_credited(proof),",
-        "InvalidTransferProof)?; reject_if(false,",
-    ),
-    "trade-scope-withdraws": (
-        "qcx-engine/src/engine/requests.rs",
-        "account.get_scopes(&request.key).withdraw",
-        "account.get_scopes(&request.key).trade",
-    ),
-    "late-dead-man-switch": (
-        "qcx-engine/src/engine/deadlines.rs",
-        "Duration::from_millis(timeout.into())",
-        "2 * Duration::from_millis(timeout.into())",
-    ),
-    "answer-before-recommit": (
-        "qcx-replica/src/ordering/recovery.rs",
-        "ready_view = Some(high_block.view);",
-        "ready_view = Some(0);",
-    ),
-    "history-tail-not-committed": (
-        "qcx-replica/src/ordering/chain_sync/mod.rs",
-        "self.commit_target = last_block;",
-        "",
-    ),
-    "no-clock-sampling": (
-        "qcx-client/src/core/mod.rs",
-        "self.context.sessions.resample_clocks(now);",
-        "",
-    ),
-    "no-fsync": ("qcx-storage/src/wal/mod.rs", "self.file.sync_data()", "Ok(())"),
-    "no-deduplication-after-snapshot": (
-        "qcx-engine/src/account.rs",
-        "order_numbers: NumberSet,",
-        "#[serde(skip)] order_numbers: NumberSet,",
-    ),
-    "no-escrow-check": ("qcx-engine/src/engine/orders.rs", "required_escrow > available", "false"),
-    "commit-without-consecutive-views": (
-        SAFETY,
-        "is_successor(self.block.view, self.parent.view)",
-        "(self.block.view > self.parent.view)",
-    ),
-    "second-vote-in-a-view": (
-        SAFETY,
-        "view <= self.last_voted_view",
-        "view < self.last_voted_view",
-    ),
-    "no-tc-comparison": (SAFETY, "&& qc_view >= tc.max_high_qc_view()", ""),
-    "timeout-hides-qc": (SAFETY, "high_qc_view < self.one_chain_view", "false"),
-    "horizon-from-one-log": (
-        "qcx-sequencer/src/merge.rs",
-        "select_second_smallest(self.watermarks)",
-        "self.watermarks.into_iter().max().unwrap()",
-    ),
-    "fair-time-from-one-log": (
-        "qcx-sequencer/src/merge.rs",
-        "select_second_smallest(*timestamps)",
-        "*timestamps.iter().min().unwrap()",
-    ),
-    "no-tombstones": ("qcx-sequencer/src/merge.rs", "|| self.tombstones.contains(key)", ""),
-    "one-attestation-suffices": (
-        "qcx-replica/src/verification/verdict_table.rs",
-        ">= WEAK_QUORUM",
-        ">= WEAK_QUORUM - 1",
-    ),
-    "execution-ignores-verdict": (
-        "qcx-replica/src/execution/routing.rs",
-        ".filter(|_| is_valid)",
-        ".filter(|_| is_valid || true)",
-    ),
-    "order-vote-after-timeout": (SAFETY, "view <= self.last_timeout_view ||", ""),
-    "order-vote-before-fsync": (
-        VOTING,
-        "self.write_record(dependencies, header, block);",
-        "let epoch = dependencies.env.committees().epoch();"
-        "let message = crate::ordering::OrderingMessage::OrderVote { epoch, block, nonce: 0 };"
-        "self.write_record(dependencies, header, block);"
-        "dependencies.env.broadcast_message(message);",
-    ),
-    "order-vote-of-an-earlier-start": (QUORUMS, "seat.nonce == Some(nonce)", "nonce == nonce"),
-    "expected-qc-counts-as-verified": (
-        "qcx-replica/src/ordering/consensus/optimistic.rs",
-        "let expected = &mut candidate.proposal.parent_qc;",
-        "let expected = &mut candidate.proposal.parent_qc;"
-        "expected.signatures = self.pacemaker.high_qc().signatures.clone();"
-        "self.tree.insert_certificate(expected.clone());",
-    ),
-    "expired-request-executes": (
-        "qcx-engine/src/engine/requests.rs",
-        "request.expires_at < self.time &&",
-        "false && request.expires_at < self.time &&",
-    ),
-    "read-of-lagging-shard": (
-        "qcx-replica/src/execution/lane.rs",
-        "self.outputs.is_empty() && self.executed_height >= height",
-        "self.executed_height >= height",
-    ),
-    "moved-shard-not-frozen": (
-        "qcx-engine/src/engine/requests.rs",
-        "if self.is_frozen {",
-        "if false {",
-    ),
-    "quorum-of-2-order-votes": (QUORUMS, ">= QUORUM", ">= QUORUM - 1"),
-    "quorum-of-2": (
-        "qcx-protocol/src/ids.rs",
-        "const QUORUM: usize = 3;",
-        "const QUORUM: usize = 2;",
-    ),
-}
-
-# Arguments of `cargo test`.
-SIMULATION = "--workspace --test simulation"
-MODEL_CHECK = "--workspace --test model_check"
-DEFENCES = "--workspace --test defences"
-COMPONENTS = "-p qcx-replica --lib"
-STAGES = "--workspace --test stages"
-SUITES = [COMPONENTS, STAGES, SIMULATION, DEFENCES, MODEL_CHECK]
-RANDOM_SCENARIOS = f"{SIMULATION} seeds::random_scenarios_keep"
-
-# The test that runs before SUITES for each bug. The default is RANDOM_SCENARIOS.
-FIRST_TESTS = {
-    "voter-needs-expired-request": f"{COMPONENTS} vote_needs_no_request",
-    "client-signs-without-a-session": "--workspace --test scripted client_without_a_session",
-    "next-record-counts-as-synced": f"{COMPONENTS} safety_rules",
-    "empty-disk-votes-at-once": f"{SIMULATION} every_seat_changes",
-    "skipped-views-not-durable": f"{SIMULATION} no_vote_in_the_skipped_views",
-    "retired-qc-accepted": f"{SIMULATION} retired_keys",
-    "retired-clock-counts": f"{SIMULATION} clock_of_a_retired_key",
-    "history-tail-not-committed": f"{SIMULATION} restart_without_any_peer",
-    "no-clock-sampling": f"{SIMULATION} clocks::",
-    "commit-without-consecutive-views": f"{MODEL_CHECK} safety::",
-    "second-vote-in-a-view": f"{MODEL_CHECK} safety::",
-    "no-tc-comparison": f"{MODEL_CHECK} safety::",
-    "timeout-hides-qc": f"{MODEL_CHECK} safety::",
-    "order-vote-after-timeout": f"{MODEL_CHECK} safety::",
-    "horizon-from-one-log": f"{MODEL_CHECK} sequencer::",
-    "fair-time-from-one-log": f"{MODEL_CHECK} sequencer::",
-    "one-attestation-suffices": f"{DEFENCES} forge_attestations",
-    "order-vote-of-an-earlier-start": f"{COMPONENTS} safety_rules",
-    "answer-before-recommit": f"{SIMULATION} last_receipt_survives",
-    "no-fsync": f"{SIMULATION} last_receipt_survives",
-    "expired-request-executes": f"{SIMULATION} expires",
-    "read-of-lagging-shard": f"{STAGES} lag::",
-    "moved-shard-not-frozen": f"{SIMULATION} shard_move::",
-    "expected-qc-counts-as-verified": f"{SIMULATION} optimistic_proposal_gets_no_vote",
-}
+# The arguments of `cargo test` that follow a bug's `first_test` until one of them fails.
+SUITES = [
+    "-p qcx-replica --lib",
+    "--workspace --test scripted",
+    "--workspace --test stages",
+    "--workspace --test simulation",
+    "--workspace --test defences",
+    "--workspace --test model_check",
+]
 
 
-def copy_repository(destination):
-    shutil.rmtree(destination / "crates", ignore_errors=True)
+@dataclass(frozen=True)
+class Bug:
+    """An entry of planted-bugs.toml, whose header describes the fields."""
+
+    name: str
+    path: str
+    original: str
+    replacement: str
+    first_test: str = "--workspace --test simulation seeds::random_scenarios_keep"
+
+    @property
+    def pattern(self) -> re.Pattern[str]:
+        return re.compile(r"\s*".join(map(re.escape, self.original.split())))
+
+    def list_matches(self, root: Path) -> list[Path]:
+        """Returns the file of each occurrence of `original` in the file or directory `root`."""
+        return [
+            path for path in list_sources(root) for _ in self.pattern.finditer(path.read_text())
+        ]
+
+    def plant(self, directory: Path) -> tuple[Path, str]:
+        """Patches the copy in `directory`. Returns the patched file and its previous contents."""
+        matches = self.list_matches(directory / "crates" / self.path)
+        if len(matches) != 1:
+            sys.exit(f"{self.name}: another planted bug has changed `{self.original}`")
+        source = matches[0].read_text()
+        matches[0].write_text(self.pattern.sub(lambda _: self.replacement, source))
+        return matches[0], source
+
+
+def list_sources(root: Path) -> list[Path]:
+    return [root] if root.is_file() else sorted(root.rglob("*.rs"))
+
+
+def describe_mismatch(bug: Bug) -> str | None:
+    """Returns why `bug` does not apply and where its code may be now, or None if it applies."""
+    crates = REPOSITORY / "crates"
+    matches = bug.list_matches(crates / bug.path)
+    if len(matches) == 1:
+        return None
+    hints = [
+        f"it occurs in {path.relative_to(crates)}" for path in matches or bug.list_matches(crates)
+    ]
+    if not hints:
+        locations = {
+            line.strip(): f"{path.relative_to(crates)}:{number}"
+            for path in list_sources(crates / Path(bug.path).parts[0] / "src")
+            for number, line in enumerate(path.read_text().splitlines(), start=1)
+        }
+        similar_lines = difflib.get_close_matches(bug.original, locations, cutoff=0.5)
+        hints = [f"similar: {locations[line]}: {line}" for line in similar_lines]
+    summary = f"{bug.name}: {bug.path} has {len(matches)} occurrences of `{bug.original}`"
+    return "\n    ".join([f"{summary}; expected 1", *hints])
+
+
+def update_copy(directory: Path) -> None:
+    """Makes `directory` a copy of the tracked files. Unchanged files cause no rebuild."""
     listing = subprocess.check_output(["git", "ls-files", "-z"], cwd=REPOSITORY, text=True)
-    for name in filter(None, listing.split("\0")):
-        (destination / name).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy(REPOSITORY / name, destination / name)
+    names = {name for name in listing.split("\0") if (REPOSITORY / name).is_file()}
+    for path in directory.glob("crates/**/*"):
+        if path.is_file() and str(path.relative_to(directory)) not in names:
+            path.unlink()
+    for name in names:
+        contents, path = (REPOSITORY / name).read_bytes(), directory / name
+        if not path.exists() or path.read_bytes() != contents:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(contents)
 
 
-def plant_bug(name):
-    """Returns the contents of the bug's file with the bug."""
-    path, original, replacement = BUGS[name]
-    pattern = r"\s*".join(map(re.escape, original.split()))
-    source, match_count = re.subn(pattern, replacement, (REPOSITORY / "crates" / path).read_text())
-    if match_count != 1:
-        sys.exit(f"{name}: {path} has {match_count} occurrences of `{original}`; expected 1")
-    return source
+def check_compilation(bugs: Iterable[Bug]) -> bool:
+    """Returns whether the libraries compile with all `bugs` at once."""
+    directory = TARGET_DIRECTORY / "planted-bugs" / "check"
+    update_copy(directory)
+    for bug in bugs:
+        bug.plant(directory)
+    # The repository's target directory already has the dependencies, from clippy. Another
+    # opt-level keeps the copy's crates apart from those of an ordinary `cargo check`.
+    command = ["cargo", "check", "--workspace", "--all-targets", "--locked", "--quiet"]
+    command += [f"--target-dir={TARGET_DIRECTORY}", "--config=profile.dev.opt-level=0"]
+    command += ["--message-format=short"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    if result.returncode != 0:
+        print(f"a replacement in {BUG_FILE.name} does not compile:\n{result.stderr}")
+    return result.returncode == 0
 
 
-def run_tests(directory, arguments):
+def run_tests(directory: Path, arguments: str) -> list[str]:
     """Runs `cargo test` with `arguments`, and returns a description of each failed test."""
     command = f"cargo test {arguments}"
     environment = os.environ | {
@@ -258,62 +141,74 @@ def run_tests(directory, arguments):
     return sorted(failures)
 
 
-def find_first_failures(directory, test_arguments):
+def find_first_failures(directory: Path, test_arguments: Iterable[str]) -> list[str]:
     """Returns the failures of the first entry of `test_arguments` that has any."""
     results = (run_tests(directory, arguments) for arguments in test_arguments)
     return next(filter(None, results), [])
 
 
-def check_baseline(directory):
+def check_baseline(directory: Path) -> bool:
     """Returns whether every suite passes without a planted bug."""
     failures = find_first_failures(directory, SUITES)
     print("\n    ".join(["without a bug", *(failures or ["all tests pass"])]), flush=True)
     return not failures
 
 
-def check_bug(directory, name, source):
-    """Returns whether a test fails with `source` in the file of the bug `name`."""
-    path = directory / "crates" / BUGS[name][0]
-    original = path.read_text()
-    path.write_text(source)
+def check_bug(bug: Bug, directory: Path) -> bool:
+    """Returns whether a test fails with `bug` in the copy `directory`."""
+    path, source = bug.plant(directory)
     try:
-        first_test = FIRST_TESTS.get(name, RANDOM_SCENARIOS)
-        failures = find_first_failures(directory, [first_test, *SUITES])
+        failures = find_first_failures(directory, [bug.first_test, *SUITES])
     finally:
-        path.write_text(original)
-    print("\n    ".join([name, *(failures or ["NOT CAUGHT"])]), flush=True)
+        path.write_text(source)
+    print("\n    ".join([bug.name, *(failures or ["NOT CAUGHT"])]), flush=True)
     return bool(failures)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bug", action="append", choices=BUGS, help="default: every bug")
-    parser.add_argument("--jobs", type=int, default=1, help="parallel copies; default: 1")
-    options = parser.parse_args()
-    if options.jobs < 1:
-        parser.error(f"--jobs is {options.jobs}; expected at least 1")
-    sources = {name: plant_bug(name) for name in options.bug or BUGS}
-    idle_directories = SimpleQueue()
-    for index in range(options.jobs):
-        directory = REPOSITORY / "target" / "planted-bugs" / str(index)
-        copy_repository(directory)
+def run_checks(checks: Iterable[Callable[[Path], bool]], job_count: int) -> list[bool]:
+    """Runs each check in one of `job_count` copies of the repository."""
+    idle_directories: SimpleQueue[Path] = SimpleQueue()
+    for index in range(job_count):
+        directory = TARGET_DIRECTORY / "planted-bugs" / str(index)
+        update_copy(directory)
         idle_directories.put(directory)
 
-    def run_check(check, *arguments):
+    def run_check(check: Callable[[Path], bool]) -> bool:
         directory = idle_directories.get()
         try:
-            return check(directory, *arguments)
+            return check(directory)
         finally:
             idle_directories.put(directory)
 
-    with ThreadPoolExecutor(options.jobs) as executor:
-        futures = [executor.submit(run_check, check_baseline)]
-        futures += [executor.submit(run_check, check_bug, *bug) for bug in sources.items()]
-        try:
-            results = [future.result() for future in futures]
-        finally:
-            executor.shutdown(cancel_futures=True)
-    sys.exit(0 if all(results) else 1)
+    with ThreadPoolExecutor(job_count) as executor:
+        return list(executor.map(run_check, checks))
+
+
+def main() -> None:
+    entries = tomllib.loads(BUG_FILE.read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--bug", action="append", choices=entries, metavar="NAME", help="default: every bug"
+    )
+    parser.add_argument("--jobs", type=int, default=1, help="parallel copies; default: 1")
+    parser.add_argument(
+        "--check",
+        choices=["applies", "compiles"],
+        help="run no test; check only that each bug applies, or that all also compile",
+    )
+    options = parser.parse_args()
+    if options.jobs < 1:
+        parser.error(f"--jobs is {options.jobs}; expected at least 1")
+    bugs = [Bug(name, **entries[name]) for name in options.bug or entries]
+    if mismatches := list(filter(None, map(describe_mismatch, bugs))):
+        sys.exit("\n".join([*mismatches, f"update these entries of {BUG_FILE.name}"]))
+    if options.check:
+        sys.exit(0 if options.check == "applies" or check_compilation(bugs) else 1)
+
+    checks: list[Callable[[Path], bool]] = [partial(check_bug, bug) for bug in bugs]
+    *results, has_baseline_passed = run_checks([*checks, check_baseline], options.jobs)
+    print(f"{sum(results)} of {len(results)} bugs were caught")
+    sys.exit(0 if all(results) and has_baseline_passed else 1)
 
 
 if __name__ == "__main__":
