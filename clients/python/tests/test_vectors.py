@@ -118,6 +118,20 @@ def test_invalid_receipt(name):
         qcx.verify_receipt(VENUE, receipt)
 
 
+def test_variants_of_a_later_release_survive_the_binary_encoding():
+    text = VECTORS["valid_receipts"]["variants_of_a_later_release"]
+    receipt = decode(encode(from_text(text, wire.Receipt)), wire.Receipt)
+    assert to_text(receipt) == text
+    assert receipt.update.records[0] == wire.RecordUnrecognized(100, bytes([1, 2, 3]))
+    assert receipt.update.records[2].outcome.value == "unrecognized_200"
+    assert wire.RejectReason("unrecognized_1") is wire.RejectReason.MARKET_HALTED
+
+
+def test_known_record_cannot_be_presented_as_unrecognized():
+    with pytest.raises(qcx.VerificationError, match="has index 5, expected at least 7"):
+        qcx.verify_receipt(VENUE, from_text(VECTORS["malformed_receipt"], wire.Receipt))
+
+
 def test_receipt_of_another_venue_is_rejected():
     venue = qcx.Venue(replace(VENUE.genesis, name="other"))
     with pytest.raises(qcx.VerificationError, match="invalid signature"):

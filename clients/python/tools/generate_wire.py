@@ -12,6 +12,7 @@ MAX_LINE_LENGTH = 100
 PREAMBLE = '''"""The protocol's types. Generated from docs/protocol.md by tools/generate_wire.py.
 
 An enum with content is a union of one class per variant, in the order of the variant indexes.
+In an open enum, the classes after the one with the tag "unrecognized" have a length prefix.
 """
 
 from __future__ import annotations
@@ -20,8 +21,25 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import ClassVar, TypeAlias
 
-from .codec import U8, U16, U32, U64, U128, Amount, Bytes, Digest, OperatorId, PublicKey, Signature
+from .codec import (
+    U8,
+    U16,
+    U32,
+    U64,
+    U128,
+    Amount,
+    Bytes,
+    Digest,
+    OpenEnum,
+    OperatorId,
+    PublicKey,
+    RulesNumber,
+    Signature,
+)
 '''
+VARIANT_PATTERN = r"\| (\w+)\s*([^|]*?)\s*(?=\||$)"
+OPEN_MARKER = "| ..."
+UNRECOGNIZED_VARIANT = "| unrecognized { index: u32, content: bytes }"
 DECORATOR = "@dataclass(frozen=True, slots=True)"
 
 
@@ -59,10 +77,12 @@ def format_union(name: str, members: list[str]) -> str:
 
 
 def format_enum(name: str, body: str) -> list[str]:
-    variants = re.findall(r"\| (\w+)\s*([^|]*?)\s*(?=\||$)", body)
+    variants = re.findall(VARIANT_PATTERN, body)
     if not any(content for _, content in variants):
         members = [f'    {tag.upper()} = "{tag}"' for tag, _ in variants]
-        return ["\n".join([f"class {name}(StrEnum):", *members])]
+        base = "OpenEnum" if OPEN_MARKER in body else "StrEnum"
+        return ["\n".join([f"class {name}({base}):", *members])]
+    variants = re.findall(VARIANT_PATTERN, body.replace(OPEN_MARKER, UNRECOGNIZED_VARIANT))
     classes = {}
     for tag, content in variants:
         class_name = name + "".join(word[0].upper() + word[1:] for word in tag.split("_"))

@@ -48,7 +48,10 @@ fn falsify_record(record: &mut Record) {
             *outcome = Outcome::Rejected(RejectReason::MarketHalted)
         }
         Record::MakerFill { fill, .. } => fill.price.0 += 1,
-        Record::OrderRemoved { .. } | Record::Skipped { .. } => {}
+        Record::OrderRemoved { .. }
+        | Record::Skipped { .. }
+        | Record::SkippedPart { .. }
+        | Record::Unrecognized(_) => {}
     }
 }
 

@@ -7,6 +7,7 @@ use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::outcome::{Leaf, Outcome, Record, SkipCause};
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::trade::ShardTradeId;
 use qcx_protocol::{
     AccountId, OrderNumber, PublicKey, RequestPart, Sequence, ShardId, Timestamp, codec,
@@ -40,11 +41,12 @@ pub struct EncodedLeaf<'a> {
     pub recipients: Recipients<'a>,
 }
 
-/// A change of the keys that may sign or approve events in one shard.
+/// A change of the keys that may sign or approve events in one shard, or of its rules version.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum KeyChange {
     Account { account: AccountId, key: PublicKey, is_added: bool },
     Authorities { shard: ShardId, authorities: Arc<Authorities> },
+    Rules(RulesVersion),
 }
 
 /// The leaf that holds an event's `Record::Executed`. History indexes it without decoding the leaf.
@@ -212,11 +214,16 @@ impl BatchOutput {
     }
 
     pub(crate) fn push_skipped(&mut self, request: &RequestPart, event: &Event, cause: SkipCause) {
-        let bytes = self.encode_record(&Record::Skipped {
-            request: request.digest(),
-            event: event.clone(),
-            cause,
-        });
+        let record = Record::Skipped { request: request.digest(), event: event.clone(), cause };
+        self.push_skip_record(request, &record);
+    }
+
+    pub(crate) fn push_skipped_part(&mut self, request: &RequestPart, cause: SkipCause) {
+        self.push_skip_record(request, &Record::SkippedPart { request: request.digest(), cause });
+    }
+
+    fn push_skip_record(&mut self, request: &RequestPart, record: &Record) {
+        let bytes = self.encode_record(record);
         self.skipped_records.push(PendingRecord {
             routing: (request.account, request.key),
             event_id: None,

@@ -3,8 +3,9 @@
 use crate::ExportError;
 use crate::row::{Origin, Position};
 use qcx_client::MarketDirectory;
+use qcx_protocol::event::{Action, Event};
 use qcx_protocol::header::Header;
-use qcx_protocol::outcome::{Leaf, Record};
+use qcx_protocol::outcome::{Leaf, Outcome, Record};
 use qcx_protocol::trade::AccountTrade;
 use qcx_protocol::{AccountId, Sequence, ShardId, Timestamp, codec};
 use qcx_replica::execution::CertifiedBatch;
@@ -40,6 +41,13 @@ impl<'a> DecodedBatch<'a> {
             let time = update.get_time(&batch.certificate.header);
             for record in update.records {
                 let (sequence, rank, tag) = match record {
+                    Record::Executed {
+                        event: Event { action: Action::Unrecognized(_), .. },
+                        ..
+                    }
+                    | Record::Executed { outcome: Outcome::Unrecognized(_), .. } => {
+                        return Err(ExportError::LaterRelease(shard));
+                    }
                     Record::Executed { sequence, ref event, .. } => {
                         let event_id = (shard, account, event.number);
                         let tag = next_tag.take().filter(|(tagged_id, _)| *tagged_id == event_id);
@@ -53,7 +61,10 @@ impl<'a> DecodedBatch<'a> {
                         next_tag = Some(((shard, account, number), event_tag.id));
                         continue;
                     }
-                    Record::Skipped { .. } | Record::Bot { .. } => continue,
+                    Record::Skipped { .. } | Record::SkippedPart { .. } | Record::Bot { .. } => {
+                        continue;
+                    }
+                    Record::Unrecognized(_) => return Err(ExportError::LaterRelease(shard)),
                 };
                 records.push(AccountRecord { time, shard, sequence, rank, account, tag, record });
             }

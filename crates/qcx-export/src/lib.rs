@@ -30,6 +30,8 @@ pub enum ExportError {
     History(#[from] AuditError),
     #[error("a certified leaf does not decode: {0}")]
     Decode(#[from] qcx_protocol::codec::DecodeError),
+    #[error("shard {0} has a record of a later release, which the report would omit; upgrade qcx")]
+    LaterRelease(ShardId),
     #[error(
         "a certified fill in pair #{pair} of shard {shard} lacks its other side or its listing"
     )]

@@ -6,7 +6,7 @@ use crate::monitoring::status::is_awaiting_shard;
 use crate::peers::Lane;
 use crate::router::Router;
 use crate::shared::Shared;
-use qcx_protocol::message::{CallId, ClientMessage, MAX_NODE_FRAME_BYTES};
+use qcx_protocol::message::{CallId, ClientMessage, MAX_NODE_FRAME_BYTES, NodeMessage};
 use qcx_protocol::shard_move::SourceRequest;
 use qcx_protocol::{GroupId, Timestamp, codec};
 use qcx_replica::ReplicaInput;
@@ -136,7 +136,9 @@ impl SourceConnection<'_> {
         }
         while let Some(frame) = connection.next_frame()? {
             self.has_logged_failure = false;
-            self.deliver_input(DedicatedInput::Message(codec::decode(frame)?));
+            if !codec::has_unknown_variant::<NodeMessage>(frame) {
+                self.deliver_input(DedicatedInput::Message(codec::decode(frame)?));
+            }
         }
         if now >= self.next_ping_at {
             self.next_ping_at = now + PING_INTERVAL;

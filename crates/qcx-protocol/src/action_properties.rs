@@ -66,6 +66,8 @@ impl Action {
             | Self::SetFrozen { .. }
             | Self::SetOwnerKey { .. }
             | Self::SetCustodians { .. } => Category::Other(Custodians),
+            #[cfg(feature = "next-rules")]
+            Self::Echo(_) => Category::Other(Account),
             Self::Unrecognized(_) => Category::Other(Account),
         }
     }
@@ -92,6 +94,12 @@ impl Action {
     #[inline]
     pub fn is_cancellation(&self) -> bool {
         matches!(self.get_category(), Category::Cancellation | Category::StandaloneTag)
+    }
+
+    /// Whether a node whose disk is nearly full still admits the action from its account.
+    #[inline]
+    pub fn lowers_risk(&self) -> bool {
+        self.is_cancellation() || matches!(self, Self::RevokeKey { .. })
     }
 
     /// Whether the action can execute with a tag or a predecessor.
@@ -152,6 +160,8 @@ impl Action {
             | Self::SetOwnerKey { .. }
             | Self::SetCustodians { .. }
             | Self::Unrecognized(_) => return None,
+            #[cfg(feature = "next-rules")]
+            Self::Echo(_) => return None,
         };
         Some(Operands { pair, order, target })
     }

@@ -44,6 +44,8 @@ pub enum Capability {
     ExecutionTime,
     /// A shard reserves a pair's name for another shard, as `crate::pair_name` explains.
     PairNameReservation,
+    /// A deposit for another owner has `RejectReason::WrongOwner`, instead of `AlreadyRegistered`.
+    WrongOwnerReason,
 }
 
 impl Capability {
@@ -65,6 +67,7 @@ impl Capability {
             | Self::QuoteBuyOverflowCheck
             | Self::ExactBandConversion
             | Self::ExecutionTime
+            | Self::WrongOwnerReason
             | Self::PairNameReservation => V5,
         }
     }
@@ -115,6 +118,8 @@ impl Action {
             | Self::SetOwnerKey { .. }
             | Self::ReverseDeposit { .. } => Capability::Controls.get_first_version(),
             Self::NoOperation => Capability::Tags.get_first_version(),
+            #[cfg(feature = "next-rules")]
+            Self::Echo(_) => RulesVersion::V6,
             Self::Unrecognized(_) => return None,
         })
     }

@@ -3,7 +3,8 @@
 //! The encoder is deterministic. Hashes and signatures cover either the encoder's output or bytes
 //! that are forwarded unchanged, so an alternative encoding of a value never verifies.
 
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -66,6 +67,59 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     match postcard::take_from_bytes(bytes)? {
         (value, []) => Ok(value),
         (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
+    }
+}
+
+/// A cursor in encoded bytes.
+pub(crate) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, DecodeError> {
+        let (value, remainder) = postcard::take_from_bytes(self.0)?;
+        self.0 = remainder;
+        Ok(value)
+    }
+
+    #[inline]
+    pub fn read_array<const SIZE: usize>(&mut self) -> Result<[u8; SIZE], DecodeError> {
+        let (array, remainder) =
+            self.0.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        self.0 = remainder;
+        Ok(*array)
+    }
+}
+
+/// Whether `bytes` start with a variant index that the enum `T` does not have in this release.
+pub fn has_unknown_variant<T: DeserializeOwned>(bytes: &[u8]) -> bool {
+    let mut variant_count = usize::MAX;
+    _ = T::deserialize(VariantCounter(&mut variant_count));
+    Reader(bytes).read_value::<u32>().is_ok_and(|index| index as usize >= variant_count)
+}
+
+/// Receives the list of variants that a derived `Deserialize` passes, and then fails.
+struct VariantCounter<'a>(&'a mut usize);
+
+impl<'de> Deserializer<'de> for VariantCounter<'_> {
+    type Error = postcard::Error;
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        variants: &'static [&'static str],
+        visitor: V,
+    ) -> postcard::Result<V::Value> {
+        *self.0 = variants.len();
+        self.deserialize_any(visitor)
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> postcard::Result<V::Value> {
+        Err(postcard::Error::WontImplement)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf option unit
+        unit_struct newtype_struct seq tuple tuple_struct map struct identifier ignored_any
     }
 }
 

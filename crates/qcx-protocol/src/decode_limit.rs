@@ -87,7 +87,7 @@ mod tests {
     fn part_tables_of_signed_requests_count_towards_the_limit() {
         let key = SecretKey::from_seed(&[1; 32]);
         let event = Event::new(OrderNumber(0), Action::CancelAll { pair: PairId(0) });
-        let parts = (0..256).map(|shard| Request {
+        let parts = Vec::from_iter((0..128).map(|shard| Request {
             shard: ShardId(shard),
             account: AccountId(0),
             key: key.public_key(),
@@ -95,8 +95,8 @@ mod tests {
             expires_at: Timestamp::ZERO,
             events: vec![event.clone()],
             approvals: Vec::new(),
-        });
-        let requests = vec![SignedRequest::sign_parts(parts, &Digest::ZERO, &key).unwrap(); 10];
+        }));
+        let requests = vec![SignedRequest::sign_parts(parts, &Digest::ZERO, &key).unwrap(); 20];
         let (frame, table_bytes) = (codec::encode(&requests), 2560 * size_of::<PartSummary>());
         let decode_frame = |max_bytes| decode_with_limit::<Vec<SignedRequest>>(&frame, max_bytes);
         assert_eq!(decode_frame(2 * table_bytes).unwrap().0, requests);

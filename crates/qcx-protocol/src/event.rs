@@ -3,7 +3,7 @@
 use crate::envelope::{Envelope, FIELD_INDEXES, Instruction};
 use crate::genesis::{Authority, Market};
 use crate::open_enum::{UnrecognizedVariant, impl_open_enum};
-use crate::rules::{MarketRules, MarketStatus, RulesVersion};
+use crate::rules::{MarketRules, MarketStatus, RulesNumber};
 use crate::transfer::TransferProof;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -134,9 +134,10 @@ pub enum Action {
         order: Order,
         open_quantity: Quantity,
     },
-    /// Switches the shard to a later version of the execution rules, from the next event on.
+    /// Switches the shard to a later version of the execution rules, from the next event on. A
+    /// node whose release lacks that version stops.
     ActivateRules {
-        version: RulesVersion,
+        version: RulesNumber,
     },
     /// Freezes the shard at the end of this batch. It continues in its dedicated group.
     MoveShard,
@@ -201,6 +202,9 @@ pub enum Action {
     /// With a tag, records only that tag. It uses neither its number nor a sequence number,
     /// and has no `Record::Executed`. The key needs the trade or the withdraw scope.
     NoOperation,
+    /// Has the outcome `Outcome::Echoed` with the same value.
+    #[cfg(feature = "next-rules")]
+    Echo(u64),
     /// An action of a later release. A shard of this release skips it.
     Unrecognized(UnrecognizedVariant),
 }

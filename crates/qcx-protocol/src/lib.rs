@@ -29,6 +29,8 @@ pub mod query;
 pub mod rate_limit;
 pub mod receipt;
 pub mod request;
+pub mod request_format;
+pub mod request_part;
 pub mod rules;
 pub mod shard_move;
 pub mod signature;
@@ -46,10 +48,9 @@ pub use committee::{Committee, CommitteeChain};
 pub use genesis::Genesis;
 pub use hash::Digest;
 pub use ids::*;
+pub use request_format::{PartSummary, RequestClass, RequestError, RequestHeader};
+pub use request_part::{PartBuffer, RequestPart};
 pub use signature::{PublicKey, SecretKey, Signature};
-pub use signed_request::{
-    PartBuffer, PartSummary, RequestClass, RequestError, RequestPart, SignedRequest,
-    UnhashedRequest,
-};
+pub use signed_request::{SignedRequest, UnhashedRequest};
 pub use time::Timestamp;
 pub use wide_amount::WideAmount;

@@ -1,18 +1,23 @@
 //! Frames between a client and a node. A frame is a 4-byte little-endian length and one encoded
-//! message, inside TLS 1.3. Variants are encoded by position: only append.
+//! message, inside TLS 1.3. Variants are encoded by position: only append. A client ignores a
+//! message of a kind that it does not know.
 
+use crate::capability::Capability;
 use crate::committee::CertifiedCommitteeChange;
 use crate::event::Authorizer;
 use crate::header::{Header, SignedHeader};
 use crate::merkle::MerkleProof;
+use crate::open_enum::impl_open_unit_enum;
 use crate::query::{Read, ReadAnswer};
+use crate::rules::{RulesNumber, RulesVersion};
 use crate::shard_move::SourceRequest;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub const PROTOCOL_VERSION: u32 = 1;
+/// The latest client protocol of this release. Version 1 is that of releases up to 0.3.0.
+pub const PROTOCOL_VERSION: u32 = 2;
 pub const MAX_CLIENT_FRAME_BYTES: usize = 64 * 1024;
 pub const MAX_NODE_FRAME_BYTES: usize = 64 * 1024 * 1024;
 /// A `LookupReply` ends with the batch that reaches either limit. Clients ignore any further ones.
@@ -56,6 +61,10 @@ pub enum ClientMessage {
         call: CallId,
         shard: ShardId,
         request: SourceRequest,
+    },
+    /// States the client's latest protocol. The node answers with `NodeMessage::Versions`.
+    Hello {
+        protocol_version: u32,
     },
 }
 
@@ -120,6 +129,7 @@ pub struct FeedReader {
 pub enum NodeMessage {
     /// The first frame of every connection.
     Welcome {
+        /// The earliest protocol that the node serves.
         protocol_version: u32,
         cluster_id: Digest,
         challenge: Digest,
@@ -183,6 +193,27 @@ pub enum NodeMessage {
         chunk: Bytes,
         is_last: bool,
     },
+    /// Answers `ClientMessage::Hello`.
+    Versions(NodeVersions),
+}
+
+/// What a node's release supports. The node does not sign it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeVersions {
+    pub latest_protocol_version: u32,
+    pub latest_rules_version: RulesNumber,
+}
+
+impl NodeVersions {
+    pub const OWN: Self = Self {
+        latest_protocol_version: PROTOCOL_VERSION,
+        latest_rules_version: RulesNumber(RulesVersion::LATEST.to_number()),
+    };
+}
+
+/// Returns the earliest client protocol that can read the results of `rules`.
+pub fn get_min_protocol_version(rules: RulesVersion) -> u32 {
+    if rules.has_capability(Capability::ExecutionTime) { 2 } else { 1 }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,7 +230,7 @@ pub struct ProvenLeaf {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum RefusalCause {
     #[error("the signature is invalid")]
     InvalidSignature,
@@ -219,4 +250,9 @@ pub enum RefusalCause {
     DiskFull,
     #[error("the key is not logged in, or not authorized for the account")]
     Unauthorized,
+    #[error("refusal cause {0} of a later release")]
+    #[serde(skip)]
+    Unrecognized(u32),
 }
+
+impl_open_unit_enum!(RefusalCause);

@@ -365,3 +365,42 @@ impl<T: OpenEnum, S: Serializer> Serializer for IndexWriter<T, S> {
         serialize_struct(&'static str, usize) -> SerializeStruct;
     }
 }
+
+/// Implements `Serialize` and `Deserialize` for an enum without content that derives them with
+/// `#[serde(remote = "Self")]`, and whose last variant is `#[serde(skip)] Unrecognized(u32)`. That
+/// variant holds an index, and its text is `"unrecognized_"` followed by the index.
+macro_rules! impl_open_unit_enum {
+    ($name:ident) => {
+        impl serde::Serialize for $name {
+            #[inline]
+            fn serialize<S: serde::Serializer>(&self, sink: S) -> Result<S::Ok, S::Error> {
+                match *self {
+                    Self::Unrecognized(index) if sink.is_human_readable() => {
+                        sink.collect_str(&format_args!("unrecognized_{index}"))
+                    }
+                    Self::Unrecognized(index) => sink.serialize_u32(index),
+                    _ => Self::serialize(self, sink),
+                }
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            #[inline]
+            fn deserialize<D: serde::Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+                use serde::de::IntoDeserializer;
+                let index = if source.is_human_readable() {
+                    let name = String::deserialize(source)?;
+                    match name.strip_prefix("unrecognized_").map(str::parse) {
+                        Some(Ok(index)) => index,
+                        _ => return Self::deserialize(name.into_deserializer()),
+                    }
+                } else {
+                    u32::deserialize(source)?
+                };
+                let known: Result<_, D::Error> = Self::deserialize(index.into_deserializer());
+                Ok(known.unwrap_or(Self::Unrecognized(index)))
+            }
+        }
+    };
+}
+pub(crate) use impl_open_unit_enum;

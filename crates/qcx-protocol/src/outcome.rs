@@ -1,8 +1,9 @@
-//! The results of execution. Variants are encoded by position: only append.
+//! The results of execution. `docs/extending.md` says how to add a variant.
 
 use crate::event::{Event, Side};
 use crate::header::Header;
 use crate::market_data::MarketUpdate;
+use crate::open_enum::{UnrecognizedVariant, impl_open_enum, impl_open_unit_enum};
 use crate::tag::Tag;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ pub struct AccountUpdate {
     pub shard: ShardId,
     pub account: AccountId,
     /// Position in the account's feed in this shard, starting at 1, without gaps. It is `None`
-    /// exactly when the records are `Record::Skipped`, which are not part of the feed.
+    /// exactly when the records are those of skipped events, which are not part of the feed.
     pub feed_index: Option<u64>,
     pub records: Vec<Record>,
     /// The consensus time at which the shard executed the records. It is `None` before rules
@@ -39,7 +40,7 @@ impl AccountUpdate {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum Record {
     /// The one outcome of an event. Its number is now used.
     Executed { sequence: Sequence, event: Event, outcome: Outcome },
@@ -70,7 +71,13 @@ pub enum Record {
     Tagged { number: OrderNumber, event_tag: Tag, tag_count: u64 },
     /// The bot that sent the event `number`, whose `Executed` record follows.
     Bot { number: OrderNumber, bot: u8 },
+    /// Like `Skipped`, for all events of a part whose payload the shard could not decode.
+    SkippedPart { request: Digest, cause: SkipCause },
+    /// A record of a later release. The records around it are complete without it.
+    Unrecognized(UnrecognizedVariant),
 }
+
+impl_open_enum!(Record, first_prefixed_index: 7, reserved_indexes: []);
 
 impl Record {
     pub fn get_sequence(&self) -> Option<Sequence> {
@@ -78,13 +85,17 @@ impl Record {
             Self::Executed { sequence, .. }
             | Self::MakerFill { sequence, .. }
             | Self::OrderRemoved { sequence, .. } => Some(sequence),
-            Self::Skipped { .. } | Self::Tagged { .. } | Self::Bot { .. } => None,
+            Self::Skipped { .. }
+            | Self::Tagged { .. }
+            | Self::Bot { .. }
+            | Self::SkippedPart { .. }
+            | Self::Unrecognized(_) => None,
         }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum Outcome {
     /// A place or replace. The fills and both quantities sum to the order's quantity.
     /// A `BuyWithQuote` cancels the lots that its unspent amount pays for at the last price reached.
@@ -113,7 +124,13 @@ pub enum Outcome {
     FeesCollected {
         amount: Amount,
     },
+    #[cfg(feature = "next-rules")]
+    Echoed(u64),
+    /// An outcome of a later release. The event has executed.
+    Unrecognized(UnrecognizedVariant),
 }
+
+impl_open_enum!(Outcome, first_prefixed_index: 7, reserved_indexes: []);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fill {
@@ -124,7 +141,7 @@ pub struct Fill {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum RemovalCause {
     SelfTrade,
     Expired,
@@ -132,10 +149,14 @@ pub enum RemovalCause {
     AccountFrozen,
     OwnerKeyReplaced,
     PairDelisted,
+    #[serde(skip)]
+    Unrecognized(u32),
 }
 
+impl_open_unit_enum!(RemovalCause);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum SkipCause {
     #[error("the event number is used or below the account's deduplication floor")]
     Duplicate,
@@ -165,13 +186,22 @@ pub enum SkipCause {
     PredecessorSkipped,
     #[error("the event needs a later rules version than the shard applies")]
     UnsupportedEvent,
+    #[error("the payload does not hold the number of events that the request declares")]
+    MalformedPayload,
+    #[error("the event does not have the class that its request declares")]
+    WrongClass,
+    #[error("skip cause {0} of a later release")]
+    #[serde(skip)]
+    Unrecognized(u32),
 }
+
+impl_open_unit_enum!(SkipCause);
 
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`
 /// precedes `Overflow`, and `UnsupportedAction`, `PairDelisted` and `AccountFrozen` precede
 /// `UnknownPair`, `MarketHalted` and `CancelOnly` respectively.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum RejectReason {
     #[error("the pair is not listed in this shard")]
     UnknownPair,
@@ -259,4 +289,11 @@ pub enum RejectReason {
     InvalidAuthority,
     #[error("the transfer has been returned to its source, which refunds it")]
     TransferReturned,
+    #[error("the account has another owner key in this shard than the deposit names")]
+    WrongOwner,
+    #[error("rejection reason {0} of a later release")]
+    #[serde(skip)]
+    Unrecognized(u32),
 }
+
+impl_open_unit_enum!(RejectReason);

@@ -4,6 +4,7 @@ use crate::controls::{AccountControls, ShardControls};
 use crate::event::{ApiKey, Authorizer, Side};
 use crate::market_data::{BookOrders, Depth};
 use crate::message::FeedReader;
+use crate::open_enum::impl_open_unit_enum;
 use crate::pair_name::ReservedName;
 use crate::rules::Listing;
 use crate::signature::{SignatureDomain, Statement};
@@ -158,13 +159,18 @@ pub struct AccountSettings {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum QueryError {
     #[error("the pair is not listed in this shard")]
     UnknownPair,
     #[error("the account is not registered in this shard, or the key may not read it")]
     Unauthorized,
+    #[error("query error {0} of a later release")]
+    #[serde(skip)]
+    Unrecognized(u32),
 }
+
+impl_open_unit_enum!(QueryError);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountSummary {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 /// Like `MAX_REQUEST_BYTES`, it applies to all parts of a `SignedRequest` together.
 pub const MAX_EVENTS_PER_REQUEST: usize = 256;
+pub const MAX_PARTS_PER_REQUEST: usize = 128;
 pub const MAX_REQUEST_BYTES: usize = 32 * 1024;
 /// How far `expires_at` may be ahead of a replica's clock at intake.
 pub const MAX_REQUEST_LIFETIME: Duration = Duration::from_secs(10);

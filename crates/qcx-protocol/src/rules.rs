@@ -2,7 +2,8 @@
 
 use crate::genesis::Market;
 use crate::{Amount, Price};
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The largest fee rate, in parts per million: 10%.
 pub const MAX_FEE_PPM: u32 = 100_000;
@@ -25,18 +26,69 @@ pub enum RulesVersion {
     /// The rules of release 0.3.0.
     V4,
     V5,
+    /// Only for the test of rolling upgrades. See `docs/extending.md`.
+    #[cfg(feature = "next-rules")]
+    V6,
 }
 
 impl RulesVersion {
-    pub const LATEST: Self = Self::V5;
-    pub const ALL: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
+    pub const LATEST: Self = Self::ALL[Self::ALL.len() - 1];
+    pub const ALL: &[Self] = &[
+        Self::V1,
+        Self::V2,
+        Self::V3,
+        Self::V4,
+        Self::V5,
+        #[cfg(feature = "next-rules")]
+        Self::V6,
+    ];
 
     pub fn from_number(number: u32) -> Option<Self> {
-        Self::ALL.into_iter().find(|version| version.to_number() == number)
+        Self::ALL.iter().copied().find(|version| version.to_number() == number)
     }
 
     pub const fn to_number(self) -> u32 {
         self as u32 + 1
+    }
+}
+
+/// A rules version that this release need not have. It has the encodings of `RulesVersion`: the
+/// number minus 1, and text such as `"v5"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RulesNumber(pub u32);
+
+impl From<RulesVersion> for RulesNumber {
+    fn from(version: RulesVersion) -> Self {
+        Self(version.to_number())
+    }
+}
+
+impl std::fmt::Display for RulesNumber {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl Serialize for RulesNumber {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(&format_args!("v{self}"))
+        } else {
+            serializer.serialize_u32(self.0.wrapping_sub(1))
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for RulesNumber {
+    fn deserialize<D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+        if !source.is_human_readable() {
+            return Ok(Self(u32::deserialize(source)?.wrapping_add(1)));
+        }
+        let text = String::deserialize(source)?;
+        let number = text.strip_prefix('v').and_then(|digits| digits.parse().ok());
+        (number.map(Self)).ok_or_else(|| {
+            Error::custom(format_args!("{text:?} is not a rules version such as v5"))
+        })
     }
 }
 

@@ -1,131 +1,25 @@
 //! The unit of signing, admission and ordering: one account's events for one or more shards.
 
-use crate::codec::{self, DecodeError};
-use crate::event::{Action, Event};
+use crate::event::Event;
 use crate::hash::HashDomain;
 use crate::prefetch::{PrefetchQueue, prefetch};
-use crate::request::{Approval, MAX_EVENTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
+use crate::request::{MAX_REQUEST_BYTES, Request};
+use crate::request_format::{self, Flags, ParsedHeader, SIGNATURE_BYTES, check_event_count};
 use crate::signature::{SignatureDomain, SignedBytes};
 use crate::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use std::cell::RefCell;
 use triomphe::{Arc, HeaderSlice};
 
 const REQUEST_DOMAIN: HashDomain = HashDomain::new("qcx/1/request");
-const SIGNATURE_BYTES: usize = size_of::<Signature>();
 const MAX_PREFETCHED_BYTES: usize = 256;
 const PREFETCHED_PART_BYTES: usize = 128;
 
 thread_local! {
     /// Assembles the content of a `SignedRequest`, whose size is known only after parsing.
-    static CONTENT_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RequestError {
-    #[error("request has {0} bytes; the range is 64 to {MAX_REQUEST_BYTES}")]
-    InvalidSize(usize),
-    #[error("request has {0} events; the range is 1 to {MAX_EVENTS_PER_REQUEST}")]
-    InvalidEventCount(usize),
-    #[error(
-        "the parts of a request must have increasing shards, no approvals, and the same account, \
-         key and expires_at"
-    )]
-    InconsistentParts,
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
-}
-
-/// The fields that all parts of a `SignedRequest` share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(C)]
-pub struct RequestHeader {
-    pub expires_at: Timestamp,
-    pub account: AccountId,
-    pub key: PublicKey,
-}
-
-impl From<&Request> for RequestHeader {
-    fn from(&Request { account, key, expires_at, .. }: &Request) -> Self {
-        Self { expires_at, account, key }
-    }
-}
-
-/// What one shard executes of a `SignedRequest`. It does not depend on the other parts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestPart {
-    request: Request,
-    digest: Digest,
-}
-
-impl RequestPart {
-    /// The digest of the whole `SignedRequest`.
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
-
-    /// Returns a copy that has only the events for which `is_kept` holds.
-    #[must_use]
-    pub fn filter_events(&self, is_kept: impl FnMut(&Event) -> bool) -> Self {
-        let mut part = self.clone();
-        part.request.events.retain(is_kept);
-        part
-    }
-}
-
-impl std::ops::Deref for RequestPart {
-    type Target = Request;
-
-    fn deref(&self) -> &Request {
-        &self.request
-    }
-}
-
-/// Decoded parts, whose memory is reused after `clear`.
-#[derive(Default)]
-pub struct PartBuffer {
-    parts: Vec<RequestPart>,
-    part_count: usize,
-}
-
-impl PartBuffer {
-    pub fn clear(&mut self) {
-        self.part_count = 0;
-    }
-
-    /// Prefetches the memory of the first events of `part_count` parts.
-    pub fn prefetch_events(&self, part_count: usize, queue: &mut PrefetchQueue) {
-        self.parts.iter().take(part_count).for_each(|part| queue.push_end(&part.events[..0], 2));
-    }
-
-    /// Appends `request.decode_part(part_index)`.
-    pub fn push_part(&mut self, request: &SignedRequest, part_index: usize) {
-        match self.parts.get_mut(self.part_count) {
-            Some(part) => {
-                *part =
-                    request.decode_part_into(part_index, std::mem::take(&mut part.request.events));
-            }
-            None => self.parts.push(request.decode_part(part_index)),
-        }
-        self.part_count += 1;
-    }
-}
-
-impl std::ops::Deref for PartBuffer {
-    type Target = [RequestPart];
-
-    fn deref(&self) -> &[RequestPart] {
-        &self.parts[..self.part_count]
-    }
-}
-
-/// What is known about a part without decoding it.
-#[derive(Clone, Copy, Debug)]
-pub struct PartSummary {
-    pub shard: ShardId,
-    pub event_count: u16,
-    /// Of the part's `after` field in the request's bytes.
-    offset: u16,
+    static PARSE_BUFFERS: RefCell<(Vec<PartSummary>, Vec<u8>)> = RefCell::default();
+    static ENCODE_BUFFERS: RefCell<(Vec<u8>, Vec<u8>)> = RefCell::default();
 }
 
 impl PartSummary {
@@ -144,10 +38,8 @@ impl PartSummary {
     }
 }
 
-/// A well-formed request with a signature that is not necessarily valid. Cloning is cheap.
-///
-/// Its bytes are the signature, the first part as a `Request`, and `(shard, after, events)` for
-/// each further part. The digest covers all of them.
+/// A request with a well-formed header. Neither its signature nor its payloads are necessarily
+/// valid. The digest covers all of its bytes. Cloning is cheap.
 ///
 /// It is one allocation without pointers: the metadata, each `PartSummary`, and the bytes. Decoded
 /// events are five times larger, so only the thread that executes a part decodes and holds them.
@@ -158,33 +50,12 @@ pub struct SignedRequest(Arc<HeaderSlice<Metadata, [u8]>>);
 #[repr(C)]
 struct Metadata {
     first_signature_byte: u8,
-    class: RequestClass,
+    flags: Flags,
+    has_legacy_format: bool,
     event_count: u16,
     part_count: u16,
     digest: Digest,
     header: RequestHeader,
-}
-
-/// What admission must know about a request's events. The greatest class of any event applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RequestClass {
-    /// Every event satisfies `Action::is_cancellation`.
-    Cancellation,
-    Ordinary,
-    /// It has approvals or transfer proofs, whose signatures execution verifies.
-    Authenticated,
-}
-
-/// A cursor in postcard bytes.
-struct Reader<'a>(&'a [u8]);
-
-impl<'a> Reader<'a> {
-    #[inline]
-    fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, DecodeError> {
-        let (value, remainder) = postcard::take_from_bytes(self.0)?;
-        self.0 = remainder;
-        Ok(value)
-    }
 }
 
 impl SignedRequest {
@@ -202,22 +73,22 @@ impl SignedRequest {
         cluster_id: &Digest,
         key: &SecretKey,
     ) -> Result<Self, RequestError> {
-        let mut parts = parts.into_iter();
-        let first = parts.next().ok_or(RequestError::InvalidEventCount(0))?;
-        let mut bytes = Vec::with_capacity(192 + 64 * parts.size_hint().0);
-        bytes.resize(SIGNATURE_BYTES, 0);
-        codec::encode_into(&first, &mut bytes);
-        for part in parts {
-            if RequestHeader::from(&part) != RequestHeader::from(&first)
-                || !part.approvals.is_empty()
-            {
-                return Err(RequestError::InconsistentParts);
-            }
-            codec::encode_into(&(part.shard, part.after, &part.events), &mut bytes);
-        }
-        let (signature, message) = bytes.split_at_mut(SIGNATURE_BYTES);
-        signature.copy_from_slice(&key.sign_bytes(SignatureDomain::Request, cluster_id, message).0);
-        Self::from_bytes(&bytes)
+        let parts = SmallVec::<[Request; 8]>::from_iter(parts);
+        Self::encode_parts(&parts, |message| {
+            key.sign_bytes(SignatureDomain::Request, cluster_id, message)
+        })
+    }
+
+    pub(crate) fn encode_parts(
+        parts: &[Request],
+        sign_message: impl FnOnce(&[u8]) -> Signature,
+    ) -> Result<Self, RequestError> {
+        ENCODE_BUFFERS.with_borrow_mut(|(bytes, payloads)| {
+            request_format::encode_request(parts, bytes, payloads)?;
+            let (signature, message) = bytes.split_at_mut(SIGNATURE_BYTES);
+            signature.copy_from_slice(&sign_message(message).0);
+            Self::from_bytes(bytes)
+        })
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, RequestError> {
@@ -231,7 +102,20 @@ impl SignedRequest {
 
     #[inline]
     pub fn class(&self) -> RequestClass {
-        self.0.header.class
+        self.0.header.flags.class()
+    }
+
+    /// Whether the request declares an event for which `Action::lowers_risk` holds. No shard checks
+    /// this, because a sender can add such an event to any request.
+    #[inline]
+    pub fn lowers_risk(&self) -> bool {
+        self.0.header.flags.lowers_risk()
+    }
+
+    /// Whether the request has the format of client protocol 1.
+    #[inline]
+    pub fn has_legacy_format(&self) -> bool {
+        self.0.header.has_legacy_format
     }
 
     #[inline]
@@ -239,7 +123,7 @@ impl SignedRequest {
         self.0.header.event_count.into()
     }
 
-    /// At least 1, and exactly 1 if the request has approvals.
+    /// At least 1.
     #[inline]
     pub fn part_count(&self) -> usize {
         self.0.header.part_count.into()
@@ -266,24 +150,36 @@ impl SignedRequest {
     }
 
     /// The result uses the memory of `events`.
-    fn decode_part_into(&self, part_index: usize, mut events: Vec<Event>) -> RequestPart {
-        const MESSAGE: &str = "parse_request has decoded the same bytes";
+    pub(crate) fn decode_part_into(
+        &self,
+        part_index: usize,
+        mut events: Vec<Event>,
+    ) -> RequestPart {
         let (summaries, bytes) = split_content(&self.0);
         let PartSummary { shard, event_count, offset } =
             PartSummary::decode(&summaries[part_index]);
-        let mut reader = Reader(&bytes[offset.into()..]);
-        let after = reader.read_value().expect(MESSAGE);
-        if part_index == 0 {
-            reader.read_value::<Timestamp>().expect(MESSAGE);
-        }
         events.clear();
-        events.reserve_exact(reader.read_value().expect(MESSAGE));
-        events.extend((0..event_count).map(|_| reader.read_value::<Event>().expect(MESSAGE)));
-        let approvals =
-            if part_index == 0 { reader.read_value().expect(MESSAGE) } else { Vec::new() };
+        events.reserve_exact(event_count.into());
         let RequestHeader { account, key, expires_at } = **self;
-        let request = Request { shard, account, key, after, expires_at, events, approvals };
-        RequestPart { request, digest: self.digest() }
+        let mut request =
+            Request { shard, account, key, after: None, expires_at, events, approvals: Vec::new() };
+        let mut decode_failure = None;
+        if self.has_legacy_format() {
+            legacy::request::decode_part(&bytes[offset.into()..], part_index, &mut request);
+        } else {
+            let next = summaries.get(part_index + 1).map(PartSummary::decode);
+            let payload =
+                &bytes[offset.into()..next.map_or(bytes.len(), |next| next.offset.into())];
+            let flags = self.0.header.flags;
+            if let Err(cause) =
+                request_format::decode_payload(flags, event_count, payload, &mut request)
+            {
+                request.events.clear();
+                request.approvals.clear();
+                decode_failure = Some(cause);
+            }
+        }
+        RequestPart { request, digest: self.digest(), declared_class: self.class(), decode_failure }
     }
 
     pub fn is_for_group(&self, genesis: &Genesis, group: GroupId) -> bool {
@@ -349,9 +245,26 @@ impl UnhashedRequest {
         if !(SIGNATURE_BYTES..=MAX_REQUEST_BYTES).contains(&bytes.len()) {
             return Err(RequestError::InvalidSize(bytes.len()));
         }
-        CONTENT_BUFFER.with_borrow_mut(|content| {
+        PARSE_BUFFERS.with_borrow_mut(|(summaries, content)| {
+            summaries.clear();
+            let has_legacy_format = !request_format::has_current_format(bytes);
+            let ParsedHeader { flags, header } = if has_legacy_format {
+                legacy::request::parse_request(bytes, summaries)?
+            } else {
+                request_format::parse_header(bytes, summaries)?
+            };
+            let event_counts = summaries.iter().map(|summary| usize::from(summary.event_count));
+            let metadata = Metadata {
+                first_signature_byte: bytes[0],
+                flags,
+                has_legacy_format,
+                event_count: check_event_count(event_counts.sum())?,
+                part_count: summaries.len() as u16,
+                digest: Digest::ZERO,
+                header,
+            };
             content.clear();
-            let metadata = parse_request(bytes, content)?;
+            summaries.iter().for_each(|summary| summary.encode_into(content));
             content.extend_from_slice(bytes);
             Ok(Self(Arc::from_header_and_slice(metadata, content)))
         })
@@ -378,55 +291,6 @@ fn split_content(
     let table_size = usize::from(content.header.part_count) * PartSummary::ENCODED_BYTES;
     let (summaries, bytes) = content.slice.split_at(table_size);
     (summaries.as_chunks().0, bytes)
-}
-
-/// Validates `bytes`, whose size is in range, and appends each `PartSummary` to `summaries`.
-fn parse_request(bytes: &[u8], summaries: &mut Vec<u8>) -> Result<Metadata, RequestError> {
-    let mut reader = Reader(&bytes[SIGNATURE_BYTES..]);
-    let get_offset = |reader: &Reader| (bytes.len() - reader.0.len()) as u16;
-    let (mut shard, account, key) = reader.read_value()?;
-    let mut offset = get_offset(&reader);
-    let (_, expires_at) = reader.read_value::<(Option<OrderNumber>, _)>()?;
-    let (mut class, mut total_event_count, mut part_count) = (RequestClass::Cancellation, 0, 0);
-    loop {
-        let event_count = check_event_count(reader.read_value()?)?;
-        total_event_count = check_event_count((total_event_count + event_count).into())?;
-        for _ in 0..event_count {
-            class = class.max(classify_action(&reader.read_value::<Event>()?.action));
-        }
-        PartSummary { shard, event_count, offset }.encode_into(summaries);
-        part_count += 1;
-        let has_approvals = part_count == 1 && !reader.read_value::<Vec<Approval>>()?.is_empty();
-        if reader.0.is_empty() {
-            return Ok(Metadata {
-                first_signature_byte: bytes[0],
-                class: if has_approvals { RequestClass::Authenticated } else { class },
-                event_count: total_event_count,
-                part_count,
-                digest: Digest::ZERO,
-                header: RequestHeader { expires_at, account, key },
-            });
-        }
-        let previous_shard = std::mem::replace(&mut shard, reader.read_value()?);
-        offset = get_offset(&reader);
-        reader.read_value::<Option<OrderNumber>>()?;
-        if has_approvals || shard <= previous_shard {
-            return Err(RequestError::InconsistentParts);
-        }
-    }
-}
-
-fn classify_action(action: &Action) -> RequestClass {
-    match action {
-        _ if action.has_transfer_proof() => RequestClass::Authenticated,
-        _ if action.is_cancellation() => RequestClass::Cancellation,
-        _ => RequestClass::Ordinary,
-    }
-}
-
-fn check_event_count(count: usize) -> Result<u16, RequestError> {
-    let is_valid = (1..=MAX_EVENTS_PER_REQUEST).contains(&count);
-    is_valid.then_some(count as u16).ok_or(RequestError::InvalidEventCount(count))
 }
 
 impl std::ops::Deref for SignedRequest {

@@ -1,11 +1,16 @@
 //! A deterministic venue with publicly known keys, for tests and simulations.
 
 use crate::committee::{CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature};
+use crate::event::Action;
 use crate::genesis::{Authority, GENESIS_FORMAT_VERSION, Market};
 use crate::hash::HashDomain;
 use crate::header::Header;
+use crate::open_enum::OpenEnum;
+use crate::outcome::Outcome;
+use crate::request::Request;
 use crate::signature::Statement;
 use crate::*;
+use serde::de::DeserializeOwned;
 
 pub fn derive_test_seed(role: &str, index: u64) -> [u8; 32] {
     HashDomain::new("qcx/1/test-key").hash_value(&(role, index)).0
@@ -84,4 +89,25 @@ pub fn create_test_header(epoch: Epoch, group: u16, height: Height) -> Header {
     let [parent, block, requests_digest, outcomes_root, state_root] = [Digest::ZERO; 5];
     let (group, time) = (GroupId(group), Timestamp::ZERO);
     Header { epoch, group, height, parent, block, requests_digest, time, outcomes_root, state_root }
+}
+
+/// Returns `request` with a signature of zeros, for code that does not verify signatures.
+pub fn create_unsigned_request(request: &Request) -> SignedRequest {
+    SignedRequest::encode_parts(std::slice::from_ref(request), |_| Signature([0; 64]))
+        .expect("request is within the limits")
+}
+
+/// Returns `Action::Echo` of a build with the feature `next-rules`, also in a build without it.
+pub fn create_echo_action(value: u64) -> Action {
+    decode_first_later_variant(value)
+}
+
+/// Returns the outcome of `create_echo_action(value)`.
+pub fn create_echo_outcome(value: u64) -> Outcome {
+    decode_first_later_variant(value)
+}
+
+fn decode_first_later_variant<T: OpenEnum + DeserializeOwned>(value: u64) -> T {
+    codec::decode(&codec::encode(&(T::FIRST_PREFIXED_INDEX, codec::encode(&value))))
+        .expect("every variant with a length decodes")
 }

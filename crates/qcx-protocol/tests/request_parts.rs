@@ -1,4 +1,5 @@
 use qcx_protocol::event::{Action, Event};
+use qcx_protocol::outcome::SkipCause;
 use qcx_protocol::request::{Approval, Request};
 use qcx_protocol::signature::SignatureDomain;
 use qcx_protocol::testing::derive_test_key;
@@ -29,7 +30,7 @@ fn is_valid(request: &SignedRequest) -> bool {
 
 #[test]
 fn decoded_request_has_the_signed_parts() {
-    for count in [1, 2, 64, 256] {
+    for count in [1, 2, 64, 128] {
         let signed = sign_parts(create_parts(count)).unwrap();
         let decoded = SignedRequest::from_bytes(signed.as_bytes()).unwrap();
         assert!(decoded.decode_parts().map(|part| Request::clone(&part)).eq(create_parts(count)));
@@ -37,7 +38,11 @@ fn decoded_request_has_the_signed_parts() {
         assert_eq!(decoded.event_count(), usize::from(count));
         assert!(is_valid(&decoded));
     }
-    assert_eq!(sign_parts(create_parts(257)), Err(RequestError::InvalidEventCount(257)));
+    assert_eq!(sign_parts(create_parts(129)), Err(RequestError::InconsistentParts));
+    let mut parts = create_parts(2);
+    parts[0].events = vec![parts[0].events[0].clone(); 256];
+    assert_eq!(sign_parts(parts[..1].to_vec()).unwrap().event_count(), 256);
+    assert_eq!(sign_parts(parts), Err(RequestError::InvalidEventCount(257)));
 }
 
 #[test]
@@ -71,16 +76,79 @@ fn inconsistent_parts_are_rejected() {
     }
 }
 
+fn encode_legacy_request(parts: &[Request]) -> Vec<u8> {
+    let mut bytes = [&[0; 64][..], &codec::encode(&parts[0])].concat();
+    for part in &parts[1..] {
+        codec::encode_into(&(part.shard, part.after, &part.events), &mut bytes);
+    }
+    bytes
+}
+
 #[test]
-fn decoder_rejects_an_empty_part_and_a_repeated_shard() {
-    let signed = sign_parts(create_parts(1)).unwrap();
-    let decode_with_part = |shard, events: &[Event]| {
-        let part = codec::encode(&(ShardId(shard), None::<OrderNumber>, events));
-        SignedRequest::from_bytes(&[signed.as_bytes(), &part].concat())
+fn legacy_decoder_rejects_an_empty_part_and_a_repeated_shard() {
+    let decode_with_part = |change: fn(&mut Request)| {
+        let mut parts = create_parts(2);
+        change(&mut parts[1]);
+        SignedRequest::from_bytes(&encode_legacy_request(&parts))
     };
-    assert_eq!(decode_with_part(1, &[]), Err(RequestError::InvalidEventCount(0)));
-    let events = &signed.decode_part(0).events;
-    assert_eq!(decode_with_part(0, events), Err(RequestError::InconsistentParts));
+    assert_eq!(
+        decode_with_part(|part| part.events.clear()),
+        Err(RequestError::InvalidEventCount(0))
+    );
+    assert_eq!(decode_with_part(|part| part.shard.0 = 0), Err(RequestError::InconsistentParts));
+}
+
+/// The shard and the account of format 1 are where format 2 has its marker.
+#[test]
+fn legacy_request_decodes_whatever_its_first_bytes_are_and_is_not_shorter() {
+    let values = [0, 1, 2, 127, 128, 130, 256, 258, 32_768, 40_000];
+    for (shard, account) in values.iter().flat_map(|&shard| values.map(|account| (shard, account)))
+    {
+        for count in [1, 2, 9] {
+            let mut parts = create_parts(count);
+            for part in &mut parts {
+                (part.shard.0, part.account.0) = (part.shard.0 + shard, account.into());
+                part.expires_at = Timestamp(1_800_000_000_000_000_000);
+                part.events[0].number = OrderNumber(100);
+            }
+            let legacy = SignedRequest::from_bytes(&encode_legacy_request(&parts)).unwrap();
+            let current = sign_parts(parts.clone()).unwrap();
+            assert!(legacy.has_legacy_format() && !current.has_legacy_format());
+            assert!(legacy.decode_parts().map(|part| Request::clone(&part)).eq(parts));
+            assert_eq!((legacy.class(), legacy.lowers_risk()), (current.class(), true));
+            assert!(current.as_bytes().len() < legacy.as_bytes().len());
+        }
+    }
+}
+
+#[test]
+fn any_flags_and_any_payload_are_a_request_and_a_bad_payload_affects_only_its_part() {
+    let signed = sign_parts(create_parts(3)).unwrap();
+    let list_failures = |bytes: &[u8]| {
+        let request = SignedRequest::from_bytes(bytes).unwrap();
+        assert_eq!((request.event_count(), request.account), (3, AccountId(1)));
+        assert!(
+            request
+                .decode_parts()
+                .all(|part| part.events.is_empty() == part.decode_failure().is_some())
+        );
+        Vec::from_iter(request.decode_parts().map(|part| part.decode_failure()))
+    };
+    let mut bytes = signed.as_bytes().to_vec();
+    for flags in (0..0x80).filter(|flags| ![0, 1, 2, 4, 5, 6].contains(flags)) {
+        bytes[64] = flags;
+        assert_eq!(list_failures(&bytes), [Some(SkipCause::UnsupportedEvent); 3]);
+    }
+    let bytes = signed.as_bytes();
+    let expected = [None, None, Some(SkipCause::MalformedPayload)];
+    for changed in
+        [&bytes[..bytes.len() - 1], &bytes[..bytes.len() - 3], &[bytes, &[1, 1]].concat()]
+    {
+        assert_eq!(list_failures(changed), expected);
+    }
+    let truncated = &bytes[..bytes.len() - 4];
+    let error = RequestError::InvalidPartSize(truncated.len());
+    assert_eq!(SignedRequest::from_bytes(truncated), Err(error));
 }
 
 #[test]

@@ -156,6 +156,19 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
+    /// Whether `bytes` start like a message that a later release has added to one of the enums. A
+    /// node ignores such a message, so that operators can upgrade one at a time.
+    pub fn has_unknown_kind(bytes: &[u8]) -> bool {
+        use qcx_protocol::codec::has_unknown_variant;
+        match bytes {
+            [0, message @ ..] => has_unknown_variant::<OrderingMessage>(message),
+            [1, message @ ..] => has_unknown_variant::<ExecutionMessage>(message),
+            [2, message @ ..] => has_unknown_variant::<HistoryMessage>(message),
+            [3, message @ ..] => has_unknown_variant::<CheckpointMessage>(message),
+            _ => has_unknown_variant::<Self>(bytes),
+        }
+    }
+
     /// The lane of a message that the ordering stage sends.
     pub fn select_lane(&self) -> Lane {
         match self {

@@ -151,7 +151,7 @@ impl Simulation {
     /// Makes the administrators activate the latest rules in every shard.
     pub fn start_rules_activation(&mut self) {
         for shard in (0..self.config.shard_count).map(ShardId) {
-            let actions = vec![Action::ActivateRules { version: RulesVersion::LATEST }];
+            let actions = vec![Action::ActivateRules { version: RulesVersion::LATEST.into() }];
             self.submit_approved_actions(0, shard, actions, Timestamp::MAX);
         }
     }

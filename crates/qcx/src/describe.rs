@@ -155,7 +155,7 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
                 .merge("; ", condition)
         }
         Action::ActivateRules { version } => {
-            let rules_version = version.to_number();
+            let rules_version = version.0;
             describe!("activate rules version {rules_version}", rules_version)
         }
         Action::MoveShard => describe!("move the shard to its dedicated group"),
@@ -198,6 +198,8 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
         Action::TransferBack { source, amount, .. } => {
             describe!("return a transfer of {amount} to shard {source}", amount, source)
         }
+        #[cfg(feature = "next-rules")]
+        Action::Echo(value) => describe!("echo {value}", value),
         Action::Unrecognized(_) => {
             Report::new("an action of a later release".to_owned(), json!({}))
         }
@@ -346,6 +348,11 @@ pub fn describe_execution(
             ("applied", describe!("debited as transfer {transfer_index}", transfer_index))
         }
         Outcome::FeesCollected { amount } => ("applied", describe!("collected {amount}", amount)),
+        #[cfg(feature = "next-rules")]
+        Outcome::Echoed(value) => ("applied", describe!("echoed {value}", value)),
+        Outcome::Unrecognized(_) => {
+            ("unrecognized", Report::new("executed, with an outcome of a later release", json!({})))
+        }
         Outcome::Rejected(reason) => {
             let message = reason.to_string();
             ("rejected", describe!("REJECTED: {message}", reason, message))
@@ -397,6 +404,10 @@ fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
         Record::Bot { number: id, bot } => describe!("ID {id}: sent by bot {bot}", id, bot),
         Record::Skipped { ref event, cause, .. } => describe_event(formatter, event)
             .merge("\n  ", describe!("NOT EXECUTED: {cause}", cause)),
+        Record::SkippedPart { request, cause } => {
+            describe!("Request {request} NOT EXECUTED: {cause}", request, cause)
+        }
+        Record::Unrecognized(_) => Report::new("A record of a later release", json!({})),
     };
     report.json["type"] = json!(get_variant_name(record));
     report

@@ -87,6 +87,8 @@ class Catalog:
         fills: tuple[Fill, ...] = ()
         filled_quantity = open_quantity = cancelled_quantity = Decimal(0)
         match action, outcome:
+            case wire.ActionUnrecognized(), _:
+                pass  # Its pair is unknown, so only `outcome` has its fills and quantities.
             case _, wire.OutcomePlaced() as placed:
                 pair, side = _get_pair_and_side(action)
                 market = await self.get_market(receipt.update.shard, pair)

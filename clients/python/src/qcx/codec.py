@@ -1,5 +1,6 @@
 """The binary (postcard) encoding, driven by the type annotations in `wire`."""
 
+import re
 from collections.abc import Callable
 from dataclasses import dataclass, fields, is_dataclass
 from decimal import Decimal
@@ -34,6 +35,26 @@ class FixedLength:
         if len(value) != self.length:
             raise ValueError(f"expected {self.length} bytes, found {len(value)}")
         return value
+
+
+class RulesNumber(str):
+    """A rules version, such as "v5"."""
+
+    __slots__ = ()
+
+
+class OpenEnum(StrEnum):
+    """An enum in which a later release's member with index 99 is `unrecognized_99`."""
+
+    @classmethod
+    def _missing_(cls, value: object) -> "OpenEnum | None":
+        if not (match := re.fullmatch(r"unrecognized_([0-9]{1,10})", str(value))):
+            return None
+        if int(match[1]) < len(cls):
+            return list(cls)[int(match[1])]
+        member = str.__new__(cls, value)
+        member._name_, member._value_ = match[0].upper(), match[0]
+        return member
 
 
 OperatorId: TypeAlias = Annotated[int, Unsigned(2)]
@@ -200,6 +221,60 @@ def _build_union_codec(variants: tuple[Any, ...]) -> _Codec:
     return _Codec(write, lambda source: get_codec(_read_varint(source)).read(source))
 
 
+def _build_open_union_codec(variants: tuple[Any, ...], first_prefixed_index: int) -> _Codec:
+    unrecognized = variants[first_prefixed_index]
+    known = tuple(variant for variant in variants if variant is not unrecognized)
+    unprefixed = _build_union_codec(known)
+
+    def write(output: bytearray, value: Any) -> None:
+        if type(value) is unrecognized:
+            # Without a length, its bytes could hide or invent other values of a receipt.
+            if value.index < first_prefixed_index:
+                raise ValueError(
+                    f"an unrecognized variant has index {value.index}, "
+                    f"expected at least {first_prefixed_index}"
+                )
+            output += encode(value)
+        elif (index := known.index(type(value))) >= first_prefixed_index:
+            output += encode(unrecognized(index, encode(value)))
+        else:
+            unprefixed.write(output, value)
+
+    def read(source: BytesIO) -> Any:
+        start = source.tell()
+        if (index := _read_varint(source)) < first_prefixed_index:
+            source.seek(start)
+            return unprefixed.read(source)
+        content = _read_bytes(source)
+        try:
+            return decode(content, known[index])
+        except (IndexError, ValueError):
+            return unrecognized(index, content)
+
+    return _Codec(write, read)
+
+
+def _build_enum_codec(enum: Any) -> _Codec:
+    members: list[StrEnum] = list(enum)
+
+    def get_index(member: StrEnum) -> int:
+        if member in members:
+            return members.index(member)
+        return int(enum(member).removeprefix("unrecognized_"))
+
+    def get_member(index: int) -> Any:
+        is_known = index < len(members) or not issubclass(enum, OpenEnum)
+        return members[index] if is_known else enum(f"unrecognized_{index}")
+
+    return _map_codec(_build_constrained_codec(Unsigned(32)), get_index, get_member)
+
+
+def _parse_rules_number(text: str) -> int:
+    if not re.fullmatch(r"v[0-9]{1,10}", text):
+        raise ValueError(f"{text!r} is not a rules version such as v5")
+    return (int(text[1:]) - 1) % 2**32
+
+
 @cache
 def _build_codec(wire_type: Any) -> _Codec:
     origin, arguments = get_origin(wire_type), get_args(wire_type)
@@ -210,8 +285,16 @@ def _build_codec(wire_type: Any) -> _Codec:
         return _build_list_codec(arguments[0]) if is_list else _build_tuple_codec(arguments)
     if NoneType in arguments:
         return _build_option_codec(arguments[0])
+    if "unrecognized" in (tags := [variant.tag for variant in arguments]):
+        return _build_open_union_codec(arguments, tags.index("unrecognized"))
     if arguments:
         return _build_union_codec(arguments)
+    if wire_type is RulesNumber:
+        return _map_codec(
+            _build_constrained_codec(Unsigned(32)),
+            _parse_rules_number,
+            lambda index: RulesNumber(f"v{(index + 1) % 2**32}"),
+        )
     if wire_type is bytes:
         return _Codec(_write_bytes, _read_bytes)
     if wire_type is str:
@@ -222,5 +305,4 @@ def _build_codec(wire_type: Any) -> _Codec:
         return _map_codec(_build_constrained_codec(Unsigned(128)), to_units, from_units)
     if is_dataclass(wire_type):
         return _build_struct_codec(wire_type)
-    members: list[StrEnum] = list(wire_type)
-    return _map_codec(_Codec(_write_varint, _read_varint), members.index, members.__getitem__)
+    return _build_enum_codec(wire_type)

@@ -7,7 +7,7 @@ from types import NoneType
 from typing import Annotated, Any, get_args, get_origin
 
 from .amounts import from_units, to_units
-from .codec import get_field_types
+from .codec import RulesNumber, get_field_types
 from .wire import Receipt
 
 
@@ -56,6 +56,8 @@ def from_text(value: Any, wire_type: Any) -> Any:
         return bytes(_check_type(byte, int) for byte in _check_type(value, list))
     if wire_type is Decimal:
         return from_units(to_units(_check_type(value, str)))
+    if wire_type is RulesNumber:
+        return RulesNumber(_check_type(value, str))
     if issubclass(wire_type, StrEnum):
         return wire_type(value)
     if is_dataclass(wire_type):

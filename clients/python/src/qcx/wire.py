@@ -1,6 +1,7 @@
 """The protocol's types. Generated from docs/protocol.md by tools/generate_wire.py.
 
 An enum with content is a union of one class per variant, in the order of the variant indexes.
+In an open enum, the classes after the one with the tag "unrecognized" have a length prefix.
 """
 
 from __future__ import annotations
@@ -9,7 +10,21 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import ClassVar, TypeAlias
 
-from .codec import U8, U16, U32, U64, U128, Amount, Bytes, Digest, OperatorId, PublicKey, Signature
+from .codec import (
+    U8,
+    U16,
+    U32,
+    U64,
+    U128,
+    Amount,
+    Bytes,
+    Digest,
+    OpenEnum,
+    OperatorId,
+    PublicKey,
+    RulesNumber,
+    Signature,
+)
 
 ShardId: TypeAlias = U16
 GroupId: TypeAlias = U16
@@ -113,6 +128,12 @@ class ClientMessageCallSource:
     request: SourceRequest
 
 
+@dataclass(frozen=True, slots=True)
+class ClientMessageHello:
+    tag: ClassVar[str] = "Hello"
+    protocol_version: U32
+
+
 ClientMessage: TypeAlias = (
     ClientMessageSubmit
     | ClientMessageLogin
@@ -122,6 +143,7 @@ ClientMessage: TypeAlias = (
     | ClientMessageSubscribeMarket
     | ClientMessageSetDelivery
     | ClientMessageCallSource
+    | ClientMessageHello
 )
 
 
@@ -303,6 +325,12 @@ class NodeMessageFinalStateChunk:
     is_last: bool
 
 
+@dataclass(frozen=True, slots=True)
+class NodeMessageVersions:
+    tag: ClassVar[str] = "Versions"
+    value: NodeVersions
+
+
 NodeMessage: TypeAlias = (
     NodeMessageWelcome
     | NodeMessageBatch
@@ -317,10 +345,17 @@ NodeMessage: TypeAlias = (
     | NodeMessageBatchSignature
     | NodeMessageShardMoved
     | NodeMessageFinalStateChunk
+    | NodeMessageVersions
 )
 
 
-class RefusalCause(StrEnum):
+@dataclass(frozen=True, slots=True)
+class NodeVersions:
+    latest_protocol_version: U32
+    latest_rules_version: RulesNumber
+
+
+class RefusalCause(OpenEnum):
     INVALID_SIGNATURE = "invalid_signature"
     UNKNOWN_SHARD = "unknown_shard"
     EXPIRED = "expired"
@@ -496,7 +531,7 @@ class ActionConditionalReplace:
 @dataclass(frozen=True, slots=True)
 class ActionActivateRules:
     tag: ClassVar[str] = "activate_rules"
-    version: RulesVersion
+    version: RulesNumber
 
 
 @dataclass(frozen=True, slots=True)
@@ -621,6 +656,13 @@ class ActionExtended:
     action: Action
 
 
+@dataclass(frozen=True, slots=True)
+class ActionUnrecognized:
+    tag: ClassVar[str] = "unrecognized"
+    index: U32
+    content: Bytes
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -660,6 +702,7 @@ Action: TypeAlias = (
     | ActionTransferBack
     | ActionNoOperation
     | ActionExtended
+    | ActionUnrecognized
 )
 
 
@@ -689,14 +732,6 @@ class ConditionExistingAccount:
 Condition: TypeAlias = (
     ConditionOwnerKey | ConditionProposedAt | ConditionRecoveryEpoch | ConditionExistingAccount
 )
-
-
-class RulesVersion(StrEnum):
-    V1 = "v1"
-    V2 = "v2"
-    V3 = "v3"
-    V4 = "v4"
-    V5 = "v5"
 
 
 @dataclass(frozen=True, slots=True)
@@ -990,8 +1025,29 @@ class RecordBot:
     bot: U8
 
 
+@dataclass(frozen=True, slots=True)
+class RecordSkippedPart:
+    tag: ClassVar[str] = "skipped_part"
+    request: Digest
+    cause: SkipCause
+
+
+@dataclass(frozen=True, slots=True)
+class RecordUnrecognized:
+    tag: ClassVar[str] = "unrecognized"
+    index: U32
+    content: Bytes
+
+
 Record: TypeAlias = (
-    RecordExecuted | RecordMakerFill | RecordOrderRemoved | RecordSkipped | RecordTagged | RecordBot
+    RecordExecuted
+    | RecordMakerFill
+    | RecordOrderRemoved
+    | RecordSkipped
+    | RecordTagged
+    | RecordBot
+    | RecordSkippedPart
+    | RecordUnrecognized
 )
 
 
@@ -1040,6 +1096,13 @@ class OutcomeFeesCollected:
     amount: Amount
 
 
+@dataclass(frozen=True, slots=True)
+class OutcomeUnrecognized:
+    tag: ClassVar[str] = "unrecognized"
+    index: U32
+    content: Bytes
+
+
 Outcome: TypeAlias = (
     OutcomePlaced
     | OutcomeReduced
@@ -1048,6 +1111,7 @@ Outcome: TypeAlias = (
     | OutcomeRejected
     | OutcomeTransferredOut
     | OutcomeFeesCollected
+    | OutcomeUnrecognized
 )
 
 
@@ -1058,7 +1122,7 @@ class Fill:
     fee: Amount
 
 
-class RemovalCause(StrEnum):
+class RemovalCause(OpenEnum):
     SELF_TRADE = "self_trade"
     EXPIRED = "expired"
     DEAD_MAN_SWITCH = "dead_man_switch"
@@ -1067,7 +1131,7 @@ class RemovalCause(StrEnum):
     PAIR_DELISTED = "pair_delisted"
 
 
-class SkipCause(StrEnum):
+class SkipCause(OpenEnum):
     DUPLICATE = "duplicate"
     UNAUTHORIZED = "unauthorized"
     PREDECESSOR_MISSING = "predecessor_missing"
@@ -1080,9 +1144,11 @@ class SkipCause(StrEnum):
     INVALID_BOT = "invalid_bot"
     PREDECESSOR_SKIPPED = "predecessor_skipped"
     UNSUPPORTED_EVENT = "unsupported_event"
+    MALFORMED_PAYLOAD = "malformed_payload"
+    WRONG_CLASS = "wrong_class"
 
 
-class RejectReason(StrEnum):
+class RejectReason(OpenEnum):
     UNKNOWN_PAIR = "unknown_pair"
     MARKET_HALTED = "market_halted"
     CANCEL_ONLY = "cancel_only"
@@ -1124,6 +1190,7 @@ class RejectReason(StrEnum):
     SUPERSEDED = "superseded"
     INVALID_AUTHORITY = "invalid_authority"
     TRANSFER_RETURNED = "transfer_returned"
+    WRONG_OWNER = "wrong_owner"
 
 
 @dataclass(frozen=True, slots=True)
@@ -1306,7 +1373,7 @@ class ReadResultErr:
 ReadResult: TypeAlias = ReadResultOk | ReadResultErr
 
 
-class QueryError(StrEnum):
+class QueryError(OpenEnum):
     UNKNOWN_PAIR = "unknown_pair"
     UNAUTHORIZED = "unauthorized"
 

@@ -24,6 +24,7 @@ use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::controls::ShardControls;
 use qcx_protocol::market_data::Depth;
 use qcx_protocol::message::FeedReader;
+use qcx_protocol::message::NodeVersions;
 use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardMarkets};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
@@ -240,6 +241,18 @@ impl Client {
             }
             std::thread::sleep(READINESS_POLL_INTERVAL);
         }
+    }
+
+    /// Lists each node of the topology with the versions that its current connection has reported.
+    pub async fn list_node_versions(
+        &self,
+    ) -> Result<Vec<(NodeAddress, Option<NodeVersions>)>, ClientError> {
+        self.call_worker(|Worker { driver, core_index, .. }, reply| {
+            let core = driver.core(*core_index);
+            let versions = (0..).map(|node| core.get_node_versions(node));
+            _ = reply.send(Ok(core.topology().nodes.iter().cloned().zip(versions).collect()));
+        })
+        .await
     }
 
     /// Reads state that is no older than the call or any result that this client has returned.

@@ -22,6 +22,9 @@ pub(super) enum LeafPrefix {
     UntimedMarket(ShardId, u64),
     Account(ShardId, AccountId, Option<u64>),
     Market(ShardId, u64),
+    /// A leaf of a later release that belongs to neither kind of feed.
+    #[serde(other)]
+    Other,
 }
 
 impl LeafPrefix {
@@ -34,11 +37,12 @@ impl LeafPrefix {
             Self::Market(shard, index) | Self::UntimedMarket(shard, index) => {
                 Some((FeedId::Market(shard), index))
             }
+            Self::Other => None,
         }
     }
 }
 
-/// A leaf with a valid proof. If it cannot be decoded, it has a record of a later release.
+/// A leaf with a valid proof. If it cannot be decoded, a later release has changed its layout.
 pub(super) type DecodedLeaf = Result<Leaf, LeafPrefix>;
 
 fn decode_leaf(bytes: &[u8]) -> Option<DecodedLeaf> {

@@ -32,9 +32,9 @@ impl ClientCore {
     pub fn on_message(&mut self, now: Timestamp, node: NodeIndex, message: NodeMessage) {
         self.context.now = now;
         let context = &mut self.context;
-        // A node announces a move once, possibly while its session waits for paced logins.
+        // A node announces a move and its versions once, possibly while its session waits for paced logins.
         if context.sessions.record_activity(node) == matches!(message, NodeMessage::Welcome { .. })
-            && !matches!(message, NodeMessage::ShardMoved { .. })
+            && !matches!(message, NodeMessage::ShardMoved { .. } | NodeMessage::Versions(_))
         {
             return;
         }
@@ -47,6 +47,7 @@ impl ClientCore {
                 committee_changes,
             } => match self.check_welcome(protocol_version, cluster_id, committee_changes) {
                 Ok(()) => {
+                    self.context.sessions.send_hello(node);
                     if !self.context.sessions.defer_session(now, node, challenge, time) {
                         self.open_session(node, challenge, time);
                     }
@@ -111,6 +112,7 @@ impl ClientCore {
                 }
             }
             NodeMessage::ShardMoved { shard } => self.on_shard_moved(node, shard),
+            NodeMessage::Versions(versions) => context.sessions.set_versions(node, versions),
             NodeMessage::FinalStateChunk { .. } => {}
             NodeMessage::Error { description } => {
                 let description = description.chars().take(MAX_DESCRIPTION_CHARACTERS).collect();
@@ -119,7 +121,8 @@ impl ClientCore {
         }
     }
 
-    /// Like `on_message` for an encoded message, and faster than decoding it first.
+    /// Like `on_message` for an encoded message, and faster than decoding it first. It ignores
+    /// a message of a kind that this release does not have.
     pub fn on_frame(
         &mut self,
         now: Timestamp,
@@ -127,7 +130,12 @@ impl ClientCore {
         frame: &[u8],
     ) -> Result<(), DecodeError> {
         let [COMPACT_BATCH_VARIANT_INDEX, batch @ ..] = frame else {
-            return decode_frame(frame).map(|message| self.on_message(now, node, message));
+            match decode_frame(frame) {
+                Ok(message) => self.on_message(now, node, message),
+                Err(_) if codec::has_unknown_variant::<NodeMessage>(frame) => {}
+                Err(error) => return Err(error),
+            }
+            return Ok(());
         };
         let (header, signature, leaves) = codec::decode(batch)?;
         self.context.now = now;
@@ -175,7 +183,7 @@ impl ClientCore {
         cluster_id: Digest,
         committee_changes: Vec<CertifiedCommitteeChange>,
     ) -> Result<(), NodeFault> {
-        if protocol_version != PROTOCOL_VERSION {
+        if protocol_version > PROTOCOL_VERSION {
             return Err(NodeFault::WrongProtocolVersion(protocol_version));
         }
         if cluster_id != self.context.sessions.cluster_id {

@@ -47,7 +47,7 @@ use pipeline::{ApprovedEvents, REQUEST_OVERHEAD_BYTES, Submission};
 use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::event::{Authorizer, Event};
-use qcx_protocol::message::ClientMessage;
+use qcx_protocol::message::{ClientMessage, NodeVersions};
 use qcx_protocol::query::{Query, Read};
 use qcx_protocol::request::*;
 use qcx_protocol::topology::Topology;
@@ -529,6 +529,11 @@ impl ClientCore {
     /// Whether the connection to `node` has delivered a valid `Welcome`.
     pub fn is_connected(&self, node: NodeIndex) -> bool {
         self.context.sessions.has_received_welcome(node)
+    }
+
+    /// What `node` has reported on its current connection, one round trip after its `Welcome`.
+    pub fn get_node_versions(&self, node: NodeIndex) -> Option<NodeVersions> {
+        self.context.sessions.get_versions(node)
     }
 
     pub fn list_connected_operators(&self, shard: ShardId) -> OperatorSet {

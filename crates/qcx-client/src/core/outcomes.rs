@@ -234,7 +234,10 @@ impl ClientCore {
             | SkipCause::InvalidTag
             | SkipCause::InvalidBot
             | SkipCause::UnsupportedTag
-            | SkipCause::UnsupportedEvent => {
+            | SkipCause::UnsupportedEvent
+            | SkipCause::MalformedPayload
+            | SkipCause::WrongClass
+            | SkipCause::Unrecognized(_) => {
                 let is_permanent = matches!(
                     cause,
                     SkipCause::DuplicateTag

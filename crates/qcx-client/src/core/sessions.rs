@@ -6,7 +6,9 @@ use super::paced_logins::{MIN_PACED_KEY_COUNT, PacedLogins};
 use super::types::{InputError, KeyId, NodeIndex, OperatorSet};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::message::{CallId, ClientMessage, LoginStatement, RefusalCause};
+use qcx_protocol::message::{
+    CallId, ClientMessage, LoginStatement, NodeVersions, PROTOCOL_VERSION, RefusalCause,
+};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use std::cmp::Reverse;
@@ -56,6 +58,8 @@ struct Node {
     min_session_count: usize,
     /// Set between a `Welcome` and its deferred session.
     paced_logins: Option<PacedLogins>,
+    /// From the current connection.
+    versions: Option<NodeVersions>,
     has_reported_fault: bool,
     /// Since its last valid `Welcome`.
     has_sent_invalid_proof: bool,
@@ -160,6 +164,7 @@ impl Sessions {
             session: None,
             min_session_count: 0,
             paced_logins: None,
+            versions: None,
             has_reported_fault: false,
             has_sent_invalid_proof: false,
             has_disconnected: false,
@@ -377,6 +382,19 @@ impl Sessions {
         self.get_min_session_count(node) >= QUORUM
     }
 
+    pub fn send_hello(&mut self, node: NodeIndex) {
+        self.outputs
+            .push_message([node], ClientMessage::Hello { protocol_version: PROTOCOL_VERSION });
+    }
+
+    pub fn set_versions(&mut self, node: NodeIndex, versions: NodeVersions) {
+        self.nodes[node].versions = Some(versions);
+    }
+
+    pub fn get_versions(&self, node: NodeIndex) -> Option<NodeVersions> {
+        self.nodes[node].versions
+    }
+
     /// Returns whether the session of this `Welcome` waits for `send_paced_logins`.
     pub fn defer_session(
         &mut self,
@@ -450,7 +468,8 @@ impl Sessions {
     }
 
     fn close_session(&mut self, node: NodeIndex) {
-        let Node { session, paced_logins, .. } = &mut self.nodes[node];
+        let Node { session, paced_logins, versions, .. } = &mut self.nodes[node];
+        *versions = None;
         if session.take().is_some() || paced_logins.take().is_some() {
             self.outputs.remove_messages(node);
             self.update_groups();

@@ -4,14 +4,14 @@ use super::context::Context;
 use super::pipeline::{REQUEST_OVERHEAD_BYTES, Submission, count_event_bytes};
 use super::types::{KeyId, NumberSpace, OperatorSet};
 use qcx_protocol::message::ClientMessage;
-use qcx_protocol::request::{MAX_REQUEST_BYTES, Request};
+use qcx_protocol::request::{MAX_PARTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
 use qcx_protocol::{GroupId, SignedRequest};
 use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-/// Upper bound on the shard, `after` and event count of a part.
-const PART_OVERHEAD_BYTES: usize = 16;
+/// Upper bound on the shard, event count, size, approval count and `after` of a part.
+const PART_OVERHEAD_BYTES: usize = 18;
 
 /// A node admits or refuses a request as a whole, so only drafts of one class are joined.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +55,7 @@ pub(super) fn count_joinable_drafts(context: &Context, drafts: &[Draft]) -> usiz
             && event_count <= context.config.max_events_per_request
             && byte_count <= MAX_REQUEST_BYTES
     });
-    1 + joinable.count()
+    1 + joinable.take(MAX_PARTS_PER_REQUEST - 1).count()
 }
 
 /// Signs `parts`, which have the same expiry, as one request and sends it to `recipients`.

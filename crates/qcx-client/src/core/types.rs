@@ -336,7 +336,9 @@ pub enum InputError {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NodeFault {
-    #[error("the node uses protocol_version {0}")]
+    #[error(
+        "the venue's rules need client protocol {0}, which this release lacks; upgrade the client"
+    )]
     WrongProtocolVersion(u32),
     #[error("the node has another genesis file, with cluster_id {0}")]
     WrongCluster(Digest),

@@ -82,3 +82,39 @@ fn many_logins_delay_a_session_only_while_three_others_are_open() {
         assert_eq!(venue.replicas[3].received_requests.len(), usize::from(is_expected));
     }
 }
+
+#[test]
+fn node_reports_its_versions_for_as_long_as_its_connection_lasts() {
+    let mut venue = Venue::new();
+    venue.run_milliseconds(5);
+    assert_eq!(venue.core.get_node_versions(0), Some(NodeVersions::OWN));
+    venue.disconnect_node(0);
+    assert_eq!(venue.core.get_node_versions(0), None);
+}
+
+#[test]
+fn unknown_kind_of_message_is_ignored_and_an_unknown_refusal_is_retried() {
+    let mut venue = Venue::new();
+    let now = venue.get_client_time();
+    assert_eq!(venue.core.on_frame(now, 0, &[0x7f, 1, 2, 3]), Ok(()));
+    assert!(venue.core.on_frame(now, 0, &[3]).is_err(), "a truncated Pong is malformed");
+    venue.update_replicas(|replica| replica.refusal = Some(codec::decode(&[99]).unwrap()));
+    let id = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| replica.refusal = None);
+    venue.run_milliseconds(500);
+    assert_eq!(venue.get_execution(id).event().number, OrderNumber(1));
+}
+
+#[test]
+fn unsupported_event_fails_with_its_cause_and_does_not_delay_its_successor() {
+    let mut venue = Venue::new();
+    let later_event = Event::new(OrderNumber(1), qcx_protocol::testing::create_echo_action(5));
+    let unsupported = venue.submit_event(later_event);
+    venue.flush_client();
+    let successor = venue.submit_event(create_buy(2));
+    venue.run_milliseconds(100);
+    let expected = SubmissionFailure::TagRefused(SkipCause::UnsupportedEvent);
+    assert_eq!(venue.get_failure(unsupported), expected);
+    assert_eq!(venue.get_execution(successor).event().number, OrderNumber(2));
+}

@@ -202,14 +202,14 @@ fn assert_revocation_ends_feed(other_feed_count: u64) {
     ));
 }
 
-#[test]
-fn feed_ends_with_an_error_at_a_record_of_a_later_release() {
+/// Subscribes to a feed whose one update `change_leaf` has rewritten before its certification.
+fn read_changed_feed(change_leaf: impl Fn(&[u8]) -> Vec<u8>) -> Venue {
     let mut venue = Venue::new();
     venue.inject_event(TRADER, create_buy(1));
     venue.run_milliseconds(20);
     let mut history = std::mem::take(&mut venue.history);
     for (_, ProvenLeaves { header, leaves }) in &mut history {
-        let bytes = [&leaves[0].bytes[..], &[u8::MAX]].concat();
+        let bytes = change_leaf(&leaves[0].bytes);
         let tree = MerkleTree::new([hash_leaf(&bytes)]);
         leaves[0] = ProvenLeaf { bytes: bytes.into(), proof: tree.prove_leaf(0) };
         header.header.outcomes_root = tree.root();
@@ -219,6 +219,30 @@ fn feed_ends_with_an_error_at_a_record_of_a_later_release() {
     (venue.history, venue.events) = (history, Vec::new());
     venue.core.subscribe_account(venue.origin, FeedStart::Resume(1)).unwrap();
     venue.run_milliseconds(15_000);
+    venue
+}
+
+#[test]
+fn feed_delivers_the_records_around_one_of_a_later_release() {
+    let later_record: Record = codec::decode(&[99, 3, 1, 2, 3]).unwrap();
+    let venue = read_changed_feed(|bytes| {
+        let mut leaf = codec::decode(bytes).unwrap();
+        if let Leaf::Account(update) = &mut leaf {
+            update.records.insert(0, later_record.clone());
+        }
+        codec::encode(&leaf)
+    });
+    let Some(ClientEvent::AccountUpdate(certified)) = venue.events.first() else { panic!() };
+    assert!(matches!(
+        certified.update.records[..],
+        [Record::Unrecognized(_), Record::Executed { .. }, ..]
+    ));
+    assert_eq!(certified.to_receipt().verify(venue.core.committee()), Ok(()));
+}
+
+#[test]
+fn feed_ends_with_an_error_at_a_leaf_that_does_not_decode() {
+    let venue = read_changed_feed(|bytes| [bytes, &[u8::MAX]].concat());
     assert!(
         matches!(
             venue.events[..],

@@ -355,6 +355,9 @@ impl Venue {
         let replica = &mut self.replicas[node];
         match message {
             ClientMessage::CallSource { .. } => panic!("a client sent CallSource"),
+            ClientMessage::Hello { .. } => {
+                connection.outbox.push_back(NodeMessage::Versions(NodeVersions::OWN))
+            }
             ClientMessage::Submit(request) => {
                 assert!(connection.keys.contains(&request.key));
                 let request = request.decode_part(0);

@@ -74,7 +74,7 @@ impl Trader {
             events,
             approvals,
         };
-        SignedRequest::from_bytes(&[&[0; 64], &codec::encode(&request)[..]].concat()).unwrap()
+        qcx_protocol::testing::create_unsigned_request(&request)
     }
 
     pub fn create_registration(&mut self, cluster_id: &Digest) -> SignedRequest {

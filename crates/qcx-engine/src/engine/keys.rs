@@ -22,7 +22,7 @@ impl ShardEngine {
                 is_added: true,
             })
         });
-        account_keys.chain([self.describe_authorities()])
+        account_keys.chain([self.describe_authorities(), KeyChange::Rules(self.rules_version())])
     }
 
     /// Supersedes every `Action::SetOwnerKey` that was proposed before `proposed_at`.

@@ -30,10 +30,10 @@ use crate::output::BatchOutput;
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::snapshot::{ShardState, TransferChannel};
 use crate::waiting::WaitingRequests;
-use crate::{LeafBuffer, ShardSnapshot, StateHasher, Venue};
+use crate::{KeyChange, LeafBuffer, ShardSnapshot, StateHasher, Venue};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::outcome::{Outcome, RejectReason};
-use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::{AccountId, Committee, Digest, Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -70,6 +70,7 @@ pub struct ShardEngine {
     meter: WorkMeter,
     is_frozen: bool,
     is_in_dedicated_group: bool,
+    missing_rules: Option<RulesNumber>,
     /// `None` from a change until the next `StateHasher::update_roots`.
     pub(crate) root: Option<Digest>,
 }
@@ -112,6 +113,7 @@ impl ShardEngine {
             waiting: WaitingRequests::new(&state.waiting),
             is_frozen: state.extension.has_moved,
             is_in_dedicated_group: false,
+            missing_rules: None,
             extension: state.extension,
             dead_man_deadlines,
             output: BatchOutput::default(),
@@ -218,8 +220,19 @@ impl ShardEngine {
         self.rules_version().has_capability(capability)
     }
 
-    fn activate_rules(&mut self, version: RulesVersion) -> ActionResult {
-        reject_if(version <= self.rules_version(), RejectReason::RulesAlreadyActive)?;
+    /// The version of an activation that has executed, if this release lacks it. From that event on,
+    /// the engine's state and output are invalid, and the caller must discard them.
+    pub fn missing_rules(&self) -> Option<RulesNumber> {
+        self.missing_rules
+    }
+
+    fn activate_rules(&mut self, number: RulesNumber) -> ActionResult {
+        reject_if(number <= self.rules_version().into(), RejectReason::RulesAlreadyActive)?;
+        let Some(version) = RulesVersion::from_number(number.0) else {
+            self.missing_rules.get_or_insert(number);
+            return Ok(Outcome::Applied);
+        };
+        self.output.key_changes.push(KeyChange::Rules(version));
         if !self.has_capability(Capability::NumberZones) {
             for index in 0..self.accounts.len() {
                 self.accounts[index].partition_numbers();

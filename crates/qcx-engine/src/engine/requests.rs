@@ -12,7 +12,9 @@ use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, SkipCause};
 use qcx_protocol::request::Request;
-use qcx_protocol::{AccountId, OPERATOR_COUNT, OrderNumber, Quantity, RequestPart, Timestamp};
+use qcx_protocol::{
+    AccountId, OPERATOR_COUNT, OrderNumber, Quantity, RequestClass, RequestPart, Timestamp,
+};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -71,7 +73,11 @@ impl ShardEngine {
             return;
         }
         self.advance_time(time);
-        if request.events.iter().any(|event| self.find_format_skip_cause(event).is_some()) {
+        if let Some(cause) = request.decode_failure() {
+            return self.output.push_skipped_part(request, cause);
+        }
+        if request.events.iter().any(|event| self.find_format_skip_cause(request, event).is_some())
+        {
             return self.execute_supported_events(request);
         }
         let mut context = self.create_context(request);
@@ -98,20 +104,26 @@ impl ShardEngine {
         }
     }
 
-    fn find_format_skip_cause(&self, event: &Event) -> Option<SkipCause> {
-        (!event.is_supported(self.rules_version())).then_some(SkipCause::UnsupportedEvent)
+    /// Only a supported event has the same class in every release.
+    #[inline]
+    fn find_format_skip_cause(&self, request: &RequestPart, event: &Event) -> Option<SkipCause> {
+        if !event.is_supported(self.rules_version()) {
+            return Some(SkipCause::UnsupportedEvent);
+        }
+        let class = RequestClass::from_action(&event.action);
+        (class > request.declared_class()).then_some(SkipCause::WrongClass)
     }
 
     /// Skips the events that have a `find_format_skip_cause`, and executes a request of the others.
     /// No later step can then depend on whether this release knows a skipped event.
     fn execute_supported_events(&mut self, request: &RequestPart) {
         let remainder = request.filter_events(|event| {
-            let Some(cause) = self.find_format_skip_cause(event) else { return true };
+            let Some(cause) = self.find_format_skip_cause(request, event) else { return true };
             self.meter.add_work(EVENT_WORK);
             self.output.push_skipped(request, event, cause);
             false
         });
-        if !remainder.events.is_empty() {
+        if let Some(remainder) = remainder {
             self.execute_request(&remainder, self.time);
         }
     }
@@ -371,10 +383,14 @@ impl ShardEngine {
         let has_controls = self.has_capability(Capability::Controls);
         match (condition, action) {
             (Condition::OwnerKey(key), &Action::Deposit { asset, amount }) => {
-                // The other owner's feed gets the record, so every release must decode its reason.
                 let has_other_owner =
                     self.accounts[account].owner_key.is_some_and(|owner| owner != key);
-                reject_if(has_other_owner, RejectReason::AlreadyRegistered)?;
+                let reason = if self.has_capability(Capability::WrongOwnerReason) {
+                    RejectReason::WrongOwner
+                } else {
+                    RejectReason::AlreadyRegistered
+                };
+                reject_if(has_other_owner, reason)?;
                 self.deposit_escrow(account, asset, amount)
             }
             (Condition::ProposedAt(time), &Action::Register { owner_key }) => {
@@ -443,6 +459,8 @@ impl ShardEngine {
                 self.credit_approved_transfer(account, proof, 0)
             }
             Action::ActivateRules { version } => self.activate_rules(version),
+            #[cfg(feature = "next-rules")]
+            Action::Echo(value) => Ok(Outcome::Echoed(value)),
             Action::MoveShard => self.move_shard(),
             Action::ReturnTransfer(ref proof) => self.return_transfer(proof),
             Action::TransferBack { .. } | Action::NoOperation | Action::Unrecognized(_) => {

@@ -236,8 +236,7 @@ fn second_owner_of_a_number_gets_no_deposit_for_the_first() {
         shard.assert_applied(A, Action::Register { owner_key: get_owner_key(owner) });
         let deposit = Action::Deposit { asset: AssetId(0), amount: Amount(1) }
             .with_condition(Condition::OwnerKey(get_owner_key(A)));
-        let expected =
-            if owner == A { Outcome::Applied } else { Outcome::Rejected(AlreadyRegistered) };
+        let expected = if owner == A { Outcome::Applied } else { Outcome::Rejected(WrongOwner) };
         assert_eq!(shard.execute_action(A, deposit), expected);
     }
 }
@@ -291,7 +290,7 @@ fn activation_of_rules_version_4_protects_earlier_registrations_without_a_time()
     [A, B].into_iter().for_each(|account| shard.register_account(account, &[]));
     let stale = Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: Timestamp(1) };
     shard.assert_applied(A, stale.clone());
-    shard.assert_applied(B, Action::ActivateRules { version: RulesVersion::V4 });
+    shard.assert_applied(B, Action::ActivateRules { version: RulesVersion::V4.into() });
     shard.assert_rejected(B, stale, Superseded);
 }
 

@@ -444,7 +444,10 @@ fn no_two_recoveries_share_a_sequence_number() {
 fn conditional_deposit_reaches_only_the_approved_owner() {
     let mut shard = create_shard(0);
     let deposit = create_deposit(5).with_condition(Condition::OwnerKey(get_owner_key(B)));
-    shard.assert_rejected(A, deposit.clone(), AlreadyRegistered);
+    shard.assert_rejected(A, deposit.clone(), WrongOwner);
+    let mut earlier_shard = TestShard::new(&Genesis { format_version: 4, ..GENESIS.clone() }, 0);
+    earlier_shard.register_account(A, &[]);
+    earlier_shard.assert_rejected(A, deposit.clone(), AlreadyRegistered);
     shard.assert_rejected(C, deposit.clone(), UnknownAccount);
     shard.assert_applied(B, deposit);
     assert_eq!(shard.get_balance(B, QUOTE).0, 1_005);

@@ -33,10 +33,7 @@ pub fn get_owner_key(account: AccountId) -> PublicKey {
 }
 
 pub fn encode_request(request: &Request) -> RequestPart {
-    SignedRequest::from_bytes(&[&[0; 64], &codec::encode(request)[..]].concat())
-        .unwrap()
-        .decode_part(0)
-        .clone()
+    qcx_protocol::testing::create_unsigned_request(request).decode_part(0)
 }
 
 pub fn create_order(side: Side, quantity: u64, price: u64) -> Order {

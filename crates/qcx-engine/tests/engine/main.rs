@@ -4,6 +4,7 @@ mod bots;
 mod controls;
 mod custody;
 mod harness;
+mod later_releases;
 mod matching_rules;
 mod metering;
 mod number_zones;

@@ -110,7 +110,7 @@ fn fok_market_buy_pays_one_rounded_fee_per_fill_from_rules_version_5() {
     // Each fill has a fee of 6, and one fill of both lots would have a fee of 13.
     let order = Order { price: None, time_in_force: Fok, ..create_buy(2, 0) };
     shard.assert_rejected(B, Action::Place(order), InsufficientLiquidity);
-    shard.assert_applied(A, Action::ActivateRules { version: RulesVersion::V5 });
+    shard.assert_applied(A, Action::ActivateRules { version: RulesVersion::V5.into() });
     shard.assert_rejected(C, Action::Place(order), InsufficientLiquidity);
     shard.place_order(B, order);
     assert_eq!([QUOTE, BASE].map(|asset| shard.get_balance(B, asset)), [(0, 0), (2, 0)]);
@@ -131,7 +131,7 @@ fn buy_with_quote_beyond_the_largest_quantity_is_rejected_from_rules_version_5()
     };
     let largest_fill = create_placed(&[(u64::MAX, 3)], 0, 0);
     assert_eq!(shard.execute_action(B, create_action(3 << 64)), largest_fill);
-    shard.assert_applied(A, Action::ActivateRules { version: RulesVersion::V5 });
+    shard.assert_applied(A, Action::ActivateRules { version: RulesVersion::V5.into() });
     shard.assert_rejected(B, create_action(3 << 64), Overflow);
     assert_eq!(shard.execute_action(B, create_action((3 << 64) - 1)), largest_fill);
 }

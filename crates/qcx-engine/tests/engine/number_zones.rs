@@ -4,7 +4,7 @@ use crate::harness::*;
 
 const API_KEY: PublicKey = PublicKey([77; 32]);
 const CANCEL_ALL: Action = Action::CancelAll { pair: PAIR };
-const ACTIVATION: Action = Action::ActivateRules { version: RulesVersion::V2 };
+const ACTIVATION: Action = Action::ActivateRules { version: RulesNumber(2) };
 const START_MICROS: u64 = 1_800_000_000_000_000;
 
 fn create_shard(format_version: u32) -> TestShard {
@@ -109,7 +109,7 @@ fn activation_preserves_the_status_of_every_number() {
             numbers.map(|number| get_status(shard, number)).collect()
         };
         let expected = list_statuses(&shard);
-        for activation in [ACTIVATION, Action::ActivateRules { version: RulesVersion::V3 }] {
+        for activation in [ACTIVATION, Action::ActivateRules { version: RulesVersion::V3.into() }] {
             shard.assert_applied(A, activation);
             assert_eq!(list_statuses(&shard), expected);
             assert_duplicates(&mut shard, &used);
@@ -117,7 +117,7 @@ fn activation_preserves_the_status_of_every_number() {
         for version in [RulesVersion::V1, RulesVersion::V2, RulesVersion::V3] {
             shard.assert_rejected(
                 A,
-                Action::ActivateRules { version },
+                Action::ActivateRules { version: version.into() },
                 RejectReason::RulesAlreadyActive,
             );
         }

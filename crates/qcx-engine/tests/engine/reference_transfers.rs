@@ -301,7 +301,7 @@ fn two_shards_match_the_reference_matcher_and_conserve_assets() {
         ("ReturnTransfer", "Applied TransferAlreadyCredited Unauthorized"),
         ("Refund", "Applied TransferAlreadyCredited InvalidTransferProof"),
         ("TransferIn", "Applied TransferReturned RetiredTransferSigners"),
-        ("OwnerKey", "Applied AlreadyRegistered UnknownAccount Unauthorized"),
+        ("OwnerKey", "Applied AlreadyRegistered WrongOwner UnknownAccount Unauthorized"),
         ("ProposedAt", "Applied Superseded RulesChanged InvalidRules"),
         ("RecoveryEpoch", "Applied Superseded"),
         ("ExistingAccount", "Applied Superseded UnsupportedAction"),

@@ -150,7 +150,7 @@ impl<'a> Tracker<'a> {
             &Record::Bot { bot, .. } => {
                 self.state.next_event_bots.insert(self.update.receipt_id.shard, bot);
             }
-            Record::Skipped { .. } => {}
+            Record::Skipped { .. } | Record::SkippedPart { .. } | Record::Unrecognized(_) => {}
         }
         Ok(())
     }

@@ -7,19 +7,72 @@ use crate::identity::NodeIdentity;
 use crate::mailbox::WakeList;
 use crate::shared::{ChannelHandle, Shared};
 use mio::net::TcpListener;
-use qcx_protocol::{Digest, Epoch, GroupId, OperatorId, codec};
+use qcx_protocol::rules::{RulesNumber, RulesVersion};
+use qcx_protocol::{Digest, Epoch, GroupId, OperatorId};
 use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-const PEER_PROTOCOL_VERSION: u32 = 5;
+/// A release keeps the previous release's version in this range, so that operators can upgrade one
+/// at a time. A new kind of message needs no new version if a peer may ignore it.
+const PEER_PROTOCOL_VERSIONS: RangeInclusive<u32> = 6..=6;
 const MAX_HELLO_BYTES: usize = 32 * 1024;
+
+/// The start of the first frame in each direction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct PeerVersions {
+    /// The only field that releases up to 0.3.0 send with the same meaning.
+    latest_protocol_version: u32,
+    min_protocol_version: u32,
+    latest_rules_version: RulesNumber,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum FirstFrameError {
+    #[error("an invalid first frame: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error(
+        "the peer protocol versions {0:?}, none of which is in {PEER_PROTOCOL_VERSIONS:?}. The \
+         operator with the earlier release must upgrade"
+    )]
+    Incompatible(RangeInclusive<u32>),
+}
+
+impl PeerVersions {
+    pub const OWN: Self = Self {
+        latest_protocol_version: *PEER_PROTOCOL_VERSIONS.end(),
+        min_protocol_version: *PEER_PROTOCOL_VERSIONS.start(),
+        latest_rules_version: RulesNumber(RulesVersion::LATEST.to_number()),
+    };
+
+    pub fn log_peer(self, peer: OperatorId, lane: Lane) {
+        let Self { latest_protocol_version, latest_rules_version, .. } = self;
+        let (lane, peer) = (lane.name(), peer.index());
+        tracing::info!(lane, peer, latest_protocol_version, %latest_rules_version, "peer versions");
+    }
+
+    /// Checks the versions, and decodes the `T` after them. A later release may append fields.
+    pub fn decode_first_frame<T: DeserializeOwned>(
+        frame: &[u8],
+    ) -> Result<(Self, T), FirstFrameError> {
+        let (latest, _) = postcard::take_from_bytes(frame)?;
+        if latest < Self::OWN.min_protocol_version {
+            return Err(FirstFrameError::Incompatible(latest..=latest));
+        }
+        let (versions, content): (Self, _) = postcard::take_from_bytes(frame)?;
+        if versions.min_protocol_version > Self::OWN.latest_protocol_version {
+            return Err(FirstFrameError::Incompatible(versions.min_protocol_version..=latest));
+        }
+        Ok((versions, postcard::take_from_bytes(content)?.0))
+    }
+}
 
 /// The sender is not named, because its TLS key identifies it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Hello {
-    protocol_version: u32,
     cluster_id: Digest,
     /// All of one channel.
     groups: Vec<GroupId>,
@@ -28,8 +81,7 @@ pub(super) struct Hello {
 
 impl Hello {
     pub fn new(shared: &Shared, groups: Vec<GroupId>, lane: Lane) -> Self {
-        let cluster_id = shared.identity.cluster_id;
-        Self { protocol_version: PEER_PROTOCOL_VERSION, cluster_id, groups, lane }
+        Self { cluster_id: shared.identity.cluster_id, groups, lane }
     }
 }
 
@@ -78,18 +130,8 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
             .ok_or_else(|| HandshakeError::Refused("the lower operator must connect".into()))?;
         let refuse = |cause| HandshakeError::Refused(format!("operator {peer} sent {cause}"));
         let Some(frame) = connection.next_frame()? else { return Ok(None) };
-        let describe_error = |error| refuse(format!("an invalid Hello: {error}"));
-        // Only the first byte has the same meaning in every version.
-        let version: u32 =
-            codec::decode(frame.get(..1).unwrap_or_default()).map_err(describe_error)?;
-        if version != PEER_PROTOCOL_VERSION {
-            return Err(refuse(format!(
-                "peer protocol version {version}; expected {PEER_PROTOCOL_VERSION}. All four \
-                 operators must run releases with the same peer protocol"
-            )));
-        }
-        let Hello { cluster_id, groups: offered, lane, .. } =
-            codec::decode(frame).map_err(describe_error)?;
+        let (versions, Hello { cluster_id, groups: offered, lane }) =
+            PeerVersions::decode_first_frame(frame).map_err(|error| refuse(error.to_string()))?;
         if cluster_id != identity.cluster_id {
             return Err(refuse(format!(
                 "cluster ID {cluster_id}; expected {}",
@@ -99,6 +141,7 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
         let Some(handle) = offered.iter().find_map(|&group| self.shared.find_group(group)) else {
             return Err(refuse("only groups that this node does not host".into()));
         };
+        versions.log_peer(peer, lane);
         let channel = &self.shared.channels[handle.channel_index];
         let groups = channel.groups.iter().copied().filter(|group| offered.contains(group));
         Ok(Some((channel, lane, peer, groups.collect())))

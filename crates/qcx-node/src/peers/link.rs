@@ -1,14 +1,14 @@
 //! The connection to one peer node on one lane: reconnection, heartbeats, timeouts and fair reading.
 
 use super::Lane;
-use super::handshake::Hello;
+use super::handshake::{FirstFrameError, Hello, PeerVersions};
 use super::quota::QuotaCharge;
 use crate::shared::{GroupHandle, PeerAccounting, Shared};
 use mio::event::Event;
 use mio::{Registry, Token};
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::decode_limit::decode_with_limit;
-use qcx_protocol::{GroupId, OperatorId, PublicKey, Timestamp, codec};
+use qcx_protocol::{GroupId, OperatorId, PublicKey, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
 use std::time::Duration;
@@ -27,6 +27,8 @@ pub(super) enum LinkError {
     Transport(#[from] TransportError),
     #[error(transparent)]
     Decode(#[from] DecodeError),
+    #[error("the peer sent {0}")]
+    FirstFrame(#[from] FirstFrameError),
     #[error("nothing was received within network.peer_timeout_ms")]
     TimedOut,
     #[error("the peer opened a new connection")]
@@ -160,9 +162,10 @@ impl<'a> Link<'a> {
         connection.register(registry, self.token)?;
         match self.dialer {
             Some(_) => {
-                connection.queue_message(&Hello::new(self.shared, self.groups.clone(), self.lane))
+                let hello = Hello::new(self.shared, self.groups.clone(), self.lane);
+                connection.queue_message(&(PeerVersions::OWN, hello))
             }
-            None => connection.queue_message(&self.groups),
+            None => connection.queue_message(&(PeerVersions::OWN, &self.groups)),
         }
     }
 
@@ -277,8 +280,13 @@ impl<'a> Link<'a> {
                 let is_first = !std::mem::replace(&mut session.is_confirmed, true);
                 let is_group_list = is_first && self.dialer.is_some();
                 if is_first {
-                    let accepted: Vec<GroupId> =
-                        if is_group_list { codec::decode(frame)? } else { self.groups.clone() };
+                    let accepted: Vec<GroupId> = if is_group_list {
+                        let (versions, groups) = PeerVersions::decode_first_frame(frame)?;
+                        versions.log_peer(self.peer, self.lane);
+                        groups
+                    } else {
+                        self.groups.clone()
+                    };
                     for &group in
                         self.groups.iter().filter(|group| accepted.binary_search(group).is_ok())
                     {
@@ -292,8 +300,7 @@ impl<'a> Link<'a> {
                     let (lane, peer) = (self.lane.name(), self.peer.index());
                     tracing::info!(?groups, lane, peer, "peer connected");
                 }
-                if !is_group_list && !frame.is_empty() {
-                    let ((group, message), size) = decode_with_limit(frame, MAX_DECODED_BYTES)?;
+                if !is_group_list && let Some(((group, message), size)) = decode_frame(frame)? {
                     let Route { handle, accounting, .. } = find_route(&session.routes, group)
                         .ok_or(LinkError::UnexpectedGroup(group))?;
                     accounting.metrics.received_bytes.inc_by(frame.len() as u64);
@@ -341,6 +348,23 @@ impl<'a> Link<'a> {
 impl Session<'_> {
     fn has_input(&self) -> bool {
         self.has_backlog || self.connection.is_readable()
+    }
+}
+
+type DecodedFrame = ((GroupId, PeerMessage), usize);
+
+/// Returns `None` for a heartbeat, and for a message of a kind that this release does not have.
+fn decode_frame(frame: &[u8]) -> Result<Option<DecodedFrame>, DecodeError> {
+    let has_unknown_kind = || {
+        postcard::take_from_bytes::<GroupId>(frame)
+            .is_ok_and(|(_, message)| PeerMessage::has_unknown_kind(message))
+    };
+    if frame.is_empty() {
+        return Ok(None);
+    }
+    match decode_with_limit(frame, MAX_DECODED_BYTES) {
+        Err(_) if has_unknown_kind() => Ok(None),
+        result => result.map(Some),
     }
 }
 

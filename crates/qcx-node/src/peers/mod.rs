@@ -1,5 +1,5 @@
 //! Connections between nodes: one per peer node, channel and lane. The operator with the lower index
-//! connects. Its first frame is a `Hello`, and the first frame in reply lists the accepted groups.
+//! connects. Each side first sends its versions, followed by a `Hello` or by the accepted groups.
 //! Every later frame is a `(GroupId, PeerMessage)` or, if empty, a heartbeat.
 
 mod bulk_thread;

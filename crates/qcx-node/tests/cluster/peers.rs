@@ -2,6 +2,7 @@
 
 use crate::fixture::{TIMEOUT, TestCluster, Trader};
 use crate::raw_connection::RawConnection;
+use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::testing::derive_test_seed;
 use qcx_protocol::{Digest, OperatorId, codec};
 use qcx_replica::PeerMessage;
@@ -13,8 +14,14 @@ use rustix::net;
 use std::io::{ErrorKind, Read};
 use std::net::{SocketAddr, TcpStream};
 
-/// The wire form of `Hello`: protocol version, cluster ID, groups and lane.
-type Hello = (u32, Digest, &'static [u16], u8);
+/// The latest and the earliest peer protocol, and the latest rules version.
+type Versions = (u32, u32, RulesNumber);
+/// The wire form of the first frame: versions, cluster ID, groups and lane.
+type Hello = (Versions, Digest, &'static [u16], u8);
+
+const OWN: Versions = (6, 6, RulesNumber(RulesVersion::LATEST.to_number()));
+/// A list of headers for group 0 that ends after its count.
+const MALFORMED_FRAME: &[u8] = &[0, 1, 0, 0x7f];
 
 fn connect_peer(cluster: &TestCluster, key_index: u64, hello: Hello) -> RawConnection {
     let identity = TlsIdentity::from_seed(&derive_test_seed("tls", key_index));
@@ -31,18 +38,20 @@ fn handshake_requires_the_key_version_cluster_and_group() {
     cluster.start_node(1);
     let cluster_id = cluster.genesis.compute_cluster_id();
     for (key_index, hello) in [
-        (9, (5, cluster_id, &[0][..], 0)),
-        (2, (5, cluster_id, &[0], 0)),
-        (0, (4, cluster_id, &[0], 0)),
-        (0, (5, Digest([0; 32]), &[0], 0)),
-        (0, (5, cluster_id, &[2], 0)),
-        (0, (5, cluster_id, &[0], 2)),
+        (9, (OWN, cluster_id, &[0][..], 0)),
+        (2, (OWN, cluster_id, &[0], 0)),
+        (0, ((5, 5, OWN.2), cluster_id, &[0], 0)),
+        (0, ((8, 7, OWN.2), cluster_id, &[0], 0)),
+        (0, (OWN, Digest([0; 32]), &[0], 0)),
+        (0, (OWN, cluster_id, &[2], 0)),
+        (0, (OWN, cluster_id, &[0], 2)),
     ] {
         assert!(connect_peer(&cluster, key_index, hello).receive_frame().is_err(), "{hello:?}");
     }
     // Group 0 is in another channel than group 1, and the node does not host group 4.
-    let reply = connect_peer(&cluster, 0, (5, cluster_id, &[4, 1, 0], 1)).receive_frame().unwrap();
-    assert_eq!(codec::decode::<Vec<u16>>(&reply).unwrap(), [1]);
+    let reply =
+        connect_peer(&cluster, 0, (OWN, cluster_id, &[4, 1, 0], 1)).receive_frame().unwrap();
+    assert_eq!(codec::decode::<(Versions, Vec<u16>)>(&reply).unwrap(), (OWN, vec![1]));
 }
 
 #[test]
@@ -51,14 +60,37 @@ fn silent_peer_and_malformed_message_end_the_connection() {
     cluster.start_node(1);
     let foreign_frame =
         codec::encode(&(1u16, PeerMessage::Execution(ExecutionMessage::Headers(Vec::new()))));
-    for (payload, expected_count) in [(&[][..], 1.0), (&[0x7f; 9], 2.0), (&foreign_frame, 3.0)] {
+    for (payload, expected_count) in [(&[][..], 1.0), (MALFORMED_FRAME, 2.0), (&foreign_frame, 3.0)]
+    {
         let mut peer =
-            connect_peer(&cluster, 0, (5, cluster.genesis.compute_cluster_id(), &[0], 0));
+            connect_peer(&cluster, 0, (OWN, cluster.genesis.compute_cluster_id(), &[0], 0));
         peer.connection.queue_frame(payload).unwrap();
         peer.wait_until_closed();
         assert_eq!(cluster.sum_metric(1, "qcx_peer_disconnects_total"), expected_count);
         assert_eq!(cluster.get_node(1).get_status().groups[0].connected_peers, []);
     }
+}
+
+#[test]
+fn later_release_connects_and_its_new_kinds_of_message_are_ignored() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[1].network.peer_timeout_ms = 3_600_000;
+    cluster.start_node(1);
+    let hello: Hello = ((7, 6, RulesNumber(9)), cluster.genesis.compute_cluster_id(), &[0], 0);
+    let identity = TlsIdentity::from_seed(&derive_test_seed("tls", 0));
+    let mut peer =
+        RawConnection::connect(cluster.configs[1].peer_listen_address, 1, Some(&identity));
+    peer.connection.queue_message(&(hello, "a later field")).unwrap();
+    peer.receive_frame().unwrap();
+    for kind in [&[0x7f][..], &[0, 0x7f], &[1, 0x7f], &[2, 0x7f], &[3, 0x7f]] {
+        peer.send_frames(&[&[0], kind, b"content"].concat(), 1).unwrap();
+    }
+    let known = codec::encode(&(0u16, PeerMessage::Execution(ExecutionMessage::Headers(vec![]))));
+    peer.send_frames(&known, 1).unwrap();
+    // Frames are read in order, so this one counts only if no earlier one has ended the connection.
+    peer.send_frames(&known[..known.len() - 1], 1).unwrap();
+    peer.wait_until_closed();
+    assert_eq!(cluster.sum_metric(1, "qcx_peer_received_bytes_total"), known.len() as f64);
 }
 
 /// Operator 1 is part of the only quorum, so trades commit only if it keeps serving its other peers.
@@ -67,7 +99,7 @@ fn flooding_peer_does_not_starve_the_quorum() {
     let mut cluster = TestCluster::start(|config| config.network.peer_timeout_ms = 30_000);
     cluster.nodes[0] = None;
     let mut trader = Trader::register(&cluster, "A0-USD");
-    let mut peer = connect_peer(&cluster, 0, (5, cluster.genesis.compute_cluster_id(), &[0], 0));
+    let mut peer = connect_peer(&cluster, 0, (OWN, cluster.genesis.compute_cluster_id(), &[0], 0));
     peer.receive_frame().unwrap();
     let messages = [
         PeerMessage::Execution(ExecutionMessage::Headers(Vec::new())),
@@ -96,7 +128,7 @@ fn frame_that_decodes_to_many_times_its_size_ends_the_connection() {
     let mut cluster = TestCluster::create();
     cluster.configs[1].network.peer_timeout_ms = 3_600_000;
     cluster.start_node(1);
-    let mut peer = connect_peer(&cluster, 0, (5, cluster.genesis.compute_cluster_id(), &[0], 1));
+    let mut peer = connect_peer(&cluster, 0, (OWN, cluster.genesis.compute_cluster_id(), &[0], 1));
     let message = HistoryMessage::Batches { first_height: 1, records: Vec::new() };
     let mut frame = codec::encode(&(0u16, PeerMessage::History(message)));
     frame.pop();
@@ -130,10 +162,10 @@ fn unrequested_large_message_is_freed_on_the_bulk_thread() {
     let mut cluster = TestCluster::create();
     cluster.configs[1].network.peer_timeout_ms = 3_600_000;
     cluster.start_node(1);
-    let mut peer = connect_peer(&cluster, 0, (5, cluster.genesis.compute_cluster_id(), &[0], 1));
+    let mut peer = connect_peer(&cluster, 0, (OWN, cluster.genesis.compute_cluster_id(), &[0], 1));
     let message = ExecutionMessage::Attestations(vec![Digest::ZERO; 2_200_000]);
     peer.connection.queue_message(&(0u16, PeerMessage::Execution(message))).unwrap();
-    peer.connection.queue_frame(&[0x7f; 9]).unwrap();
+    peer.connection.queue_frame(MALFORMED_FRAME).unwrap();
     peer.wait_until_closed();
     assert_eq!(cluster.sum_metric(1, "qcx_peer_dropped"), 1.0, "the message reached its stage");
 }

@@ -23,6 +23,8 @@ DOMAINS = [
 HEX_SIZES = {"Digest": 32, "PublicKey": 32, "Signature": 64}
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 FIELD_PRIME = 2**255 - 19
+# For each open enum's variant list, by its identity.
+FIRST_PREFIXED_INDEXES = {}
 rng = random.Random(1)
 
 
@@ -35,6 +37,8 @@ def parse_schema():
         if kind == "enum":
             variants = re.findall(r"\| (\w+)(?:\((\S+)\)| \{(.*?)\})?", body, re.S)
             schema[name] = [(tag, inner or parse_fields(fields)) for tag, inner, fields in variants]
+            if "| ..." in body:
+                FIRST_PREFIXED_INDEXES[id(schema[name])] = body.split("| ...")[0].count("| ")
         else:
             schema[name] = parse_fields(body) if kind == "struct" else body.strip(" =\n")
     return schema
@@ -61,7 +65,13 @@ def encode_value(kind, value):
         return b"".join(encode_value(field, value[name]) for name, field in kind.items())
     if isinstance(kind, list):
         tag, content = (value, {}) if isinstance(value, str) else next(iter(value.items()))
-        return encode_varint(list(dict(kind)).index(tag)) + encode_value(dict(kind)[tag], content)
+        if tag == "unrecognized":
+            return encode_value({"index": "u32", "content": "bytes"}, content)
+        if tag.startswith("unrecognized_"):
+            return encode_varint(int(tag.removeprefix("unrecognized_")))
+        index, data = list(dict(kind)).index(tag), encode_value(dict(kind)[tag], content)
+        has_length = dict(kind)[tag] and index >= FIRST_PREFIXED_INDEXES.get(id(kind), len(kind))
+        return encode_varint(index) + (encode_value("bytes", data) if has_length else data)
     if kind in SCHEMA:
         return encode_value(SCHEMA[kind], value)
     if kind.endswith("?"):
@@ -76,6 +86,8 @@ def encode_value(kind, value):
         return encode_value("bytes", bytes.fromhex(value))
     if kind in ("string", "bytes"):
         return encode_value("[u8]", value.encode() if kind == "string" else value)
+    if kind == "RulesNumber":
+        return encode_varint(int(value[1:]) - 1)
     if kind == "Amount":
         integer, _, fraction = value.partition(".")
         return encode_varint(int(integer + fraction.ljust(18, "0")))
@@ -108,6 +120,7 @@ def generate_value(kind):
         return rng.randbytes(HEX_SIZES[kind]).hex()
     examples = {
         "bool": [False, True],
+        "RulesNumber": ["v1", "v5", "v200"],
         "string": ["BTC-USD", "", "Zürich"],
         "bytes": [[0, 127, 255]],
         "Amount": ["0", "42.5", "0.000000000000000001", "340282366920938463463.374607431768211455"],
@@ -172,10 +185,24 @@ ORDER = {
 EVENT = {"number": 1000, "action": {"place": ORDER}}
 
 
+def encode_request(parts):
+    """Returns the bytes after the signature, for parts of ordinary events without approvals."""
+    payloads = []
+    for part in parts:
+        payloads.append(b"".join(encode_value("Event", event) for event in part["events"]))
+        if part["after"] is not None:
+            payloads[-1] += encode_varint((part["events"][0]["number"] - part["after"]) % 2**64)
+    header = bytes([1, len(parts) - 1, 2]) + parts[0]["expires_at"].to_bytes(8, "little")
+    header += bytes.fromhex(parts[0]["key"]) + encode_varint(parts[0]["account"])
+    for part, payload in zip(parts, payloads, strict=True):
+        header += encode_varint(part["shard"]) + bytes([len(part["events"]) - 1])
+        header += b"" if part is parts[-1] else encode_varint(len(payload))
+    return header + b"".join(payloads)
+
+
 def build_signed_bytes(kind, statement):
-    return (
-        b"\x25qcx1" + bytes([DOMAINS.index(kind) + 1]) + CLUSTER_ID + encode_value(kind, statement)
-    )
+    message = statement if isinstance(statement, bytes) else encode_value(kind, statement)
+    return b"\x25qcx1" + bytes([DOMAINS.index(kind) + 1]) + CLUSTER_ID + message
 
 
 def sign_statement(name, kind, statement):
@@ -210,11 +237,13 @@ def create_change(signers=(1, 2, 3), **overrides):
     return {"change": change, "signatures": sign_as_operators(signers, "CommitteeChange", change)}
 
 
-def create_receipt(signers=(0, 1, 2), epoch=0, changes=(), leaf_index=5, depth=3, time=None):
+def create_receipt(
+    signers=(0, 1, 2), epoch=0, changes=(), leaf_index=5, depth=3, time=None, later_records=()
+):
     fill = {"price": 4200000, "quantity": 1000, "fee": "4.2"}
     outcome = {"placed": {"fills": [fill], "open_quantity": 1500, "cancelled_quantity": 0}}
     record = {"executed": {"sequence": 300, "event": EVENT, "outcome": outcome}}
-    update = {"shard": 1, "account": 7, "feed_index": 3, "records": [record]}
+    update = {"shard": 1, "account": 7, "feed_index": 3, "records": [*later_records, record]}
     leaf = {"untimed_account": update}
     if time is not None:
         update = update | {"time": time}
@@ -251,7 +280,15 @@ def create_receipt_vectors():
     signature = sign_with_small_order_point(
         "operator-0", "Header", receipt["certificate"]["header"]
     )
+    later = {"unrecognized": {"index": 100, "content": [1, 2, 3]}}
+    rejection = {"rejected": "unrecognized_200"}
+    later_records = [
+        later,
+        {"executed": {"sequence": 298, "event": {"number": 1, "action": later}, "outcome": later}},
+        {"executed": {"sequence": 299, "event": EVENT, "outcome": rejection}},
+    ]
     valid_receipts = {
+        "variants_of_a_later_release": create_receipt(time=5, later_records=later_records),
         "certified_by_a_later_committee": create_receipt((4, 1, 2), 0, [create_change()]),
         "three_signers": receipt,
         "with_time": create_receipt(time=1_800_000_000_000_000_000),
@@ -282,7 +319,13 @@ def create_receipt_vectors():
             (1, 2, 3), 1, [create_change(operator=create_operator(1))]
         ),
     }
-    return {"valid_receipts": valid_receipts, "invalid_receipts": invalid_receipts}
+    # These are the bytes of a `bot` record, which the text must not be able to hide.
+    disguised = {"unrecognized": {"index": 5, "content": [9]}}
+    return {
+        "valid_receipts": valid_receipts,
+        "invalid_receipts": invalid_receipts,
+        "malformed_receipt": create_receipt(later_records=[disguised]),
+    }
 
 
 def create_vectors():
@@ -295,7 +338,11 @@ def create_vectors():
         "events": [EVENT],
         "approvals": [],
     }
-    request_bytes = sign_statement("trader", "Request", request) + encode_value("Request", request)
+    parts = [request, request | {"shard": 300, "after": None, "events": [EVENT, EVENT]}]
+    request_bytes, legacy_bytes = (
+        sign_statement("trader", "Request", message) + message
+        for message in (encode_request(parts), encode_value("Request", request))
+    )
     submit = {"Submit": list(request_bytes)}
     payload = encode_value("ClientMessage", submit)
     values = {
@@ -326,11 +373,12 @@ def create_vectors():
         },
         "signed_request": {
             "secret_seed": bytes(derive_key("trader")).hex(),
-            "request": request,
+            "parts": parts,
             "bytes": request_bytes.hex(),
             "digest": compute_hash("qcx/1/request", request_bytes).hex(),
             "frame": (len(payload).to_bytes(4, "little") + payload).hex(),
         },
+        "legacy_request": {"request": request, "bytes": legacy_bytes.hex()},
     } | create_receipt_vectors()
 
 

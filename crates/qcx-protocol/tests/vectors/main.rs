@@ -79,7 +79,7 @@ fn every_type_and_variant_encodes_as_documented() {
         BookChange BookChangeKind Read Query AccountQuery ReadAnswer ReadResult QueryError
         QueryResult Depth DepthLevel AccountSummary Balance OpenOrder OrderStatus ShardMarkets
         ListedAsset Listing BookOrders BookOrder AccountSettings FeedRange FeedReader
-        ShardControls Authorities PairControls AccountControls BotDeadline Condition
+        ShardControls Authorities PairControls AccountControls BotDeadline Condition NodeVersions
     }
 }
 
@@ -117,14 +117,40 @@ fn every_statement_is_signed_as_documented() {
 #[test]
 fn request_has_the_documented_bytes_digest_and_frame() {
     let (vector, cluster_id) = (&VECTORS["signed_request"], parse_value(&VECTORS["cluster_id"]));
-    let signed =
-        SignedRequest::sign(parse_value(&vector["request"]), &cluster_id, &parse_key(vector))
-            .unwrap();
+    let signed = SignedRequest::sign_parts(
+        parse_value::<Vec<_>>(&vector["parts"]),
+        &cluster_id,
+        &parse_key(vector),
+    )
+    .unwrap();
     assert_eq!(signed.as_bytes(), parse_hex(&vector["bytes"]));
     assert_eq!(signed.digest(), parse_value(&vector["digest"]));
     let payload = codec::encode(&ClientMessage::Submit(signed));
     let frame = [&(payload.len() as u32).to_le_bytes()[..], &payload].concat();
     assert_eq!(frame, parse_hex(&vector["frame"]));
+}
+
+#[test]
+fn request_of_format_1_decodes_and_verifies() {
+    let (vector, cluster_id) = (&VECTORS["legacy_request"], parse_value(&VECTORS["cluster_id"]));
+    let signed = SignedRequest::from_bytes(&parse_hex(&vector["bytes"])).unwrap();
+    assert_eq!(*signed.decode_part(0), parse_value(&vector["request"]));
+    assert!(signed.as_signed_bytes().verify(SignatureDomain::Request, &cluster_id));
+}
+
+#[test]
+fn variants_of_a_later_release_keep_their_text_and_their_bytes() {
+    let text = &VECTORS["valid_receipts"]["variants_of_a_later_release"];
+    let receipt: Receipt = codec::decode(&codec::encode(&parse_value::<Receipt>(text))).unwrap();
+    assert_eq!(json!(receipt), *text);
+    // A release that knows a variant reads it from the text of one that did not.
+    assert_eq!(parse_value::<RejectReason>(&json!("unrecognized_1")), RejectReason::MarketHalted);
+}
+
+#[test]
+fn known_record_cannot_be_presented_as_unrecognized() {
+    let error = serde_json::from_value::<Receipt>(VECTORS["malformed_receipt"].clone());
+    assert!(error.unwrap_err().to_string().contains("has index 5; expected at least 7"));
 }
 
 #[test]

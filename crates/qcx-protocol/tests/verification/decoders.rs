@@ -156,8 +156,22 @@ proptest! {
 }
 
 #[test]
-fn truncated_or_extended_request_is_refused() {
+fn truncated_or_extended_request_has_no_valid_signature() {
     let bytes = [sign_varied_request().as_bytes(), &[0]].concat();
+    for length in 0..=bytes.len() {
+        let is_valid = SignedRequest::from_bytes(&bytes[..length]).is_ok_and(|request| {
+            request.decode_parts().for_each(drop);
+            let domain = signature::SignatureDomain::Request;
+            request.as_signed_bytes().verify(domain, &COMMITTEE.cluster_id)
+        });
+        assert_eq!(is_valid, length + 1 == bytes.len());
+    }
+}
+
+#[test]
+fn truncated_or_extended_legacy_request_is_refused() {
+    let request = sign_varied_request().decode_part(0);
+    let bytes = [&[0; 64][..], &codec::encode(&*request), &[0]].concat();
     for length in 0..=bytes.len() {
         assert_eq!(SignedRequest::from_bytes(&bytes[..length]).is_ok(), length + 1 == bytes.len());
     }

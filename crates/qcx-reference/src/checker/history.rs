@@ -141,7 +141,10 @@ impl History {
                 Record::Skipped { event, cause: SkipCause::Duplicate, .. } => {
                     self.duplicates.push((get_event_id(account, &event), height));
                 }
-                Record::Skipped { .. } | Record::Tagged { .. } => {}
+                Record::Skipped { .. }
+                | Record::SkippedPart { .. }
+                | Record::Tagged { .. }
+                | Record::Unrecognized(_) => {}
                 Record::Bot { number, bot } => _ = self.bots.insert((account, number), bot),
             }
         }
@@ -181,6 +184,10 @@ fn get_sequence(record: &Record) -> Option<Sequence> {
         Record::Executed { sequence, .. }
         | Record::MakerFill { sequence, .. }
         | Record::OrderRemoved { sequence, .. } => Some(*sequence),
-        Record::Skipped { .. } | Record::Tagged { .. } | Record::Bot { .. } => None,
+        Record::Skipped { .. }
+        | Record::Tagged { .. }
+        | Record::Bot { .. }
+        | Record::SkippedPart { .. }
+        | Record::Unrecognized(_) => None,
     }
 }

@@ -220,8 +220,12 @@ impl ReferenceShard {
                 self.set_dead_man_switch((account, self.bots.get(&id).copied()), timeout_ms)
             }
             Action::ActivateRules { version } => {
-                require_that(version > self.rules_version, RejectReason::RulesAlreadyActive)?;
-                self.rules_version = version;
+                require_that(
+                    version > self.rules_version.into(),
+                    RejectReason::RulesAlreadyActive,
+                )?;
+                self.rules_version =
+                    RulesVersion::from_number(version.0).ok_or(RejectReason::UnsupportedAction)?;
             }
             Action::MoveShard => {
                 let is_movable = self.rules_version >= RulesVersion::V2 && !self.has_moved;
@@ -275,7 +279,12 @@ impl ReferenceShard {
         match (condition, action) {
             (Condition::OwnerKey(key), &Action::Deposit { asset, amount }) => {
                 let is_owner = self.accounts.get(&account).is_none_or(|keys| keys.owner_key == key);
-                require_that(is_owner, RejectReason::AlreadyRegistered)?;
+                let reason = if self.rules_version < RulesVersion::V5 {
+                    RejectReason::AlreadyRegistered
+                } else {
+                    RejectReason::WrongOwner
+                };
+                require_that(is_owner, reason)?;
                 self.deposit_funds(account, asset, amount)
             }
             (Condition::ProposedAt(time), &Action::Register { owner_key }) => {

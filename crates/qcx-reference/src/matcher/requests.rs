@@ -14,6 +14,12 @@ impl ReferenceShard {
     /// Executes a request that has not expired and waits for no other, at the time of the last
     /// `advance_time`. Returns its records in execution order.
     pub fn execute_request(&mut self, request: &RequestPart) -> Records {
+        if let Some(cause) = request.decode_failure() {
+            return vec![(
+                request.account,
+                Record::SkippedPart { request: request.digest(), cause },
+            )];
+        }
         let (mut records, mut last_executed) = (Vec::new(), None);
         for event in &request.events {
             match self.execute_request_event(request, event, last_executed) {
@@ -43,6 +49,9 @@ impl ReferenceShard {
         let (account, number) = (request.account, event.number);
         if !event.is_supported(self.rules_version) {
             return Err(SkipCause::UnsupportedEvent);
+        }
+        if RequestClass::from_action(&event.action) > request.declared_class() {
+            return Err(SkipCause::WrongClass);
         }
         if !self.is_authorized(request, event) {
             return Err(SkipCause::Unauthorized);

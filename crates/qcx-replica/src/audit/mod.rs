@@ -47,6 +47,8 @@ pub enum AuditError {
     MissingBatch(Height),
     #[error("violation at height {height}: {violation}")]
     Violation { height: Height, violation: Violation },
+    #[error(transparent)]
+    MissingRules(#[from] crate::execution::MissingRules),
     #[error("the moved shard's final state: {0}")]
     FinalState(#[from] FinalStateError),
     #[error("the stored committee changes are invalid: {0}")]

@@ -142,6 +142,7 @@ impl Audit {
     fn execute_batches(&mut self, batches: Vec<PreparedBatch>) -> Result<(), AuditError> {
         let state = Mutex::new(&mut self.state);
         rayon::scope(|scope| spawn_jobs(scope, &state, None));
+        self.state.check_rules()?;
         batches.into_iter().try_for_each(|batch| {
             let height = batch.header.height;
             self.check_batch(batch).map_err(|violation| violation.into_error(height))

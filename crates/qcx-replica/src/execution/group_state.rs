@@ -15,6 +15,7 @@ use crate::verification::VerifiedBlock;
 use qcx_engine::{Recipients, ShardEngine, ShardSnapshot, Venue};
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::{MerkleProof, MerkleTree};
+use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::{Committee, Digest, Genesis, GroupId, Height, ShardId, Timestamp};
 use rayon::prelude::*;
 use std::cmp::Reverse;
@@ -43,6 +44,20 @@ pub struct GroupState {
     snapshots: VecDeque<PartialSnapshot>,
     /// The number of installed snapshots.
     generation: u64,
+    missing_rules: Option<MissingRules>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the administrators have activated rules version {version} in shard {shard} at height {height}, \
+     but this release supports only versions up to {latest}. Install a release that has version \
+     {version}, and start it with the same data directory",
+    latest = RulesVersion::LATEST.to_number()
+)]
+pub struct MissingRules {
+    pub shard: ShardId,
+    pub height: Height,
+    pub version: RulesNumber,
 }
 
 impl GroupState {
@@ -62,6 +77,7 @@ impl GroupState {
             blocks: VecDeque::new(),
             snapshots: VecDeque::new(),
             generation: 0,
+            missing_rules: None,
             venue,
         }
     }
@@ -166,13 +182,23 @@ impl GroupState {
             return;
         }
         for ((index, engine), output) in engines.into_iter().zip(outputs) {
+            if let Some(version) = engine.missing_rules() {
+                let (shard, height) = (engine.shard(), output.summary.height);
+                self.missing_rules.get_or_insert(MissingRules { shard, height, version });
+            }
             self.lanes[index].return_engine(engine, output);
             self.skip_idle_blocks(index);
         }
     }
 
+    /// After an error, `take_batch` never returns another batch, so nothing invalid is signed.
+    pub fn check_rules(&self) -> Result<(), MissingRules> {
+        self.missing_rules.map_or(Ok(()), Err)
+    }
+
     /// Returns the batch at the next height, once every shard has the results that it covers.
     pub fn take_batch(&mut self) -> Option<ExecutedBatch> {
+        self.check_rules().ok()?;
         let height = self.height() + 1;
         let block = self.blocks.get(self.get_block_index(height))?;
         let due_counts = self.lanes.iter().map(|lane| {

@@ -19,7 +19,7 @@ mod snapshot;
 mod stage;
 
 pub use certifier::Divergence;
-pub use group_state::GroupState;
+pub use group_state::{GroupState, MissingRules};
 pub use interface::*;
 pub use lag::MAX_LAG;
 pub use shard_job::{FinishedJob, ShardJob};

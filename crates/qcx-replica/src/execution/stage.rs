@@ -50,6 +50,8 @@ pub enum ExecutionError {
     Committee(#[from] CertificateError),
     #[error("cannot restore the checkpoint: {0}")]
     Snapshot(#[from] SnapshotError),
+    #[error(transparent)]
+    MissingRules(#[from] super::MissingRules),
 }
 
 impl From<Box<Divergence>> for ExecutionError {
@@ -213,7 +215,10 @@ impl Execution {
             ExecutionInput::LateVerdicts(height, verdicts) => {
                 self.queue.apply_late_verdicts(height, &verdicts);
             }
-            ExecutionInput::JobFinished(job) => self.state.finish_job(job),
+            ExecutionInput::JobFinished(job) => {
+                self.state.finish_job(job);
+                self.state.check_rules()?;
+            }
             ExecutionInput::SetReady(is_ready) => {
                 self.ready_height = is_ready.then_some(self.committed_height);
             }

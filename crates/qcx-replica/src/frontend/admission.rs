@@ -17,7 +17,7 @@ use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
 use qcx_engine::EVENT_WORK;
 use qcx_protocol::controls::Authorities;
-use qcx_protocol::event::Action;
+use qcx_protocol::event::{Action, Event};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
@@ -192,6 +192,7 @@ impl Admission {
                     self.authorities[usize::from(shard.0)] = authorities.clone();
                     continue;
                 }
+                KeyChange::Rules(_) => continue,
             };
             if !is_added && let Some(slot) = self.senders.find_account(account) {
                 self.senders.get_account_mut(slot).authorization.clear();
@@ -283,6 +284,7 @@ impl Admission {
         self.check_upper_time_bound(group, request.expires_at, now)?;
         let login = (connection, request.key);
         let sender = if request.class() == RequestClass::Authenticated
+            && request.part_count() == 1
             && let part = request.decode_part(0)
             && self.has_authority_threshold(&part)
         {
@@ -306,8 +308,8 @@ impl Admission {
     /// Whether the approvals name a threshold of distinct keys of the authority and no other key.
     fn has_authority_threshold(&self, request: &Request) -> bool {
         let authorities = &self.authorities[usize::from(request.shard.0)];
-        let Some(authority) = authorities.get_authority(request.events[0].action.authorizer())
-        else {
+        let authorizer = request.events.first().map(|event| event.action.authorizer());
+        let Some(authority) = authorizer.and_then(|value| authorities.get_authority(value)) else {
             return false;
         };
         let has_approved = |key| request.approvals.iter().any(|approval| approval.key == key);
@@ -412,19 +414,11 @@ impl Admission {
 /// A full disk keeps its remaining space for what lowers risk: cancellations, revocations of keys,
 /// and the authorities' controls. Registrations and deposits can come in any number.
 fn is_allowed_on_full_disk(request: &SignedRequest, sender: Sender) -> bool {
-    let has_action = |is_match: fn(&Action) -> bool| {
-        (request.decode_parts()).any(|part| part.events.iter().any(|event| is_match(&event.action)))
-    };
+    let is_funding =
+        |event: &Event| matches!(event.action, Action::Register { .. } | Action::Deposit { .. });
     match sender {
-        Sender::Account(_) => {
-            request.class() == RequestClass::Cancellation
-                || has_action(|action| {
-                    action.is_cancellation() || matches!(action, Action::RevokeKey { .. })
-                })
-        }
-        Sender::Approved(_) => {
-            !has_action(|action| matches!(action, Action::Register { .. } | Action::Deposit { .. }))
-        }
+        Sender::Account(_) => request.lowers_risk(),
+        Sender::Approved(_) => !request.decode_part(0).events.iter().any(is_funding),
         Sender::Anonymous => false,
     }
 }

@@ -17,6 +17,8 @@ const INITIAL_LEAF_DELIVERY_COUNT: u8 = 8;
 
 pub struct Session {
     pub challenge: Digest,
+    /// The client's latest protocol. Until its `Hello`, this is the version in the `Welcome`.
+    pub protocol_version: u32,
     pub call_bucket: TokenBucket,
     pub valid_signature_count: u64,
     pub invalid_signature_count: u32,
@@ -68,9 +70,10 @@ impl Sessions {
         connections
     }
 
-    pub fn open(&mut self, connection: ConnectionId, challenge: Digest) {
+    pub fn open(&mut self, connection: ConnectionId, challenge: Digest, protocol_version: u32) {
         let session = Session {
             challenge,
+            protocol_version,
             call_bucket: TokenBucket::default(),
             valid_signature_count: 0,
             invalid_signature_count: 0,

@@ -3,6 +3,7 @@
 
 mod calls;
 mod submissions;
+mod versions;
 
 use super::admission::{Admission, Rank};
 use super::deferral::Deferral;
@@ -19,7 +20,7 @@ use crate::status_reporter::StatusReporter;
 use crate::verification::Verdicts;
 use crate::{ConnectionId, Effect, Outbox, ReplicaInput, Stage};
 use qcx_protocol::message::{
-    ClientMessage, LoginStatement, Lookup, NodeMessage, PROTOCOL_VERSION, RefusalCause,
+    ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause, get_min_protocol_version,
 };
 use qcx_protocol::query::Read;
 use qcx_protocol::signature::{SignatureDomain, SignedBytes};
@@ -44,6 +45,8 @@ pub struct Frontend {
     challenge_rng: ChaCha20Rng,
     /// The epoch that every open connection has been sent.
     announced_epoch: Epoch,
+    /// The earliest client protocol that can read the results of all of the node's shards.
+    min_protocol_version: u32,
     /// The log clock offset that every group has been sent.
     shared_clock_offset: Duration,
     queued_logins: Vec<(ConnectionId, PublicKey, Signature)>,
@@ -73,6 +76,7 @@ impl Frontend {
         Self {
             sessions: Sessions::default(),
             announced_epoch: context.committees.get_epoch(),
+            min_protocol_version: get_min_protocol_version(context.genesis.get_initial_rules()),
             shared_clock_offset: Duration::ZERO,
             admission: Admission::new(&context, config.clone()),
             challenge_rng: ChaCha20Rng::from_rng(&mut rng),
@@ -102,9 +106,9 @@ impl Frontend {
 
     fn open_connection(&mut self, connection: ConnectionId, now: Timestamp, outbox: &mut Outbox) {
         let challenge = Digest(self.challenge_rng.random());
-        self.sessions.open(connection, challenge);
+        self.sessions.open(connection, challenge, self.min_protocol_version);
         let welcome = NodeMessage::Welcome {
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: self.min_protocol_version,
             cluster_id: self.context.cluster_id,
             challenge,
             time: self.admission.get_log_time(now),
@@ -172,6 +176,7 @@ impl Frontend {
             }
             FrontendNotice::Keys { changes, is_complete } => {
                 self.admission.apply_key_changes(group, &changes, is_complete);
+                self.apply_rules_changes(&changes, outbox);
                 if is_complete && group.get_dedicated_shard().is_some() {
                     for connection in self.sessions.list_connections() {
                         self.announce_moved_shards(connection, outbox);
@@ -292,6 +297,14 @@ impl Stage for Frontend {
                     if let Some(session) = self.sessions.get_mut(connection) {
                         session.delivery_mode = mode;
                     }
+                }
+                ClientMessage::Hello { protocol_version } => {
+                    self.answer_hello(connection, protocol_version, outbox);
+                }
+                ClientMessage::Submit(request)
+                    if request.has_legacy_format() && self.min_protocol_version > 1 =>
+                {
+                    self.evict_outdated_client(connection, 1, outbox);
                 }
                 message => self.queued_messages.push((connection, message, now)),
             },

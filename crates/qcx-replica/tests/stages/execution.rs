@@ -169,12 +169,12 @@ fn install_skips_covered_blocks_and_republishes_the_keys() {
     harness.handle_input(0, ExecutionInput::Install(snapshot));
     harness.advance_time(50);
     assert_eq!(harness.replicas[0].list_stored_heights(), [6]);
-    // The other changes are the authorities of the group's two shards.
+    // The other changes are the authorities and the rules versions of the group's two shards.
     let is_account_key = |change: &&KeyChange| matches!(change, KeyChange::Account { .. });
     assert!(harness.replicas[0].effects.iter().any(|effect| matches!(
         effect,
         Effect::NotifyFrontends(_, FrontendNotice::Keys { changes, is_complete: true })
-            if changes.iter().filter(is_account_key).count() == 1 && changes.len() == 3
+            if changes.iter().filter(is_account_key).count() == 1 && changes.len() == 5
     )));
 }
 

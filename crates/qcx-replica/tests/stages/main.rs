@@ -12,3 +12,4 @@ mod frontend_harness;
 mod lag;
 mod overload;
 mod verification;
+mod versions;

@@ -117,7 +117,7 @@ fn taken_account_number_gets_no_deposit_and_no_second_owner() {
     assert_eq!(workspace.run_expecting(&submission, 3)["applied_count"], 0);
     workspace.assert_error(&format!("register {key} -a 2 --shard 1"), 1, "in shard 0");
     edit_proposal(&workspace, "file.json", |proposals| *proposals = proposals[1].take());
-    workspace.assert_rejection(&submission, "already_registered");
+    workspace.assert_rejection(&submission, "wrong_owner");
 }
 
 #[test]
@@ -136,7 +136,7 @@ fn deposit_is_approved_for_the_owner_at_the_time_of_its_proposal() {
     workspace
         .run_command(&format!("account set-owner-key {} -a 1", workspace.generate_key("new.key")));
     for submission in submissions {
-        workspace.assert_rejection(&submission, "already_registered");
+        workspace.assert_rejection(&submission, "wrong_owner");
     }
     workspace.assert_error("deposit 5 USD -a 7 --shard 0 --propose 3.json", 1, "--owner-key");
 }
@@ -175,7 +175,7 @@ fn number_with_two_owners_gets_no_transfer_and_no_deposit_for_the_second() {
     write_table(&workspace, "1,,1,USD,5\n1,,1,BTC,1");
     workspace.assert_error("onboard accounts.csv", 1, "gives it one owner");
     let named_deposit = format!("deposit 5 USD -a 1 --owner-key {other_owner}");
-    workspace.assert_rejection(&format!("{named_deposit} --shard 0"), "already_registered");
+    workspace.assert_rejection(&format!("{named_deposit} --shard 0"), "wrong_owner");
     workspace.run_command(&format!("{named_deposit} --shard 1"));
     workspace.assert_result(earlier_deposit, json!({"is_resubmission": true}));
 }

@@ -124,7 +124,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
             propose_rules(session, &pair, &rules, &proposal)
         }
         Command::ActivateRules { shard, proposal } => {
-            let action = Action::ActivateRules { version: RulesVersion::LATEST };
+            let action = Action::ActivateRules { version: RulesVersion::LATEST.into() };
             proposal.propose_in_shards(
                 session,
                 &shard.resolve_shards(session)?,

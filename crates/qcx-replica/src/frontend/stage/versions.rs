@@ -1,0 +1,55 @@
+//! Serves clients of an earlier protocol until a shard's results need a later one.
+
+use super::*;
+use crate::frontend::KeyChange;
+use qcx_protocol::message::NodeVersions;
+
+impl Frontend {
+    pub(super) fn answer_hello(
+        &mut self,
+        connection: ConnectionId,
+        protocol_version: u32,
+        outbox: &mut Outbox,
+    ) {
+        if protocol_version < self.min_protocol_version {
+            self.evict_outdated_client(connection, protocol_version, outbox);
+        } else if let Some(session) = self.sessions.get_mut(connection) {
+            session.protocol_version = protocol_version;
+            outbox.push(Effect::SendToClient(connection, NodeMessage::Versions(NodeVersions::OWN)));
+        }
+    }
+
+    /// Disconnects the clients that could not read the results of newly activated rules. They would
+    /// otherwise go on submitting orders whose outcomes they never learn.
+    pub(super) fn apply_rules_changes(&mut self, changes: &[KeyChange], outbox: &mut Outbox) {
+        let versions = changes.iter().filter_map(|change| match *change {
+            KeyChange::Rules(rules) => Some(get_min_protocol_version(rules)),
+            KeyChange::Account { .. } | KeyChange::Authorities { .. } => None,
+        });
+        let Some(min_version) = versions.max().filter(|&max| max > self.min_protocol_version)
+        else {
+            return;
+        };
+        self.min_protocol_version = min_version;
+        for connection in self.sessions.list_connections() {
+            let version = self.sessions.get(connection).map(|session| session.protocol_version);
+            if let Some(version) = version.filter(|&version| version < min_version) {
+                self.evict_outdated_client(connection, version, outbox);
+            }
+        }
+    }
+
+    pub(super) fn evict_outdated_client(
+        &mut self,
+        connection: ConnectionId,
+        protocol_version: u32,
+        outbox: &mut Outbox,
+    ) {
+        let description = format!(
+            "the venue's rules need client protocol {}, but this client has protocol \
+             {protocol_version}; upgrade the client",
+            self.min_protocol_version
+        );
+        self.evict_connection(connection, description, outbox);
+    }
+}

@@ -1,0 +1,106 @@
+//! What a node does at an activation of rules: with its clients, and if it lacks those rules.
+
+use crate::execution_harness::*;
+use crate::fixture::*;
+use crate::frontend_harness::*;
+use qcx_protocol::event::Action;
+use qcx_protocol::message::{ClientMessage, NodeMessage, NodeVersions, PROTOCOL_VERSION};
+use qcx_protocol::request::Request;
+use qcx_protocol::rules::{RulesNumber, RulesVersion};
+use qcx_protocol::*;
+use qcx_replica::frontend::*;
+use qcx_replica::{ConnectionId, Effect, ReplicaInput};
+
+#[test]
+fn replica_stops_before_it_signs_a_block_that_activates_rules_that_it_lacks() {
+    let mut harness = ExecutionHarness::new();
+    harness.execute_empty_blocks(&[0, 1, 2, 3], 1..=1);
+    harness.advance_time(100);
+    let version = RulesNumber(RulesVersion::LATEST.to_number() + 1);
+    let request = create_request(2, 0, 1, [Action::ActivateRules { version }]);
+    let request =
+        harness.venue.sign_approved_request(request, "administrator", &derive_account_key(0));
+    let signed_count = harness.replicas[0].sent_message_count;
+    harness.replicas[0].effects.clear();
+    harness.execute_block(&[0, 1, 2, 3], &create_block(2, vec![request]));
+    harness.execute_empty_blocks(&[0, 1, 2, 3], 3..=3);
+    harness.advance_time(100);
+    let replica = &harness.replicas[0];
+    let expected = format!("activated rules version {version} in shard 2 at height 2");
+    assert!(replica.find_halt_message().unwrap().contains(&expected));
+    assert_eq!((replica.history.len(), replica.sent_message_count), (1, signed_count));
+    let is_batch =
+        |effect| matches!(effect, &Effect::NotifyFrontends(_, FrontendNotice::Batch(..)));
+    assert!(!replica.effects.iter().any(is_batch));
+}
+
+fn create_earlier_frontend() -> FrontendHarness {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let genesis = Genesis { format_version: 4, ..Genesis::clone(&harness.venue.genesis) }.into();
+    let context = FrontendContext { genesis, ..harness.venue.create_frontend_context() };
+    harness.frontend = Frontend::new(context, FrontendConfig::default(), [1; 32]);
+    harness.set_backlog(0, 0);
+    harness
+}
+
+fn sign_legacy_order(harness: &mut FrontendHarness) -> SignedRequest {
+    let request = Request::clone(&harness.sign_orders(1, 1)[0].decode_part(0));
+    let (message, cluster_id) = (codec::encode(&request), &harness.venue.committee.cluster_id);
+    let domain = signature::SignatureDomain::Request;
+    let signature = derive_account_key(1).sign_bytes(domain, cluster_id, &message);
+    SignedRequest::from_bytes(&[&signature.0[..], &message].concat()).unwrap()
+}
+
+fn read_welcome_version(harness: &mut FrontendHarness, serial: u64) -> u32 {
+    harness.handle_input(FrontendInput::Connected(ConnectionId { frontend_index: 0, serial }));
+    match harness.poll_effects()[..] {
+        [Effect::SendToClient(_, NodeMessage::Welcome { protocol_version, .. })] => {
+            protocol_version
+        }
+        ref effects => panic!("{effects:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_told_to_upgrade(effects: &[Effect], connection: ConnectionId) {
+    let [Effect::SendToClient(_, NodeMessage::Error { description }), Effect::DisconnectClient(id)] =
+        effects
+    else {
+        panic!("{effects:?}")
+    };
+    assert!(*id == connection && description.ends_with("has protocol 1; upgrade the client"));
+}
+
+#[test]
+fn client_of_protocol_1_trades_until_the_activation_and_is_then_told_to_upgrade() {
+    let mut harness = create_earlier_frontend();
+    let [earlier, current] = [1, 2].map(|account| harness.connect_registered_account(account));
+    harness.send_message(current, ClientMessage::Hello { protocol_version: PROTOCOL_VERSION });
+    assert!(matches!(
+        harness.poll_effects()[..],
+        [Effect::SendToClient(_, NodeMessage::Versions(NodeVersions::OWN))]
+    ));
+    let notify_rules = |harness: &mut FrontendHarness, version| {
+        let changes = [KeyChange::Rules(version)].into();
+        harness.send_notice(0, FrontendNotice::Keys { changes, is_complete: false });
+    };
+    notify_rules(&mut harness, RulesVersion::V4);
+    let legacy_order = sign_legacy_order(&mut harness);
+    assert_eq!(harness.submit_requests(earlier, &[legacy_order]), [Ok(())]);
+    assert_eq!(read_welcome_version(&mut harness, 100), 1);
+    harness.handle_input(FrontendInput::Disconnected(ConnectionId { serial: 100, ..earlier }));
+    harness.poll_effects();
+
+    let in_flight = harness.sign_orders(2, 1);
+    harness.queue_requests(current, &in_flight);
+    notify_rules(&mut harness, RulesVersion::V5);
+    let effects = harness.poll_effects();
+    assert_told_to_upgrade(&effects[..2], earlier);
+    assert!(matches!(effects.last(), Some(Effect::Deliver(_, ReplicaInput::Ordering(_)))));
+    assert_eq!(read_welcome_version(&mut harness, 101), 2);
+
+    let (connection, _) = harness.open_connection();
+    let legacy_order = sign_legacy_order(&mut harness);
+    harness.queue_requests(connection, &[legacy_order]);
+    assert_told_to_upgrade(&harness.poll_effects(), connection);
+}
