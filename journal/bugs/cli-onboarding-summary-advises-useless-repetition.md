@@ -1,3 +1,5 @@
+Superseded by [the account registry](../account-registry.md).
+
 # An onboarding's summary advised a repetition that cannot help
 
 **Found** by a model-run review of [the overlap check](venue-onboarding-ids-overlap.md), and reproduced. The failed row asked for a check of the balances, and the last line said "Submit the file again", which gives the same answer forever.

@@ -1,3 +1,5 @@
+Superseded by [name shards](../pair-name-shards.md).
+
 # A name in two shards blocks cancellations (fixed for `qcx cancel`, otherwise open)
 
 **Found** by a model-run review of [the refusal of such a name](venue-pair-listed-in-two-shards.md), and reproduced. An order was open when a second shard listed its pair's name. `qcx cancel` then refused the name.

@@ -11,7 +11,7 @@ preceding leaves of the batch before it completes the submission. A key that may
 
 **Cost.** One lookup for such a leaf, and three for a trade-only key. Under rules version 2, that key pays them for every event of a bot with a chosen number.
 
-**Still open.** An event without a bot is still confused with a bot's if both programs share one trade-only key, or if the bot's executes first and its records are split.
-Both are cases of [a repeat in flight with its original](k12-resubmission-flag.md).
+**Limit.** An event without a bot is still confused with a bot's if both programs share one trade-only key, or if the bot's executes first and its records are split.
+Both are cases of [a repeat in flight with its original](k12-resubmission-flag.md): the two are one order, as `equal_event_of_a_bot_in_flight_is_the_same_order` shows. Closing it would put the lookups on the path of every numbered order.
 
 **Tests.** `concurrent_event_of_another_bot_with_a_trade_only_key_is_flagged`, `concurrent_event_without_a_bot_is_flagged` and `own_event_of_a_bot_is_not_flagged_if_a_removal_splits_its_records`.

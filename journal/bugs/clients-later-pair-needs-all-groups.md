@@ -1,3 +1,5 @@
+Superseded by [name shards](../pair-name-shards.md).
+
 # A pair listed after genesis needs every group
 
 **Found by** a model-run test of the clients. With another group down, its orders could not be cancelled.

@@ -1,3 +1,5 @@
+Superseded by [name shards](../pair-name-shards.md).
+
 # Python's search for a pair's name delayed its shard
 
 **Found** by a model-run test of the fix that refuses a name with two listings. With another shard paused, a cancellation took 0.95 s instead of 0.04 s.

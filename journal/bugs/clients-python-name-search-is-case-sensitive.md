@@ -1,3 +1,5 @@
+Superseded by [name shards](../pair-name-shards.md).
+
 # Python accepted a name that two shards list in different cases
 
 **Found** by a model-run review, and reproduced with scripted answers. With `NEW-USD` in one shard and `new-usd` in another, the Rust SDK refuses both and Python accepted both.

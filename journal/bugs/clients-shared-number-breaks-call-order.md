@@ -8,4 +8,4 @@ request in flight. Doing so for automatic numbers too would limit every account 
 
 **Failed attempt.** That change was made, and it keeps the order in this test. It also fails at least seven other scripted tests, among them both in which a busy account must resume after an outage, so it was dropped.
 
-**Test.** `known_issue_number_that_another_client_uses_releases_its_successor`.
+**Test.** `false_claim_of_new_numbers_loses_call_order_but_no_event`.

@@ -1,3 +1,5 @@
+Superseded by [name shards](../pair-name-shards.md).
+
 # A name in two shards blocked FIX cancellations, and a new gateway used one listing
 
 **Found** by reading the code, and reproduced with two simultaneous runs of `qcx admin list-pair`.

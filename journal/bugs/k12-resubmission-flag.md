@@ -12,7 +12,7 @@ margin covers clock skew. A number that is known to be new is never flagged that
 lack the flag: the executed record does not name its request.
 
 **Test.** `resubmission_is_flagged_after_a_retry_and_with_two_signatures` in `qcx-client/tests/scripted/submissions.rs`.
-`known_issue_repeat_in_flight_with_its_original_is_not_flagged` shows the rest.
+`equal_events_in_flight_are_one_order_and_only_a_proven_repeat_is_flagged` shows the rest, which is now the definition: `true` is proven, and `false` means not known.
 
 **Why no client can fix the rest.** Take two runs in which programs P and Q send the same event, and the nodes lose one request: P's in the first run, and Q's in the second. The record holds
 only the event, so P receives equal leaves in both. The headers differ in digests of requests, which P cannot open, because it does not get the batch's other requests. The flag must be true in one run and

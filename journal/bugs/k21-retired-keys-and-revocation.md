@@ -9,4 +9,4 @@ statement later, and nothing in the verifier's input says when. Key-evolving sig
 **Revocation.** An approval covers one event number, and a number executes once, so the approvers revoke it by using that number for an event that is rejected. A new action would do no more.
 The procedure is now in the manual. The number of a `collect-fees` belongs to the receiving account, so its revocation needs one edit of the unsigned file (`fee_collection_is_revoked_in_its_receiving_account`).
 
-**Tests.** `using_the_id_of_a_proposal_revokes_its_approvals` and `known_issue_retired_keys_forge_a_receipt_for_an_offline_verifier`.
+**Tests.** `using_the_id_of_a_proposal_revokes_its_approvals` and `only_the_committee_file_shows_an_offline_verifier_that_signers_have_retired`.

@@ -7,4 +7,4 @@
 **No fix in the node serves both releases.** A client of 0.2.0 needs the announcement before it sends anything for the moved shard. Until then it may send only logins and pings, which are equal in 0.1.0.
 An announcement on request would therefore keep 0.1.0 and cut off 0.2.0. The move procedure now says so. Upgrade such clients first, or keep dedicated groups on nodes of their own.
 
-**Test.** `known_issue_client_of_the_first_release_gets_no_announcement_of_another_shards_move`.
+**Test.** None. The programs of that release are no longer supported.

@@ -1,3 +1,5 @@
+Superseded by [the account registry](../account-registry.md).
+
 # One account number got two owners (K4)
 
 **Found** by a model-run test of the venue's controls. Account 7 was onboarded with one key in shard 0 and another in shard 1.

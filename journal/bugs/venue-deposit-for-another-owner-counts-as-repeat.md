@@ -1,3 +1,5 @@
+Superseded by [the account registry](../account-registry.md).
+
 # A deposit that differed only in `--owner-key` counted as a repetition
 
 **Found** by a model-run review, and reproduced. Under a used ID, it exited with 0 and reported the original outcome. Nothing was deposited.

@@ -1,3 +1,5 @@
+Superseded by [the account registry](../account-registry.md).
+
 # A deposit did not compare the owner in a shard that does not answer (open for onboardings)
 
 **Found** by a review of [the owner check](venue-account-number-gets-two-owners.md), and reproduced. The deposit named no key, and went to the number's owner in the approved shard, although another shard had another owner.

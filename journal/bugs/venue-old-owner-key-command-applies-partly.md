@@ -13,4 +13,4 @@ But a key that was proposed for an unused number, with a clock that was 60 s fas
 
 **Effect.** The failure is reported. The current `qcx account set-owner-key` then applied in both shards. Until then, [no transfer or unnamed deposit](venue-account-number-gets-two-owners.md) is sent for the account.
 
-**Test.** `known_issue_owner_key_from_the_second_release_applies_only_where_the_account_is_new`.
+**Test.** None. The programs of that release are no longer supported.

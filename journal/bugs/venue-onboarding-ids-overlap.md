@@ -1,3 +1,5 @@
+Superseded by [the account registry](../account-registry.md).
+
 # An onboarding with the next `--id` silently deposited nothing
 
 **Found** by a model-run test of the venue's controls. The first file used IDs 1 and 2, so equal deposits under `--id 2` were repeats, and the summary called them applied.

@@ -1,3 +1,5 @@
+Superseded by [name shards](../pair-name-shards.md).
+
 # Two pending proposals listed one name in two shards
 
 **Found** by a model-run test of the venue's controls. An order that was repeated with its `--id` then executed in the second shard too.

@@ -1,3 +1,5 @@
+Superseded by [the account registry](../account-registry.md).
+
 # A funding file that 0.2.0 had executed was reported as not executed
 
 **Found** by a model-run test of [the overlap check](venue-onboarding-ids-overlap.md), which caused it. The file's ID followed a registration's. Its repetition exited with 7 and advised a new proposal, which would deposit twice.

@@ -22,7 +22,7 @@ async def test_withdrawal_executes_once_and_its_receipt_verifies(cluster, maker,
     assert await maker.withdraw_funds(SOURCE, "USD", "0.50", "iban-1", number=number) == withdrawal
     with pytest.raises(qcx.NumberConflictError):
         await maker.withdraw_funds(SOURCE, "USD", "0.5", "iban-2", number=number)
-    with pytest.raises(ValueError, match="asset 'EUR' is not listed"):
+    with pytest.raises(ValueError, match='asset "EUR" is not listed'):
         await maker.withdraw_funds(SOURCE, "EUR", 1, "iban-1", number=number + 1)
     assert str(await get_available_dollars(maker, SOURCE)) == "999999.5"
     qcx.save_receipt(withdrawal.receipt, tmp_path / "withdrawal.json")

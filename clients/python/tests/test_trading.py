@@ -115,7 +115,7 @@ async def test_key_scopes(cluster, client, maker):
 
 
 async def test_pair_listed_after_genesis(cluster, client, maker):
-    with pytest.raises(ValueError, match="pair 'XRP-USD' is not listed"):
+    with pytest.raises(ValueError, match='pair "XRP-USD" is not listed'):
         await client.get_market("XRP-USD")
     cluster.run_command("admin list-asset XRP --shard 0")
     cluster.run_command("admin list-pair XRP USD --shard 0 --tick-size 0.001 --lot-size 10")
