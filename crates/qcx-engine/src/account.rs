@@ -2,13 +2,15 @@
 
 use crate::book::NO_BOT;
 use crate::collections::{NumberSet, PagedVec, PrefetchQueue};
-use crate::extension::AccountExtension;
+use crate::controls::AccountControlState;
+use crate::metering::AccountScanBudget;
 use crate::number_zones::{Zone, ZoneState, is_future_number};
+use crate::tags::RecentTags;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, Timestamp};
-use serde::{Deserialize, Serialize, Serializer};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use triomphe::Arc;
 
@@ -22,16 +24,13 @@ const RETENTION_PERIOD: Duration = Duration::from_secs(60);
 pub(crate) type AccountIndex = u32;
 pub(crate) type Accounts = PagedVec<Account, 4>;
 
-/// Equivalent to `accounts.serialize`, with the cache misses of many accounts overlapped.
-pub(crate) fn serialize_accounts<S: Serializer>(
-    accounts: &Accounts,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
+/// Equivalent to `accounts.iter`, with the cache misses of many accounts overlapped.
+pub(crate) fn iter_prefetched(accounts: &Accounts) -> impl ExactSizeIterator<Item = &Account> {
     const PREFETCH_COUNT: u32 = 64;
-    let queue = &mut PrefetchQueue::default();
-    serializer.collect_seq(accounts.iter().enumerate().map(|(index, account)| {
+    accounts.iter().enumerate().map(|(index, account)| {
         let index = index as AccountIndex;
         if index.is_multiple_of(PREFETCH_COUNT) {
+            let queue = &mut PrefetchQueue::default();
             let window =
                 (index..accounts.len()).take(PREFETCH_COUNT as usize).map(|index| &accounts[index]);
             for account in window.clone() {
@@ -43,36 +42,40 @@ pub(crate) fn serialize_accounts<S: Serializer>(
             queue.flush();
         }
         account
-    }))
+    })
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Account {
     pub id: AccountId,
     /// `None` until registration. An approved event can use a number before that.
     pub owner_key: Option<PublicKey>,
     /// In key order. Every leaf reads them, and `None` saves most accounts that cache miss.
-    api_keys: Option<Arc<Vec<ApiKey>>>,
+    pub api_keys: Option<Arc<Vec<ApiKey>>>,
     pub feed_index: u64,
-    order_numbers: NumberSet,
-    retention_period_end: Timestamp,
+    pub order_numbers: NumberSet,
+    pub retention_period_end: Timestamp,
     /// Order numbers used in the current retention period.
-    period_event_count: u32,
+    pub period_event_count: u32,
     /// A copy of `AccountControlState::is_frozen`, in memory that every order reads anyway.
-    #[serde(skip)]
     pub is_frozen: bool,
     pub settings: Arc<Settings>,
 }
 
 /// The fields that an order does not use.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Settings {
     pub dead_man_deadline: Option<Timestamp>,
-    management_numbers: NumberSet,
-    custodian_numbers: NumberSet,
-    administrator_numbers: NumberSet,
-    #[serde(skip)]
-    pub extension: AccountExtension,
+    /// The armed dead-man switches, by bot.
+    pub bot_deadlines: BTreeMap<u8, Timestamp>,
+    pub management_numbers: NumberSet,
+    pub custodian_numbers: NumberSet,
+    pub administrator_numbers: NumberSet,
+    /// A new number space gets an entry with its second zone or its first future number.
+    pub number_zones: BTreeMap<Authorizer, Box<ZoneState>>,
+    pub tags: Option<Box<RecentTags>>,
+    pub scan_budget: AccountScanBudget,
+    pub controls: Option<Box<AccountControlState>>,
 }
 
 impl Account {
@@ -86,7 +89,7 @@ impl Account {
 
     /// Lists the deadline of each armed dead-man switch with its bot.
     pub fn list_deadlines(&self) -> impl Iterator<Item = (u8, Timestamp)> {
-        let bots = self.settings.extension.bot_deadlines.iter().map(|(&bot, &time)| (bot, time));
+        let bots = self.settings.bot_deadlines.iter().map(|(&bot, &time)| (bot, time));
         self.settings.dead_man_deadline.map(|time| (NO_BOT, time)).into_iter().chain(bots)
     }
 
@@ -95,8 +98,8 @@ impl Account {
         let settings = self.settings_mut();
         match (bot, deadline) {
             (NO_BOT, _) => std::mem::replace(&mut settings.dead_man_deadline, deadline),
-            (_, Some(deadline)) => settings.extension.bot_deadlines.insert(bot, deadline),
-            (_, None) => settings.extension.bot_deadlines.remove(&bot),
+            (_, Some(deadline)) => settings.bot_deadlines.insert(bot, deadline),
+            (_, None) => settings.bot_deadlines.remove(&bot),
         }
     }
 
@@ -166,7 +169,7 @@ impl Account {
     }
 
     fn find_zones(&self, authorizer: Authorizer) -> Option<&ZoneState> {
-        self.settings.extension.number_zones.get(&authorizer).map(Box::as_ref)
+        self.settings.number_zones.get(&authorizer).map(Box::as_ref)
     }
 
     #[cold]
@@ -176,10 +179,7 @@ impl Account {
         update: impl FnOnce(&mut ZoneState, &mut NumberSet),
     ) {
         let mut active = std::mem::take(self.get_active_numbers_mut(authorizer));
-        update(
-            self.settings_mut().extension.number_zones.entry(authorizer).or_default(),
-            &mut active,
-        );
+        update(self.settings_mut().number_zones.entry(authorizer).or_default(), &mut active);
         *self.get_active_numbers_mut(authorizer) = active;
     }
 
@@ -296,7 +296,7 @@ impl Account {
         let sets =
             [&self.order_numbers, management_numbers, custodian_numbers, administrator_numbers];
         sets.into_iter().all(NumberSet::is_valid)
-            && (self.settings.extension.number_zones.iter())
+            && (self.settings.number_zones.iter())
                 .all(|(&authorizer, zones)| zones.is_valid(self.get_active_numbers(authorizer)))
             && self.api_keys().is_sorted_by(|left, right| left.key < right.key)
     }

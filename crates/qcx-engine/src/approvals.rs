@@ -21,7 +21,7 @@ pub(crate) struct AuthorityVersion {
 
 impl AuthorityVersion {
     pub fn from_engine(engine: &ShardEngine, authorizer: Authorizer) -> Self {
-        Self { authorizer, change_count: engine.extension.controls.authority_change_count }
+        Self { authorizer, change_count: engine.controls.authority_change_count }
     }
 }
 

@@ -5,7 +5,7 @@ use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::{PairId, Timestamp};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use triomphe::Arc;
 
 /// The latest `proposed_at` of the executed changes of one setting.
@@ -27,7 +27,7 @@ impl LatestProposal {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct ShardControlState {
     pub venue_status: MarketStatus,
     /// `None` while both are those of the genesis.
@@ -38,9 +38,10 @@ pub(crate) struct ShardControlState {
     pub status_proposal: LatestProposal,
     pub custodians_proposal: LatestProposal,
     pub administrators_proposal: LatestProposal,
+    pub rules_proposals: Arc<BTreeMap<PairId, LatestProposal>>,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct AccountControlState {
     pub is_frozen: bool,
     pub freeze_proposal: LatestProposal,

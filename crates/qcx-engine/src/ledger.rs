@@ -8,7 +8,6 @@ use crate::collections::SlotIndex;
 use crate::state_root::{MerkleRecord, MerkleVec, RecordBytes, RecordVec};
 use qcx_protocol::query::Balance;
 use qcx_protocol::{AccountId, Amount, AssetId};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// A position in `Ledger::entries`. Entries are never removed.
@@ -16,7 +15,7 @@ pub(crate) type BalanceSlot = u32;
 /// `None` is the venue's fee balance.
 pub(crate) type Owner = Option<AccountId>;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 pub(crate) struct BalanceEntry {
     pub owner: Owner,

@@ -8,7 +8,6 @@ use qcx_protocol::hash::HashDomain;
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::rules::{Listing, MarketRules};
 use qcx_protocol::{AssetId, Digest, PairId, ShardId};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use triomphe::Arc;
 
@@ -104,10 +103,10 @@ impl Units {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Catalog {
     /// Names of the assets listed after genesis.
-    added_assets: BTreeMap<AssetId, String>,
+    pub added_assets: BTreeMap<AssetId, String>,
     pub listings: Vec<Listing>,
 }
 
@@ -162,7 +161,9 @@ impl Markets {
     }
 
     pub fn compute_digest(&mut self) -> Digest {
-        *self.digest.get_or_insert_with(|| CATALOG_DOMAIN.hash_value(&*self.catalog))
+        let catalog = &self.catalog;
+        let compute = || CATALOG_DOMAIN.hash_value(&(&catalog.added_assets, &catalog.listings));
+        *self.digest.get_or_insert_with(compute)
     }
 
     pub fn find_pair(&self, pair: PairId) -> Option<MarketIndex> {

@@ -1,6 +1,7 @@
 //! Counts the work of a batch. The count depends only on the replicated state and the batch, so it
 //! is equal on all replicas, whatever their restart history.
 
+use crate::book::BookSide;
 use qcx_protocol::{AccountId, Sequence};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -58,6 +59,15 @@ impl<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits>
         let spent = CAPACITY - self.get_balance(sequence) + work;
         *self = Self { spent, updated_at: sequence };
     }
+}
+
+/// The replicated state that limits the scans of a shard.
+#[derive(Clone, Default)]
+pub(crate) struct ScanState {
+    pub shard_budget: ShardScanBudget,
+    pub unindexed_budget: UnindexedScanBudget,
+    /// The last event that uses each side's depth index.
+    pub index_expiries: BTreeMap<BookSide, Sequence>,
 }
 
 #[derive(Default)]

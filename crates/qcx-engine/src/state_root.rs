@@ -300,6 +300,8 @@ fn encode_root_input(engine: &mut ShardEngine) -> Node {
     bytes[104..108].copy_from_slice(&orders.len().to_le_bytes());
     bytes[108..112].copy_from_slice(&balances.len().to_le_bytes());
     bytes[112..114].copy_from_slice(&engine.shard().0.to_le_bytes());
-    engine.extension.write_root_fields(&mut bytes[114..]);
+    bytes[114] = (engine.rules_version().to_number() - 1) as u8;
+    bytes[115] = engine.has_moved.into();
+    bytes[116] = engine.controls.venue_status as u8;
     Node(bytes)
 }

@@ -4,7 +4,6 @@ use crate::collections::PagedVec;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::request::Request;
 use qcx_protocol::{AccountId, Digest, OrderNumber, RequestPart, Signature, Timestamp, codec};
-use serde::{Deserialize, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,31 +29,32 @@ fn compute_size(request: &Request) -> usize {
     size_of::<Signature>() + codec::encode(request).len()
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 struct WaitingRequest {
-    /// Orders the requests by arrival. The encoding holds the order, not the values.
-    #[serde(skip)]
+    /// Orders the requests by arrival. A snapshot holds the order, not the values.
     arrival_index: u64,
     deadline: Timestamp,
     request: Arc<RequestPart>,
 }
 
 /// The replicated part of `WaitingRequests`. Slot positions are local to a replica.
-#[derive(Clone, Default, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct WaitingSlots(PagedVec<Option<WaitingRequest>, 32>);
 
-impl Serialize for WaitingSlots {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.sort_by_arrival().into_iter().map(Some))
-    }
-}
-
 impl WaitingSlots {
-    /// The sort is stable because decoded requests are in order and have equal indexes.
-    fn sort_by_arrival(&self) -> Vec<&WaitingRequest> {
+    /// `requests` holds each request with its deadline.
+    pub fn from_arrivals(requests: impl Iterator<Item = (Timestamp, Arc<RequestPart>)>) -> Self {
+        let mut slots = PagedVec::default();
+        for (arrival_index, (deadline, request)) in (0..).zip(requests) {
+            slots.push(Some(WaitingRequest { arrival_index, deadline, request }));
+        }
+        Self(slots)
+    }
+
+    pub fn iter_by_arrival(&self) -> impl Iterator<Item = (Timestamp, Arc<RequestPart>)> {
         let mut requests: Vec<_> = self.0.iter().flatten().collect();
         requests.sort_by_key(|waiting| waiting.arrival_index);
-        requests
+        requests.into_iter().map(|waiting| (waiting.deadline, waiting.request.clone()))
     }
 
     pub fn list_requests(&self) -> impl Iterator<Item = &RequestPart> {
@@ -77,8 +77,8 @@ pub(crate) struct WaitingRequests {
 impl WaitingRequests {
     pub fn new(slots: &WaitingSlots) -> Self {
         let mut restored = Self::default();
-        for waiting in slots.sort_by_arrival() {
-            restored.insert(waiting.request.clone(), waiting.deadline);
+        for (deadline, request) in slots.iter_by_arrival() {
+            restored.insert(request, deadline);
         }
         restored
     }

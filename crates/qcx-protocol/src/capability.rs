@@ -40,6 +40,8 @@ pub enum Capability {
     QuoteBuyOverflowCheck,
     /// A change of the tick size converts a price band exactly, also above the range of `Amount`.
     ExactBandConversion,
+    /// A snapshot has format 4, which needs no extension and no prefix.
+    FlatSnapshot,
     /// An update has the consensus time at which the shard executed its batch.
     ExecutionTime,
     /// A shard reserves a pair's name for another shard, as `crate::pair_name` explains.
@@ -66,6 +68,7 @@ impl Capability {
             Self::ExactFillOrKill
             | Self::QuoteBuyOverflowCheck
             | Self::ExactBandConversion
+            | Self::FlatSnapshot
             | Self::ExecutionTime
             | Self::WrongOwnerReason
             | Self::PairNameReservation => V5,

@@ -240,10 +240,6 @@ impl Books {
         self.by_bot.range(keys).map(|(_, &slot)| slot)
     }
 
-    pub fn count_bot_orders(&self) -> usize {
-        self.by_bot.len()
-    }
-
     pub fn get_next_expiry(&self) -> Option<(Timestamp, OrderSlot)> {
         self.by_expiry.first_key_value().map(|(&(time, _), &slot)| (time, slot))
     }

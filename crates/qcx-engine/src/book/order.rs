@@ -7,7 +7,6 @@ use crate::market::{MarketIndex, Units};
 use crate::state_root::{MerkleRecord, RecordBytes};
 use qcx_protocol::event::Side;
 use qcx_protocol::{OrderNumber, Sequence, Timestamp};
-use serde::{Deserialize, Serialize};
 
 /// A position in `Books::slots`.
 pub(crate) type OrderSlot = u32;
@@ -16,7 +15,7 @@ pub(crate) const NO_SLOT: OrderSlot = u32::MAX;
 /// The bot of an event that names none. Its dead-man switch covers all orders of the account.
 pub(crate) const NO_BOT: u8 = 0;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 #[repr(align(64))]
 pub(crate) struct RestingOrder {
     pub number: OrderNumber,
@@ -32,10 +31,7 @@ pub(crate) struct RestingOrder {
     pub fee_ppm: u32,
     pub market: MarketIndex,
     pub side: Side,
-    /// Snapshot format 2 stores it separately.
-    #[serde(skip)]
     pub bot: u8,
-    #[serde(skip)]
     pub links: QueueLinks,
 }
 
@@ -64,7 +60,7 @@ impl RestingOrder {
 }
 
 /// The free list is replicated state, because an order's slot is its position in the Merkle tree.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) enum Slot {
     Vacant { next_vacant: OrderSlot },
     Occupied(RestingOrder),

@@ -1,8 +1,6 @@
 //! A copy-on-write vector.
 
 use super::{PrefetchQueue, prefetch_line};
-use serde::de::{SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::{Index, IndexMut};
 use triomphe::Arc;
 
@@ -128,38 +126,5 @@ fn make_unique<T: Clone>(pointer: &mut Arc<T>, prefetch_children: fn(&T)) -> &mu
         Arc::get_mut(pointer).expect("the pointer is unique")
     } else {
         copy_shared(pointer, prefetch_children)
-    }
-}
-
-impl<T: Clone + Default + Serialize, const PAGE_LEN: usize> Serialize for PagedVec<T, PAGE_LEN> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter())
-    }
-}
-
-impl<'de, T, const PAGE_LEN: usize> Deserialize<'de> for PagedVec<T, PAGE_LEN>
-where
-    T: Clone + Default + Deserialize<'de>,
-{
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(Self::default())
-    }
-}
-
-impl<'de, T, const PAGE_LEN: usize> Visitor<'de> for PagedVec<T, PAGE_LEN>
-where
-    T: Clone + Default + Deserialize<'de>,
-{
-    type Value = Self;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("a sequence")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(mut self, mut sequence: A) -> Result<Self, A::Error> {
-        while let Some(element) = sequence.next_element()? {
-            self.push(element);
-        }
-        Ok(self)
     }
 }

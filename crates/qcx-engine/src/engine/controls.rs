@@ -13,7 +13,7 @@ use qcx_protocol::{PairId, Timestamp};
 impl ShardEngine {
     /// The keys whose approvals the next event needs.
     pub fn authorities(&self) -> &Authorities {
-        self.extension.controls.authorities.as_deref().unwrap_or(&self.venue.genesis_authorities)
+        self.controls.authorities.as_deref().unwrap_or(&self.venue.genesis_authorities)
     }
 
     pub(super) fn describe_authorities(&self) -> KeyChange {
@@ -27,7 +27,7 @@ impl ShardEngine {
         proposed_at: Timestamp,
     ) -> ActionResult {
         let mut authorities = self.authorities().clone();
-        let controls = &mut self.extension.controls;
+        let controls = &mut self.controls;
         let (replaced, latest) = match authorizer {
             Authorizer::Custodians => {
                 (&mut authorities.custodians, &mut controls.custodians_proposal)
@@ -49,7 +49,7 @@ impl ShardEngine {
         status: MarketStatus,
         proposed_at: Timestamp,
     ) -> ActionResult {
-        let controls = &mut self.extension.controls;
+        let controls = &mut self.controls;
         if status < controls.venue_status {
             controls.status_proposal.check_order(proposed_at)?;
         }
@@ -70,7 +70,7 @@ impl ShardEngine {
         let current = *self.markets.get_rules(market);
         let is_restriction =
             *rules == MarketRules { status: rules.status.max(current.status), ..current };
-        let proposals = &mut self.extension.prefix.rules_proposals;
+        let proposals = &mut self.controls.rules_proposals;
         if let Some(latest) = proposals.get(&pair).filter(|_| !is_restriction)
             && let Some(proposed_at) = proposed_at.or(expected_rules.map(|_| Timestamp::ZERO))
         {
@@ -96,7 +96,7 @@ impl ShardEngine {
         proposed_at: Timestamp,
     ) -> ActionResult {
         let account = &mut self.accounts[index];
-        let controls = account.settings_mut().extension.controls.get_or_insert_default();
+        let controls = account.settings_mut().controls.get_or_insert_default();
         if !is_frozen {
             controls.freeze_proposal.check_order(proposed_at)?;
         }

@@ -4,7 +4,7 @@ use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::AccountIndex;
 use crate::market::is_valid_text;
 use crate::metering::SIGNATURE_WORK;
-use crate::snapshot::TransferChannel;
+use crate::state::TransferChannel;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::request::Request;
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
@@ -132,8 +132,7 @@ impl ShardEngine {
             .is_some_and(|debit_sequence| !self.has_sequence(debit_sequence));
         reject_if(!is_valid || lacks_debit, RejectReason::InvalidTransferProof)?;
         reject_if(self.is_credited(proof), RejectReason::TransferAlreadyCredited)?;
-        let is_returned =
-            self.extension.prefix.returned_debits.contains(&(proof.source, proof.sequence));
+        let is_returned = self.returned_debits.contains(&(proof.source, proof.sequence));
         reject_if(is_returned, RejectReason::TransferReturned)?;
         reject_if(!is_current && !is_approved, RejectReason::RetiredTransferSigners)?;
         self.ledger.deposit(account, asset, proof.amount.0);
@@ -191,8 +190,7 @@ impl ShardEngine {
         reject_if(self.is_credited(proof), RejectReason::TransferAlreadyCredited)?;
         let transfer_index = REFUND_INDEX_OFFSET.checked_add(proof.sequence);
         let transfer_index = transfer_index.ok_or(RejectReason::InvalidTransferProof)?;
-        Arc::make_mut(&mut self.extension.prefix.returned_debits)
-            .insert((proof.source, proof.sequence));
+        Arc::make_mut(&mut self.returned_debits).insert((proof.source, proof.sequence));
         Ok(Outcome::TransferredOut { transfer_index, asset_name: proof.asset_name.clone() })
     }
 

@@ -36,8 +36,7 @@ impl ShardEngine {
         reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
         self.accounts[index].owner_key = Some(owner_key);
         if let Some(proposed_at) = proposed_at {
-            let extension = &mut self.accounts[index].settings_mut().extension;
-            let controls = extension.controls.get_or_insert_default();
+            let controls = self.accounts[index].settings_mut().controls.get_or_insert_default();
             controls.owner_key_proposal.record_change(proposed_at, self.time);
         }
         self.report_key_change(index, owner_key, true);
@@ -58,7 +57,7 @@ impl ShardEngine {
             && self.has_capability(Capability::UntimedRegistrationPrecedence);
         let account = &mut self.accounts[index];
         reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
-        let controls = account.settings_mut().extension.controls.get_or_insert_default();
+        let controls = account.settings_mut().controls.get_or_insert_default();
         // A registration without a time cannot be ordered, so it counts as the later decision.
         reject_if(
             may_precede_registration && controls.owner_key_proposal.is_unset(),

@@ -27,10 +27,7 @@ impl ShardEngine {
     }
 
     pub(super) fn find_listed_market(&self, pair: PairId) -> Result<MarketIndex, RejectReason> {
-        reject_if(
-            self.extension.controls.delisted_pairs.contains(&pair),
-            RejectReason::PairDelisted,
-        )?;
+        reject_if(self.controls.delisted_pairs.contains(&pair), RejectReason::PairDelisted)?;
         self.markets.find_pair(pair).ok_or(RejectReason::UnknownPair)
     }
 
@@ -47,10 +44,9 @@ impl ShardEngine {
         {
             return self.reserve_pair_name(market);
         }
-        let is_reserved =
-            self.extension.reserved_names.contains_key(&market.name.to_ascii_uppercase());
+        let is_reserved = self.reserved_names.contains_key(&market.name.to_ascii_uppercase());
         reject_if(is_reserved, RejectReason::AlreadyListed)?;
-        let delisted_pairs = &self.extension.controls.delisted_pairs;
+        let delisted_pairs = &self.controls.delisted_pairs;
         let is_name_reusable = |pair| delisted_pairs.contains(&pair) || Some(pair) == predecessor;
         self.markets.add_pair(&self.venue, self.shard, market, rules, is_name_reusable)?;
         self.books.levels.add_market();
@@ -63,14 +59,14 @@ impl ShardEngine {
         let mut listings = self.markets.catalog().listings.iter();
         let is_listed = listings.any(|listing| listing.market.name.eq_ignore_ascii_case(&name))
             || self.venue.genesis.find_market(&name).is_some();
-        let reserved_shard = self.extension.reserved_names.get(&name);
+        let reserved_shard = self.reserved_names.get(&name);
         reject_if(
             is_listed || reserved_shard.is_some_and(|&shard| shard != market.shard),
             RejectReason::AlreadyListed,
         )?;
         let is_valid = is_valid_text(&name) && self.venue.genesis.get_group(market.shard).is_some();
         reject_if(!is_valid, RejectReason::InvalidListing)?;
-        triomphe::Arc::make_mut(&mut self.extension.reserved_names).insert(name, market.shard);
+        triomphe::Arc::make_mut(&mut self.reserved_names).insert(name, market.shard);
         Ok(Outcome::Applied)
     }
 
@@ -79,7 +75,7 @@ impl ShardEngine {
         let market = self.find_listed_market(pair)?;
         let rules = MarketRules { status: MarketStatus::Halted, ..*self.markets.get_rules(market) };
         self.markets.set_rules(market, &rules, None)?;
-        triomphe::Arc::make_mut(&mut self.extension.controls.delisted_pairs).insert(pair);
+        triomphe::Arc::make_mut(&mut self.controls.delisted_pairs).insert(pair);
         for side in [Side::Buy, Side::Sell] {
             while let Some(price) = self.books.levels.get_best_price(market, side) {
                 let slot = self.books.get_first_order(LevelKey::new(market, side, price));

@@ -22,13 +22,13 @@ pub use shard_move::HistoryExtent;
 use crate::account::{AccountIndex, Accounts};
 use crate::book::Books;
 use crate::collections::SlotIndex;
-use crate::extension::ShardExtension;
+use crate::controls::ShardControlState;
 use crate::ledger::Ledger;
 use crate::market::Markets;
-use crate::metering::{WorkMeter, WorkUnits};
+use crate::metering::{ScanState, WorkMeter, WorkUnits};
 use crate::output::BatchOutput;
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
-use crate::snapshot::{ShardState, TransferChannel};
+use crate::state::{ShardState, TransferChannel};
 use crate::waiting::WaitingRequests;
 use crate::{KeyChange, LeafBuffer, ShardSnapshot, StateHasher, Venue};
 use qcx_protocol::capability::Capability;
@@ -36,6 +36,7 @@ use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::{AccountId, Committee, Digest, Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -46,24 +47,30 @@ pub(crate) fn reject_if(condition: bool, reason: RejectReason) -> Result<(), Rej
     if condition { Err(reason) } else { Ok(()) }
 }
 
-/// The replicated state of one shard, with the indexes that are derived from it.
+/// The `ShardState` of one shard, with the indexes that are derived from it.
 pub struct ShardEngine {
     pub(crate) venue: Arc<Venue>,
     /// The committees from genesis to the current block. They are not part of a snapshot.
     committees: Arc<[Committee]>,
     shard: ShardId,
+    rules_version: RulesVersion,
     sequence: Sequence,
+    lost_sequences: Vec<RangeInclusive<Sequence>>,
     /// Consensus time. It never decreases.
     time: Timestamp,
     market_feed_index: u64,
     accounts: Accounts,
     account_indexes: SlotIndex<AccountId>,
     pub(crate) markets: Markets,
+    reserved_names: triomphe::Arc<BTreeMap<String, ShardId>>,
     pub(crate) ledger: Ledger,
     pub(crate) books: Books,
     transfers: triomphe::Arc<BTreeMap<ShardId, TransferChannel>>,
+    returned_debits: triomphe::Arc<BTreeSet<(ShardId, Sequence)>>,
     waiting: WaitingRequests,
-    pub(crate) extension: ShardExtension,
+    pub(crate) has_moved: bool,
+    pub(crate) controls: ShardControlState,
+    scans: ScanState,
     /// Each with its account and bot.
     dead_man_deadlines: BTreeSet<(Timestamp, AccountIndex, u8)>,
     output: BatchOutput,
@@ -101,20 +108,26 @@ impl ShardEngine {
             venue: venue.clone(),
             committees: Arc::new([venue.genesis_committee.clone()]),
             shard: state.shard,
+            rules_version: state.rules_version,
             sequence: state.sequence,
+            lost_sequences: state.lost_sequences,
             time: state.time,
             market_feed_index: state.market_feed_index,
             accounts: state.accounts,
             account_indexes,
             markets: Markets::new(state.catalog),
+            reserved_names: state.reserved_names,
             ledger,
             books,
             transfers: state.transfers,
+            returned_debits: state.returned_debits,
             waiting: WaitingRequests::new(&state.waiting),
-            is_frozen: state.extension.has_moved,
+            is_frozen: state.has_moved,
             is_in_dedicated_group: false,
             missing_rules: None,
-            extension: state.extension,
+            has_moved: state.has_moved,
+            controls: state.controls,
+            scans: state.scans,
             dead_man_deadlines,
             output: BatchOutput::default(),
             meter: WorkMeter::default(),
@@ -132,18 +145,23 @@ impl ShardEngine {
         assert!(self.output.is_empty(), "create_snapshot was called before finish_batch");
         ShardSnapshot(ShardState {
             shard: self.shard,
+            rules_version: self.rules_version,
             sequence: self.sequence,
+            lost_sequences: self.lost_sequences.clone(),
             time: self.time,
             market_feed_index: self.market_feed_index,
+            has_moved: self.has_moved,
+            controls: self.controls.clone(),
+            scans: self.scans.clone(),
             catalog: self.markets.catalog().clone(),
+            reserved_names: self.reserved_names.clone(),
             accounts: self.accounts.clone(),
             balances: self.ledger.entries.clone(),
             order_slots: self.books.slots.clone(),
             first_vacant: self.books.first_vacant(),
             transfers: self.transfers.clone(),
+            returned_debits: self.returned_debits.clone(),
             waiting: self.waiting.slots().clone(),
-            extension: self.extension.clone(),
-            bot_order_count: self.books.count_bot_orders(),
         })
     }
 
@@ -169,7 +187,7 @@ impl ShardEngine {
         if !self.is_frozen {
             self.skip_expired_requests();
         }
-        self.is_frozen = self.extension.has_moved && !self.is_in_dedicated_group;
+        self.is_frozen = self.has_moved && !self.is_in_dedicated_group;
         self.books.remove_expired_indexes(self.sequence);
         for (account, work) in self.meter.finish_batch() {
             leaves.account_work.push((self.shard, account, work));
@@ -212,7 +230,7 @@ impl ShardEngine {
 
     /// The rules that apply to the next event.
     pub fn rules_version(&self) -> RulesVersion {
-        self.extension.rules_version
+        self.rules_version
     }
 
     #[inline]
@@ -238,7 +256,7 @@ impl ShardEngine {
                 self.accounts[index].partition_numbers();
             }
         }
-        self.extension.rules_version = version;
+        self.rules_version = version;
         Ok(Outcome::Applied)
     }
 

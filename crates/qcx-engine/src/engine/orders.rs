@@ -26,7 +26,7 @@ impl ShardEngine {
 
     /// The stricter of the pair's and the venue's status.
     pub(super) fn get_status(&self, market: MarketIndex) -> MarketStatus {
-        self.markets.get_rules(market).status.max(self.extension.controls.venue_status)
+        self.markets.get_rules(market).status.max(self.controls.venue_status)
     }
 
     /// Places `order`. With a `target`, it is a replace. With a `quote_amount`, it is a market buy

@@ -137,13 +137,13 @@ impl ShardEngine {
     }
 
     fn get_catalog(&self) -> ShardCatalog {
-        let reserved_names = (self.extension.reserved_names.iter())
+        let reserved_names = (self.reserved_names.iter())
             .map(|(name, &shard)| ReservedName { name: name.clone(), shard });
         ShardCatalog { markets: self.get_markets(), reserved_names: reserved_names.collect() }
     }
 
     fn get_controls(&self) -> ShardControls {
-        let controls = &self.extension.controls;
+        let controls = &self.controls;
         let pairs = self.markets.catalog().listings.iter().map(|listing| PairControls {
             pair: listing.market.pair,
             status: listing.rules.status,
@@ -199,7 +199,7 @@ impl ShardEngine {
             AccountQuery::Controls => QueryResult::AccountControls(AccountControls {
                 owner_key: account.owner_key,
                 is_frozen: account.is_frozen,
-                bot_deadlines: (account.settings.extension.bot_deadlines.iter())
+                bot_deadlines: (account.settings.bot_deadlines.iter())
                     .map(|(&bot, &deadline)| BotDeadline { bot, deadline })
                     .collect(),
             }),

@@ -13,20 +13,20 @@ impl ShardEngine {
         let epoch = self.committees.last().map_or(0, |latest| latest.epoch);
         // A dedicated group also executes the anchors from before its shard's move. A range that
         // ends at a multiple of the step identifies its anchor's epoch, and covers all earlier ones.
-        let is_applied = (self.extension.prefix.lost_sequences.iter())
+        let is_applied = (self.lost_sequences.iter())
             .filter(|range| range.end().is_multiple_of(RECOVERY_SEQUENCE_STEP))
             .any(|range| *range.end() >= u64::from(epoch) * RECOVERY_SEQUENCE_STEP);
         if is_applied && self.has_capability(Capability::IdempotentRecoveryAnchor) {
             return;
         }
         let last_lost = compute_recovered_sequence(self.sequence, epoch);
-        self.extension.prefix.lost_sequences.push(self.sequence + 1..=last_lost);
+        self.lost_sequences.push(self.sequence + 1..=last_lost);
         (self.sequence, self.root) = (last_lost, None);
     }
 
     /// Whether this chain has an event at `sequence`.
     pub(super) fn has_sequence(&self, sequence: Sequence) -> bool {
-        let mut lost_ranges = self.extension.prefix.lost_sequences.iter();
+        let mut lost_ranges = self.lost_sequences.iter();
         sequence <= self.sequence && !lost_ranges.any(|range| range.contains(&sequence))
     }
 }

@@ -201,7 +201,7 @@ impl ShardEngine {
     /// and the request's key may know that. `Unauthorized` would be taken to mean that it has not.
     fn is_approved_duplicate(&self, context: &RequestContext, event: &Event) -> bool {
         let (request, authorizer) = (context.request, event.get_authorizer());
-        self.extension.controls.authorities.is_some()
+        self.controls.authorities.is_some()
             && !request.approvals.is_empty()
             && self.can_read_outcome(request.account, &request.key, authorizer)
             && self.is_used(context, authorizer, event.number)
@@ -313,7 +313,7 @@ impl ShardEngine {
                 authorizer,
                 event.number,
                 self.time,
-                self.extension.rules_version,
+                self.rules_version,
             );
             assert!(is_unused, "at-most-once invariant: event number {} is used", event.number);
             if let Some(tagged) = &event.envelope.tag {

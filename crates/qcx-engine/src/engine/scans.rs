@@ -44,14 +44,14 @@ impl ShardEngine {
         if self.has_capability(Capability::DepthIndex) {
             return match self.get_index_expiry((taker.market, taker.order.side.opposite())) {
                 Some(_) => INDEX_SEARCH_WORK,
-                None => self.extension.prefix.unindexed_scan_budget.get_balance(self.sequence),
+                None => self.scans.unindexed_budget.get_balance(self.sequence),
             };
         }
         if !self.has_capability(Capability::ScanLimit) {
             return WorkUnits::MAX;
         }
-        let account_budget = self.accounts[taker.account].settings.extension.scan_budget;
-        let shard_balance = self.extension.scan_budget.get_balance(self.sequence);
+        let account_budget = self.accounts[taker.account].settings.scan_budget;
+        let shard_balance = self.scans.shard_budget.get_balance(self.sequence);
         account_budget.get_balance(self.sequence).min(shard_balance)
     }
 
@@ -61,16 +61,16 @@ impl ShardEngine {
         }
         self.meter.record_rejected_scan(self.accounts[taker.account].id, work);
         if self.has_capability(Capability::DepthIndex) {
-            self.extension.prefix.unindexed_scan_budget.spend_work(work, self.sequence);
+            self.scans.unindexed_budget.spend_work(work, self.sequence);
         } else if self.has_capability(Capability::ScanLimit) {
             let settings = self.accounts[taker.account].settings_mut();
-            settings.extension.scan_budget.spend_work(work, self.sequence);
-            self.extension.scan_budget.spend_work(work, self.sequence);
+            settings.scan_budget.spend_work(work, self.sequence);
+            self.scans.shard_budget.spend_work(work, self.sequence);
         }
     }
 
     fn get_index_expiry(&self, side: BookSide) -> Option<Sequence> {
-        let expires_at = self.extension.prefix.index_expiries.get(&side);
+        let expires_at = self.scans.index_expiries.get(&side);
         expires_at.copied().filter(|&expires_at| self.sequence <= expires_at)
     }
 
@@ -81,7 +81,7 @@ impl ShardEngine {
         }
         // With this lifetime, the builds of all sides together read about one order per event.
         let expires_at = self.sequence + u64::from(self.books.slots.len());
-        self.extension.prefix.index_expiries.insert((market, side), expires_at);
+        self.scans.index_expiries.insert((market, side), expires_at);
         expires_at
     }
 

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 
 impl ShardEngine {
     pub(super) fn move_shard(&mut self) -> ActionResult {
-        reject_if(self.extension.has_moved, RejectReason::ShardNotMovable)?;
-        self.extension.has_moved = true;
+        reject_if(self.has_moved, RejectReason::ShardNotMovable)?;
+        self.has_moved = true;
         Ok(Outcome::Applied)
     }
 

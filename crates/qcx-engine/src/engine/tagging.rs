@@ -23,7 +23,7 @@ impl ShardEngine {
         if !event.can_be_tagged() {
             return Some(SkipCause::InvalidTag);
         }
-        match account.and_then(|index| self.accounts[index].settings.extension.tags.as_ref()) {
+        match account.and_then(|index| self.accounts[index].settings.tags.as_ref()) {
             Some(tags) => tags.find_skip_cause(tagged),
             None => RecentTags::default().find_skip_cause(tagged),
         }
@@ -35,7 +35,7 @@ impl ShardEngine {
         number: OrderNumber,
         tagged: &EventTag,
     ) {
-        let tags = self.accounts[account].settings_mut().extension.tags.get_or_insert_default();
+        let tags = self.accounts[account].settings_mut().tags.get_or_insert_default();
         let tag_count = tags.insert_tag(tagged, self.time);
         let record = Record::Tagged { number, event_tag: tagged.tag.clone(), tag_count };
         self.output.push_record(Routing::to_readers(account), &record);

@@ -89,6 +89,8 @@ pub struct TestShard {
     supplies: BTreeMap<AssetId, u128>,
     feed_indexes: BTreeMap<AccountId, u64>,
     market_feed_index: u64,
+    /// The market feed has no IDs of the trades up to this event.
+    last_version_1_sequence: Sequence,
     feed_book: BTreeMap<(PairId, Side, Price, Sequence), u64>,
 }
 
@@ -107,6 +109,7 @@ impl TestShard {
             supplies: BTreeMap::new(),
             feed_indexes: BTreeMap::new(),
             market_feed_index: 0,
+            last_version_1_sequence: if genesis.format_version == 1 { Sequence::MAX } else { 0 },
             feed_book: BTreeMap::new(),
         }
     }
@@ -303,6 +306,13 @@ impl TestShard {
             }
         }
         self.feed_book.retain(|_, quantity| *quantity > 0);
+        for record in self.updates.iter().flat_map(|update| &update.records) {
+            if let Record::Executed { sequence, event, outcome: Outcome::Applied } = record
+                && matches!(event.action, Action::ActivateRules { .. })
+            {
+                self.last_version_1_sequence = self.last_version_1_sequence.min(*sequence);
+            }
+        }
         self.assert_trades_match(public_trades);
     }
 
@@ -311,7 +321,7 @@ impl TestShard {
         let records = self.updates.iter().flat_map(|update| &update.records);
         let sides = records.flat_map(|record| record.iter_trades(self.engine.shard(), self.time));
         let mut expected = Vec::from_iter(sides.map(|side| side.trade));
-        expected.retain(|_| self.engine.rules_version() >= RulesVersion::V2);
+        expected.retain(|trade| trade.id.sequence > self.last_version_1_sequence);
         expected.sort_by_key(|trade| trade.id);
         assert_eq!(
             Vec::from_iter(public_trades.into_iter().flat_map(|trade| [trade; 2])),

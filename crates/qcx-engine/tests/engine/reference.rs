@@ -4,7 +4,7 @@ use crate::harness::*;
 use proptest::collection::vec;
 use proptest::option::weighted;
 use proptest::prelude::*;
-use proptest::sample::select;
+use proptest::sample::{Index, select};
 use qcx_protocol::genesis::Authority;
 use qcx_reference::ReferenceShard;
 use std::num::NonZeroU8;
@@ -292,8 +292,8 @@ fn generate_large_fok_or_action() -> impl Strategy<Value = Action> {
 }
 
 /// `escrows` has each account's balance in every asset.
-fn create_shards(escrows: [u128; 3]) -> (TestShard, ReferenceShard) {
-    let genesis = create_genesis();
+fn create_shards(format_version: u32, escrows: [u128; 3]) -> (TestShard, ReferenceShard) {
+    let genesis = Genesis { format_version, ..create_genesis() };
     let mut shard = TestShard::new(&genesis, 0);
     let mut reference = ReferenceShard::new(&genesis, ShardId(0));
     let mut setup = Vec::new();
@@ -325,8 +325,24 @@ proptest! {
         initial_escrow in select(vec![700, 5_000, u128::MAX / 4]),
         blocks in vec(vec((select(&ACCOUNTS[..]), 0..600u64, generate_action()), 0..10), 0..60),
     ) {
-        let (mut shard, mut reference) = create_shards([initial_escrow; 3]);
+        let (mut shard, mut reference) = create_shards(GENESIS.format_version, [initial_escrow; 3]);
         compare_blocks(&mut shard, &mut reference, blocks);
+    }
+
+    #[test]
+    fn earlier_rules_and_their_upgrade_match_the_reference_matcher(
+        format_version in 1..GENESIS.format_version,
+        initial_escrow in select(vec![700, 5_000]),
+        mut blocks in vec(vec((select(&ACCOUNTS[..]), 0..600u64, generate_action()), 1..20), 1..20),
+        activation_block: Index,
+        activation_event: Index,
+    ) {
+        let events = activation_block.get_mut(&mut blocks);
+        let activation = Action::ActivateRules { version: RulesVersion::LATEST.into() };
+        events.insert(activation_event.index(events.len()), (A, 1_003, activation));
+        let (mut shard, mut reference) = create_shards(format_version, [initial_escrow; 3]);
+        compare_blocks(&mut shard, &mut reference, blocks);
+        assert_eq!(shard.engine.rules_version(), RulesVersion::LATEST);
     }
 }
 
@@ -338,7 +354,7 @@ proptest! {
         taker_fee_ppm in 0..100_000u32,
         blocks in vec(vec((select(&ACCOUNTS[..]), 0..1_000u64, generate_large_fok_or_action()), 40), 15),
     ) {
-        let (mut shard, mut reference) = create_shards([1 << 60, 1 << 60, 30_000]);
+        let (mut shard, mut reference) = create_shards(GENESIS.format_version, [1 << 60, 1 << 60, 30_000]);
         let rules = Box::new(MarketRules { taker_fee_ppm, ..MarketRules::default() });
         let mut setup = vec![(A, Action::SetRules { pair: PAIR, rules, expected_rules: None })];
         for index in 0..1_500 {

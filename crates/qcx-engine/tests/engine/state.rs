@@ -57,8 +57,13 @@ fn incremental_root_matches_its_documented_definition() {
     }
 }
 
-fn create_populated_shard() -> TestShard {
-    let mut shard = TestShard::with_escrow(10_000);
+fn create_populated_shard(format_version: u32) -> TestShard {
+    let mut shard = TestShard::new(&Genesis { format_version, ..GENESIS.clone() }, 0);
+    for account in [A, B, C] {
+        shard.register_account(account, &[(QUOTE, 10_000), (BASE, 10_000)]);
+    }
+    let action = Action::SetRules { pair: PAIR, rules: Box::default(), expected_rules: None };
+    shard.assert_applied(A, action.with_condition(Condition::ProposedAt(Timestamp(1))));
     for (index, account) in (0..9).zip([A, B, C].into_iter().cycle()) {
         shard.rest_order(account, create_sell(3, 101 + index % 2));
         shard.rest_order(account, create_buy(3, 99 - index % 2));
@@ -72,7 +77,7 @@ fn create_populated_shard() -> TestShard {
 
 #[test]
 fn snapshot_is_isolated_from_later_blocks() {
-    let mut shard = create_populated_shard();
+    let mut shard = create_populated_shard(GENESIS.format_version);
     let (snapshot, root) = (shard.engine.create_snapshot(), shard.engine.state_root());
     let bytes = snapshot.encode();
     shard.place_order(B, create_buy(10, 200));
@@ -84,8 +89,14 @@ fn snapshot_is_isolated_from_later_blocks() {
 
 #[test]
 fn corrupt_snapshot_is_refused_or_still_consistent() {
-    let mut shard = create_populated_shard();
+    for (rules_version, snapshot_format) in [(1, 3), (4, 3), (5, 4)] {
+        check_corrupt_snapshots(create_populated_shard(rules_version), snapshot_format);
+    }
+}
+
+fn check_corrupt_snapshots(mut shard: TestShard, snapshot_format: u8) {
     let bytes = shard.engine.create_snapshot().encode();
+    assert_eq!(bytes[0], snapshot_format);
     let sweeps = encode_request(
         &shard.create_request(B, [create_buy(30, 200), create_sell(30, 1)].map(Action::Place)),
     );
