@@ -72,7 +72,15 @@ impl Recovery {
         backfilled_height: Option<Height>,
     ) -> bool {
         let high_block = consensus.pacemaker().high_qc().block();
+        // Once the anchor commits, no replica accepts the former committee's blocks from one peer. So
+        // a voter must not need them again after a crash. Before its move, a dedicated group logs them.
+        let may_lose_former_blocks = || {
+            chain.has_unstored_block()
+                && !chain.is_awaiting_final_state(dependencies.env)
+                && consensus.has_uncommitted_anchor()
+        };
         let is_caught_up = has_replayed_history
+            && !may_lose_former_blocks()
             && consensus.get_view_lag() <= CAUGHT_UP_VIEW_LAG
             && consensus.tree().find_path(high_block).is_some()
             && (!consensus.safety().is_rejoining()

@@ -307,7 +307,7 @@ impl ChainSync {
             return Ok(None);
         };
         let blocks = select_new_blocks(reply, chain, consensus.tree());
-        if chain.is_awaiting_final_state(env) {
+        if chain.is_awaiting_final_state(env) || consensus.has_uncommitted_anchor() {
             self.retired_certificates.record_reply(sender, blocks);
         }
         let mut parent = blocks.first().map(|certified| certified.block.parent);

@@ -1,6 +1,7 @@
 //! Accepts a retired committee's QC once two current peers have sent it, because one is honest.
 //!
-//! Other replicas pass such blocks with a checkpoint. A dedicated group has none before its move.
+//! Other replicas pass such blocks with a checkpoint. A dedicated group has none before its move, and
+//! the checkpoint of a disaster recovery's anchor may need the signature of the replica that lags.
 
 use crate::ordering::CertifiedBlock;
 use qcx_consensus::{BlockId, VoteStatement};

@@ -249,6 +249,11 @@ impl CommittedChain {
         first.map_or(0, |block| self.delivered_event_count - block.preceding_event_count)
     }
 
+    /// Whether a crash would lose a committed block.
+    pub fn has_unstored_block(&self) -> bool {
+        self.has_incomplete_block() || self.list_recent_above(self.stored_height).next().is_some()
+    }
+
     pub fn count_unexecuted_events(&self) -> u64 {
         self.count_events_above(self.executed_height)
     }

@@ -179,6 +179,11 @@ impl Consensus {
         self.tree.get_certificate(self.tree.root()).map_or(0, |qc| qc.statement.epoch)
     }
 
+    /// Whether this replica has applied a disaster recovery whose anchor it has not committed yet.
+    pub fn has_uncommitted_anchor(&self) -> bool {
+        self.tree.iter_blocks().any(Block::skips_lost_sequences)
+    }
+
     pub fn get_view_lag(&self) -> View {
         self.pacemaker.commit_target().view.saturating_sub(self.tree.root().view)
     }
