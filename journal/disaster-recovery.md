@@ -1,3 +1,5 @@
+Superseded in part: [anchor votes](anchor-votes.md) now selects the block from which a group continues.
+
 # Restarting a venue from backups
 
 ## Problem

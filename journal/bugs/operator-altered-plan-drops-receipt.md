@@ -1,3 +1,5 @@
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
 # One operator could alter a plan so that a recovery dropped a receipt
 
 Found by a model-run test of [the choice of the anchor's parent](operator-uncommitted-tip-reuses-sequences.md), which caused it. All four disks were stopped and intact. The last operator to join replaced

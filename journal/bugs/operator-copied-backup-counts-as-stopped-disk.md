@@ -1,3 +1,5 @@
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
 # Copies of one backup counted as several stopped disks
 
 A model-run test of the fixed procedures found it. Three operators restored the fourth's backup, as the new remedy advises. The plan showed four stopped

@@ -1,4 +1,6 @@
-# Abandoning a half-applied plan loses a receipt (open)
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
+# Abandoning a half-applied plan loses a receipt
 
 Found by a model-run test of an upgrade during a recovery. Two nodes applied a plan with three stopped disks. The others abandoned it, as the error about [unsigned tips](operator-altered-plan-drops-receipt.md) advises,
 and restored a backup of the first two. The next plan counted two stopped disks, and an order with a receipt executed again. Its output said that such a receipt may be lost.

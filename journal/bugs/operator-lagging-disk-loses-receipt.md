@@ -1,3 +1,5 @@
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
 # Three intact disks lost a receipt if one node lagged
 
 Found by a model-run test of [the choice of the anchor's parent](operator-uncommitted-tip-reuses-sequences.md), which caused it. All nodes were killed right after a receipt, and three recovered with intact disks.

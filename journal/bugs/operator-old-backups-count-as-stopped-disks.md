@@ -1,3 +1,5 @@
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
 # Two old backups let an uncommitted block of one disk execute
 
 Found by a model-run test of [the choice of the anchor's parent](operator-uncommitted-tip-reuses-sequences.md). One intact disk held a block that the others had dropped. Two operators restored old backups of stopped nodes,

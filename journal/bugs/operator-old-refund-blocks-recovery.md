@@ -1,3 +1,5 @@
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
 # `approve` refused intact disks because of a completed refund
 
 Found by a model-run test of [the check of later refunds](operator-uncommitted-tip-reuses-sequences.md), which caused it. A dedicated group without an event had an uncommitted block, and its shard an old refund.

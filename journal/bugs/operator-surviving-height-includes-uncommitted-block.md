@@ -1,3 +1,5 @@
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
 # A recovery lost a fill at its surviving height
 
 Found by a model-run test of the operator's tools. Only one node formed the QC of a block, and was killed. The others committed another block at that height, with a fill, and then lost their disks.

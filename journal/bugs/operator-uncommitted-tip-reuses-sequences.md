@@ -1,3 +1,5 @@
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
 # A recovery reused lost sequence numbers, and a refund created money
 
 Found by a model-run test of the recovery. One node alone held the QC of a block with withdrawals, and stayed down. The others dropped that block, gave its sequence numbers to a transfer and a withdrawal,

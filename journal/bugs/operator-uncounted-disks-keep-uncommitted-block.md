@@ -1,4 +1,6 @@
-# Disks that a plan does not count keep an uncommitted block (open)
+Superseded by [anchor votes](../anchor-votes.md), which removed the count of stopped disks and the refund check.
+
+# Disks that a plan does not count keep an uncommitted block
 
 Found by a model-run test of [the count of lagging disks](operator-lagging-disk-loses-receipt.md), which brought it back; 0.3.0 at `84111f2` has it too. One node alone held the QC of a block that the others dropped.
 All applied a plan that continued from another disk, and that disk was lost before the nodes started. The second plan printed no stopped disk, executed the dropped block, and gave a paid withdrawal's ID to another account.

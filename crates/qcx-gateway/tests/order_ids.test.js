@@ -264,7 +264,7 @@ test("an ID stays used when a disaster recovery loses its claim", async (context
     fs.rmSync(venue.getPath(`nodes/node-${index}/data`), { recursive: true });
   runOnNodes(homeNodes, "restore backups");
   for (const step of ["join", "approve", "apply"])
-    runOnNodes([...homeNodes, 0, 1, 2, 3], `disaster-recovery ${step} plan.json`);
+    runOnNodes([...homeNodes, 0, 1, 2, 3], `disaster-recovery ${step} plan.json --lost-group 0`);
   venue.runCommand("cluster up");
   let other;
   await stallShard(venue, 0, async () => {

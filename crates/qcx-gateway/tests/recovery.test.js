@@ -24,7 +24,7 @@ async function recoverVenue(venue, restoreGatewayFiles = () => {}) {
     fs.rmSync(venue.getPath(`${directory}/data`), { recursive: true });
   runOnNodes(venue, "restore backups");
   for (const step of ["join", "approve", "apply"])
-    runOnNodes(venue, `disaster-recovery ${step} plan.json`);
+    runOnNodes(venue, `disaster-recovery ${step} plan.json --lost-group 0`);
   venue.runCommand("cluster up");
   restoreGatewayFiles();
   await venue.startGateway();

@@ -15,7 +15,6 @@ use crate::shared_log::read_shared_log;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{Backup, CopySummary, StorageLocation};
 use qcx_protocol::{GroupId, Height, codec};
-use qcx_replica::disaster_recovery::clear_saved_voting_state;
 use qcx_replica::wal_writer::WalRecord;
 use qcx_storage::names::FileName;
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
@@ -143,9 +142,6 @@ pub fn restore_backup(
             disk.remove_file(crate::legacy::CHECK_MARKER)?;
             backup.refresh_objects()?;
             let summary = backup.restore_files(&**disk, archive, &recoveries, end_height)?;
-            if backup.is_foreign() {
-                clear_saved_voting_state(disk).map_err(io::Error::other)?;
-            }
             // The archive can add batches of later epochs than the backup knows.
             identity.committees.store_changes(&**disk)?;
             check_segments_agree(&**disk).map(|()| summary)

@@ -39,6 +39,10 @@ pub enum NodeError {
         "the directory of group {group} precedes the disaster recovery of epoch {epoch}; run `qcx disaster-recovery apply`, or move the directory away"
     )]
     MissedRecovery { group: GroupId, epoch: u64 },
+    #[error(
+        "this operator has approved the recovery plan {plan_id}, so the former chain must not commit another block; run `qcx disaster-recovery apply` with that plan or a later one. If the others have applied one, copy their committee.toml and recoveries.toml"
+    )]
+    UnappliedApproval { plan_id: String },
     #[error("group {group}: {cause}")]
     Group { group: GroupId, cause: io::Error },
     #[error("cannot open the replica in {directory}: {cause}")]

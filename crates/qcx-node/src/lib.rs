@@ -14,6 +14,7 @@
 
 mod abandoned_history;
 mod acceptor;
+mod approvals;
 mod backup;
 mod clients;
 mod committee_watcher;

@@ -1,6 +1,7 @@
 //! Backup, restore, recovery and read-only access to a node's data directory.
 
 pub use crate::abandoned_history::save_rotations;
+pub use crate::approvals::{load_approval, save_approval};
 pub use crate::backup::{create_backup, restore_backup};
 
 use crate::abandoned_history::{
@@ -154,9 +155,13 @@ impl StoppedNode {
         })
     }
 
-    /// Returns the first epoch of each recovery of `recoveries.toml`, in ascending order.
-    pub fn list_recovery_epochs(&self, config: &NodeConfig) -> Result<Vec<u64>, NodeError> {
-        Ok(load_recoveries(config, self.identity.cluster_id, GroupId(0))?.into_keys().collect())
+    /// Returns the recoveries of `recoveries.toml`, with the heights that they abandoned in `group`.
+    pub fn list_recoveries(
+        &self,
+        config: &NodeConfig,
+        group: GroupId,
+    ) -> Result<qcx_archive::Recoveries, NodeError> {
+        load_recoveries(config, self.identity.cluster_id, group)
     }
 
     /// Records the disaster recovery that begins `epoch`, and takes everything above

@@ -1,6 +1,7 @@
 //! Assembles a running node from its configuration.
 
 use crate::acceptor::{bind_client_listener, bind_listener};
+use crate::approvals::check_approvals_are_applied;
 use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
 use crate::committee_watcher::run_committee_watcher;
 use crate::data_directory::{lock_data_directory, open_replicas};
@@ -72,6 +73,7 @@ impl Node {
         let topology = identity.load_topology(&config.topology_file)?;
         identity.check_group_selection(&config, &topology)?;
         let directory_lock = lock_data_directory(&config, &identity)?;
+        check_approvals_are_applied(&config, identity.cluster_id)?;
         let client_listener =
             bind_client_listener(config.client_listen_address, config.network.kernel_timestamps)?;
         let peer_listener = bind_listener(config.peer_listen_address)?;

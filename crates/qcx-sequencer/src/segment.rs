@@ -3,7 +3,7 @@
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
 use qcx_protocol::{
-    Digest, GroupId, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
+    Digest, Epoch, GroupId, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -92,9 +92,9 @@ impl Segment {
     }
 
     /// The unsigned segment by which a disaster recovery extends every log. No honest author signs
-    /// one with this watermark.
-    pub fn create_anchor() -> Self {
-        Self::new(0, Vec::new(), ANCHOR_WATERMARK, None)
+    /// one with this watermark. The recovery's `epoch` gives each plan's anchor its own block ID.
+    pub fn create_anchor(epoch: Epoch) -> Self {
+        Self::new(epoch.into(), Vec::new(), ANCHOR_WATERMARK, None)
     }
 
     pub fn is_anchor(&self) -> bool {

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Run scenarios in which a shard moves to its dedicated group.
     #[arg(long, conflicts_with = "twins")]
     move_shard: bool,
+    /// Run scenarios in which the operators recover from lost disks.
+    #[arg(long, conflicts_with_all = ["twins", "move_shard"])]
+    disaster: bool,
     /// Start every seed with the latest rules. Otherwise one in nine activates them under load.
     #[arg(long, conflicts_with = "twins")]
     latest_rules: bool,
@@ -45,6 +48,7 @@ fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let simulate: fn(u64) -> Result<Statistics, Violation> = match arguments {
         Arguments { twins: true, .. } => run_twins_seed,
+        Arguments { disaster: true, .. } => crate::run_disaster_seed,
         Arguments { move_shard: true, .. } => |seed| Scenario::generate_shard_move(seed).run(None),
         Arguments { latest_rules: true, .. } => |seed| Scenario::generate(seed).run(None),
         _ => run_seed,

@@ -16,7 +16,6 @@ mod proposal_file;
 mod registry;
 mod report;
 mod session;
-mod signing_record;
 mod stored_history;
 mod submission;
 

@@ -49,13 +49,6 @@ impl Backup {
         Ok(())
     }
 
-    /// Whether another replica may have written the backup. Only a manifest names the writer.
-    pub fn is_foreign(&self) -> bool {
-        self.manifest
-            .as_ref()
-            .is_none_or(|manifest| manifest.subdirectory != self.location.subdirectory)
-    }
-
     /// Returns the latest epoch that the backup's replica knew.
     pub fn get_committee_epoch(&self) -> u64 {
         let files = self.list_files().into_iter().filter_map(|(name, _)| FileName::parse(name));

@@ -1,6 +1,7 @@
 //! Finds what ties a group's surviving chain to other groups: credited transfers and shard moves.
 
-use super::{ChainTip, StoredChain, TransferRange, TransferSet, list_applied_actions, read_batch};
+use super::stored_chain::{list_applied_actions, read_batch};
+use super::{ChainTip, StoredChain, TransferRange, TransferSet};
 use crate::execution::MAX_LAG;
 use crate::history::decode_batch;
 use crate::ordering::CertifiedBlock;

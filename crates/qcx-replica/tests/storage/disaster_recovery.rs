@@ -9,7 +9,7 @@ use qcx_protocol::request::Request;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use qcx_replica::checkpoints::CheckpointInput;
-use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit, count_stopped_disks};
+use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit};
 use qcx_storage::MemoryDisk;
 
 fn create_credit(header: Header) -> Action {
@@ -85,7 +85,8 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
     {
         let mut certificate = QuorumCertificate::genesis(source);
         certificate.statement.block.digest = block;
-        let source_tip = ChainTip { height, log_blocks: vec![certificate], ..tip.clone() };
+        let log_blocks = vec![certificate; (height - tip.height) as usize];
+        let source_tip = ChainTip { height, log_blocks, ..tip.clone() };
         let tips = [(GROUP, &tip), (source, &source_tip)].into();
         let credit =
             surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
@@ -160,108 +161,4 @@ fn credit_in_a_missing_recent_batch_does_not_pass_the_check() {
 fn approval_does_not_need_the_last_seconds_of_a_lost_archive() {
     let stored = read_without_archived_batches(Chain::new(3));
     assert_eq!(find_credit_without_debit(&stored).unwrap(), None);
-}
-
-/// Its history has the views 1 to 3, and its log has `views`.
-fn create_tip(views: &[u64], has_log: bool) -> ChainTip {
-    let disk = Chain::new(3).write_history();
-    let mut tip =
-        ChainTip { has_log, ..ChainTip::read(&CONTEXTS[0].genesis, GROUP, &disk).unwrap() };
-    for &view in views {
-        tip.certificate.statement.parent = tip.certificate.block();
-        tip.certificate.statement.block.view = view;
-        tip.log_blocks.push(tip.certificate.clone());
-        tip.height += 1;
-    }
-    ChainTip { stopped_rank: has_log.then_some(tip.get_rank()), ..tip }
-}
-
-#[test]
-fn log_block_is_committed_only_by_a_descendant_in_the_view_after_its_parents() {
-    for (views, expected) in
-        [(&[][..], 3), (&[4], 3), (&[4, 5], 4), (&[4, 6], 3), (&[5, 7, 8], 5), (&[4, 5, 7], 4)]
-    {
-        assert_eq!(create_tip(views, true).get_committed_height(), expected, "{views:?}");
-    }
-}
-
-#[test]
-fn anchor_extends_only_the_blocks_that_are_committed_or_that_three_stopped_disks_leave_open() {
-    let highest = create_tip(&[4, 7, 9], true);
-    let [restored, empty_log] = [false, true].map(|has_log| create_tip(&[], has_log));
-    let [first, committed, sibling] =
-        [&[4][..], &[4, 5], &[4, 6]].map(|views| create_tip(views, true));
-    for (others, expected_views) in [
-        ([&restored, &restored, &restored], &[][..]),
-        ([&first, &restored, &restored], &[]),
-        ([&committed, &restored, &restored], &[4]),
-        ([&empty_log, &empty_log, &restored], &[4, 7, 9]),
-        ([&empty_log, &empty_log, &empty_log], &[]),
-        ([&first, &empty_log, &empty_log], &[4]),
-        ([&sibling, &empty_log, &empty_log], &[4, 7]),
-        ([&highest, &empty_log, &empty_log], &[4, 7, 9]),
-    ] {
-        let parent = highest.select_anchor_parent(&[&others[..], &[&highest]].concat());
-        let stopped_rank = highest.stopped_rank;
-        let expected = ChainTip { stopped_rank, ..create_tip(expected_views, true) };
-        assert_eq!(parent, expected, "{expected_views:?}");
-    }
-}
-
-#[test]
-fn only_one_disk_below_a_committed_block_counts_as_stopped() {
-    let highest = create_tip(&[4, 5, 7], true);
-    let [restored, lagging] = [false, true].map(|has_log| create_tip(&[], has_log));
-    let voter = create_tip(&[4], true);
-    for (others, expected_views) in [
-        ([&lagging, &lagging, &restored], &[4][..]),
-        ([&lagging, &lagging, &lagging], &[4]),
-        ([&lagging, &voter, &restored], &[4, 5, 7]),
-        ([&lagging, &lagging, &voter], &[4, 5, 7]),
-    ] {
-        let parent = highest.select_anchor_parent(&[&others[..], &[&highest]].concat());
-        let stopped_rank = highest.stopped_rank;
-        let expected = ChainTip { stopped_rank, ..create_tip(expected_views, true) };
-        assert_eq!(parent, expected, "{expected_views:?}");
-    }
-}
-
-#[test]
-fn lagging_disk_counts_with_its_highest_qc() {
-    let (highest, previous) = (create_tip(&[4, 7], true), create_tip(&[4], true));
-    for (view, has_fourth_disk, expected_height, expected_count) in
-        [(3, false, 5, 3), (9, false, 5, 2), (4, true, 4, 4), (7, true, 5, 4)]
-    {
-        let lagging = ChainTip { stopped_rank: Some((0, view)), ..create_tip(&[], false) };
-        let mut tips = vec![&highest, &previous, &lagging];
-        tips.extend(has_fourth_disk.then_some(&previous));
-        assert_eq!(highest.select_anchor_parent(&tips).height, expected_height, "view {view}");
-        assert_eq!(count_stopped_disks(&tips), expected_count, "view {view}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the parent of the first plan's anchor is omitted")]
-fn known_issue_second_plan_omits_the_block_that_a_half_applied_one_kept() {
-    let mut applied = create_tip(&[4], true);
-    let kept_height = applied.height;
-    applied.certificate.statement = applied.create_anchor_statement(4);
-    applied.log_blocks.push(applied.certificate.clone());
-    (applied.height, applied.stopped_rank) = (kept_height + 1, Some(applied.get_rank()));
-    let copy = ChainTip { has_log: false, stopped_rank: None, ..applied.clone() };
-    let parent = applied.select_anchor_parent(&[&applied, &applied, &copy, &copy]);
-    assert!(parent.height >= kept_height, "the parent of the first plan's anchor is omitted");
-}
-
-#[test]
-#[should_panic(expected = "an uncommitted block executes without three counted disks")]
-fn known_issue_uncounted_disks_keep_an_uncommitted_block() {
-    let highest = create_tip(&[4, 7], true);
-    let lagging = ChainTip { stopped_rank: Some((0, 9)), ..create_tip(&[], false) };
-    let tips = [&highest, &lagging, &lagging, &lagging];
-    assert_eq!(count_stopped_disks(&tips), 1);
-    assert!(
-        highest.select_anchor_parent(&tips).height <= highest.get_committed_height(),
-        "an uncommitted block executes without three counted disks"
-    );
 }

@@ -1,6 +1,7 @@
-//! Exhaustive searches over the real safety rules and the real sequencer, with three honest
+//! Exhaustive searches over the real safety rules, recovery rules and sequencer, with three honest
 //! replicas and one that signs anything.
 
+mod anchors;
 mod safety;
 mod sequencer;
 

@@ -123,14 +123,20 @@ impl State {
         next
     }
 
-    /// Returns the number of blocks that two-chains commit.
-    fn check_commits(&self) -> usize {
+    /// Returns the blocks that two-chains commit, and those that order votes commit.
+    fn list_commits(&self) -> (Vec<BlockId>, Vec<BlockId>) {
         let votes = self.parents.iter().map(|(&block, &parent)| create_vote((block, parent)));
         let committed: Vec<_> = votes.filter_map(|vote| vote.get_committed_block()).collect();
         let ordered: Vec<_> = self
             .list_order_vote_targets()
             .filter(|_| self.order_vote_count >= HONEST_SHARE_COUNT)
             .collect();
+        (committed, ordered)
+    }
+
+    /// Returns the number of blocks that two-chains commit.
+    fn check_commits(&self) -> usize {
+        let (committed, ordered) = self.list_commits();
         for committed in committed.iter().chain(&ordered) {
             for block in self.list_certified().filter(|block| block.view >= committed.view) {
                 let mut ancestors = std::iter::successors(Some(&block), |id| self.parents.get(id));
@@ -144,7 +150,7 @@ impl State {
     }
 }
 
-fn search_states(view_count: View, order_vote_view: View) {
+fn search_states(view_count: View, order_vote_view: View) -> HashSet<State> {
     let mut states = HashSet::from([State { order_vote_view, ..State::default() }]);
     for view in 1..=view_count {
         for state in std::mem::take(&mut states) {
@@ -162,6 +168,36 @@ fn search_states(view_count: View, order_vote_view: View) {
         assert_eq!(states.iter().map(State::check_commits).max(), Some(view as usize));
         println!("{} states after view {view}", states.len());
     }
+    states
+}
+
+/// What a state leaves for a disaster recovery.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct History {
+    /// The parent of each certified block.
+    pub parents: BTreeMap<BlockId, BlockId>,
+    pub committed: BTreeSet<BlockId>,
+    /// Each honest replica's log holds a QC of at least this view.
+    pub one_chain_views: [View; HONEST_COUNT],
+}
+
+/// Returns the histories of `view_count` views, with order votes for any one of them.
+pub fn list_histories(view_count: View) -> BTreeSet<History> {
+    let states = (1..=view_count).flat_map(|view| search_states(view_count, view));
+    let histories = states.map(|state| {
+        // A view has at most one certified block, so its number can stand for the digest.
+        let rename_block =
+            |&BlockId { view, .. }: &BlockId| BlockId { view, digest: Digest([view as u8; 32]) };
+        let (committed, ordered) = state.list_commits();
+        let parents =
+            state.parents.iter().map(|(block, parent)| (rename_block(block), rename_block(parent)));
+        History {
+            parents: parents.collect(),
+            committed: committed.iter().chain(&ordered).map(rename_block).collect(),
+            one_chain_views: state.replicas.map(|safety| safety.one_chain_view()),
+        }
+    });
+    histories.collect()
 }
 
 #[test]

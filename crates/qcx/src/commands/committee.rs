@@ -2,10 +2,10 @@ use super::operator::OperatorDescriptor;
 use crate::context::Context;
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_json};
-use crate::report::Report;
-use crate::signing_record::{Signer, SigningRound};
+use crate::report::{Report, join_values};
 use anyhow::{Context as _, Result, ensure};
 use qcx_node::NodeStatus;
+use qcx_operations::signing_record::{Signer, SigningRound};
 use qcx_protocol::committee::{
     CertificateError, CertifiedCommitteeChange, CommitteeChange, OperatorSignature,
 };
@@ -152,7 +152,7 @@ impl Proposal {
             previous.name, operator.name, operator.signing_key, operator.tls_key
         );
         let fields = json!({"change": self.change, "signature_count": signature_count});
-        Ok(self.round.extend_report(Report::new(text, fields)))
+        Ok(append_round(Report::new(text, fields), &self.round))
     }
 }
 
@@ -188,7 +188,7 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
             })
         }
         Command::Supersede(files) => update_proposal(&chain, &files, |proposal, signer| {
-            signer.join_round(std::slice::from_ref(&proposal.change), &mut proposal.round)
+            Ok(signer.join_round(std::slice::from_ref(&proposal.change), &mut proposal.round)?)
         }),
         Command::Submit { paths, status_addresses } => {
             submit_change(context, chain, &paths, &status_addresses)
@@ -268,4 +268,14 @@ fn wait_for_epoch(address: &str, committee: &Committee, timeout: Duration) -> Re
             result => return result,
         }
     }
+}
+
+/// Adds the seats that have run `supersede` to `report`, if there are any.
+pub fn append_round(report: Report, round: &SigningRound) -> Report {
+    if round.is_empty() {
+        return report;
+    }
+    let seats = round.list_seats();
+    let text = format!("Seats that ran `supersede`: {}", join_values(&seats));
+    report.merge("\n", Report::new(text, json!({"superseding_seats": seats})))
 }

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 ///
 /// At its next start only, the node trusts the two surviving operators. If either of them is
 /// Byzantine or runs from an old copy of its disk, final fills can be lost. Follow
-/// docs/operations.md.
+/// docs/recovery.md.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's configuration file

@@ -120,6 +120,7 @@ fn restore_needs_every_group_and_an_empty_directory() {
 fn damaged_log_does_not_replace_the_saved_one() {
     let (workspace, mut cluster) = start_cluster();
     place_orders(&workspace, 1..2, false);
+    workspace.run_command(&format!("{ORDER} 2 --receipt last.json"));
     cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
     run_on_nodes(&workspace, &cluster.nodes, "backup backups");
     for node in &mut cluster.nodes {
@@ -132,9 +133,14 @@ fn damaged_log_does_not_replace_the_saved_one() {
         node.wipe().unwrap();
     }
     run_on_nodes(&workspace, &cluster.nodes, "restore backups");
+    run_on_nodes(
+        &workspace,
+        &cluster.nodes,
+        "disaster-recovery join plan.json --receipt last.json",
+    );
     recover_venue(&workspace, &cluster.nodes);
     cluster.start().unwrap();
-    place_orders(&workspace, 1..2, true);
+    place_orders(&workspace, 1..3, true);
 }
 
 #[test]
@@ -265,6 +271,10 @@ fn node_without_the_recovery_record_refuses_an_abandoned_directory_backup_or_arc
     cluster.stop().unwrap();
     let record = workspace.read_file("qcx-local/recoveries.toml");
     std::fs::remove_file(workspace.get_path("qcx-local/recoveries.toml")).unwrap();
+    for seat in 0..4 {
+        let path = format!("qcx-local/keys/operator-{seat}-signing.approvals.toml");
+        std::fs::remove_file(workspace.get_path(&path)).unwrap();
+    }
     cluster.start().unwrap();
 
     cluster.nodes[0].wipe().unwrap();
@@ -442,9 +452,9 @@ fn recovery_without_a_backup_keeps_the_archived_batches() {
     place_orders(&workspace, 1..2, false);
     archive_first_segments(&workspace, &mut cluster);
     cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
-    run_on_nodes(&workspace, &cluster.nodes, "disaster-recovery join empty.json");
+    run_on_nodes(&workspace, &cluster.nodes, "disaster-recovery join empty.json --lost-group 0");
     let restore = format!("restore {} --group 0", workspace.get_path("archive").display());
-    let approve = format_command(&cluster, "disaster-recovery approve empty.json");
+    let approve = format_command(&cluster, "disaster-recovery approve empty.json --lost-group 0");
     workspace.assert_error(&approve, 1, &restore);
     run_on_nodes(&workspace, &cluster.nodes, &restore);
     recover_venue(&workspace, &cluster.nodes);
@@ -534,8 +544,8 @@ fn approval_refuses_to_abandon_archived_batches_above_a_gap() {
     }
     cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
     std::fs::remove_file(list_files_by_extension(&archive, "history").first().unwrap()).unwrap();
-    run_on_nodes(&workspace, &cluster.nodes, "disaster-recovery join empty.json");
-    let approve = format_command(&cluster, "disaster-recovery approve empty.json");
+    run_on_nodes(&workspace, &cluster.nodes, "disaster-recovery join empty.json --lost-group 0");
+    let approve = format_command(&cluster, "disaster-recovery approve empty.json --lost-group 0");
     workspace.assert_error(&approve, 1, "would abandon the archived batches of group 0");
 }
 

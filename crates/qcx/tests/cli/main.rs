@@ -18,6 +18,7 @@ mod pair_names;
 mod recovered_ids;
 mod recovery_plans;
 mod recovery_sequences;
+mod recovery_votes;
 mod release_fixtures;
 mod repetitions;
 mod reports;

@@ -1,62 +1,68 @@
 //! Plans that a disaster recovery must refuse, and the remedies that its errors name.
 
 use crate::committee::rotate_keys;
-use crate::disaster_recovery::{recover_venue, run_on_nodes};
+use crate::disaster_recovery::{format_approval, join_plan, recover_venue, run_on_nodes};
 use crate::harness::*;
 use crate::shard_move::{start_dedicated_nodes, wait_for_status};
 use qcx_cluster::{Cluster, Node};
+use qcx_operations::recovery::Plan;
 use qcx_protocol::codec;
-use qcx_protocol::committee::{CommitteeChange, Operator};
-use qcx_replica::disaster_recovery::{ChainTip, MAX_OUTCOME_DELAY};
+use qcx_replica::disaster_recovery::MAX_OUTCOME_DELAY;
 use qcx_replica::ordering::CertifiedBlock;
 use serde_json::{Value, from_value, json};
 use std::fs;
 use std::time::Instant;
 
-const TRANSFER: &str = "transfer 100 USD --from 0 --to 1 -a 1";
-const ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
+pub const TRANSFER: &str = "transfer 100 USD --from 0 --to 1 -a 1";
+pub const ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
+
+/// An approval accepts the plan's lost groups.
+fn format_step(workspace: &Workspace, arguments: &str) -> String {
+    match Vec::from_iter(arguments.split(' '))[..] {
+        ["approve", path, ref options @ ..] => {
+            format!("{} {}", format_approval(workspace, path), options.join(" "))
+        }
+        _ => format!("disaster-recovery {arguments}"),
+    }
+}
 
 #[track_caller]
-fn assert_refusal(workspace: &Workspace, node: &Node, arguments: &str, expected_text: &str) {
-    let command =
-        format!("disaster-recovery {arguments} --config {}", node.config_path().display());
+pub fn assert_refusal(workspace: &Workspace, node: &Node, arguments: &str, expected_text: &str) {
+    let command = format_step(workspace, arguments);
+    let command = format!("{command} --config {}", node.config_path().display());
     workspace.assert_error(&command, 1, expected_text);
 }
 
-fn run_step(workspace: &Workspace, nodes: &[Node], arguments: &str) -> Value {
-    run_on_nodes(workspace, nodes, &format!("disaster-recovery {arguments}"))
+/// A `join` without options declares the groups lost that lack live logs.
+pub fn run_step(workspace: &Workspace, nodes: &[Node], arguments: &str) -> Value {
+    match Vec::from_iter(arguments.split(' '))[..] {
+        ["join", path] => join_plan(workspace, nodes, path),
+        _ => run_on_nodes(workspace, nodes, &format_step(workspace, arguments)),
+    }
 }
 
 /// Writes `plan` as if each participant had reported its entries.
-fn write_signed_plan(workspace: &Workspace, path: &str, plan: &Value) {
+pub fn write_signed_plan(workspace: &Workspace, path: &str, plan: &Value) {
+    let plan: Plan = from_value(plan.clone()).unwrap();
     let mut signed = plan.clone();
-    let cluster_id = from_value(plan["cluster_id"].clone()).unwrap();
-    for (seat, participant) in plan["participants"].as_object().unwrap() {
+    for (&seat, participant) in &mut signed.participants {
         let key_path = workspace.get_path(&format!("qcx-local/keys/operator-{seat}-signing.key"));
         let key = qcx_config::KeyFile::load(&key_path).unwrap().to_secret_key();
-        for (group, tip) in participant["tips"].as_object().unwrap() {
-            let tip = serde_json::to_string(&from_value::<ChainTip>(tip.clone()).unwrap()).unwrap();
-            let (id, epoch) = (&plan["id"], &plan["previous_epoch"]);
-            let name = format!("tip [{id},{epoch},{group},{tip},{}]", participant["debits"][group]);
-            let claim = CommitteeChange {
-                epoch: 0,
-                seat: seat.parse::<u8>().unwrap().try_into().unwrap(),
-                operator: Operator { name, ..from_value(participant["operator"].clone()).unwrap() },
-            };
-            signed["participants"][seat]["tip_signatures"][group] =
-                json!(key.sign(&cluster_id, &claim));
+        for &group in participant.tips.keys() {
+            let signature = key.sign(&plan.cluster_id, &plan.create_tip_claim(seat, group));
+            participant.tip_signatures.insert(group, signature);
         }
     }
-    workspace.write_file(path, signed.to_string());
+    workspace.write_file(path, json!(signed).to_string());
 }
 
-fn back_up_stopped_nodes(workspace: &Workspace, cluster: &mut Cluster, location: &str) {
+pub fn back_up_stopped_nodes(workspace: &Workspace, cluster: &mut Cluster, location: &str) {
     cluster.stop().unwrap();
     run_on_nodes(workspace, &cluster.nodes, &format!("backup {location}"));
 }
 
 /// Account 1 has 100 USD in shard 0, also in the backup `older`. Shard N is in group N.
-fn start_two_groups() -> (Workspace, Cluster) {
+pub fn start_two_groups() -> (Workspace, Cluster) {
     let mut workspace = Workspace::start_custom_cluster(|spec| spec.group_count = 2);
     let mut cluster = workspace.cluster.take().unwrap();
     assert_eq!(cluster.genesis.shard_groups, cluster.genesis.list_groups());
@@ -66,7 +72,7 @@ fn start_two_groups() -> (Workspace, Cluster) {
     (workspace, cluster)
 }
 
-fn restore_groups(workspace: &Workspace, nodes: &mut [Node], locations: &[&str]) {
+pub fn restore_groups(workspace: &Workspace, nodes: &mut [Node], locations: &[&str]) {
     nodes.iter_mut().try_for_each(Node::wipe).unwrap();
     for (group, location) in locations.iter().enumerate() {
         run_on_nodes(workspace, nodes, &format!("restore {location} --group {group}"));
@@ -218,23 +224,6 @@ fn recovery_by_a_user_that_does_not_own_the_key_is_refused() {
 }
 
 #[test]
-fn copy_of_another_operators_backup_is_no_stopped_disk() {
-    let (workspace, mut cluster) = start_two_groups();
-    restore_groups(&workspace, &mut cluster.nodes[3..], &["older", "older"]);
-    let original =
-        run_step(&workspace, &cluster.nodes[3..], "join original.json")["groups"][0].take();
-    assert_eq!(original["stopped_disks"], 1);
-    let directory = workspace.get_path(&format!("older/{}", cluster.genesis.compute_cluster_id()));
-    fs::remove_dir_all(directory.join("operator-0")).unwrap();
-    fs::rename(directory.join("operator-3"), directory.join("operator-0")).unwrap();
-    restore_groups(&workspace, &mut cluster.nodes[..1], &["older", "older"]);
-    assert_includes(
-        &run_step(&workspace, &cluster.nodes[..1], "join copy.json")["groups"][0],
-        json!({"stopped_disks": 0, "surviving_height": original["surviving_height"]}),
-    );
-}
-
-#[test]
 fn disk_that_an_earlier_recovery_abandoned_cannot_join() {
     let (workspace, mut cluster) = start_two_groups();
     workspace.run_command("deposit 50 USD --pair BTC-USD -a 1");
@@ -333,21 +322,6 @@ fn plan_with_a_reused_key_gets_no_approval() {
 }
 
 #[test]
-fn backup_without_a_manifest_is_no_stopped_disk() {
-    let (workspace, mut cluster) = start_two_groups();
-    let prefix = format!("older/{}/operator-0/group-0", cluster.genesis.compute_cluster_id());
-    for entry in Vec::from_iter(workspace.get_path(&prefix).read_dir().unwrap()) {
-        let path = entry.unwrap().path();
-        fs::rename(&path, path.with_extension("")).unwrap();
-    }
-    restore_groups(&workspace, &mut cluster.nodes[..1], &["older", "older"]);
-    assert_includes(
-        &run_step(&workspace, &cluster.nodes[..1], "join plan.json")["groups"],
-        json!([{"stopped_disks": 0}, {"stopped_disks": 1}]),
-    );
-}
-
-#[test]
 fn recovery_with_a_refunded_transfer_creates_no_funds() {
     let (mut workspace, mut cluster) = start_two_groups();
     workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
@@ -367,7 +341,6 @@ fn recovery_with_a_refunded_transfer_creates_no_funds() {
 
     // The return survives without its debit, and a new debit takes the same ID and index.
     restore_groups(&workspace, &mut cluster.nodes, &["older", "newer"]);
-    omit_restored_logs(&workspace, &cluster, "older");
     recover_venue(&workspace, &cluster.nodes);
     cluster.start().unwrap();
     workspace.assert_error(refund, 1, "no transfer with ID 5");
@@ -455,8 +428,7 @@ fn recovery_that_loses_a_late_move_reuses_no_sequence_number() {
     let (workspace, mut cluster) = crate::compatibility::unpack_fixture(&fixture);
     let run_steps = |cluster: &qcx_cluster::Cluster, plan_index: usize, steps: &[&str]| {
         for step in steps {
-            let command = format!("disaster-recovery {step} {plan_index}.json");
-            run_on_nodes(&workspace, &cluster.nodes, &command);
+            run_step(&workspace, &cluster.nodes, &format!("{step} {plan_index}.json"));
         }
     };
     let start_nodes = |cluster: &mut qcx_cluster::Cluster| {
@@ -482,10 +454,8 @@ fn recovery_that_loses_a_late_move_reuses_no_sequence_number() {
     cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
     run_on_nodes(&workspace, &cluster.nodes[..4], "restore backups");
     run_steps(&cluster, 4, &["join"]);
-    let config_path = cluster.nodes[0].config_path();
-    let command = format!("disaster-recovery approve 4.json --config {}", config_path.display());
     assert_eq!(qcx_protocol::compute_recovery_epoch(lost_sequence), 20);
-    workspace.assert_error(&command, 1, "all epochs up to 20");
+    assert_refusal(&workspace, &cluster.nodes[0], "approve 4.json", "all epochs up to 20");
     let topology = workspace.read_file("qcx-local/topology.toml");
     workspace.write_file("qcx-local/topology.toml", original_topology);
     run_step(&workspace, &cluster.nodes[..4], "join partial.json");
@@ -702,37 +672,24 @@ fn recover_from_tip_above_a_gap(locations: &[&str]) {
 
 #[test]
 fn only_surviving_disk_is_copied_despite_an_old_damaged_batch() {
-    recover_from_damaged_disk("history", "height 1 is missing or corrupt");
-}
-
-#[test]
-#[should_panic(expected = "is below the last order")]
-fn known_issue_damage_in_the_open_segment_of_the_only_disk_loses_the_later_batches() {
-    recover_from_damaged_disk("open", "open is damaged");
-}
-
-/// Damages the first batch, which is in a segment with `extension`.
-fn recover_from_damaged_disk(extension: &str, backup_error: &str) {
     let (workspace, mut cluster) = crate::backup::start_cluster();
     workspace.run_command(ORDER);
-    if extension == "history" {
-        // A restart seals the first segment.
-        cluster.stop().unwrap();
-        cluster.start().unwrap();
-    }
+    // A restart seals the first segment.
+    cluster.stop().unwrap();
+    cluster.start().unwrap();
     let order = "order sell 0.01 BTC-USD -p 100 -a 1";
     let heights = [(); 20].map(|()| workspace.run_command(order)["height"].as_u64());
     wait_for_status(&cluster.nodes[0], |status| Some(status.history.stored_height) >= heights[19]);
     cluster.stop().unwrap();
     let directory = cluster.nodes[0].data_directory().join("group-0");
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.filter(|path| path.extension() == Some(extension.as_ref())).min().unwrap();
+    let path = paths.filter(|path| path.extension() == Some("history".as_ref())).min().unwrap();
     let mut contents = fs::read(&path).unwrap();
     contents[100] ^= 1;
     fs::write(path, contents).unwrap();
     cluster.nodes[1..].iter_mut().try_for_each(Node::wipe).unwrap();
     let backup = format!("backup copy --config {}", cluster.nodes[0].config_path().display());
-    workspace.assert_error(&backup, 1, backup_error);
+    workspace.assert_error(&backup, 1, "height 1 is missing or corrupt");
 
     run_step(&workspace, &cluster.nodes[1..], "join late.json");
     let command = format!(
@@ -761,7 +718,7 @@ fn recover_from_damaged_disk(extension: &str, backup_error: &str) {
 }
 
 /// Leaves a certified but uncommitted block, the anchor of a first plan, in each stopped node's log.
-fn create_uncommitted_tip() -> (Workspace, Cluster) {
+pub fn create_uncommitted_tip() -> (Workspace, Cluster) {
     let (workspace, mut cluster) = crate::backup::start_cluster();
     let height = workspace.run_command(ORDER)["height"].as_u64();
     for node in &cluster.nodes {
@@ -774,75 +731,6 @@ fn create_uncommitted_tip() -> (Workspace, Cluster) {
     (workspace, cluster)
 }
 
-/// Completes the second plan. Only its anchor keeps later events from reusing lost sequence numbers.
-fn assert_anchor_follows_surviving_height(workspace: &Workspace, cluster: &mut Cluster) {
-    let epoch = find_epoch_above_surviving_height(workspace, cluster);
-    assert_eq!(epoch, 8, "an uncommitted block executed before the anchor");
-}
-
-fn find_epoch_above_surviving_height(workspace: &Workspace, cluster: &mut Cluster) -> u64 {
-    run_step(workspace, &cluster.nodes, "approve plan.json");
-    let result = run_step(workspace, &cluster.nodes, "apply plan.json");
-    let height = result["groups"][0]["surviving_height"].as_u64().unwrap();
-    cluster.start().unwrap();
-    workspace.assert_result(ORDER, json!({"is_resubmission": true}));
-    cluster.stop().unwrap();
-    run_on_nodes(workspace, &cluster.nodes, "audit");
-    let directory = cluster.nodes[0].data_directory();
-    let mut disks =
-        qcx_node::maintenance::open_directory_read_only(&directory, &cluster.genesis).unwrap();
-    let (group, disk) = disks.pop_first().unwrap();
-    let mut history =
-        qcx_replica::audit::CertifiedHistory::open(&cluster.genesis, group, disk).unwrap();
-    history.read_header(height + 1).unwrap().unwrap().epoch.into()
-}
-
-#[test]
-fn uncommitted_tip_of_three_stopped_disks_survives_although_one_lags() {
-    let (workspace, mut cluster) = crate::backup::start_cluster();
-    workspace.run_command(ORDER);
-    cluster.stop().unwrap();
-    // Node 2 then has voted for the first anchor, but lacks its ancestors.
-    cluster.nodes[2].wipe().unwrap();
-    for step in ["join", "approve", "apply"] {
-        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
-    }
-    run_on_nodes(&workspace, &cluster.nodes[..1], "backup copy");
-    let location = workspace.get_path(&format!("copy/{}", cluster.genesis.compute_cluster_id()));
-    fs::rename(location.join("operator-0"), location.join("operator-3")).unwrap();
-    restore_groups(&workspace, &mut cluster.nodes[3..], &["copy"]);
-    let result = run_step(&workspace, &cluster.nodes, "join plan.json");
-    let epoch = find_epoch_above_surviving_height(&workspace, &mut cluster);
-    assert!(epoch < 8, "the second anchor replaced the uncommitted blocks");
-    assert_eq!(result["groups"][0]["stopped_disks"], 3);
-}
-
-#[test]
-fn uncommitted_tip_of_two_stopped_disks_does_not_execute() {
-    let (workspace, mut cluster) = create_uncommitted_tip();
-    // Another operator's backup has the same tip, but is no stopped disk.
-    run_on_nodes(&workspace, &cluster.nodes[..2], "backup copy");
-    let location = workspace.get_path(&format!("copy/{}", cluster.genesis.compute_cluster_id()));
-    for (source, destination) in [("operator-0", "operator-2"), ("operator-1", "operator-3")] {
-        fs::rename(location.join(source), location.join(destination)).unwrap();
-    }
-    restore_groups(&workspace, &mut cluster.nodes[2..], &["copy"]);
-    let result = run_step(&workspace, &cluster.nodes, "join plan.json");
-    assert_eq!(result["groups"][0]["stopped_disks"], 2);
-    assert_anchor_follows_surviving_height(&workspace, &mut cluster);
-}
-
-#[test]
-#[should_panic(expected = "an uncommitted block executed before the anchor")]
-fn known_issue_uncommitted_tip_of_backups_executes_although_their_nodes_ran_again() {
-    let (workspace, mut cluster) = create_uncommitted_tip();
-    back_up_stopped_nodes(&workspace, &mut cluster, "backups");
-    cluster.start().unwrap();
-    restore_groups(&workspace, &mut cluster.nodes, &["backups"]);
-    run_step(&workspace, &cluster.nodes, "join plan.json");
-    assert_anchor_follows_surviving_height(&workspace, &mut cluster);
-}
-
 #[test]
 fn plan_with_an_altered_entry_of_another_operator_is_refused() {
     let (workspace, mut cluster) = create_uncommitted_tip();
@@ -853,7 +741,7 @@ fn plan_with_an_altered_entry_of_another_operator_is_refused() {
         ["plan.json", "other.json"].map(|path| workspace.read_file(path).parse::<Value>().unwrap());
     for (field, value) in [
         ("/tips/0", plan["participants"]["3"]["tips"]["0"].clone()),
-        ("/tips/0/has_log", json!(false)),
+        ("/tips/0/live_log_rank", json!(null)),
         ("/debits", json!({})),
         ("", other["participants"]["1"].clone()),
     ] {
@@ -869,13 +757,15 @@ fn plan_with_an_altered_entry_of_another_operator_is_refused() {
 }
 
 #[test]
-fn signed_tip_without_its_stored_certificate_is_refused() {
+fn signed_tip_whose_stored_certificate_lacks_its_header_is_refused() {
     let (workspace, cluster) = create_uncommitted_tip();
     run_step(&workspace, &cluster.nodes, "join plan.json");
     let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
-    plan["participants"]["1"]["tips"]["0"]["stored_certificate"].take();
+    let tip = &mut plan["participants"]["1"]["tips"]["0"];
+    (tip["stored_certificate"], tip["log_blocks"]) = (tip["certificate"].clone(), json!([]));
+    tip["height"] = tip["last_header"]["header"]["height"].clone();
     write_signed_plan(&workspace, "plan.json", &plan);
-    assert_refusal(&workspace, &cluster.nodes[2], "approve plan.json", "operator 1 for group 0");
+    assert_refusal(&workspace, &cluster.nodes[2], "approve plan.json", "do not prove that height");
 }
 
 #[test]
@@ -897,20 +787,6 @@ fn approver_refuses_a_plan_without_its_current_entry() {
 }
 
 #[test]
-#[should_panic(expected = "the outdated entry counts as a stopped disk")]
-fn known_issue_reused_plan_counts_the_outdated_entry_of_an_absent_operator() {
-    let (workspace, mut cluster) = create_uncommitted_tip();
-    run_step(&workspace, &cluster.nodes[3..], "join plan.json");
-    cluster.start().unwrap();
-    workspace.run_command("deposit 1 BTC -a 1");
-    cluster.stop().unwrap();
-    cluster.nodes[..3].iter_mut().try_for_each(Node::wipe).unwrap();
-    let result = run_step(&workspace, &cluster.nodes[..3], "join plan.json");
-    let count = &result["groups"][0]["stopped_disks"];
-    assert_eq!(count, 0, "the outdated entry counts as a stopped disk");
-}
-
-#[test]
 fn move_at_an_uncommitted_height_counts_as_lost() {
     let (workspace, mut cluster) = create_uncommitted_tip();
     cluster.add_node(0, qcx_protocol::GroupId(10_000)).unwrap();
@@ -918,58 +794,13 @@ fn move_at_an_uncommitted_height_counts_as_lost() {
     // A final state names the height of the source group's tip.
     let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
     let mut tip = plan["participants"]["0"]["tips"]["10000"].clone();
+    plan["lost_groups"] = json!([10_000]);
     for participant in plan["participants"].as_object_mut().unwrap().values_mut() {
         tip["source_height"] = participant["tips"]["0"]["height"].clone();
         participant["tips"]["10000"] = tip.clone();
     }
     write_signed_plan(&workspace, "plan.json", &plan);
     assert_refusal(&workspace, &cluster.nodes[4], "approve plan.json", "may have lost the move");
-}
-
-#[test]
-fn refund_does_not_survive_beside_an_uncommitted_block_of_its_source() {
-    let (mut workspace, mut cluster) = start_two_groups();
-    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
-    cluster.stop().unwrap();
-    for step in ["join", "approve", "apply"] {
-        run_step(&workspace, &cluster.nodes, &format!("{step} first.json"));
-    }
-    back_up_stopped_nodes(&workspace, &mut cluster, "older");
-    cluster.start().unwrap();
-    workspace.cluster = Some(cluster);
-    crate::funds::debit_transfer(&workspace);
-    let mut cluster = workspace.cluster.take().unwrap();
-    workspace.run_command("refund-transfer 5 --from 0 -a 2");
-    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
-    restore_groups(&workspace, &mut cluster.nodes, &["older", "newer"]);
-    run_step(&workspace, &cluster.nodes, "join plan.json");
-    let holder = find_newest_node(&workspace, &cluster, "plan.json");
-    assert_refusal(&workspace, holder, "approve plan.json", "an uncommitted block could use again");
-    omit_restored_logs(&workspace, &cluster, "older");
-    run_step(&workspace, &cluster.nodes, "join next.json");
-    run_step(&workspace, &cluster.nodes, "approve next.json");
-
-    // The anchor has skipped the refund's sequence number, although shard 0 has no later event.
-    run_step(&workspace, &cluster.nodes, "apply next.json");
-    fs::remove_file(workspace.get_path("plan.json")).unwrap();
-    cluster.start().unwrap();
-    let plan: Value = workspace.read_file("next.json").parse().unwrap();
-    let tips = plan["participants"].as_object().unwrap().values();
-    let height = tips.filter_map(|participant| participant["tips"]["0"]["height"].as_u64()).max();
-    for node in &cluster.nodes {
-        wait_for_status(node, |status| Some(status.history.stored_height) > height);
-    }
-    // A checkpoint would show the step too.
-    cluster.stop().unwrap();
-    for node in &cluster.nodes {
-        for entry in node.data_directory().join("group-0").read_dir().unwrap() {
-            let path = entry.unwrap().path();
-            if path.extension() == Some("checkpoint".as_ref()) {
-                fs::remove_file(path).unwrap();
-            }
-        }
-    }
-    recover_twice(&workspace, &mut cluster);
 }
 
 /// The first plan's anchor is an uncommitted block in the second one.
@@ -979,11 +810,11 @@ fn recover_twice(workspace: &Workspace, cluster: &mut Cluster) {
         run_step(workspace, &cluster.nodes, &format!("{step} previous.json"));
     }
     let result = recover_venue(workspace, &cluster.nodes);
-    assert!(result["groups"].as_array().unwrap().iter().all(|row| row["stopped_disks"] == 4));
+    assert!(result["groups"].as_array().unwrap().iter().all(|row| row["live_logs"] == 4));
 }
 
 /// Account 2 has 1,000 USD in shard 0 again. Each node has stored the refund.
-fn start_with_refund() -> (Workspace, Cluster) {
+pub fn start_with_refund() -> (Workspace, Cluster) {
     let (mut workspace, cluster) = start_two_groups();
     workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
     workspace.cluster = Some(cluster);
@@ -1017,7 +848,7 @@ fn earlier_refund_does_not_block_the_recovery_of_a_moved_shard_without_an_event(
     for (node, state) in cluster.nodes[4..].iter().zip(states) {
         fs::write(get_path(node), state.unwrap()).unwrap();
     }
-    assert_eq!(recover_venue(&workspace, &cluster.nodes)["groups"][2]["stopped_disks"], 4);
+    assert_eq!(recover_venue(&workspace, &cluster.nodes)["groups"][2]["live_logs"], 4);
 }
 
 #[test]
@@ -1046,28 +877,6 @@ fn wait_for_stored_batches(workspace: &Workspace, cluster: &Cluster) {
             std::thread::sleep(std::time::Duration::from_millis(20));
         }
     }
-}
-
-/// Restores group 0 from `location` again, up to each node's last stored batch.
-fn omit_restored_logs(workspace: &Workspace, cluster: &Cluster, location: &str) {
-    for nodes in cluster.nodes.chunks(1) {
-        let height =
-            run_on_nodes(workspace, nodes, "audit --group 0")["groups"][0]["height"].as_u64();
-        fs::remove_dir_all(nodes[0].data_directory().join("group-0")).unwrap();
-        let command =
-            format!("restore {location} --group 0 --below-height {}", height.unwrap() + 1);
-        run_on_nodes(workspace, nodes, &command);
-    }
-}
-
-/// Returns a node with the highest stored batch of group 0 in the plan at `path`.
-fn find_newest_node<'a>(workspace: &Workspace, cluster: &'a Cluster, path: &str) -> &'a Node {
-    let plan: Value = workspace.read_file(path).parse().unwrap();
-    let get_height = |seat: &usize| {
-        plan["participants"][seat.to_string()]["tips"]["0"]["last_header"]["header"]["height"]
-            .as_u64()
-    };
-    &cluster.nodes[(0..4).max_by_key(get_height).unwrap()]
 }
 
 /// The block between the surviving height and the anchor keeps its former epoch.

@@ -3,7 +3,7 @@
 //! `QCX_RECOVERY_SEEDS="3 4 5"` selects other seeds. A seed fixes the steps, not their timing.
 //! Only an even seed has checkpoints, without which no file moves to an archive.
 
-use crate::disaster_recovery::run_on_nodes;
+use crate::disaster_recovery::{format_approval, join_plan, run_on_nodes};
 use crate::harness::*;
 use crate::shard_move::start_dedicated_nodes;
 use qcx_cluster::{Cluster, Node};
@@ -275,8 +275,8 @@ impl Scenario {
     fn apply_remedy(&mut self, message: &str) {
         println!("{message}");
         let height = find_number(message, "--below-height ");
-        if let Some(height) = height.filter(|_| message.contains("or restore group ")) {
-            let group = find_number(message, "or restore group ").unwrap();
+        if let Some(height) = height.filter(|_| message.contains("directory, restore group ")) {
+            let group = find_number(message, "directory, restore group ").unwrap();
             for index in self.list_hosts(group) {
                 self.wipe_group(index, group);
                 self.restore_node(index, Some((group, height)));
@@ -318,10 +318,10 @@ impl Scenario {
             )
         };
         let committee = self.workspace.run_command("committee show");
-        run_step("join");
+        join_plan(&self.workspace, &self.cluster.nodes, &plan);
         for index in 0..self.cluster.nodes.len() {
             if let Err(message) =
-                self.try_node_command(index, &format!("disaster-recovery approve {plan}"))
+                self.try_node_command(index, &format_approval(&self.workspace, &plan))
             {
                 assert_eq!(self.workspace.run_command("committee show"), committee);
                 if index > 0 {

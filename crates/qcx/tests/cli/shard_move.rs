@@ -213,13 +213,21 @@ fn disaster_recovery_never_leaves_a_shard_in_two_groups() {
     cluster.stop().unwrap();
     cluster.nodes[..4].iter_mut().try_for_each(Node::wipe).unwrap();
     run_on_nodes(&workspace, &cluster.nodes[..4], "restore older");
-    run_on_nodes(&workspace, &cluster.nodes[..4], "disaster-recovery join first.json");
+    run_on_nodes(
+        &workspace,
+        &cluster.nodes[..4],
+        "disaster-recovery join first.json --lost-group 0",
+    );
     let approve = format!(
-        "disaster-recovery approve first.json --config {}",
+        "disaster-recovery approve first.json --lost-group 0 --config {}",
         cluster.nodes[0].config_path().display()
     );
     workspace.assert_error(&approve, 1, "0 operators have joined for group 10000");
-    run_on_nodes(&workspace, &cluster.nodes[4..], "disaster-recovery join first.json");
+    run_on_nodes(
+        &workspace,
+        &cluster.nodes[4..],
+        "disaster-recovery join first.json --lost-group 0",
+    );
     workspace.assert_error(&approve, 1, "lost the move of shard 0");
 
     // The second move starts its dedicated group in a later epoch.

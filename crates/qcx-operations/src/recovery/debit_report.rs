@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct DebitReport {
+pub(super) struct DebitReport {
     /// No reported debit is above this height.
     height: Height,
     /// An encoded `Vec<TransferRange>`.
@@ -48,7 +48,7 @@ impl DebitReport {
 
 /// Returns one set for each participant. It omits a forged report, and one from a plan with a higher tip.
 /// The plan's tips must be verified.
-pub fn list_reported_debits(plan: &Plan, committee: &Committee) -> Vec<TransferSet> {
+pub(super) fn list_reported_debits(plan: &Plan, committee: &Committee) -> Vec<TransferSet> {
     Vec::from_iter(plan.participants.iter().map(|(&seat, participant)| {
         let mut debits = TransferSet::default();
         for (&group, DebitReport { height, ranges, signature }) in &participant.debits {

@@ -1,0 +1,218 @@
+//! Compares a plan with the chains on this node's disks, and supplies the blocks that other nodes
+//! need for the same comparison.
+
+use super::catch_up::Proposals;
+use super::debit_report::list_reported_debits;
+use super::plan::{EncodedBlocks, list_group_headers};
+use super::{DiskSummary, Recovery, RecoveryError, summarize_disk};
+use qcx_protocol::{GroupId, QUORUM, codec};
+use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit};
+use std::collections::BTreeMap;
+
+/// For all groups together. The hexadecimal form must fit in a JSON file.
+const MAX_BLOCK_BYTES: usize = 96 << 20;
+
+pub(super) type StoredChains = BTreeMap<GroupId, StoredChain>;
+
+impl Recovery<'_> {
+    /// Refuses a disk whose chain an earlier recovery has abandoned.
+    pub(super) fn read_chains(&self) -> Result<StoredChains, RecoveryError> {
+        let mut chains = StoredChains::new();
+        for (&group, disk) in self.node.get_disks() {
+            let chain = StoredChain::read(self.genesis, group, disk)
+                .map_err(RecoveryError::from_disk(group))?;
+            let (tip, pending) = (&chain.tip, self.node.list_pending_recoveries(group)?);
+            let has_log = tip.live_log_rank.is_some() || !tip.log_blocks.is_empty();
+            for (&epoch, &end_height) in pending.range(..=u64::from(self.plan.previous_epoch)) {
+                if u64::from(tip.get_rank().0) < epoch && (tip.height >= end_height || has_log) {
+                    return Err(RecoveryError::AbandonedDisk { group, epoch });
+                }
+            }
+            chains.insert(group, chain);
+        }
+        Ok(chains)
+    }
+
+    pub(super) fn select_proposals(&self) -> Result<Proposals, RecoveryError> {
+        self.plan.select_proposals(self.genesis, self.topology, &self.chain)
+    }
+
+    /// The only group of a venue depends on no other.
+    fn has_several_groups(&self) -> bool {
+        self.plan.list_groups(self.genesis, self.topology).len() > 1
+    }
+
+    /// For each anchor's parent that this node holds, adds the blocks that a participant lacks.
+    pub(super) fn export_blocks(&mut self, chains: &StoredChains) -> Result<(), RecoveryError> {
+        if !self.has_several_groups() {
+            return Ok(());
+        }
+        for (&group, chain) in chains {
+            let proposal = self.plan.propose_anchor(group);
+            if !proposal.is_some_and(|proposal| chain.tip.includes_tip(&proposal.parent)) {
+                continue;
+            }
+            self.plan.blocks.remove(&group);
+            let used_bytes: usize = self.plan.blocks.values().map(|blocks| blocks.0.len()).sum();
+            let height = self.plan.list_tips(group).map(ChainTip::get_stored_height).min();
+            let blocks = chain
+                .export_blocks(height.unwrap_or(0), MAX_BLOCK_BYTES.saturating_sub(used_bytes))
+                .map_err(RecoveryError::from_disk(group))?;
+            self.plan.blocks.insert(group, EncodedBlocks(codec::encode(&blocks)));
+        }
+        Ok(())
+    }
+
+    /// Only a read finds a damaged batch among those that a quorum needs in order to catch up.
+    pub(super) fn record_own_gaps(&mut self, chains: &StoredChains) -> Result<(), RecoveryError> {
+        for (&group, chain) in chains {
+            if let Some(&height) = self.plan.list_catch_up_heights(group).get(QUORUM - 1)
+                && let Some(own) = self.plan.participants.get_mut(&self.node.get_operator())
+                && let Some(tip) = own.tips.get_mut(&group)
+                && let Some(missing_height) = chain
+                    .find_last_missing_height(height)
+                    .map_err(RecoveryError::from_disk(group))?
+            {
+                tip.last_missing_height = missing_height;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the summary of this node's `tip`, and that tip up to its last proven block.
+    pub(super) fn summarize_own_disk(
+        &self,
+        group: GroupId,
+        tip: &ChainTip,
+    ) -> (DiskSummary, ChainTip) {
+        let headers = list_group_headers(&self.options.receipt_headers, group);
+        summarize_disk(tip, &headers, self.plan.previous_epoch)
+    }
+
+    /// Refuses a plan that gives up a block which this node proves, or revives one that it knows to be
+    /// abandoned. Whoever passes the plan on could have removed or added an entry.
+    pub(super) fn check_own_chains(
+        &self,
+        chains: &StoredChains,
+        proposals: &Proposals,
+    ) -> Result<(), RecoveryError> {
+        for (&group, StoredChain { tip, .. }) in chains {
+            let proposal = proposals.get(&group).ok_or(RecoveryError::AbsentGroup(group))?;
+            let parent = &proposal.parent;
+            let ((_, proven), height) = (self.summarize_own_disk(group, tip), parent.height);
+            if !parent.includes_tip(&proven) {
+                return Err(RecoveryError::OwnBlockOmitted {
+                    group,
+                    own_height: proven.height,
+                    height,
+                });
+            }
+            if tip.last_header.is_some() && !self.plan.keeps_batches(group) {
+                return Err(RecoveryError::OwnBatchesOmitted(group));
+            }
+            let recoveries = self.node.list_recoveries(group)?;
+            if let Some(epoch) =
+                proposal.find_abandoning_epoch(&recoveries, self.plan.previous_epoch)
+            {
+                let holders = self.plan.list_holders(parent);
+                return Err(RecoveryError::AbandonedParent { group, height, epoch, holders });
+            }
+        }
+        Ok(())
+    }
+
+    /// With an outdated entry, the others could wait for a block or a vote that this node lacks.
+    pub(super) fn check_own_entries(&self, chains: &StoredChains) -> Result<(), RecoveryError> {
+        let get_ranks = |tip: &ChainTip| (tip.get_rank(), tip.live_log_rank);
+        let own = self
+            .plan
+            .participants
+            .get(&self.node.get_operator())
+            .ok_or(RecoveryError::NotJoined)?;
+        let outdated = chains.iter().find(|(group, chain)| {
+            own.tips.get(group).map(get_ranks) != Some(get_ranks(&chain.tip))
+        });
+        outdated.map_or(Ok(()), |(&group, _)| Err(RecoveryError::OutdatedEntry(group)))
+    }
+
+    /// Only a restore adds archived batches to a directory, and so to the plan.
+    pub(super) fn check_own_archive(&self, proposals: &Proposals) -> Result<(), RecoveryError> {
+        for &group in self.node.get_disks().keys() {
+            // The batches of a dedicated group cannot survive without its shard's move.
+            let has_move = group.get_dedicated_shard().is_some_and(|shard| {
+                proposals.values().any(|proposal| proposal.parent.moved_shards.contains(&shard))
+            });
+            let height = match self.plan.keeps_batches(group) {
+                true => proposals[&group].surviving_height.saturating_add(1),
+                false if has_move => 1,
+                false => continue,
+            };
+            if let Some(location) = self.node.find_archive(group, height)? {
+                return Err(RecoveryError::NewerArchive { group, height, location });
+            }
+        }
+        Ok(())
+    }
+
+    /// Before rules version 4, a moved shard skips sequence numbers again at each earlier recovery's
+    /// anchor, and so uses those of later epochs. The new epoch must be above all of them. A lost move
+    /// may have left no trace, so this holds for a venue without a dedicated group too.
+    pub(super) fn check_new_epoch(&self) -> Result<(), RecoveryError> {
+        let recoveries = self.node.list_recoveries(GroupId(0))?;
+        let epochs =
+            recoveries.range(..=u64::from(self.plan.previous_epoch)).map(|(&epoch, _)| epoch);
+        let used_epoch = epochs.clone().max().unwrap_or(0) + epochs.count() as u64;
+        let new_epoch = self.plan.get_new_epoch();
+        if self.genesis.format_version < 4 && u64::from(new_epoch) <= used_epoch {
+            return Err(RecoveryError::UsedEpoch { new_epoch, used_epoch });
+        }
+        Ok(())
+    }
+
+    /// Checks the credits and moves of each hosted group up to its anchor's parent, whoever holds that.
+    pub(super) fn check_dependencies(
+        &self,
+        chains: &StoredChains,
+        proposals: &Proposals,
+    ) -> Result<(), RecoveryError> {
+        if !self.has_several_groups() {
+            return Ok(());
+        }
+        let parents =
+            BTreeMap::from_iter(proposals.iter().map(|(&group, other)| (group, &other.parent)));
+        let committee = self.chain.get_committee(self.plan.previous_epoch)?;
+        let reported_debits = list_reported_debits(&self.plan, committee);
+        for (&group, chain) in chains {
+            let (parent, blocks) = (parents[&group], self.plan.blocks.get(&group));
+            let blocks: Option<Vec<_>> = blocks.and_then(|blocks| codec::decode(&blocks.0).ok());
+            let surviving = chain
+                .extend_to_tip(parent, &blocks.unwrap_or_default())
+                .map_err(RecoveryError::from_disk(group))?
+                .ok_or_else(|| RecoveryError::MissingBlocks {
+                    stored_height: chain.tip.get_stored_height(),
+                    height: parent.height,
+                    remedy: self.plan.create_copy_remedy(parent),
+                })?;
+            for &other in parents.keys().filter(|&&other| self.plan.has_shard_state(other)) {
+                if let Some(shard) = other.get_dedicated_shard()
+                    && self.genesis.get_group(shard) == Some(group)
+                    && !surviving.may_include_move(shard)
+                {
+                    return Err(RecoveryError::LostMove { source_group: group, shard });
+                }
+            }
+            if let Some(UnbackedCredit { height, source: source_group, source_height }) = surviving
+                .find_unbacked_credit(&parents, &reported_debits, &self.chain)
+                .map_err(RecoveryError::from_disk(group))?
+            {
+                return Err(RecoveryError::UnbackedCredit {
+                    group,
+                    height,
+                    source_group,
+                    source_height,
+                });
+            }
+        }
+        Ok(())
+    }
+}

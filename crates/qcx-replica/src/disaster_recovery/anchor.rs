@@ -1,0 +1,109 @@
+//! The anchor: the empty block with which a new committee continues a group's chain.
+
+use super::{ChainTip, list_certificates, read_voting_log, read_wal_records};
+use crate::ReplicaError;
+use crate::wal_writer::{VotingState, WalRecord};
+use qcx_consensus::{
+    Block, Certificates, QuorumCertificate, SafetyState, TimeoutCertificate, TimeoutShare,
+    TimeoutStatement, View, VoteStatement, select_leader,
+};
+use qcx_protocol::committee::OperatorSignature;
+use qcx_protocol::{Epoch, codec};
+use qcx_sequencer::Segment;
+use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
+use qcx_storage::{Disk, WriteAheadLog};
+use std::sync::Arc;
+
+/// More views than a chain has between two recoveries: 34 years at 1,000 views per second.
+const RECOVERY_VIEW_STEP: View = 1 << 40;
+
+/// The anchor skips a view, so its QC commits nothing. Replicas trust the former epoch's
+/// certificates, which they need in order to reach `parent`, only until a later epoch commits.
+fn create_anchor(parent: &VoteStatement, epoch: Epoch) -> Block {
+    let view = parent.block.view.saturating_add(2);
+    let extensions = std::array::from_fn(|_| vec![Arc::new(Segment::create_anchor(epoch))]);
+    Block { view, author: select_leader(view, parent), parent: parent.block, extensions }
+}
+
+/// Returns what each operator signs with its key of `epoch` in order to continue from `parent`.
+pub fn create_anchor_statement(parent: &VoteStatement, epoch: Epoch) -> VoteStatement {
+    let block = create_anchor(parent, epoch).compute_id();
+    VoteStatement { epoch, block, parent: parent.block, ..*parent }
+}
+
+/// Whether `statement` is for an anchor on the block of `parent`. No honest replica votes for such a
+/// block while it runs, so a QC for it shows that three operators have approved a plan.
+pub fn is_anchor_statement(statement: &VoteStatement, parent: &VoteStatement) -> bool {
+    statement.parent == parent.block
+        && statement.epoch > parent.epoch
+        && *statement == create_anchor_statement(parent, statement.epoch)
+}
+
+/// The timeout that each operator signs together with its vote for `anchor`. It ends every view of
+/// the lost chain, so an operator that keeps its key never signs twice for one view.
+pub fn create_anchor_timeout(anchor: &VoteStatement) -> TimeoutStatement {
+    let VoteStatement { epoch, group, block, .. } = *anchor;
+    let view = View::from(epoch).saturating_mul(RECOVERY_VIEW_STEP);
+    TimeoutStatement { epoch, group, view, high_qc_view: block.view }
+}
+
+/// `signatures` are those of `create_anchor_timeout`. They are not verified.
+pub fn create_anchor_tc(
+    anchor: &VoteStatement,
+    signatures: &[OperatorSignature],
+) -> TimeoutCertificate {
+    let TimeoutStatement { epoch, view, high_qc_view, .. } = create_anchor_timeout(anchor);
+    let shares = signatures.iter().map(|&OperatorSignature { operator, signature }| TimeoutShare {
+        operator,
+        epoch,
+        high_qc_view,
+        signature,
+    });
+    TimeoutCertificate { view, shares: shares.collect() }
+}
+
+impl ChainTip {
+    /// Returns what each operator signs with its key of `epoch` in order to continue from this tip.
+    pub fn create_anchor_statement(&self, epoch: Epoch) -> VoteStatement {
+        create_anchor_statement(&self.certificate.statement, epoch)
+    }
+
+    /// Writes the log of a replica that has voted for the anchor and for nothing after it. Does
+    /// nothing if the disk has reached the anchor's epoch.
+    pub fn install_anchor(
+        &self,
+        disk: Arc<dyn Disk>,
+        anchor_qc: QuorumCertificate,
+        anchor_tc: TimeoutCertificate,
+    ) -> Result<(), ReplicaError> {
+        let (records, epoch) = (read_wal_records(&*disk)?, anchor_qc.statement.epoch);
+        if records.iter().flat_map(list_certificates).any(|qc| qc.statement.epoch >= epoch) {
+            return Ok(());
+        }
+        let view = anchor_qc.view();
+        let safety = SafetyState::after_rejoin(view);
+        let voting = VotingState { safety, max_proposal_view: view, last_skipped_view: 0 };
+        let commit_qc = match self.certificate.statement.get_committed_block() {
+            Some(_) => self.certificate.clone(),
+            None => QuorumCertificate::genesis(anchor_qc.statement.group),
+        };
+        let certificates = Certificates { high_qc: anchor_qc, commit_qc, high_tc: Some(anchor_tc) };
+        let tip_view = self.certificate.view();
+        let mut merged = WalRecord::new(Some(voting), certificates);
+        let surviving =
+            records.iter().flat_map(list_certificates).filter(|qc| qc.view() <= tip_view);
+        merged.parent_certificates = surviving.chain([&self.certificate]).cloned().collect();
+        for record in records {
+            merged.blocks.extend(record.blocks.into_iter().filter(|block| block.view <= tip_view));
+            merged.requests.extend(record.requests);
+            merged.evidence = record.evidence;
+        }
+        merged.blocks.push(Arc::new(create_anchor(&self.certificate.statement, epoch)));
+        // An interrupted call leaves the former records under the second name.
+        if !read_voting_log(&*disk, WAL_FILE_NAME)?.is_empty() {
+            disk.rename_file(WAL_FILE_NAME, SAVED_WAL_FILE_NAME)?;
+        }
+        WriteAheadLog::reset(disk.clone())?.write_group(&[(0, &codec::encode(&merged))])?;
+        Ok(disk.remove_file(SAVED_WAL_FILE_NAME)?)
+    }
+}

@@ -1,0 +1,74 @@
+//! Shows what a plan keeps and what it may lose.
+
+use crate::commands::committee::append_round;
+use crate::describe::format_time;
+use crate::report::{Report, join_values};
+use qcx_operations::recovery::{AnchorProposal, Plan};
+use qcx_protocol::header::Header;
+use qcx_protocol::{Genesis, GroupId, QUORUM};
+use serde_json::json;
+
+/// `omitted_groups` are the hosted groups for which `approve` has cast no vote.
+pub fn describe_plan(plan: &Plan, genesis: &Genesis, omitted_groups: &[GroupId]) -> Report {
+    let (mut rows, mut lines, mut lost_receipts) = (Vec::new(), Vec::new(), Vec::new());
+    for group in genesis.list_possible_groups() {
+        let Some(proposal) = plan.propose_anchor(group) else { continue };
+        let can_be_approved = plan.check_expected_votes(group, &proposal).is_ok();
+        rows.push(json!({
+            "group": group,
+            "is_lost": plan.lost_groups.contains(&group),
+            "surviving_height": proposal.surviving_height,
+            "may_lose_receipts": proposal.may_lose_receipts || !can_be_approved,
+            "last_header_time": format_time(proposal.parent.get_time()),
+            "live_logs": plan.count_live_logs(group),
+            "approvals": plan.count_votes(group),
+        }));
+        lines.push(format!("Group {group}: {}.", describe_loss(plan, group, &proposal)));
+        let headers = plan.receipt_headers.iter().map(|signed| signed.header);
+        for Header { height, .. } in headers
+            .filter(|header| header.group == group && !proposal.parent.includes_header(header))
+        {
+            lines.push(format!(
+                "  No participant can execute the block of the receipt at height {height}."
+            ));
+            lost_receipts.push(json!({"group": group, "height": height}));
+        }
+    }
+    if !omitted_groups.is_empty() {
+        lines.push(format!(
+            "This node has no vote in the groups {}, because it has no live log or cannot confirm their \
+             heights. It still applies the plan.",
+            join_values(omitted_groups)
+        ));
+    }
+    let seats = Vec::from_iter(plan.participants.keys());
+    lines.push(format!(
+        "Seats that joined: {}. Each group needs {QUORUM} approvals.",
+        join_values(&seats)
+    ));
+    let columns = ["group", "surviving_height", "last_header_time", "live_logs", "approvals"];
+    let fields =
+        json!({"seats": seats, "lost_receipts": lost_receipts, "omitted_groups": omitted_groups});
+    let report = Report::from_rows("groups", &columns, rows)
+        .merge("\n", Report::new(lines.join("\n"), fields));
+    append_round(report, &plan.round)
+}
+
+fn describe_loss(plan: &Plan, group: GroupId, proposal: &AnchorProposal) -> String {
+    let loss = format!("receipts above height {} may be lost", proposal.surviving_height);
+    if let Err(error) = plan.check_expected_votes(group, proposal) {
+        format!("cannot be approved yet, because {error}")
+    } else if plan.lost_groups.contains(&group) && plan.count_live_logs(group) >= QUORUM {
+        format!(
+            "{loss}. It has {QUORUM} live logs, so a plan without --lost-group {group} may lose none"
+        )
+    } else if plan.lost_groups.contains(&group) {
+        loss
+    } else if proposal.may_lose_receipts {
+        format!("{loss} if an earlier plan, whose anchor follows that height, said so")
+    } else if plan.count_votes(group) < QUORUM {
+        format!("no receipt is lost once {QUORUM} operators approve")
+    } else {
+        "no receipt is lost".to_owned()
+    }
+}
