@@ -26,8 +26,6 @@ pub struct GatewayConfig {
     pub thread_count: u16,
     /// How long outcomes, closed orders, reports and sent FIX messages are kept.
     pub history_retention_s: u32,
-    /// Has no effect, because a client order ID stays reserved forever. Earlier releases read it.
-    pub expired_id_retention_s: Option<u32>,
     pub tls: Option<TlsSection>,
     pub fix: Option<FixSection>,
     pub public: Option<PublicSection>,
@@ -115,7 +113,6 @@ impl Default for GatewayConfig {
             request_timeout_ms: 10_000,
             thread_count: 4,
             history_retention_s: 3 * 24 * 3600,
-            expired_id_retention_s: None,
             tls: None,
             fix: None,
             public: None,
@@ -168,7 +165,7 @@ impl GatewayConfig {
         let section = format!("\n{}", section.map_err(|cause| to_invalid(cause.to_string()))?);
         let append_section = || {
             // An inline array of clients cannot be extended.
-            (fs::read_to_string(path)? + &section)
+            (fs::read_to_string(path)? + section.as_str())
                 .parse::<toml::Table>()
                 .map_err(io::Error::other)?;
             File::options().append(true).open(path)?.write_all(section.as_bytes())

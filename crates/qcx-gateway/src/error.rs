@@ -39,7 +39,9 @@ pub enum StoreError {
     Io(#[from] std::io::Error),
     #[error(transparent)]
     Decode(#[from] qcx_protocol::codec::DecodeError),
-    #[error("it has another format version, or belongs to a venue with another genesis file")]
+    #[error("it has an earlier format version")]
+    Outdated,
+    #[error("it has a later format version, or belongs to a venue with another genesis file")]
     WrongIdentity,
     #[error("it is damaged: {0}")]
     Damaged(String),
@@ -119,6 +121,14 @@ pub struct ApiError {
 }
 
 pub type ApiResult<T> = Result<T, ApiError>;
+
+impl ApiError {
+    /// Whether the gateway denies the attempt without a certified outcome. A later attempt with
+    /// the same client order ID may then execute.
+    pub fn is_refusal(&self) -> bool {
+        self.receipt_id.is_none() && !matches!(self.code, ErrorCode::Unknown | ErrorCode::Rejected)
+    }
+}
 
 impl ErrorCode {
     pub fn with_message(self, message: impl ToString) -> ApiError {

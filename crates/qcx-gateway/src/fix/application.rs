@@ -128,7 +128,9 @@ impl Application {
             Instruction::ReportStatus => {
                 let (orders, account) = (self.orders.clone(), self.principal.account);
                 tokio::spawn(async move {
-                    let result = orders.get_order(account, &echo.to_reference()).await;
+                    let result = orders
+                        .get_order(account, &echo.to_reference(), echo.symbol.as_deref())
+                        .await;
                     queue_reply(echo, result.map(|_| 0));
                 });
             }
@@ -140,7 +142,7 @@ impl Application {
         if matches!(echo.request_type, RequestType::NewOrder | RequestType::Replace) {
             self.unanswered_orders.add_order(&echo.client_order_id, shared_command);
         }
-        let request = Request { client_order_id: Some(echo.client_order_id.clone()), command };
+        let request = Request::new(Some(echo.client_order_id.clone()), command);
         let (target_order_id, sender) =
             (echo.order_id, Mutex::new(Some(self.reply_sender.downgrade())));
         let queue_reply = Arc::new(move |result: ApiResult<Completion>, is_late: bool| {
@@ -175,8 +177,11 @@ impl Application {
         if matches!(echo.request_type, RequestType::NewOrder | RequestType::MassCancel) {
             return Ok(());
         }
-        let Ok((id, order)) = self.orders.find_target(self.principal.account, &echo.to_reference())
-        else {
+        let Ok((id, order)) = self.orders.find_target(
+            self.principal.account,
+            &echo.to_reference(),
+            echo.symbol.as_deref(),
+        ) else {
             return Ok(());
         };
         let directory = self.sdk.get_directory();
@@ -268,7 +273,9 @@ impl Application {
             *error = conflict;
         }
         let mut indexes = self.stream.list_latest_indexes();
-        let get_order = |reference| self.orders.get_known_order(self.principal.account, &reference);
+        let get_order = |reference| {
+            self.orders.get_known_order(self.principal.account, &reference, echo.symbol.as_deref())
+        };
         let get_own_order =
             || get_order(OrderReference::ClientOrderId(echo.client_order_id.clone()));
         let (order, result) = match (echo.request_type, &result) {

@@ -5,7 +5,7 @@ use super::extractors::*;
 use crate::clients::{Principal, Protocol};
 use crate::error::ApiResult;
 use crate::market_data::Freshness;
-use crate::orders::{Completion, OrderReference, OrderState, Request};
+use crate::orders::{Completion, OrderReference, OrderState, Request, check_order_pair};
 use crate::services::Services;
 use crate::values::{OrderId, ReceiptId, Time, iter_shards};
 use axum::body::Bytes;
@@ -90,8 +90,12 @@ pub async fn get_order(
     services: SharedServices,
     Authenticated(principal): Authenticated,
     Path(order): Path<String>,
+    Query(PairFilter { pair }): Query<PairFilter>,
 ) -> ApiResult<Json<OrderState>> {
-    services.orders.get_order(principal.account, &OrderReference::parse(&order)?).await.map(Json)
+    let (reference, pair) = (OrderReference::parse(&order)?, pair.as_deref());
+    let order = services.orders.get_order(principal.account, &reference, pair).await?;
+    check_order_pair(order.order_id, &order.pair, pair)?;
+    Ok(Json(order))
 }
 
 /// With a pair, a read depends on that pair's shard only.

@@ -56,7 +56,7 @@ impl PlaceOrder {
                 ));
             }
         };
-        Ok(Request { client_order_id: Some(self.client_order_id), command })
+        Ok(Request::new(Some(self.client_order_id), command))
     }
 }
 
@@ -64,6 +64,7 @@ impl PlaceOrder {
 #[serde(deny_unknown_fields)]
 pub struct ReplaceOrder {
     client_order_id: Arc<str>,
+    pair: Option<String>,
     price: Amount,
     quantity: Amount,
     expected_open_quantity: Option<Amount>,
@@ -71,14 +72,14 @@ pub struct ReplaceOrder {
 
 impl ReplaceOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
-        let Self { client_order_id, price, quantity, expected_open_quantity } = self;
+        let Self { client_order_id, pair, price, quantity, expected_open_quantity } = self;
         let command = match expected_open_quantity {
             Some(open_quantity) => {
                 Command::ConditionalReplace { target, price, quantity, open_quantity }
             }
             None => Command::Replace { target, price, quantity },
         };
-        Request { client_order_id: Some(client_order_id), command }
+        Request { client_order_id: Some(client_order_id), command, target_pair: pair }
     }
 }
 
@@ -86,13 +87,14 @@ impl ReplaceOrder {
 #[serde(deny_unknown_fields)]
 pub struct ReduceOrder {
     client_order_id: Arc<str>,
+    pair: Option<String>,
     quantity: Amount,
 }
 
 impl ReduceOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
         let command = Command::Reduce { target, quantity: self.quantity };
-        Request { client_order_id: Some(self.client_order_id), command }
+        Request { client_order_id: Some(self.client_order_id), command, target_pair: self.pair }
     }
 }
 
@@ -100,11 +102,13 @@ impl ReduceOrder {
 #[serde(deny_unknown_fields)]
 pub struct CancelOrder {
     client_order_id: Option<Arc<str>>,
+    pair: Option<String>,
 }
 
 impl CancelOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
-        Request { client_order_id: self.client_order_id, command: Command::Cancel(target) }
+        let Self { client_order_id, pair: target_pair } = self;
+        Request { client_order_id, command: Command::Cancel(target), target_pair }
     }
 }
 
@@ -118,7 +122,7 @@ pub struct CancelAllOrders {
 impl CancelAllOrders {
     pub fn into_request(self) -> Request {
         let Self { client_order_id, pair } = self;
-        Request { client_order_id, command: Command::CancelAll { pair } }
+        Request::new(client_order_id, Command::CancelAll { pair })
     }
 }
 
@@ -134,6 +138,6 @@ pub struct SetDeadManSwitch {
 impl SetDeadManSwitch {
     pub fn into_request(self) -> Request {
         let Self { shard, timeout_ms } = self;
-        Request { client_order_id: None, command: Command::SetDeadManSwitch { shard, timeout_ms } }
+        Request::new(None, Command::SetDeadManSwitch { shard, timeout_ms })
     }
 }

@@ -1,11 +1,8 @@
 //! REST endpoints that move escrow: withdrawals, and transfers between shards.
 
 use super::extractors::{Authenticated, Json, SharedServices};
-use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
-use crate::orders::{
-    Command, Completion, Key, OrderEntry, Request, RequestOptions, check_client_order_id,
-};
+use crate::orders::{Command, Key, OrderEntry, Request};
 use crate::services::Services;
 use crate::values::ReceiptId;
 use qcx_client::ClientError;
@@ -40,31 +37,6 @@ pub struct Transfer {
     amount: Amount,
 }
 
-/// Executes `command` if `check` succeeds. Both share one timeout.
-async fn execute_debit(
-    services: &Services,
-    principal: &Arc<Principal>,
-    client_order_id: Arc<str>,
-    command: Command,
-    check: impl Future<Output = ApiResult<()>>,
-) -> ApiResult<Completion> {
-    check_client_order_id(&client_order_id)?;
-    let (orders, received_at) = (&services.orders, Instant::now());
-    let mut options = RequestOptions { received_at: Some(received_at), ..Default::default() };
-    if principal.check_withdrawal_permission().is_ok()
-        && !orders.is_bound(principal.account, &client_order_id)?
-    {
-        let result = timeout_at(orders.compute_deadlines(received_at).0.into(), check).await;
-        options.admission = match result {
-            Ok(Ok(())) => None,
-            Ok(Err(error)) if error.code != ErrorCode::Unavailable => Some(Err(error)),
-            _ => Some(Err(ErrorCode::NotExecuted.with_message("a shard did not answer in time"))),
-        };
-    }
-    let request = Request { client_order_id: Some(client_order_id), command };
-    orders.execute_request(principal, Protocol::Rest, request, options).await
-}
-
 pub async fn withdraw_funds(
     services: SharedServices,
     Authenticated(principal): Authenticated,
@@ -72,7 +44,8 @@ pub async fn withdraw_funds(
 ) -> ApiResult<Json<Value>> {
     let check_asset = async { Ok(services.sdk.find_asset(shard, &asset).await.map(drop)?) };
     let command = Command::Withdraw { shard, asset: asset.clone(), amount, address };
-    let debit = execute_debit(&services, &principal, client_order_id, command, check_asset).await?;
+    let request = Request::new(Some(client_order_id), command);
+    let debit = services.orders.execute_debit(&principal, request, check_asset).await?;
     Ok(Json(json!({"receipt_id": debit.receipt_id, "duplicate": debit.duplicate})))
 }
 
@@ -99,7 +72,8 @@ pub async fn transfer_escrow(
     };
     let (_, answer_deadline) = services.orders.compute_deadlines(Instant::now());
     let command = Command::Transfer { source, destination, asset: asset.clone(), amount };
-    let result = execute_debit(&services, &principal, client_order_id, command, check_shards).await;
+    let request = Request::new(Some(client_order_id), command);
+    let result = services.orders.execute_debit(&principal, request, check_shards).await;
     let (debit_id, duplicate) = match &result {
         Ok(debit) => (debit.receipt_id, debit.duplicate),
         &Err(ApiError { code: ErrorCode::Expired, receipt_id: Some(id), .. }) => (id, true),

@@ -1,10 +1,9 @@
-//! Turns a request into an action, or recognizes it as a repetition.
+//! Turns a request into an action.
 
 use super::command::*;
 use super::keys::Key;
-use super::label::{CARRIER_ACTION, HOME_SHARD_SUFFIX, Label};
+use super::label::{CARRIER_ACTION, Label};
 use super::queue::Call;
-use super::report::{Completion, iter_event_reports, summarize_reports};
 use super::state::*;
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::OrderId;
@@ -20,85 +19,32 @@ pub fn check_shard(sdk: &Client, shard: ShardId) -> ApiResult<ShardId> {
     sdk.genesis().get_group(shard).map(|_| shard).ok_or_else(describe)
 }
 
+/// Fails unless order `id`, which is in `pair`, is in any `stated_pair`.
+pub fn check_order_pair(id: OrderId, pair: &str, stated_pair: Option<&str>) -> ApiResult<()> {
+    match stated_pair.filter(|stated| !stated.eq_ignore_ascii_case(pair)) {
+        Some(stated) => Err(ErrorCode::InvalidRequest
+            .with_message(format!("order {id} is in {pair}, not in the pair {stated:?}"))),
+        None => Ok(()),
+    }
+}
+
 fn get_listed_pair(directory: &MarketDirectory, shard: ShardId, pair: PairId) -> ApiResult<&Pair> {
     let message = "the listing of the order's pair has not been read yet";
     directory.get_pair(shard, pair).ok_or_else(|| ErrorCode::Unavailable.with_message(message))
 }
 
 impl State {
-    /// Returns `None` unless a request with the same client order ID has executed.
-    pub fn find_original_result(&mut self, request: &Request) -> Option<ApiResult<Completion>> {
-        self.recognize_repetition(request.client_order_id.as_ref()?, &request.command).transpose()
-    }
-
-    fn recognize_repetition(
-        &mut self,
-        id: &str,
-        command: &Command,
-    ) -> ApiResult<Option<Completion>> {
-        let Some(binding) = self.store.get(Key::Request(self.account, id))? else {
-            // A mass cancel that has ended gains no part.
-            let Command::MassCancelPart { parent_id, .. } = command else { return Ok(None) };
-            if self.find_claim(parent_id)?.is_some()
-                || !self.list_final_refusals(parent_id)?.is_empty()
-            {
-                return Err(describe_conflict(parent_id));
-            }
-            let end = Command::MassCancelEnd { shard: ShardId::default() };
-            return self.recognize_repetition(parent_id, &end);
-        };
-        let fingerprint = command.compute_fingerprint();
-        let stored = match binding {
-            Binding::Active(stored) if command.has_fingerprint(stored.fingerprint) => Some(stored),
-            Binding::Expired { receipt_id, .. } => {
-                return Err(describe_expired_request(id, receipt_id));
-            }
-            _ => self.store.get(Key::ConflictingRequest(self.account, id, fingerprint))?,
-        };
-        let stored = stored.ok_or_else(|| describe_conflict(id))?;
-        mark_duplicate(self.load_outcome(id, &stored)).map(Some)
-    }
-
-    fn load_outcome(&mut self, id: &str, stored: &StoredRequest) -> ApiResult<Completion> {
-        let update = match self.load_update(stored.receipt_id) {
-            Err(StoreError::Pruned(_)) => {
-                return Err(describe_expired_request(id, Some(stored.receipt_id)));
-            }
-            result => result?,
-        };
-        let found = iter_event_reports(&update).find(|(id, _)| id.number == stored.number);
-        summarize_reports(update.receipt_id, found.ok_or(StoreError::MissingRecord)?.1)
-    }
-
-    /// Returns the call's action with its bot and its tag.
-    pub fn create_wrapped_action(
-        &mut self,
-        sdk: &Client,
-        shard: ShardId,
-        call: &Call,
-    ) -> ApiResult<Instruction> {
-        let Request { client_order_id, command } = &call.request;
-        let (actual_shard, action) = self.create_action(sdk, command)?;
-        let mut action = Instruction::from(action);
-        if actual_shard != shard {
-            let message = format!("the target is in shard {actual_shard}, not in shard {shard}");
-            return Err(ErrorCode::NotExecuted.with_message(message));
-        }
-        if let Some((expected_id, target)) = call.target_order_id.zip(command.get_target())
-            && let (id, _) = self.resolve_reference(target)?
+    /// Fails if the call states an order ID that its target does not have.
+    pub fn check_target_id(&mut self, shard: ShardId, call: &Call) -> ApiResult<()> {
+        if let Some((expected_id, target)) =
+            call.target_order_id.zip(call.request.command.get_target())
+            && let (id, _) = self.resolve_reference(target, shard)?
             && id != expected_id
         {
             let message = format!("OrderID(37) does not match order {id}");
             return Err(ErrorCode::InvalidRequest.with_message(message));
         }
-        if let Some(bot) = call.principal.bot {
-            action = action.with_bot(bot);
-        }
-        if let Some(id) = client_order_id {
-            let label = Label::new(id.clone(), call.source.clone(), command);
-            action = self.add_tag(shard, label, action)?;
-        }
-        Ok(action)
+        Ok(())
     }
 
     /// The caller has checked `label` against the store without releasing the account's lock.
@@ -109,58 +55,45 @@ impl State {
         action: impl Into<Instruction>,
     ) -> Result<Instruction, StoreError> {
         let known_tag_count = self.store.get(Key::TagCount(self.account, shard))?.unwrap_or(0);
-        let mut tag = label.into_tag();
-        if self.home.is_some_and(|home| home.shard == shard && home.has_all_ids) {
-            tag.metadata.push(HOME_SHARD_SUFFIX);
-        }
-        Ok(action.into().with_tag(EventTag { tag, known_tag_count }))
+        Ok(action.into().with_tag(EventTag { tag: label.into_tag(), known_tag_count }))
     }
 
-    /// Equal commands have the same shard on every gateway. Returns `None` if it is not known.
-    pub fn find_command_shard(&mut self, sdk: &Client, command: &Command) -> Option<ShardId> {
-        match command {
-            _ if let Some(pair) = command.get_pair() => {
-                Some(sdk.get_directory().find_pair(pair).ok()?.shard)
-            }
-            Command::SetDeadManSwitch { shard, .. }
-            | Command::MassCancelEnd { shard }
-            | Command::Withdraw { shard, .. }
-            | Command::Transfer { source: shard, .. } => Some(*shard),
-            _ => self.find_order_shard(command.get_target()?),
-        }
-    }
-
+    /// `shard` is the result of `find_request_shard`, or the shard of an earlier call with the
+    /// target's ID.
     pub fn create_action(
         &mut self,
         sdk: &Client,
-        command: &Command,
-    ) -> ApiResult<(ShardId, Action)> {
+        shard: ShardId,
+        request: &Request,
+    ) -> ApiResult<Action> {
         let directory = sdk.get_directory();
         let mut find_target = |reference| -> ApiResult<_> {
-            let (id, order) = self.find_target(&directory, reference)?;
-            Ok((get_listed_pair(&directory, id.shard, order.pair)?, id.number, order))
+            let (id, order) = self.find_target(&directory, reference, shard)?;
+            let pair = get_listed_pair(&directory, id.shard, order.pair)?;
+            check_order_pair(id, &pair.name, request.get_pair())?;
+            Ok((pair, id.number, order))
         };
-        let check_shard = |shard| check_shard(sdk, shard);
-        Ok(match command {
+        check_shard(sdk, shard)?;
+        Ok(match &request.command {
             Command::Place(terms) => {
                 let pair = directory.find_pair(&terms.pair)?;
-                (pair.shard, Action::Place(terms.to_order(pair)?))
+                Action::Place(terms.to_order(pair)?)
             }
             &Command::BuyWithQuote { ref pair, amount, self_trade } => {
                 let pair = directory.find_pair(pair)?;
-                (pair.shard, Action::BuyWithQuote { pair: pair.pair, amount, self_trade })
+                Action::BuyWithQuote { pair: pair.pair, amount, self_trade }
             }
             Command::Replace { target, price, quantity }
             | Command::ConditionalReplace { target, price, quantity, .. } => {
                 let (pair, target, order) = find_target(target)?;
                 let (price, quantity) = (count_ticks(pair, *price)?, count_lots(pair, *quantity)?);
                 let order = Order { price: Some(price), quantity, ..order };
-                let Command::ConditionalReplace { open_quantity, .. } = *command else {
-                    return Ok((pair.shard, Action::Replace { target, order }));
+                let Command::ConditionalReplace { open_quantity, .. } = request.command else {
+                    return Ok(Action::Replace { target, order });
                 };
                 let open_quantity =
                     Quantity(count_steps("expected_open_quantity", open_quantity, pair.lot_size)?);
-                (pair.shard, Action::ConditionalReplace { target, order, open_quantity })
+                Action::ConditionalReplace { target, order, open_quantity }
             }
             Command::Amend { target, terms } => {
                 let (pair, target, order) = find_target(target)?;
@@ -174,32 +107,34 @@ impl State {
                 let order = terms.to_remainder(pair, order.side, filled)?;
                 let open_quantity =
                     Quantity(open.count_steps(pair.lot_size).ok_or(StoreError::MissingRecord)?);
-                (pair.shard, Action::ConditionalReplace { target, order, open_quantity })
+                Action::ConditionalReplace { target, order, open_quantity }
             }
             Command::Cancel(target) => {
                 let (pair, target, ..) = find_target(target)?;
-                (pair.shard, Action::Cancel { pair: pair.pair, target })
+                Action::Cancel { pair: pair.pair, target }
             }
-            Command::CancelMatching { target, pair: name, side } => {
+            Command::CancelMatching { target, side, .. } => {
                 let (pair, target, order) = find_target(target)?;
-                if order.side != *side || !pair.name.eq_ignore_ascii_case(name) {
-                    let message = "the cancellation's pair or side differs from the order's";
+                if order.side != *side {
+                    let message = "the cancellation's side differs from the order's";
                     return Err(ErrorCode::InvalidRequest.with_message(message));
                 }
-                (pair.shard, Action::Cancel { pair: pair.pair, target })
+                Action::Cancel { pair: pair.pair, target }
             }
             Command::Reduce { target, quantity } => {
                 let (pair, target, ..) = find_target(target)?;
                 let quantity = count_lots(pair, *quantity)?;
-                (pair.shard, Action::Reduce { pair: pair.pair, target, quantity })
+                Action::Reduce { pair: pair.pair, target, quantity }
             }
-            &Command::MassCancelEnd { shard } => (shard, CARRIER_ACTION),
+            Command::MassCancelStart { .. }
+            | Command::MassCancelEnd { .. }
+            | Command::LegacyMassCancelEnd { .. } => CARRIER_ACTION,
             Command::CancelAll { pair } | Command::MassCancelPart { pair, .. } => {
                 let pair = directory.find_pair(pair)?;
-                (pair.shard, Action::CancelAll { pair: pair.pair })
+                Action::CancelAll { pair: pair.pair }
             }
-            &Command::SetDeadManSwitch { shard, timeout_ms } => {
-                (check_shard(shard)?, Action::SetDeadManSwitch { timeout_ms })
+            &Command::SetDeadManSwitch { timeout_ms, .. } => {
+                Action::SetDeadManSwitch { timeout_ms }
             }
             &Command::Withdraw { shard, ref asset, amount, ref address } => {
                 if address.len() > MAX_TEXT_BYTES {
@@ -207,12 +142,12 @@ impl State {
                     return Err(ErrorCode::InvalidRequest.with_message(message));
                 }
                 let (asset, address) = (directory.find_asset(shard, asset)?, address.clone());
-                (check_shard(shard)?, Action::Withdraw { asset, amount, address })
+                Action::Withdraw { asset, amount, address }
             }
             &Command::Transfer { source, destination, ref asset, amount } => {
                 let (destination, asset) =
-                    (check_shard(destination)?, directory.find_asset(source, asset)?);
-                (check_shard(source)?, Action::TransferOut { destination, asset, amount })
+                    (check_shard(sdk, destination)?, directory.find_asset(source, asset)?);
+                Action::TransferOut { destination, asset, amount }
             }
         })
     }
@@ -241,8 +176,9 @@ impl State {
         &mut self,
         directory: &MarketDirectory,
         reference: &OrderReference,
+        shard: ShardId,
     ) -> ApiResult<(OrderId, Order)> {
-        let (id, submitted) = self.resolve_reference(reference)?;
+        let (id, submitted) = self.resolve_reference(reference, shard)?;
         let Some(order) = self.find_order(id)? else {
             if submitted.is_none() {
                 self.check_not_pruned(reference, id)?;

@@ -8,6 +8,7 @@
 use super::command::{Command, Request};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
+use super::label::{CARRIER_ACTION, Label, Purpose};
 use super::queue::{Batch, Call, QueueKey, SentCall, ShardQueue};
 use super::state::{Draft, describe_timeout, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
@@ -21,7 +22,6 @@ use qcx_protocol::outcome::SkipCause;
 use qcx_protocol::{AccountId, ShardId, codec};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -119,7 +119,7 @@ impl Dispatcher<'_> {
         let (account, key) = (self.state.account, calls[0].call.get_queue_key());
         let results = self.entry.create_sender(account, deadline).submit_events(shard, events);
         tokio::spawn(self.entry.clone().record_results(account, key, id, results));
-        Some(Batch { id, sent_at: Instant::now(), calls, results: None })
+        Some(Batch { id, calls, results: None })
     }
 
     fn build_batch(
@@ -130,16 +130,16 @@ impl Dispatcher<'_> {
         let (mut calls, mut events, mut bytes) = (VecDeque::new(), Vec::<Event>::new(), Vec::new());
         while events.len() < MAX_BATCH_EVENT_COUNT
             && bytes.len() < MAX_BATCH_BYTES
-            && let Some(mut call) = queue.waiting.pop_front()
+            && let Some(call) = queue.waiting.pop_front()
         {
-            if let Some(result) = self.state.find_original_result(&call.request) {
+            if let Some(result) = self.state.find_original_result(&self.directory, &call.request) {
                 self.finish_call(call, result);
                 continue;
             }
             let authorizer = events.last().map(|event| event.action.authorizer());
             let target = call.request.command.get_target_client_order_id();
             let has_draft_target = target.is_some_and(|id| self.state.draft_ids.contains_key(&id));
-            let mut action = match self.poll_action(shard, &mut call, &queue.waiting) {
+            let mut action = match self.poll_action(shard, &call, has_draft_target) {
                 Poll::Ready(Ok(action))
                     if authorizer
                         .is_none_or(|authorizer| authorizer == action.action.authorizer()) =>
@@ -173,14 +173,37 @@ impl Dispatcher<'_> {
     fn poll_action(
         &mut self,
         shard: ShardId,
-        call: &mut Call,
-        successors: &VecDeque<Call>,
+        call: &Call,
+        has_draft_target: bool,
     ) -> Poll<ApiResult<Instruction>> {
-        use ErrorCode::{Expired, InvalidRequest, NotExecuted, Unavailable, UnknownOrder};
+        ready!(self.poll_preconditions(shard, call))?;
+        let (action, purpose) = match ready!(self.poll_inner_action(shard, call)) {
+            // The shard certifies this answer, so no other gateway executes the request later.
+            Err(ApiError { code: ErrorCode::UnknownOrder, .. })
+                if call.request.client_order_id.is_some() && !has_draft_target =>
+            {
+                (CARRIER_ACTION, Some(Purpose::UnknownOrder))
+            }
+            action => (action?, None),
+        };
+        let mut action = Instruction::from(action);
+        if let Some(bot) = call.principal.bot {
+            action = action.with_bot(bot);
+        }
+        if let Some(id) = &call.request.client_order_id {
+            let mut label = Label::new(id.clone(), call.source.clone(), &call.request.command);
+            label.purpose = label.purpose.or(purpose);
+            action = self.state.add_tag(shard, label, action)?;
+        }
+        Poll::Ready(Ok(action))
+    }
+
+    /// Is ready once the cache has all that the call's ID and target depend on.
+    fn poll_preconditions(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<()>> {
         let (account, entry) = (self.state.account, self.entry);
-        let feed = entry.get_feed(account, shard);
+        let (feed, command) = (entry.get_feed(account, shard), &call.request.command);
         let mut min_lifetime = MIN_EVENT_LIFETIME.min(entry.timeout / 4);
-        // Such a call is then still sent after the calls before it have waited for their claims.
+        // Such a call is then still sent after the calls before it have waited for the feed.
         if call.request.client_order_id.is_none() {
             min_lifetime /= 4;
         }
@@ -188,60 +211,54 @@ impl Dispatcher<'_> {
             return Poll::Ready(Err(describe_timeout()));
         }
         call.principal.check_not_revoked()?;
-        self.state.check_not_refused(call)?;
         // Until then, the directory may have only the genesis listings.
         if feed.start_index.get().is_none() {
-            return Poll::Pending;
-        }
-        // Another shard may list a name that the genesis lacks.
-        if !entry.accounts[&account].has_searched_listings.load(SeqCst)
-            && let Some(name) = call.request.command.get_pair()
-            && entry.sdk.get_resolved_shard(name).is_none()
-        {
             return Poll::Pending;
         }
         if feed.get_index() == 0 {
             ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
             return Poll::Ready(Err(describe_unauthorized_key(account, shard)));
         }
-        if let Some(id) = &call.request.client_order_id
-            && (!feed.has_caught_up()
+        if let Some(id) = &call.request.client_order_id {
+            if !feed.has_caught_up()
                 || self.state.draft_ids.contains_key(id)
-                || self.state.is_import_pending(id)?)
+                || self.state.is_import_pending(id)?
+            {
+                return Poll::Pending;
+            }
+            self.state.check_other_shards(id, shard, command)?;
+            ready!(self.poll_mass_cancel_step(shard, call))?;
+        }
+        // The target is an earlier call of another queue.
+        if let Some(id) = command.get_target_client_order_id()
+            && !self.state.draft_ids.contains_key(&id)
+            && self.state.queues.has_active_id(&id, call.serial, Some(shard))
+            && self.state.find_id_record(&id, shard)?.is_none()
         {
             return Poll::Pending;
         }
-        // The target is an earlier call of another queue.
-        if let Some(id) = call.request.command.get_target_client_order_id()
-            && !self.state.draft_ids.contains_key(&id)
-            && self.state.queues.find_active_id(&id, call.serial).is_some()
-            && !self.state.is_bound(&id)?
-        {
-            return self.poll_stall_refusal(shard, call, successors).map(Err);
-        }
-        let action = self.state.create_wrapped_action(&entry.sdk, shard, call);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Returns the call's action, or an error that a read since the call's arrival has confirmed.
+    fn poll_inner_action(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<Action>> {
+        use ErrorCode::{Expired, InvalidRequest, NotExecuted, Unavailable, UnknownOrder};
+        let action = (self.state.create_action(&self.entry.sdk, shard, &call.request))
+            .and_then(|action| self.state.check_target_id(shard, call).map(|()| action));
         if let Err(ApiError { code: UnknownOrder | Expired | Unavailable, .. }) = action {
             ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
         }
         // The tick or lot size may have changed since the last health probe.
         if let Err(ApiError { code: InvalidRequest, .. }) = action
-            && call.request.command.get_pair().is_some()
+            && call.request.command.get_target().is_none()
+            && call.request.get_pair().is_some()
         {
             ready!(self.poll_read(ReadTarget::ShardListings(shard), call.received_at))?;
         }
-        let action = action.map_err(|error| match error.code {
+        Poll::Ready(action.map_err(|error| match error.code {
             Unavailable => ApiError { code: NotExecuted, ..error },
             _ => error,
-        })?;
-        if let Command::MassCancelPart { .. } = call.request.command
-            && let Action::CancelAll { pair } = action.action
-        {
-            ready!(self.poll_mass_cancel_part(shard, pair, call))?;
-        }
-        if self.poll_claim(shard, call)?.is_pending() {
-            return self.poll_stall_refusal(shard, call, successors).map(Err);
-        }
-        Poll::Ready(Ok(action))
+        }))
     }
 }
 
@@ -287,7 +304,7 @@ pub async fn collect_feed_indexes(events: Vec<PendingEvent>) -> Vec<Result<u64, 
     results
 }
 
-fn describe_unauthorized_key(account: AccountId, shard: ShardId) -> ApiError {
+pub fn describe_unauthorized_key(account: AccountId, shard: ShardId) -> ApiError {
     ErrorCode::Forbidden.with_message(format!(
         "account {account} is not registered in shard {shard}, or its key lacks the scope there"
     ))

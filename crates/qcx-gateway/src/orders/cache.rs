@@ -1,8 +1,8 @@
-//! Opens the order store. A damaged one is replaced by an empty one, which the feeds fill again.
+//! Opens the order store. A damaged or outdated one is replaced, and the feeds fill it again.
 
 use super::database::Database;
 use super::keys::Key;
-use super::migration::{import_version_1, record_import};
+use super::legacy::{copy_fix_sessions, import_version_1, record_import};
 use super::store::Store;
 use crate::error::StoreError;
 use qcx_protocol::{AccountId, Digest};
@@ -11,10 +11,12 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const CACHE_NAME: &str = "cache";
 /// Holds a cache while it is created or deleted.
 const TEMPORARY_NAME: &str = "cache.tmp";
+/// Holds a cache of an earlier format until its successor has its FIX sessions.
+const OUTDATED_NAME: &str = "cache.outdated";
 
 /// `disk` holds the lock on `directory`.
 pub fn open_cache(
@@ -23,31 +25,47 @@ pub fn open_cache(
     cluster_id: Digest,
 ) -> Result<Arc<Database>, StoreError> {
     let (path, temporary_path) = (directory.join(CACHE_NAME), directory.join(TEMPORARY_NAME));
-    let identity = (FORMAT_VERSION, cluster_id);
+    let (outdated_path, identity) = (directory.join(OUTDATED_NAME), (FORMAT_VERSION, cluster_id));
+    let remove_cache = |name| {
+        disk.rename_file(name, TEMPORARY_NAME)?;
+        fs::remove_dir_all(&temporary_path)
+    };
     if temporary_path.try_exists()? {
         fs::remove_dir_all(&temporary_path)?;
     }
+    let open_database = || -> Result<_, StoreError> {
+        let database = Database::open_existing(&path, identity)?;
+        record_import(directory)?;
+        if outdated_path.try_exists()? {
+            remove_cache(OUTDATED_NAME)?;
+        }
+        Ok(database)
+    };
     if path.try_exists()? {
-        match Database::open_existing(&path, identity) {
+        match open_database() {
             Err(error) if error.is_damage() => {
                 tracing::warn!(?path, %error, "rebuilding the damaged order store from the venue");
-                disk.rename_file(CACHE_NAME, TEMPORARY_NAME)?;
-                fs::remove_dir_all(&temporary_path)?;
+                remove_cache(CACHE_NAME)?;
             }
-            result => {
-                return result.and_then(|database| record_import(directory).map(|()| database));
+            Err(StoreError::Outdated) => {
+                tracing::info!(?path, "rebuilding an earlier release's order store from the venue");
+                disk.rename_file(CACHE_NAME, OUTDATED_NAME)?;
             }
+            result => return result,
         }
     }
     let database = Arc::new(Database::open(&temporary_path)?);
-    import_version_1(disk.clone(), directory, cluster_id, &database)?;
+    let has_outdated_cache = outdated_path.try_exists()?;
+    import_version_1(disk.clone(), directory, cluster_id, &database, has_outdated_cache)?;
+    if has_outdated_cache {
+        copy_fix_sessions(&outdated_path, cluster_id, &database)?;
+    }
     let mut store = Store::new(&database, AccountId::default());
     store.insert(Key::Identity, &identity);
     database.commit_batch(store.take_changes().as_slice())?;
     drop((store, database));
     disk.rename_file(TEMPORARY_NAME, CACHE_NAME)?;
-    record_import(directory)?;
-    Database::open_existing(&path, identity)
+    open_database()
 }
 
 #[cfg(test)]
@@ -56,7 +74,7 @@ mod tests {
     use qcx_storage::DirectoryDisk;
     use std::os::unix::fs::{FileExt, MetadataExt};
 
-    const KEY: Key = Key::Request(AccountId(7), "id");
+    const KEY: Key = Key::IdRecords(AccountId(7), "id");
 
     fn open_store(directory: &Path, cluster_id: Digest) -> Result<Arc<Database>, StoreError> {
         open_cache(Arc::new(DirectoryDisk::open(directory).unwrap()), directory, cluster_id)

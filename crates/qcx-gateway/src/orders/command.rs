@@ -1,5 +1,6 @@
 //! What clients ask for, in names and decimals.
 
+use super::label::MassCancelOutcome;
 use crate::clients::Protocol;
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::{OrderId, Time};
@@ -8,6 +9,7 @@ use qcx_protocol::event::{self, Authorizer, Order, SelfTradePrevention, Side};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::{Amount, Price, Quantity, ShardId, WideAmount};
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::sync::Arc;
 
 const MAX_CLIENT_ORDER_ID_LENGTH: usize = 64;
@@ -15,9 +17,30 @@ const FINGERPRINT_DOMAIN: HashDomain = HashDomain::new("qcx/1/gateway-command");
 
 #[derive(Clone)]
 pub struct Request {
-    /// Makes the request idempotent. Its scope is the account.
+    /// Makes the request idempotent. Its scope is the account and the shard.
     pub client_order_id: Option<Arc<str>>,
     pub command: Command,
+    /// The pair of the command's target, which selects the shard of a `client:` reference.
+    pub target_pair: Option<String>,
+}
+
+impl Request {
+    pub fn new(client_order_id: Option<Arc<str>>, command: Command) -> Self {
+        Self { client_order_id, command, target_pair: None }
+    }
+
+    /// Returns the name of the request's pair, if the request states it.
+    pub fn get_pair(&self) -> Option<&str> {
+        match &self.command {
+            Command::Place(OrderTerms { pair, .. })
+            | Command::Amend { terms: OrderTerms { pair, .. }, .. }
+            | Command::BuyWithQuote { pair, .. }
+            | Command::CancelMatching { pair, .. }
+            | Command::MassCancelPart { pair, .. }
+            | Command::CancelAll { pair } => Some(pair),
+            _ => self.target_pair.as_deref(),
+        }
+    }
 }
 
 /// The venue's history holds hashes of this type's encoding: only append variants.
@@ -71,8 +94,8 @@ pub enum Command {
         parent_id: Arc<str>,
         pair: String,
     },
-    /// Binds the ID of a mass cancel, in the account's home shard.
-    MassCancelEnd {
+    /// The end of a mass cancel in releases up to 0.3.0. Only its fingerprint is still used.
+    LegacyMassCancelEnd {
         shard: ShardId,
     },
     /// A market buy that spends at most `amount` of the quote asset.
@@ -88,6 +111,17 @@ pub enum Command {
         quantity: Amount,
         open_quantity: Amount,
     },
+    /// Uses the ID of a mass cancel of all pairs in `shard`.
+    MassCancelStart {
+        shard: ShardId,
+    },
+    /// Ends a mass cancel of all pairs in `shard`.
+    MassCancelEnd {
+        shard: ShardId,
+        /// It is not part of the fingerprint, so the first outcome stays.
+        #[serde(skip)]
+        outcome: MassCancelOutcome,
+    },
 }
 
 impl Command {
@@ -95,7 +129,6 @@ impl Command {
     pub fn compute_fingerprint(&self) -> u64 {
         let canonical = match self {
             Self::CancelMatching { target, .. } => &Self::Cancel(target.clone()),
-            Self::MassCancelEnd { .. } => &Self::MassCancelEnd { shard: ShardId::default() },
             _ => self,
         };
         u64::from_le_bytes(FINGERPRINT_DOMAIN.hash_value(canonical).0.as_chunks().0[0])
@@ -124,6 +157,7 @@ impl Command {
                 | Reduce { .. }
                 | CancelAll { .. }
                 | MassCancelPart { .. }
+                | MassCancelStart { .. }
                 | MassCancelEnd { .. }
                 | SetDeadManSwitch { .. }
         )
@@ -136,13 +170,18 @@ impl Command {
         }
     }
 
-    /// Returns the name of the pair that determines the command's shard.
-    pub fn get_pair(&self) -> Option<&str> {
-        match self {
-            Self::Place(OrderTerms { pair, .. })
-            | Self::BuyWithQuote { pair, .. }
-            | Self::MassCancelPart { pair, .. }
-            | Self::CancelAll { pair } => Some(pair),
+    /// Returns the shard if the command states it, also as part of an order ID.
+    pub fn get_shard(&self) -> Option<ShardId> {
+        match (self, self.get_target()) {
+            (
+                &(Self::SetDeadManSwitch { shard, .. }
+                | Self::MassCancelStart { shard }
+                | Self::MassCancelEnd { shard, .. }
+                | Self::Withdraw { shard, .. }
+                | Self::Transfer { source: shard, .. }),
+                _,
+            ) => Some(shard),
+            (_, Some(OrderReference::OrderId(id))) => Some(id.shard),
             _ => None,
         }
     }
@@ -171,6 +210,15 @@ impl Command {
 pub enum OrderReference {
     OrderId(OrderId),
     ClientOrderId(Arc<str>),
+}
+
+impl fmt::Display for OrderReference {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::OrderId(id) => id.fmt(formatter),
+            Self::ClientOrderId(id) => write!(formatter, "client:{id}"),
+        }
+    }
 }
 
 impl OrderReference {

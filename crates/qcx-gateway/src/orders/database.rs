@@ -105,6 +105,9 @@ impl Database {
         Key::Identity.encode_into(&mut key);
         match database.list_values::<(u32, Digest)>(&key, 1)?.pop() {
             Some(stored) if stored == identity => Ok(Arc::new(database)),
+            Some((version, cluster_id)) if cluster_id == identity.1 && version < identity.0 => {
+                Err(StoreError::Outdated)
+            }
             Some(_) => Err(StoreError::WrongIdentity),
             None => Err(StoreError::Damaged("all batches are lost".to_owned())),
         }

@@ -1,7 +1,8 @@
 //! Moves each client's calls to the queues of their shards. A call that must wait keeps its
 //! position, so no later call passes it.
 
-use super::command::{Command, OrderReference};
+use super::admission::check_shard;
+use super::command::OrderReference;
 use super::entry::OrderEntry;
 use super::queue::{Call, ClientQueue, Reply};
 use super::report::Completion;
@@ -9,15 +10,21 @@ use super::state::{State, describe_unknown_order, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
 use crate::clients::Protocol;
 use crate::error::{ApiResult, ErrorCode};
+use qcx_client::MarketDirectory;
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
 use std::task::{Poll, ready};
+use std::time::Duration;
+
+/// The search of all shards for a call's target delays the client's later calls for this long.
+const MAX_SEARCH_DELAY: Duration = Duration::from_millis(1500);
 
 /// Holds an account's lock. Its `poll_` methods return `Pending` until a read, a batch or a feed
 /// update has ended, each of which calls `dispatch_calls`.
 pub struct Dispatcher<'a> {
     pub entry: &'a Arc<OrderEntry>,
     pub state: &'a mut State,
+    pub directory: Arc<MarketDirectory>,
     /// Sent once the lock is released.
     pub answers: Vec<(Reply, ApiResult<Completion>)>,
 }
@@ -30,7 +37,8 @@ impl OrderEntry {
         update: impl FnOnce(&mut Dispatcher),
     ) {
         let mut state = self.lock_state(account);
-        let mut dispatcher = Dispatcher { entry: self, state: &mut state, answers: Vec::new() };
+        let (directory, answers) = (self.sdk.get_directory(), Vec::new());
+        let mut dispatcher = Dispatcher { entry: self, state: &mut state, directory, answers };
         update(&mut dispatcher);
         dispatcher.advance_queues();
         let answers = dispatcher.answers;
@@ -73,66 +81,64 @@ impl Dispatcher<'_> {
             !client.unrouted.is_empty() || !client.shards.is_empty()
         });
         self.state.queues.clients = clients;
-        self.send_claims();
     }
 
     fn route_calls(&mut self, client: &mut ClientQueue) {
-        while let Some(mut call) = client.unrouted.pop_front() {
-            match self.poll_shard(&call) {
+        while let Some(call) = client.unrouted.pop_front() {
+            match self.poll_shard(&call, !client.unrouted.is_empty()) {
                 Poll::Pending => return client.unrouted.push_front(call),
                 Poll::Ready(Err(error)) => self.refuse_call(call, error),
                 Poll::Ready(Ok(shard)) => {
                     self.state.queues.set_call_shard(&call, Some(shard));
-                    self.prefetch_claim(shard, &mut call);
                     client.shards.entry(shard).or_default().waiting.push_back(call);
                 }
             }
         }
     }
 
-    pub fn poll_home_shard(&mut self, call: &Call) -> Poll<ApiResult<ShardId>> {
-        if self.state.home.is_none() {
-            ready!(self.poll_read(ReadTarget::HomeShard, call.received_at))?;
-        }
-        Poll::Ready(Ok(self.state.home.expect("the read has set the home shard").shard))
-    }
-
-    fn poll_shard(&mut self, call: &Call) -> Poll<ApiResult<ShardId>> {
-        let (sdk, command) = (&self.entry.sdk, &call.request.command);
-        if call.request.client_order_id.is_some() {
-            ready!(self.poll_home_shard(call))?;
-            // The parts of a mass cancel are sent only if its own ID is unused.
-            if let Command::MassCancelPart { parent_id, .. } = command
-                && self.state.queues.has_conflicting_call(parent_id, call.serial)
+    fn poll_shard(&mut self, call: &Call, has_successor: bool) -> Poll<ApiResult<ShardId>> {
+        let request = &call.request;
+        let shard = self.state.find_request_shard(&self.directory, request)?;
+        if let Some(target @ OrderReference::ClientOrderId(id)) = request.command.get_target()
+            && request.get_pair().is_none()
+        {
+            let result = self.poll_target_shard(call, id, shard)?;
+            if result.is_pending() && has_successor && call.received_at.elapsed() > MAX_SEARCH_DELAY
             {
-                return Poll::Pending;
+                return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(format!(
+                    "the search for order {target} was delaying later requests; pass its pair"
+                ))));
             }
+            return result.map(|shard| shard.ok_or_else(|| describe_unknown_order(target)));
         }
-        if let Some(shard) = self.state.find_command_shard(sdk, command) {
-            return Poll::Ready(super::admission::check_shard(sdk, shard));
-        }
-        if let Some(OrderReference::ClientOrderId(id)) = command.get_target() {
-            if let Some(shard) = self.state.queues.find_active_id(id, call.serial) {
-                return shard.map_or(Poll::Pending, |shard| Poll::Ready(Ok(shard)));
-            }
-            // The home shard's feed has either the target or its claim.
-            let home_shard = ready!(self.poll_home_shard(call))?;
-            let read = self.poll_read(ReadTarget::Feed(home_shard), call.received_at);
-            if read.is_pending() && self.is_home_shard_stalled(home_shard, call) {
-                let message =
-                    format!("the home shard stalls, so order client:{id} cannot be found");
-                return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
-            }
-            ready!(read)?;
-            self.state.resolve_reference(&OrderReference::ClientOrderId(id.clone()))?;
-            return Poll::Ready(Err(describe_unknown_order(format_args!("client:{id}"))));
+        if let Some(shard) = shard {
+            return Poll::Ready(check_shard(&self.entry.sdk, shard));
         }
         let read = ready!(self.poll_read(ReadTarget::Listings, call.received_at));
-        let name = command.get_pair().unwrap_or_default();
+        let name = request.get_pair().unwrap_or_default();
         read.map_err(|error| {
             let message = format!("the listing of {name:?} cannot be read: {}", error.message);
             ErrorCode::NotExecuted.with_message(message)
         })?;
-        Poll::Ready(Ok(sdk.get_directory().find_pair(name)?.shard))
+        Poll::Ready(Ok(self.directory.find_pair(name)?.shard))
+    }
+
+    /// Finds the order `id` among the earlier calls, in the cache, or else in all current feeds.
+    fn poll_target_shard(
+        &mut self,
+        call: &Call,
+        id: &Arc<str>,
+        cached_shard: Option<ShardId>,
+    ) -> Poll<ApiResult<Option<ShardId>>> {
+        match (self.state.queues.find_active_shard(id, call.serial), cached_shard) {
+            (Some(Some(shard)), _) if cached_shard.is_none_or(|cached| cached == shard) => {
+                Poll::Ready(Ok(Some(shard)))
+            }
+            (Some(_), _) => Poll::Pending,
+            (None, Some(shard)) => Poll::Ready(Ok(Some(shard))),
+            (None, None) => {
+                self.poll_read(ReadTarget::AllFeeds, call.received_at).map_ok(|()| None)
+            }
+        }
     }
 }

@@ -12,7 +12,7 @@ use crate::metrics::METRICS;
 use parking_lot::{Mutex, MutexGuard};
 use qcx_client::{Account, CertifiedUpdate, Client};
 use qcx_protocol::query::AccountSummary;
-use qcx_protocol::{AccountId, SecretKey, ShardId, Timestamp};
+use qcx_protocol::{AccountId, SecretKey, ShardId};
 use qcx_storage::DirectoryDisk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -77,8 +77,6 @@ pub(super) struct AccountEntry {
     pub account: Mutex<Account>,
     /// Whether the feeds of the reachable shards have been read once.
     pub is_started: watch::Sender<bool>,
-    /// Whether every shard has sent its listings once, or the timeout for that has passed.
-    pub has_searched_listings: AtomicBool,
     /// The shards that have revoked or replaced `key`.
     pub forbidden_shards: watch::Sender<BTreeSet<ShardId>>,
     pub state: Mutex<State>,
@@ -109,10 +107,6 @@ pub struct OrderEntry {
     pub(super) activations: mpsc::UnboundedSender<Activation>,
     /// By shard.
     pub(super) index_requests: Vec<mpsc::UnboundedSender<IndexRequest>>,
-    /// By shard, the consensus time of an earlier read. All accounts share these reads.
-    pub(super) shard_times: Vec<tokio::sync::Mutex<Timestamp>>,
-    /// By shard, as of this process's first read.
-    pub(super) recovery_epochs: Vec<tokio::sync::OnceCell<u64>>,
     pub(super) database: Arc<Database>,
     pub(super) receipts: Receipts,
     pub(super) commits: CommitRounds,
@@ -148,11 +142,6 @@ impl OrderEntry {
         let counts = self.accounts.iter().map(|(_, entry)| entry.state.lock().queues.count_calls());
         METRICS.followed_account_count.set(self.accounts.iter().count() as i64);
         METRICS.pending_request_count.set(counts.sum::<usize>() as i64);
-    }
-
-    /// Whether a request with `id` has executed.
-    pub fn is_bound(&self, account: AccountId, id: &str) -> Result<bool, StoreError> {
-        self.lock_state(account).is_bound(id)
     }
 
     pub fn watch_forbidden_shards(&self, id: AccountId) -> watch::Receiver<BTreeSet<ShardId>> {

@@ -3,6 +3,7 @@
 use super::entry::OrderEntry;
 use super::keys::Key;
 use super::label::CARRIER_ACTION;
+use super::receipts::identify_update;
 use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
 use super::state::find_terms;
 use super::tracker::Tracker;
@@ -84,7 +85,6 @@ impl OrderEntry {
         shard: ShardId,
     ) -> Result<(), GatewayError> {
         let (account, feed) = (self.get_account(id), self.get_feed(id, shard));
-        self.record_unrecovered_shard(id, shard).await?;
         let first_index = feed.get_index() + 1;
         let mut subscription =
             account.resume_feed(shard, qcx_client::FeedCursor::new_unchecked(first_index)).await?;
@@ -97,8 +97,8 @@ impl OrderEntry {
             if records.any(|record| needs_listings(record, shard, &directory, read_sequence)) {
                 read_sequence = Some(self.sdk.get_markets(shard).await?.sequence);
             }
-            let receipt_id =
-                self.identify_update(&certified.update).ok_or(ClientError::UnexpectedAnswer)?;
+            let receipt_id = identify_update(&certified.update, certified.header())
+                .ok_or(ClientError::UnexpectedAnswer)?;
             self.apply_update(id, receipt_id, certified)?;
             // The SDK's queue does not yield to other tasks while it has updates.
             tokio::task::coop::consume_budget().await;
@@ -119,12 +119,7 @@ impl OrderEntry {
 
         let (directory, time) = (self.sdk.get_directory(), Time(certified.time()));
         let mut state = self.lock_state(account);
-        // An update that has only a tag has no sequence number, and takes its predecessor's epoch.
-        if certified.update.records.iter().all(|record| record.get_sequence().is_none())
-            && let Some(recovery) = state.list_recoveries(id.shard)?.pop()
-        {
-            id.recovery_epoch = id.recovery_epoch.max(recovery.recovery_epoch);
-        }
+        state.inherit_recovery_epoch(&mut id, &certified.update)?;
         let mut tracker = Tracker::new(&mut state, &directory, id, time);
         let result = tracker.apply_records(&certified.update.records);
         let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);

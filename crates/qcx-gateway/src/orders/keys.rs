@@ -31,27 +31,14 @@ impl HistoryKind {
 /// Each variant names the type of its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Key<'a> {
-    /// `Binding`, by client order ID.
-    Request(AccountId, &'a str),
-    /// `StoredRequest`, by client order ID and fingerprint, if another shard has that ID too.
-    ConflictingRequest(AccountId, &'a str, u64),
-    /// The `ShardId` for which a client order ID is claimed, until the ID is bound.
-    Claim(AccountId, &'a str),
-    /// `Vec<RefusalRecord>`, by client order ID: the requests that never execute.
-    FinalRefusals(AccountId, &'a str),
-    /// Like `FinalRefusals`, but each record covers only its fingerprint.
-    Rejections(AccountId, &'a str),
-    /// Whether the pair was unknown, and the message, by "{client order ID} {client}" and fingerprint.
-    FixRejection(AccountId, &'a str, u64),
-    /// `()`: the client order ID is an order's, but the home shard's feed has not shown its claim.
-    UnreadClaim(AccountId, &'a str),
+    /// `Vec<IdRecord>`, by client order ID.
+    IdRecords(AccountId, &'a str),
+    /// `MassCancelOutcome`, by the tag ID of the mass cancel's end.
+    MassCancelOutcome(AccountId, &'a str),
+    /// `()`: this cache has read each of the account's feeds to its end once.
+    HasEarlierIds(AccountId),
     /// `()`: the destination has returned the transfer with this source shard and debit sequence.
     ReturnedTransfer(AccountId, ShardId, Sequence),
-    /// `Option<Time>`, which is `None` until the registration. Absent if an earlier release has
-    /// applied the feed's first update.
-    RegistrationTime(AccountId, ShardId),
-    /// `HomeShard`.
-    HomeShard(AccountId),
     /// The same ID.
     OpenOrder(AccountId, OrderId),
     /// The format version and the cluster ID.
@@ -118,21 +105,15 @@ impl<'a> Key<'a> {
     pub fn encode_into(self, buffer: &mut Vec<u8>) {
         let (no_account, no_shard) = Default::default();
         let (tag, account, shard, number, text) = match self {
-            Self::Request(account, id) => (0x00, account, no_shard, 0, id),
-            Self::Claim(account, id) => (0x02, account, no_shard, 0, id),
-            Self::HomeShard(account) => (0x03, account, no_shard, 0, ""),
-            Self::FinalRefusals(account, id) => (0x04, account, no_shard, 0, id),
+            Self::IdRecords(account, id) => (0x00, account, no_shard, 0, id),
+            Self::MassCancelOutcome(account, id) => (0x01, account, no_shard, 0, id),
+            Self::HasEarlierIds(account) => (0x02, account, no_shard, 0, ""),
             Self::Recoveries(account, shard) => (0x05, account, shard, 0, ""),
             Self::ImportedOrder(account, id) => (0x06, account, id.shard, id.number.0, ""),
-            Self::UnreadClaim(account, id) => (0x07, account, no_shard, 0, id),
-            Self::FixRejection(account, text, hash) => (0x08, account, no_shard, hash, text),
-            Self::Rejections(account, id) => (0x09, account, no_shard, 0, id),
             Self::ReturnedTransfer(account, shard, debit) => (0x0a, account, shard, debit, ""),
             Self::CatchUpIndex(account, shard) => (0x0b, account, shard, 0, ""),
-            Self::RegistrationTime(account, shard) => (0x0c, account, shard, 0, ""),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
-            Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),
             Self::TagCount(account, shard) => (0x12, account, shard, 0, ""),
             Self::UnpublishedId(account, id) => (UNPUBLISHED_ID_TAG, account, no_shard, 0, id),
             Self::EventLabel(account, id) => (0x14, account, id.shard, id.number.0, ""),
@@ -172,9 +153,7 @@ impl<'a> Key<'a> {
         let shard = ShardId(u16::from_be_bytes(*shard));
         let (number, text) = (u64::from_be_bytes(*number), str::from_utf8(suffix).ok());
         let key = match tag {
-            0x00 => Self::Request(account, text?),
-            0x07 => Self::UnreadClaim(account, text?),
-            0x08 => Self::FixRejection(account, text?, number),
+            0x00 => Self::IdRecords(account, text?),
             0x15 => Self::Order(account, OrderId { shard, number: OrderNumber(number) }),
             0x20 => Self::Update(account, ReceiptId::new(shard, number)),
             0x21 => Self::FixMessage(account, text?, number),
@@ -203,9 +182,7 @@ mod tests {
         let order_id = OrderId { shard, number: OrderNumber(9) };
         let (time, receipt_id) = (Time(Timestamp(1 << 60)), ReceiptId::new(shard, 255));
         for (key, is_prunable) in [
-            (Key::Request(account, "a"), true),
-            (Key::UnreadClaim(account, "a"), true),
-            (Key::FixRejection(account, "a desk", 5), true),
+            (Key::IdRecords(account, "a"), true),
             (Key::Order(account, order_id), true),
             (Key::Update(account, receipt_id), true),
             (Key::HistoryIndex(account, HistoryKind::Fills, time, receipt_id), true),

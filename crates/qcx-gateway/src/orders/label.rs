@@ -2,6 +2,7 @@
 //! later version must decode this format.
 
 use super::command::{Command, Source, check_client_order_id};
+use super::legacy;
 use crate::clients::Protocol;
 use qcx_protocol::event::Action;
 use qcx_protocol::hash::HashDomain;
@@ -10,21 +11,23 @@ use qcx_protocol::{OrderNumber, PairId, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// Carries a tag and changes nothing, because a reduction by zero is always rejected.
+/// Carries a tag and changes nothing, because a reduction by zero is always rejected. Unlike a
+/// standalone tag, it has an outcome and a position in its batch.
 pub const CARRIER_ACTION: Action =
     Action::Reduce { pair: PairId(0), target: OrderNumber(0), quantity: Quantity(0) };
 /// No client order ID has a space.
 const PART_ID_PREFIX: &str = "part ";
 const PART_ID_DOMAIN: HashDomain = HashDomain::new("qcx/1/gateway-part-id");
 
-/// Ends the metadata of a tag in a home shard that has all IDs. Release 0.2.0 ignores whitespace
-/// after the JSON value, but would not decode another element.
-pub const HOME_SHARD_SUFFIX: char = ' ';
-
-/// Returns the tag ID of one pair's part of the request `parent_id`.
+/// Returns the tag ID of one pair's part of the mass cancel `parent_id`.
 pub fn derive_part_id(parent_id: &str, pair: &str) -> Arc<str> {
     let digest = PART_ID_DOMAIN.hash_value(&(parent_id, pair));
     format!("{PART_ID_PREFIX}{}", hex::encode(&digest.0[..16])).into()
+}
+
+/// Returns the tag ID of the end of the mass cancel `parent_id`. No pair has an empty name.
+pub fn derive_end_id(parent_id: &str) -> Arc<str> {
+    derive_part_id(parent_id, "")
 }
 
 pub fn is_part_id(id: &str) -> bool {
@@ -36,11 +39,32 @@ pub fn is_part_id(id: &str) -> bool {
 pub struct Label {
     pub client_order_id: Arc<str>,
     pub source: Option<Source>,
-    /// See `Command::compute_fingerprint`. `None` for an imported request that had been pruned.
+    /// See `Command::compute_fingerprint`. It is `None` if the label describes no request.
     pub fingerprint: Option<u64>,
     pub target_client_order_id: Option<Arc<str>>,
-    /// Set if the label describes an earlier, untagged event instead of the one that carries it.
-    pub import: Option<ImportedEvent>,
+    /// It is `None` if the tagged event is the request's own.
+    pub purpose: Option<Purpose>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// The carrier stands for a request whose target does not exist.
+    UnknownOrder,
+    /// The carrier ends a mass cancel of all pairs.
+    MassCancelEnd(MassCancelOutcome),
+    /// The standalone tag reserves its ID for `shard`, or for nothing in the refusal records of
+    /// release 0.3.0. Its update can lack a sequence number, so it states the recovery epoch.
+    Reservation { shard: Option<ShardId>, recovery_epoch: u64 },
+    /// The label describes an earlier, untagged event of release 0.1.0.
+    Import(ImportedEvent),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MassCancelOutcome {
+    pub cancelled_count: u64,
+    /// Describes the pairs that may have kept their orders.
+    pub rejection: Option<String>,
 }
 
 /// An event in the shard of the tag.
@@ -51,89 +75,52 @@ pub struct ImportedEvent {
     pub feed_index: u64,
 }
 
-/// `Tag::metadata` is this tuple as a JSON array.
-type Metadata =
-    (Option<(Arc<str>, Protocol)>, Option<u64>, Option<Arc<str>>, Option<ImportedEvent>);
+/// `Tag::metadata` is this tuple as a JSON array: the source, fingerprint, target and purpose.
+pub type Metadata<P = Purpose> =
+    (Option<(Arc<str>, Protocol)>, Option<u64>, Option<Arc<str>>, Option<P>);
 
 impl Label {
     pub fn new(client_order_id: Arc<str>, source: Source, command: &Command) -> Self {
+        let purpose = match command {
+            Command::MassCancelEnd { outcome, .. } => Some(Purpose::MassCancelEnd(outcome.clone())),
+            _ => None,
+        };
         Self {
             client_order_id,
             source: Some(source),
             fingerprint: Some(command.compute_fingerprint()),
             target_client_order_id: command.get_target_client_order_id(),
-            import: None,
+            purpose,
         }
     }
 
-    /// A claim is an import from feed index 0, which does not exist, with `shard` as its fingerprint.
-    pub fn new_claim(client_order_id: Arc<str>, shard: ShardId) -> Self {
-        Self {
-            client_order_id,
-            source: None,
-            fingerprint: Some(shard.0.into()),
-            target_client_order_id: None,
-            import: Some(ImportedEvent { number: None, order: None, feed_index: 0 }),
-        }
-    }
-
-    /// The record of a refusal is a claim with the source and the fingerprint of its request.
-    pub fn new_refusal(client_order_id: Arc<str>, source: Source, command: &Command) -> Self {
-        let (source, fingerprint) = (Some(source), Some(command.compute_fingerprint()));
-        Self { source, fingerprint, ..Self::new_claim(client_order_id, ShardId::default()) }
-    }
-
-    /// A refusal that covers only identical requests has an empty target.
-    pub fn new_rejection(client_order_id: Arc<str>, source: Source, command: &Command) -> Self {
-        let target_client_order_id = Some("".into());
-        Self { target_client_order_id, ..Self::new_refusal(client_order_id, source, command) }
-    }
-
-    pub fn is_rejection(&self) -> bool {
-        self.target_client_order_id.as_deref() == Some("")
-    }
-
-    /// Marks a claim or a refusal as a standalone tag. Earlier builds sent them on rejected events.
-    /// The tag's update can lack a sequence number, so the label states the shard's recovery epoch.
-    pub fn into_standalone(self, recovery_epoch: u64) -> Self {
-        let number = Some(OrderNumber(recovery_epoch));
-        Self { import: Some(ImportedEvent { number, order: None, feed_index: 0 }), ..self }
-    }
-
-    /// Returns the argument of `into_standalone`.
-    pub fn get_standalone_epoch(&self) -> Option<u64> {
-        Some(self.import.filter(|import| import.feed_index == 0)?.number?.0)
-    }
-
-    pub fn get_refused_request(&self) -> Option<(&Source, u64)> {
-        self.import.filter(|import| import.feed_index == 0)?;
-        self.source.as_ref().zip(self.fingerprint)
-    }
-
-    pub fn get_claimed_shard(&self) -> Option<ShardId> {
-        self.import.filter(|import| import.feed_index == 0 && self.source.is_none())?;
-        self.fingerprint?.try_into().ok().map(ShardId)
+    /// Returns a label that describes no request.
+    pub fn from_id(client_order_id: Arc<str>, purpose: Option<Purpose>) -> Self {
+        let (source, fingerprint, target_client_order_id) = Default::default();
+        Self { client_order_id, source, fingerprint, target_client_order_id, purpose }
     }
 
     pub fn into_tag(self) -> Tag {
         let source = self.source.map(|source| (source.client, source.protocol));
         let metadata: Metadata =
-            (source, self.fingerprint, self.target_client_order_id, self.import);
-        let metadata = serde_json::to_string(&metadata).expect("the metadata has no map");
+            (source, self.fingerprint, self.target_client_order_id, self.purpose);
+        let metadata = serde_json::to_string(&metadata).expect("the metadata has only text keys");
         Tag { id: self.client_order_id.to_string(), metadata }
     }
 
     /// Returns `None` if `tag.id` is neither a client order ID nor a part ID. Another program's
-    /// metadata gives a label that matches no request, so its ID is reserved.
+    /// metadata gives a label that matches no request, so its ID counts as used.
     pub fn from_tag(tag: &Tag) -> Option<Self> {
         if !is_part_id(&tag.id) {
             check_client_order_id(&tag.id).ok()?;
         }
-        let (source, fingerprint, target_client_order_id, import): Metadata =
-            serde_json::from_str(&tag.metadata).unwrap_or((None, Some(0), None, None));
+        let (source, fingerprint, target_client_order_id, purpose): Metadata =
+            (serde_json::from_str(&tag.metadata).ok())
+                .or_else(|| legacy::decode_metadata(&tag.metadata))
+                .unwrap_or((None, Some(0), None, None));
         let source = source.map(|(client, protocol)| Source { client, protocol });
         let client_order_id = tag.id[..].into();
-        Some(Self { client_order_id, source, fingerprint, target_client_order_id, import })
+        Some(Self { client_order_id, source, fingerprint, target_client_order_id, purpose })
     }
 }
 
@@ -146,12 +133,28 @@ mod tests {
     fn tag_format_is_stable() {
         let source = Source { client: "desk".into(), protocol: Protocol::Fix };
         let command = Command::Cancel(OrderReference::ClientOrderId("ask".into()));
-        let label = Label::new("cancel".into(), source, &command);
-        let tag = label.clone().into_tag();
-        assert_eq!(tag.metadata, r#"[["desk","fix"],14119501599925929926,"ask",null]"#);
-        assert_eq!(Label::from_tag(&tag), Some(label));
-        let claim = Label::new_claim("ask".into(), ShardId(2)).into_standalone(3);
-        let expected = r#"[null,2,null,{"number":3,"order":null,"feed_index":0}]"#;
-        assert_eq!(claim.into_tag().metadata, expected);
+        let outcome = MassCancelOutcome { cancelled_count: 2, rejection: None };
+        for (purpose, expected) in [
+            (None, "null"),
+            (Some(Purpose::UnknownOrder), r#""unknown_order""#),
+            (
+                Some(Purpose::MassCancelEnd(outcome)),
+                r#"{"mass_cancel_end":{"cancelled_count":2,"rejection":null}}"#,
+            ),
+            (
+                Some(Purpose::Reservation { shard: Some(ShardId(2)), recovery_epoch: 3 }),
+                r#"{"reservation":{"shard":2,"recovery_epoch":3}}"#,
+            ),
+            (
+                Some(Purpose::Import(ImportedEvent { number: None, order: None, feed_index: 4 })),
+                r#"{"import":{"number":null,"order":null,"feed_index":4}}"#,
+            ),
+        ] {
+            let label = Label { purpose, ..Label::new("cancel".into(), source.clone(), &command) };
+            let tag = label.clone().into_tag();
+            let expected = format!(r#"[["desk","fix"],14119501599925929926,"ask",{expected}]"#);
+            assert_eq!(tag.metadata, expected);
+            assert_eq!(Label::from_tag(&tag), Some(label));
+        }
     }
 }

@@ -1,65 +1,158 @@
-//! Cancels an account's orders in all pairs, at most once for a client order ID.
+//! Cancels an account's orders in all pairs, at most once in each pair for a client order ID.
 //!
-//! Each pair's part is tagged with an ID that is derived from the client's. Once all parts have an
-//! outcome, a last event binds the client's ID itself. A repetition then sends no part, also not for
-//! a pair or a shard that the account has gained since.
+//! In each shard, a start marker uses the client's ID, and one part for each pair follows it. Once
+//! no further attempt could cancel more, an end marker records the outcome in each shard. A
+//! repetition gets that record and sends nothing, also not for a pair that was listed since.
 
 use super::command::{Command, Request, check_client_order_id};
+use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
-use super::home_shard::HomeShard;
-use super::label::derive_part_id;
-use super::refusals::is_transient_refusal;
-use super::report::{Completion, OrderState};
-use super::state::{describe_timeout, describe_unknown_outcome};
+use super::keys::Key;
+use super::label::{MassCancelOutcome, derive_end_id, derive_part_id};
+use super::queue::Call;
+use super::report::Completion;
+use super::state::{State, describe_unknown_outcome};
 use super::submission::RequestOptions;
+use super::synchronization::ReadTarget;
 use crate::clients::{Principal, Protocol};
-use crate::error::{ApiError, ApiResult, ErrorCode};
-use qcx_client::Pair;
+use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
+use crate::values::iter_shards;
+use futures_util::future::join_all;
+use qcx_protocol::ShardId;
 use qcx_protocol::outcome::RejectReason;
-use qcx_protocol::{AccountId, PairId, ShardId};
 use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use tokio::sync::oneshot;
+use std::task::Poll;
+use std::time::Duration;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
-/// Has the fingerprint of every mass cancel.
-const END_COMMAND: Command = Command::MassCancelEnd { shard: ShardId(0) };
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A gateway that is still reading the feeds waits this long for an end marker in another shard.
+const MAX_START_DELAY: Duration = Duration::from_millis(1500);
+/// A longer rejection does not fit in a tag, so the end marker has only the number of its pairs.
+const MAX_RECORDED_REJECTION_BYTES: usize = 160;
 
-/// Keeps other requests from using a client order ID until the mass cancel has bound it.
-struct IdReservation {
+/// The start marker or a part, and this attempt's latest result for it.
+struct Step {
+    shard: ShardId,
+    request: Request,
+    result: ApiResult<Completion>,
+}
+
+impl Step {
+    fn has_executed(&self) -> bool {
+        self.result.as_ref().err().is_none_or(|error| error.code == ErrorCode::Rejected)
+    }
+
+    /// Whether a repetition of the step would fail too.
+    fn has_permanent_failure(&self) -> bool {
+        use ErrorCode::*;
+        let code = self.result.as_ref().err().map(|error| error.code);
+        matches!(code, Some(Forbidden | ClientOrderIdConflict | Expired | Rejected))
+    }
+}
+
+/// One attempt of a mass cancel.
+struct MassCancel {
     entry: Arc<OrderEntry>,
-    account: AccountId,
+    principal: Arc<Principal>,
+    protocol: Protocol,
     id: Arc<str>,
     attempt_number: u64,
+    /// The start markers by shard, and then the parts.
+    steps: Vec<Step>,
 }
 
-impl IdReservation {
-    fn new(entry: Arc<OrderEntry>, account: AccountId, id: Arc<str>) -> Self {
-        let mut state = entry.lock_state(account);
-        let counts = state.mass_cancel_counts.entry(id.clone()).or_default();
-        *counts = (counts.0 + 1, counts.1 + 1);
-        Self { entry: entry.clone(), account, id, attempt_number: counts.1 }
+/// The pairs that may still have orders, and the first cause.
+#[derive(Default)]
+struct RemainingPairs {
+    names: BTreeSet<String>,
+    cause: Option<String>,
+    /// Whether a repetition can cancel some of those orders.
+    is_transient: bool,
+}
+
+impl RemainingPairs {
+    fn add_pair(&mut self, name: &str, cause: &str, is_transient: bool) {
+        self.names.insert(name.to_owned());
+        self.cause.get_or_insert_with(|| format!("{name}: {cause}"));
+        self.is_transient |= is_transient;
     }
 
-    fn has_repetition(&self) -> bool {
-        self.entry.lock_state(self.account).mass_cancel_counts[&self.id].1 > self.attempt_number
+    fn format_message(&self, cause: &str) -> String {
+        if self.names.is_empty() {
+            return cause.to_owned();
+        }
+        let names = Vec::from_iter(self.names.iter().map(String::as_str)).join(", ");
+        format!("orders may remain in {names}; {cause}")
     }
 }
 
-impl Drop for IdReservation {
-    fn drop(&mut self) {
-        match self.entry.lock_state(self.account).mass_cancel_counts.entry(self.id.clone()) {
-            Entry::Occupied(mut count) if count.get().0 > 1 => count.get_mut().0 -= 1,
-            Entry::Occupied(count) => _ = count.remove(),
-            Entry::Vacant(_) => {}
+impl MassCancelOutcome {
+    fn into_result(self) -> ApiResult<u64> {
+        // The list of pairs can exceed the limit of `with_message`.
+        let describe = |message| ApiError { message, ..ErrorCode::Rejected.with_message("") };
+        self.rejection.map(describe).map_or(Ok(self.cancelled_count), Err)
+    }
+}
+
+impl State {
+    fn find_mass_cancel_outcome(
+        &mut self,
+        id: &str,
+    ) -> Result<Option<MassCancelOutcome>, StoreError> {
+        self.store.get(Key::MassCancelOutcome(self.account, &derive_end_id(id)))
+    }
+
+    fn has_mass_cancel_ended(&mut self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.find_mass_cancel_outcome(id)?.is_some() || self.has_legacy_mass_cancel_end(id)?)
+    }
+
+    /// Fails if `request` is a step of a mass cancel that has ended.
+    pub fn check_mass_cancel_not_ended(&mut self, request: &Request) -> ApiResult<()> {
+        let id = match (&request.command, &request.client_order_id) {
+            (Command::MassCancelPart { parent_id: id, .. }, _)
+            | (Command::MassCancelStart { .. }, Some(id)) => id,
+            _ => return Ok(()),
+        };
+        if self.has_mass_cancel_ended(id)? {
+            return Err(describe_unknown_outcome("the mass cancel has ended"));
+        }
+        Ok(())
+    }
+}
+
+impl Dispatcher<'_> {
+    /// Is ready once `call` may be sent to `shard`, if it is a step of a mass cancel.
+    pub fn poll_mass_cancel_step(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<()>> {
+        match &call.request.command {
+            Command::MassCancelStart { .. }
+                if !*self.entry.accounts[&self.state.account].is_started.borrow()
+                    && call.received_at.elapsed() < MAX_START_DELAY =>
+            {
+                Poll::Pending
+            }
+            // A part in its start marker's batch executes only if that marker does.
+            Command::MassCancelPart { parent_id, .. }
+                if !self.state.draft_ids.contains_key(parent_id) =>
+            {
+                let start = self.state.find_id_record(parent_id, shard)?;
+                if !start
+                    .is_some_and(|start| start.has_command(&Command::MassCancelStart { shard }))
+                {
+                    let message = "the mass cancel has not started in the pair's shard";
+                    return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
+                }
+                // Another gateway may have ended the mass cancel.
+                self.poll_read(ReadTarget::Feed(shard), call.received_at)
+            }
+            _ => Poll::Ready(Ok(())),
         }
     }
 }
 
 impl OrderEntry {
-    /// Submits all parts before it returns, so they keep their order among the client's requests.
+    /// Submits all steps before it returns, so they keep their order among the client's requests.
     /// `reply` receives the number of cancelled orders. If a step times out, it receives `Unknown`,
     /// and then the final result unless a repetition has taken over.
     pub fn cancel_all_pairs(
@@ -69,269 +162,289 @@ impl OrderEntry {
         id: Arc<str>,
         reply: impl Fn(ApiResult<u64>) + Send + Sync + 'static,
     ) {
-        if let Err(error) = check_client_order_id(&id) {
-            return reply(Err(error));
-        }
-        let last_serial = self.lock_state(principal.account).queues.last_serial;
-        let reservation = IdReservation::new(self.clone(), principal.account, id.clone());
-        // The request counts once against the rate limit, however many pairs the venue has.
-        let admission = principal.admit_command(true);
-        let admission = self
-            .lock_state(principal.account)
-            .check_no_fix_rejection(&principal.name, &id, &END_COMMAND)
-            .and(admission);
-        let submit_part = |pair: &Pair| {
-            let request = Request {
-                client_order_id: Some(derive_part_id(&id, &pair.name)),
-                command: Command::MassCancelPart { parent_id: id.clone(), pair: pair.name.clone() },
-            };
+        let requests = match self.list_mass_cancel_steps(&principal, &id) {
+            Ok(requests) => requests,
+            Err(error) => return reply(Err(error)),
+        };
+        let submit_step = |(shard, request): (ShardId, Request)| {
             let (sender, late_result) = oneshot::channel();
             let options = RequestOptions {
-                admission: Some(admission.clone()),
+                admission: Some(Ok(())),
                 late_reply: Some(Box::new(|result| drop(sender.send(result)))),
                 ..Default::default()
             };
-            (
-                pair.clone(),
-                self.execute_request(&principal, protocol, request, options),
-                late_result,
-            )
+            let result = self.execute_request(&principal, protocol, request.clone(), options);
+            (shard, request, result, late_result)
         };
-        // `check_no_other_pair` reports the open orders of a name that several shards list.
-        let directory = self.sdk.get_directory();
-        let pairs = directory.iter_pairs().filter(|pair| directory.find_pair(&pair.name).is_ok());
-        let parts: Vec<_> = pairs.map(submit_part).collect();
-        let get_count = |completion: Completion| completion.cancelled_count.unwrap_or(0);
+        let mut state = self.lock_state(principal.account);
+        state.queues.last_serial += 1;
+        let attempt_number = state.queues.last_serial;
+        state.mass_cancel_attempts.insert(id.clone(), attempt_number);
+        drop(state);
+        let submissions: Vec<_> = requests.into_iter().map(submit_step).collect();
+        let (entry, steps) = (self.clone(), Vec::new());
+        let mut attempt = MassCancel { entry, principal, protocol, id, attempt_number, steps };
         tokio::spawn(async move {
-            let (entry, mut results, mut late_results) =
-                (&reservation.entry, Vec::new(), Vec::new());
-            let reply = |mut result: ApiResult<u64>, parts: &[(Pair, ApiResult<u64>)]| {
-                if let Err(ApiError {
-                    code: ErrorCode::Unknown | ErrorCode::Rejected,
-                    message,
-                    ..
-                }) = &mut result
-                {
-                    // Only the rate limit bounds the memory of the waiting lists.
-                    let names = match admission {
-                        Ok(()) => entry.format_remaining_pairs(principal.account, parts),
-                        Err(_) => "all pairs".to_owned(),
-                    };
-                    if !names.is_empty() {
-                        *message = format!("orders may remain in {names}; {message}");
-                    }
-                }
-                reply(result);
-            };
-            for (pair, result, late_result) in parts {
-                let result = result.await.map(get_count);
+            let mut late_results = Vec::new();
+            for (shard, request, result, mut late_result) in submissions {
+                let mut result = result.await;
                 if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unknown) {
-                    late_results.push((results.len(), late_result));
-                }
-                results.push((pair, result));
-            }
-            let mut has_replied = !late_results.is_empty();
-            if has_replied {
-                let result = entry
-                    .finish_mass_cancel(&principal, protocol, id.clone(), results.clone())
-                    .await;
-                reply(result, &results);
-            }
-            for (index, late_result) in late_results {
-                let Ok(result) = late_result.await else { return };
-                results[index].1 = result.map(get_count);
-            }
-            if let Err(error) =
-                entry.complete_expired_parts(principal.account, last_serial, &mut results)
-            {
-                return reply(Err(error), &results);
-            }
-            while !(has_replied && reservation.has_repetition()) {
-                match entry
-                    .finish_mass_cancel(&principal, protocol, id.clone(), results.clone())
-                    .await
-                {
-                    Err(error) if error.code == ErrorCode::Unavailable => {
-                        if !std::mem::replace(&mut has_replied, true) {
-                            reply(Err(describe_unknown_outcome(error.message)), &results);
+                    match late_result.try_recv() {
+                        Ok(late_result) => result = late_result,
+                        Err(TryRecvError::Empty) => {
+                            late_results.push((attempt.steps.len(), late_result));
                         }
-                        tokio::time::sleep(RETRY_INTERVAL).await;
+                        Err(TryRecvError::Closed) => {}
                     }
-                    _ if has_replied && reservation.has_repetition() => return,
-                    result => return reply(result, &results),
                 }
+                attempt.steps.push(Step { shard, request, result });
             }
+            attempt.send_answers(late_results, reply).await;
         });
     }
 
-    /// Names the pairs whose parts have failed, and those with an open order that no part has covered.
-    fn format_remaining_pairs(
+    /// Returns no step for a mass cancel that has ended.
+    fn list_mass_cancel_steps(
         &self,
-        account: AccountId,
-        parts: &[(Pair, ApiResult<u64>)],
-    ) -> String {
-        let (mut names, mut cancelled_pairs) = (BTreeSet::new(), BTreeSet::new());
-        for (pair, result) in parts {
-            match result {
-                Ok(_) => _ = cancelled_pairs.insert((pair.shard, pair.pair)),
-                Err(ApiError { reason: Some(RejectReason::PairDelisted), .. }) => {}
-                Err(error) if self.is_missing_registration(account, pair, error) => {}
-                Err(_) => _ = names.insert(&pair.name[..]),
-            }
+        principal: &Principal,
+        id: &Arc<str>,
+    ) -> ApiResult<Vec<(ShardId, Request)>> {
+        check_client_order_id(id)?;
+        if self.lock_state(principal.account).has_mass_cancel_ended(id)? {
+            return Ok(Vec::new());
         }
-        let state = self.lock_state(account);
-        let orders = state.iter_first_open_orders();
-        let omitted = orders
-            .filter(|order| !cancelled_pairs.contains(&(order.order_id.shard, order.pair_id)));
-        names.extend(omitted.map(|order| &*order.pair));
-        Vec::from_iter(names).join(", ")
-    }
-
-    /// Returns the name of a pair whose first open order satisfies `is_match`.
-    fn find_open_pair(
-        &self,
-        account: AccountId,
-        is_match: impl Fn(&OrderState) -> bool,
-    ) -> Option<Arc<str>> {
-        let state = self.lock_state(account);
-        state.iter_first_open_orders().find(|order| is_match(order)).map(|order| order.pair.clone())
-    }
-
-    fn is_missing_registration(&self, account: AccountId, pair: &Pair, error: &ApiError) -> bool {
-        error.code == ErrorCode::Forbidden && !self.is_registered(account, pair.shard)
-    }
-
-    /// Counts the parts that never executed as done. Fails if the pair of one has an open order, or
-    /// may still get one from a call up to `last_serial`.
-    fn complete_expired_parts(
-        &self,
-        account: AccountId,
-        last_serial: u64,
-        results: &mut [(Pair, ApiResult<u64>)],
-    ) -> ApiResult<()> {
-        let state = self.lock_state(account);
-        let may_have_order = |pair: &Pair| {
-            let clients = state.queues.clients.values();
-            let batches =
-                clients.filter_map(|client| client.shards.get(&pair.shard)?.batch.as_ref());
-            batches.flat_map(|batch| &batch.calls).any(|sent| sent.call.serial <= last_serial)
-                || state.iter_open_orders(pair.shard, pair.pair).next().is_some()
-        };
-        let mut outcome = Ok(());
-        for (pair, result) in results {
-            if result.as_ref().is_err_and(|error| error.message == describe_timeout().message) {
-                if may_have_order(pair) {
-                    outcome =
-                        Err(ErrorCode::Unknown.with_message("the request expired; repeat it"));
-                } else {
-                    *result = Ok(0);
-                }
-            }
-        }
-        outcome
-    }
-
-    /// Fails with `Unavailable` if a shard stalls after the parts.
-    async fn finish_mass_cancel(
-        self: &Arc<Self>,
-        principal: &Arc<Principal>,
-        protocol: Protocol,
-        id: Arc<str>,
-        results: Vec<(Pair, ApiResult<u64>)>,
-    ) -> ApiResult<u64> {
-        let pairs = results.iter().map(|(pair, _)| (pair.shard, pair.pair)).collect();
-        let (mut cancelled_count, mut has_executed) = (0, false);
-        let (mut rejection, mut refusal, mut missing_registration) = (None, None, None);
-        let mut delisted_names = BTreeSet::new();
-        for (pair, result) in results {
-            let add_pair = |error: ApiError| ApiError {
-                message: format!("{}: {}", pair.name, error.message),
+        // The request counts once against the rate limit, however many pairs the venue has.
+        principal.admit_command(true).map_err(|error| {
+            let error = describe_unknown_outcome(error.message);
+            ApiError {
+                message: format!("orders may remain in all pairs; {}", error.message),
                 ..error
-            };
-            match result.map_err(add_pair) {
-                Ok(count) => cancelled_count += count,
-                // Delisting has removed the pair's orders.
-                Err(ApiError { reason: Some(RejectReason::PairDelisted), .. }) => {
-                    delisted_names.insert(pair.name.clone());
-                }
-                Err(error) if error.code == ErrorCode::Rejected => rejection = Some(error),
-                Err(error) if error.code == ErrorCode::Unknown => return Err(error),
-                Err(error) => {
-                    let is_unregistered =
-                        self.is_missing_registration(principal.account, &pair, &error);
-                    *if is_unregistered { &mut missing_registration } else { &mut refusal } =
-                        Some(error);
-                    continue;
-                }
             }
-            has_executed = true;
-        }
-        let reject = |error: ApiError| {
-            self.lock_state(principal.account).save_fix_rejection(
-                &principal.name,
-                &id,
-                &END_COMMAND,
-                &error,
-            );
-            Err(error)
-        };
-        if !has_executed
-            && let Some(refusal) = refusal.take_if(|error| !is_transient_refusal(error.code))
-        {
-            return reject(refusal);
-        }
-        // A refusal would deny the parts that have executed, or that a repetition executes.
-        let describe_incomplete = |error: ApiError| match error.code {
-            ErrorCode::Expired | ErrorCode::Unavailable | ErrorCode::Unknown => error,
-            _ => describe_unknown_outcome(error.message),
-        };
-        refusal.map_or(Ok(()), Err).map_err(describe_incomplete)?;
-        if !self.is_bound(principal.account, &id)? {
-            self.check_no_other_pair(principal.account, pairs)
-                .await
-                .map_err(describe_incomplete)?;
-        }
-        let home = self.lock_state(principal.account).home;
-        let Some(HomeShard { shard, .. }) = home.filter(|_| has_executed) else {
-            return missing_registration.map_or(Ok(0), reject);
-        };
-        let request = Request {
-            client_order_id: Some(id.clone()),
-            command: Command::MassCancelEnd { shard },
-        };
-        let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
-        let deadline = Instant::now() + self.timeout;
-        if let Err(mut error) = self.execute_request(principal, protocol, request, options).await {
-            if Instant::now() >= deadline || error.message == describe_timeout().message {
-                error = ErrorCode::Unavailable.with_message("the home shard has not answered");
+        })?;
+        let start =
+            |shard| (shard, Request::new(Some(id.clone()), Command::MassCancelStart { shard }));
+        let mut steps = Vec::from_iter(iter_shards(&self.sdk).map(start));
+        let directory = self.sdk.get_directory();
+        for pair in directory.iter_pairs() {
+            if directory.find_pair(&pair.name).is_ok_and(|listing| listing == pair) {
+                let command =
+                    Command::MassCancelPart { parent_id: id.clone(), pair: pair.name.clone() };
+                steps.push((
+                    pair.shard,
+                    Request::new(Some(derive_part_id(id, &pair.name)), command),
+                ));
             }
-            return Err(describe_incomplete(error));
         }
-        // A pair's part executes once, so it never reaches the listing after a tick change.
-        let is_relisted = |order: &OrderState| delisted_names.contains(&*order.pair);
-        if let Some(name) = self.find_open_pair(principal.account, is_relisted) {
-            let message = format!("{name}: the pair has a new listing; send a new request");
-            return Err(ErrorCode::Rejected.with_message(message));
+        Ok(steps)
+    }
+}
+
+impl Drop for MassCancel {
+    fn drop(&mut self) {
+        if !self.has_repetition() {
+            self.entry.lock_state(self.principal.account).mass_cancel_attempts.remove(&self.id);
         }
-        rejection.map_or(Ok(cancelled_count), Err)
+    }
+}
+
+impl MassCancel {
+    fn has_repetition(&self) -> bool {
+        let state = self.entry.lock_state(self.principal.account);
+        state.mass_cancel_attempts.get(&self.id) != Some(&self.attempt_number)
     }
 
-    /// Fails if an order is open outside `pairs`, which are from a cached list. A further part
-    /// would execute after the client's later requests.
-    async fn check_no_other_pair(
+    /// `late_results` has the index and the final result of each step that has timed out.
+    async fn send_answers(
+        &mut self,
+        late_results: Vec<(usize, oneshot::Receiver<ApiResult<Completion>>)>,
+        reply: impl Fn(ApiResult<u64>),
+    ) {
+        let (account, entry) = (self.principal.account, self.entry.clone());
+        let outcome = entry.lock_state(account).find_mass_cancel_outcome(&self.id);
+        if let Some(outcome) = outcome.transpose() {
+            return reply(outcome.map_err(Into::into).and_then(MassCancelOutcome::into_result));
+        }
+        let mut has_replied = !late_results.is_empty();
+        if has_replied {
+            reply(Err(self.describe_incomplete("no receipt arrived")));
+        }
+        for (index, late_result) in late_results {
+            let Ok(result) = late_result.await else { return };
+            self.steps[index].result = result;
+        }
+        while !(has_replied && self.has_repetition()) {
+            match self.record_outcome().await {
+                Err(error) if error.code == ErrorCode::Unavailable => {
+                    if !std::mem::replace(&mut has_replied, true) {
+                        reply(Err(self.describe_incomplete(&error.message)));
+                    }
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+                _ if has_replied && self.has_repetition() => return,
+                result => return reply(result.and_then(MassCancelOutcome::into_result)),
+            }
+        }
+    }
+
+    fn describe_incomplete(&self, cause: &str) -> ApiError {
+        let is_known_shard = |step: &Step| {
+            step.has_permanent_failure()
+                && !self.entry.is_registered(self.principal.account, step.shard)
+        };
+        let error = describe_unknown_outcome(cause);
+        let message = self.list_remaining_pairs(is_known_shard).format_message(&error.message);
+        ApiError { message, ..error }
+    }
+
+    /// A part that has not executed leaves its pair's open orders. Unless `is_cache_current` holds
+    /// for that part, the pair counts as having some.
+    fn list_remaining_pairs(&self, is_cache_current: impl Fn(&Step) -> bool) -> RemainingPairs {
+        let state = self.entry.lock_state(self.principal.account);
+        let orders = state.iter_first_open_orders();
+        let mut open_pairs =
+            BTreeSet::from_iter(orders.map(|order| (order.order_id.shard, &*order.pair)));
+        let mut remaining = RemainingPairs::default();
+        for part in &self.steps {
+            let Some(name) = part.request.get_pair() else { continue };
+            let (has_orders, start) =
+                (open_pairs.remove(&(part.shard, name)), &self.steps[usize::from(part.shard.0)]);
+            match &part.result {
+                Ok(_) => {}
+                // A part executes once, so it never reaches the listing after a tick change.
+                Err(ApiError { reason: Some(RejectReason::PairDelisted), .. }) => {
+                    if has_orders {
+                        let cause = "the pair has a new listing; send a new request";
+                        remaining.add_pair(name, cause, false);
+                    }
+                }
+                Err(error) if part.has_executed() => {
+                    remaining.add_pair(name, &error.message, false);
+                }
+                Err(error) if has_orders || !is_cache_current(part) => {
+                    let error = start.result.as_ref().err().unwrap_or(error);
+                    let is_permanent =
+                        start.has_permanent_failure() || part.has_permanent_failure();
+                    remaining.add_pair(name, &error.message, !is_permanent);
+                }
+                Err(_) => {}
+            }
+        }
+        // A further part would execute after the client's later requests.
+        let directory = self.entry.sdk.get_directory();
+        for (shard, name) in open_pairs {
+            if directory.find_pair(name).is_ok_and(|pair| pair.shard == shard) {
+                remaining.add_pair(name, "the gateway had not read the pair's listing", true);
+            } else {
+                let cause = "the name does not resolve to its shard, so cancel each order";
+                remaining.add_pair(name, cause, false);
+            }
+        }
+        remaining
+    }
+
+    /// Returns the outcome once each shard has recorded it. It fails with `Unavailable` if a shard
+    /// stalls after the parts.
+    async fn record_outcome(&mut self) -> ApiResult<MassCancelOutcome> {
+        let (account, entry) = (self.principal.account, self.entry.clone());
+        let reads = iter_shards(&entry.sdk).map(|shard| entry.synchronize_shard(account, shard));
+        let reads = join_all(reads).await;
+        if let Some(error) = (reads.iter().filter_map(|read| read.as_ref().err()))
+            .find(|error| error.code != ErrorCode::Forbidden)
+        {
+            return Err(error.clone());
+        }
+        let (directory, recorded) = (entry.sdk.get_directory(), {
+            let mut state = entry.lock_state(account);
+            if state.has_legacy_mass_cancel_end(&self.id)? {
+                return state.sum_legacy_mass_cancel(&entry.sdk.get_directory(), &self.id);
+            }
+            state.find_mass_cancel_outcome(&self.id)?
+        });
+        for step in &mut self.steps {
+            // Another gateway may have executed the step.
+            let original =
+                entry.lock_state(account).find_original_result(&directory, &step.request);
+            match (original, &reads[usize::from(step.shard.0)]) {
+                (Some(result), _) if recorded.is_none() => step.result = result,
+                (_, Err(error)) => step.result = Err(error.clone()),
+                _ => {}
+            }
+        }
+        let (outcome, tag_outcome) = match recorded {
+            Some(outcome) => (outcome.clone(), outcome),
+            None => self.decide_outcome(|shard| reads[usize::from(shard.0)].is_ok())?,
+        };
+        let starts = self.steps.iter().zip(&reads);
+        let shards = starts
+            .filter(|(start, read)| matches!(read, Ok(Some(_))) && !start.has_permanent_failure())
+            .map(|(start, _)| start.shard);
+        self.send_end_markers(shards.collect(), &tag_outcome).await?;
+        match entry.lock_state(account).find_mass_cancel_outcome(&self.id)? {
+            Some(recorded) => Ok(if recorded == tag_outcome { outcome } else { recorded }),
+            None => {
+                Err(describe_unknown_outcome("no shard has recorded the end of the mass cancel"))
+            }
+        }
+    }
+
+    /// Returns the outcome, and its form for a tag. It fails if the request has executed nowhere
+    /// and never will, or if a repetition can cancel more.
+    fn decide_outcome(
         &self,
-        account: AccountId,
-        pairs: BTreeSet<(ShardId, PairId)>,
+        is_readable: impl Fn(ShardId) -> bool,
+    ) -> ApiResult<(MassCancelOutcome, MassCancelOutcome)> {
+        let starts = &self.steps[..self.entry.sdk.genesis().shard_groups.len()];
+        let errors = starts.iter().filter_map(|start| start.result.as_ref().err());
+        if starts.iter().all(Step::has_permanent_failure)
+            && let Some(error) =
+                errors.clone().min_by_key(|error| error.code == ErrorCode::Forbidden)
+        {
+            let is_proven = starts.iter().all(|start| is_readable(start.shard));
+            return Err(if is_proven {
+                error.clone()
+            } else {
+                self.describe_incomplete(&error.message)
+            });
+        }
+        // The client's earlier orders may still be in flight in such a shard.
+        if let Some(error) = errors.clone().find(|error| error.code == ErrorCode::Unknown) {
+            return Err(self.describe_incomplete(&error.message));
+        }
+        let remaining = self.list_remaining_pairs(|part| is_readable(part.shard));
+        let rejection = remaining.cause.as_ref().map(|cause| remaining.format_message(cause));
+        if remaining.is_transient {
+            let error = describe_unknown_outcome(remaining.cause.as_deref().unwrap_or_default());
+            return Err(ApiError { message: remaining.format_message(&error.message), ..error });
+        }
+        let results = self.steps.iter().filter_map(|step| step.result.as_ref().ok());
+        let cancelled_count = results.filter_map(|result| result.cancelled_count).sum();
+        let tag_rejection = rejection.clone().map(|text| match text.len() {
+            ..=MAX_RECORDED_REJECTION_BYTES => text,
+            _ => format!("orders may remain in {} pairs", remaining.names.len()),
+        });
+        Ok([rejection, tag_rejection]
+            .map(|rejection| MassCancelOutcome { cancelled_count, rejection })
+            .into())
+    }
+
+    async fn send_end_markers(
+        &self,
+        shards: Vec<ShardId>,
+        outcome: &MassCancelOutcome,
     ) -> ApiResult<()> {
-        self.read_all_feeds(account).await?;
-        let is_omitted =
-            |order: &OrderState| !pairs.contains(&(order.order_id.shard, order.pair_id));
-        self.find_open_pair(account, is_omitted).map_or(Ok(()), |name| {
-            let message = match self.sdk.get_directory().find_pair(&name) {
-                Ok(_) => format!("{name}: the gateway had not read the pair's listing"),
-                Err(error) => format!("{error}, so cancel each of its orders"),
-            };
-            Err(describe_unknown_outcome(message))
-        })
+        let send_marker = |shard| {
+            let command = Command::MassCancelEnd { shard, outcome: outcome.clone() };
+            let request = Request::new(Some(derive_end_id(&self.id)), command);
+            let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
+            self.entry.execute_request(&self.principal, self.protocol, request, options)
+        };
+        let results = join_all(shards.into_iter().map(send_marker)).await;
+        let mut errors = results.into_iter().filter_map(Result::err);
+        let is_stall =
+            |error: &ApiError| matches!(error.code, ErrorCode::Unknown | ErrorCode::NotExecuted);
+        match errors.find(is_stall) {
+            Some(error) => Err(ErrorCode::Unavailable.with_message(error.message)),
+            None => Ok(()),
+        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! 1. `submission` queues a request, and `dispatch` finds its shard. `admission` turns it into an
 //!    event that carries the client order ID as a tag. A shard executes a tag at most once,
-//!    whichever gateway sends it, and `claims` extends that to all shards.
+//!    whichever gateway sends it. `reservation` extends that to all shards for funds.
 //! 2. `batches` sends the events in order, and `refusals` confirms every refusal against the feed.
 //! 3. `feed` receives the account's certified updates, and `tracker` turns them into reports.
 //!    Every answer comes from those reports, so none precedes its receipt.
@@ -14,7 +14,6 @@ mod admission;
 mod batches;
 mod cache;
 mod changes;
-mod claims;
 mod command;
 mod database;
 mod discovery;
@@ -22,18 +21,18 @@ mod dispatch;
 mod entry;
 mod feed;
 mod history;
-mod home_shard;
+mod ids;
 mod keys;
 mod label;
+mod legacy;
 mod mass_cancel;
-mod migration;
 mod pruning;
-mod publication;
 mod queue;
 mod reads;
 mod receipts;
 mod refusals;
 mod report;
+mod reservation;
 mod startup;
 mod state;
 mod store;
@@ -42,6 +41,7 @@ mod synchronization;
 mod tracker;
 mod writer;
 
+pub use admission::check_order_pair;
 pub use command::*;
 pub use entry::OrderEntry;
 pub use feed::ReportStream;

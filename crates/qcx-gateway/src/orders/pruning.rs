@@ -3,8 +3,9 @@
 
 use super::database::{compute_age_s, split_value};
 use super::entry::OrderEntry;
+use super::ids::{IdRecord, IdUsage};
 use super::keys::Key;
-use super::state::{Binding, State};
+use super::state::State;
 use crate::clients::ClientRegistry;
 use crate::config::GatewayConfig;
 use crate::error::{GatewayError, StoreError};
@@ -34,12 +35,6 @@ impl Pruner {
         config: &GatewayConfig,
         clients: &ClientRegistry,
     ) -> Arc<Self> {
-        if config.expired_id_retention_s.is_some() {
-            tracing::warn!(
-                "expired_id_retention_s has no effect; to reserve the IDs that it has freed, stop \
-                 the gateway and delete the cache in data_directory"
-            );
-        }
         Arc::new(Self {
             entry,
             history_s: config.history_retention_s,
@@ -80,7 +75,7 @@ impl Pruner {
                 && self.entry.accounts.get(account).is_some()
                 && let (commit_time, value) = split_value(&value)?
                 && compute_age_s(commit_time) > self.history_s
-                && !is_expired_request(key, value)?
+                && !is_pruned_id(key, value)?
             {
                 let state = &mut *self.entry.lock_state(account);
                 if state.store.count_uncommitted_bytes() >= MAX_BATCH_BYTES {
@@ -96,12 +91,16 @@ impl Pruner {
 
     fn prune_entry(&self, state: &mut State, key: Key, value: &[u8]) -> Result<(), StoreError> {
         match key {
-            Key::Request(..) if let Binding::Active(request) = codec::decode(value)? => {
-                let (order_id, receipt_id) = (request.order_id, Some(request.receipt_id));
-                state.store.insert(key, &Binding::Expired { order_id, receipt_id });
+            Key::IdRecords(..) => {
+                let mut records: Vec<IdRecord> = codec::decode(value)?;
+                for record in &mut records {
+                    if let IdUsage::Executed(request) = record.usage {
+                        let (order_id, receipt_id) = (request.order_id, Some(request.receipt_id));
+                        record.usage = IdUsage::Pruned { order_id, receipt_id };
+                    }
+                }
+                state.store.insert(key, &records);
             }
-            Key::UnreadClaim(_, id) => prune_unread_claim(state, id)?,
-            Key::FixRejection(..) => state.store.remove(key),
             Key::Order(account, id) if !state.open_orders.contains_key(&id) => {
                 prune_indexed(state, key, Key::PrunedOrderNumber(account, id.shard), id.number.0)?;
             }
@@ -137,21 +136,10 @@ impl Pruner {
     }
 }
 
-fn is_expired_request(key: Key, value: &[u8]) -> Result<bool, StoreError> {
-    Ok(matches!(key, Key::Request(..)) && matches!(codec::decode(value)?, Binding::Expired { .. }))
-}
-
-/// Only the entries of open orders are read.
-fn prune_unread_claim(state: &mut State, id: &str) -> Result<(), StoreError> {
-    let order_id = match state.store.get(Key::Request(state.account, id))? {
-        Some(Binding::Active(request)) => request.order_id,
-        Some(Binding::Expired { order_id, .. }) => order_id,
-        None => None,
-    };
-    if !order_id.is_some_and(|order_id| state.open_orders.contains_key(&order_id)) {
-        state.store.remove(Key::UnreadClaim(state.account, id));
-    }
-    Ok(())
+fn is_pruned_id(key: Key, value: &[u8]) -> Result<bool, StoreError> {
+    let has_outcome = |record: &IdRecord| matches!(record.usage, IdUsage::Executed(_));
+    Ok(matches!(key, Key::IdRecords(..))
+        && !codec::decode::<Vec<IdRecord>>(value)?.iter().any(has_outcome))
 }
 
 /// Removes `key`, and raises the value of `marker` to `index`.
@@ -160,42 +148,4 @@ fn prune_indexed(state: &mut State, key: Key, marker: Key, index: u64) -> Result
     state.store.insert(marker, &pruned_index);
     state.store.remove(key);
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::database::Database;
-    use super::super::feed::tests::create_market_directory;
-    use super::super::report::OrderState;
-    use super::*;
-    use crate::values::{OrderId, Time};
-    use qcx_protocol::event::Order;
-    use qcx_protocol::{AccountId, OrderNumber, Quantity};
-
-    #[test]
-    fn unread_claim_is_kept_only_for_an_open_order() {
-        let (data_directory, markets) = (tempfile::tempdir().unwrap(), create_market_directory());
-        let database = Arc::new(Database::open(data_directory.path()).unwrap());
-        let mut state = State::open_committed(&database, AccountId(1));
-        let pair = markets.iter_pairs().next().unwrap();
-        for (id, number, is_open) in [("open", 1, true), ("closed", 2, false)] {
-            let order_id = OrderId { shard: pair.shard, number: OrderNumber(number) };
-            if is_open {
-                let terms = Order::new_market_buy(pair.pair, Quantity(1), Default::default());
-                let receipt_id = ReceiptId::new(pair.shard, 1);
-                state.save_order(&OrderState::new(
-                    order_id,
-                    &terms,
-                    pair,
-                    Time::default(),
-                    receipt_id,
-                ));
-            }
-            let binding = Binding::Expired { order_id: Some(order_id), receipt_id: None };
-            state.store.insert(Key::Request(state.account, id), &binding);
-            state.store.insert(Key::UnreadClaim(state.account, id), &());
-            prune_unread_claim(&mut state, id).unwrap();
-            assert_eq!(state.has_unread_claim(id).unwrap(), is_open);
-        }
-    }
 }

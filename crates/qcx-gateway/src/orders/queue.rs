@@ -1,8 +1,7 @@
 //! The requests of an account that have no final answer, in the order in which they arrived.
 
-use super::command::{Command, Request, Source};
-use super::refusals::RefusalRecord;
-use super::report::Completion;
+use super::command::{Request, Source};
+use super::report::{Completion, RequestInfo};
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult};
 use crate::values::OrderId;
@@ -10,7 +9,7 @@ use qcx_client::ClientError;
 use qcx_protocol::ShardId;
 use qcx_protocol::event::{Authorizer, Event};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Instant;
 
 const REST_ORDER_QUEUE_COUNT: u64 = 4;
@@ -31,8 +30,6 @@ pub struct Call {
     pub received_at: Instant,
     /// No event of the call executes after this time.
     pub deadline: Instant,
-    /// Set once a claim has been requested. It receives the claim's failure.
-    pub claim_failure: Option<Arc<OnceLock<ApiError>>>,
 }
 
 /// Equal for a client's repetitions of a request.
@@ -42,10 +39,10 @@ type RequestKey = (Source, Option<Arc<str>>, u64);
 pub type QueueKey = (Source, u64);
 
 impl Call {
-    /// Concurrent REST requests have no order. Those without an ID therefore need not wait for the
-    /// claims of the others, and orders need not wait for withdrawals.
+    /// Concurrent REST requests have no order. Cancellations without an ID therefore need not wait
+    /// for orders, and orders need not wait for withdrawals.
     pub fn get_queue_key(&self) -> QueueKey {
-        let Request { client_order_id, command } = &self.request;
+        let Request { client_order_id, command, .. } = &self.request;
         let index = match (self.source.protocol, client_order_id, command.get_authorizer()) {
             (Protocol::Rest, Some(_), Authorizer::Account) => {
                 2 + self.serial % REST_ORDER_QUEUE_COUNT
@@ -57,7 +54,7 @@ impl Call {
     }
 
     pub fn compute_key(&self) -> RequestKey {
-        let Request { client_order_id, command } = &self.request;
+        let Request { client_order_id, command, .. } = &self.request;
         (self.source.clone(), client_order_id.clone(), command.compute_fingerprint())
     }
 }
@@ -66,15 +63,6 @@ impl Call {
 pub struct RefusedCall {
     pub call: Call,
     pub error: ApiError,
-    pub record: Option<PendingRecord>,
-}
-
-/// One attempt to record a refusal.
-pub struct PendingRecord {
-    pub shard: ShardId,
-    pub requested_at: Instant,
-    /// Set once the attempt has ended. `Unavailable` means that another attempt can succeed.
-    pub failure: Arc<OnceLock<ApiError>>,
 }
 
 pub struct SentCall {
@@ -87,7 +75,6 @@ pub struct SentCall {
 /// The events of one signed request. Each executes only directly after the previous one.
 pub struct Batch {
     pub id: OrderId,
-    pub sent_at: Instant,
     /// The calls whose events the feed has not shown.
     pub calls: VecDeque<SentCall>,
     /// When the SDK stopped sending, and its result for each event: the index of the update that
@@ -111,11 +98,6 @@ pub struct ClientQueue {
     pub shards: BTreeMap<ShardId, ShardQueue>,
 }
 
-struct ActiveCall {
-    shard: Option<ShardId>,
-    is_mass_cancel_end: bool,
-}
-
 #[derive(Default)]
 pub struct Queues {
     /// Holds no empty queue.
@@ -127,10 +109,8 @@ pub struct Queues {
     /// The serial and `late_reply` of each call that has timed out. A repetition removes the entry,
     /// because the client would take that call's result for the repetition's.
     pub late_replies: foldhash::HashMap<RequestKey, (u64, Reply)>,
-    /// The records that are not final, by client order ID, and when this gateway applied them.
-    pub recent_refusals: foldhash::HashMap<Arc<str>, Vec<(Instant, RefusalRecord)>>,
-    /// The calls in `clients`, by client order ID and serial.
-    active_ids: BTreeMap<(Arc<str>, u64), ActiveCall>,
+    /// The shard of each call in `clients` once it is known, by client order ID and serial.
+    active_ids: BTreeMap<(Arc<str>, u64), Option<ShardId>>,
     active_count: usize,
 }
 
@@ -146,9 +126,7 @@ impl Queues {
 
     pub fn set_call_shard(&mut self, call: &Call, shard: Option<ShardId>) {
         if let Some(id) = &call.request.client_order_id {
-            let is_mass_cancel_end = matches!(call.request.command, Command::MassCancelEnd { .. });
-            self.active_ids
-                .insert((id.clone(), call.serial), ActiveCall { shard, is_mass_cancel_end });
+            self.active_ids.insert((id.clone(), call.serial), shard);
         }
     }
 
@@ -170,30 +148,39 @@ impl Queues {
         call.reply
     }
 
+    /// Yields the shard of each call with `id` that precedes `end_serial`.
+    fn iter_active_shards(
+        &self,
+        id: &Arc<str>,
+        end_serial: u64,
+    ) -> impl Iterator<Item = Option<ShardId>> {
+        self.active_ids.range((id.clone(), 0)..(id.clone(), end_serial)).map(|(_, &shard)| shard)
+    }
+
     /// Finds the first call with `id` that precedes `end_serial`, and returns its shard.
-    pub fn find_active_id(&self, id: &Arc<str>, end_serial: u64) -> Option<Option<ShardId>> {
-        let mut calls = self.active_ids.range((id.clone(), 0)..(id.clone(), end_serial));
-        calls.next().map(|(_, call)| call.shard)
+    pub fn find_active_shard(&self, id: &Arc<str>, end_serial: u64) -> Option<Option<ShardId>> {
+        self.iter_active_shards(id, end_serial).next()
     }
 
-    /// Whether a call before `end_serial` uses `mass_cancel_id` for a different request.
-    pub fn has_conflicting_call(&self, mass_cancel_id: &Arc<str>, end_serial: u64) -> bool {
-        let range = (mass_cancel_id.clone(), 0)..(mass_cancel_id.clone(), end_serial);
-        self.active_ids.range(range).any(|(_, call)| !call.is_mass_cancel_end)
+    /// Whether a call before `end_serial` may use `id` in `shard`, or in any shard if that is `None`.
+    pub fn has_active_id(&self, id: &Arc<str>, end_serial: u64, shard: Option<ShardId>) -> bool {
+        let mut shards = self.iter_active_shards(id, end_serial);
+        shards.any(|other| other.zip(shard).is_none_or(|(other, shard)| other == shard))
     }
 
-    /// Removes the call that sent `event`, and returns its reply.
-    /// Another program may have used the number of a call.
+    /// Removes the call that sent `event`, and returns its reply. Another program, or another
+    /// client with the same request, may have used the number of a call.
     pub fn take_executed_call(
         &mut self,
-        shard: ShardId,
         event: &Event,
-        client_order_id: Option<&Arc<str>>,
+        info: &RequestInfo,
         bot: Option<u8>,
     ) -> Option<Reply> {
-        let is_sender = |sent: &mut SentCall| {
-            (&sent.event, sent.call.request.client_order_id.as_ref(), sent.bot)
-                == (event, client_order_id, bot)
+        let shard = info.event_id.shard;
+        let is_sender = |SentCall { call, event: sent_event, bot: sent_bot }: &mut SentCall| {
+            (&*sent_event, &call.request.client_order_id, *sent_bot)
+                == (event, &info.client_order_id, bot)
+                && (info.client_order_id.is_none() || info.source.as_ref() == Some(&call.source))
         };
         let sent = self.clients.values_mut().find_map(|queue| {
             queue.shards.get_mut(&shard)?.batch.as_mut()?.calls.pop_front_if(is_sender)

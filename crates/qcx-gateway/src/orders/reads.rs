@@ -2,12 +2,12 @@
 
 use super::command::{Command, OrderReference, Request, check_client_order_id};
 use super::entry::{OrderEntry, TimedSummary};
-use super::keys::Key;
 use super::report::OrderState;
-use super::state::{Binding, describe_unknown_order, describe_unknown_outcome};
+use super::state::{State, describe_unknown_order, describe_unknown_outcome};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::{OrderId, iter_shards};
 use futures_util::StreamExt;
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use qcx_client::{ClientError, InputError};
 use qcx_protocol::event::Order;
@@ -73,6 +73,11 @@ impl OrderEntry {
         last_read.insert(Box::new((started_at, result))).1.clone()
     }
 
+    pub(super) async fn read_all_feeds(&self, account: AccountId) -> ApiResult<()> {
+        let reads = iter_shards(&self.sdk).map(|shard| self.synchronize_shard(account, shard));
+        try_join_all(reads).await.map(drop)
+    }
+
     /// Synchronizes all shards. It ends early once `is_found` holds, so
     /// that a stalled shard delays only the searches that find nothing.
     async fn synchronize_until(
@@ -94,41 +99,67 @@ impl OrderEntry {
         result
     }
 
-    /// Returns a state that is no older than the call.
+    /// Returns the shard of the order. It is `None` if only the cache could tell, and lacks it.
+    fn find_order_shard(
+        &self,
+        state: &mut State,
+        reference: &OrderReference,
+        pair: Option<&str>,
+    ) -> ApiResult<Option<ShardId>> {
+        match (reference, pair) {
+            (OrderReference::ClientOrderId(id), Some(name)) => {
+                check_client_order_id(id)?;
+                Ok(Some(self.sdk.get_directory().find_pair(name)?.shard))
+            }
+            _ => state.find_order_shard(reference),
+        }
+    }
+
+    /// Returns a state that is no older than the call. With `pair`, it reads no other shard.
     pub async fn get_order(
         &self,
         account: AccountId,
         reference: &OrderReference,
+        pair: Option<&str>,
     ) -> ApiResult<OrderState> {
-        let find_shard = || self.lock_state(account).find_order_shard(reference);
-        match find_shard() {
-            Some(shard) => drop(self.synchronize_shard(account, shard).await?),
-            None => self.synchronize_until(account, |id| find_shard() == Some(id)).await?,
+        if let (OrderReference::ClientOrderId(_), Some(name)) = (reference, pair)
+            && self.sdk.get_directory().find_pair(name).is_err()
+        {
+            self.sdk.find_pair(name).await?;
         }
-        self.get_known_order(account, reference)
+        let find_shard = || self.find_order_shard(&mut self.lock_state(account), reference, pair);
+        match find_shard()? {
+            Some(shard) => drop(self.synchronize_shard(account, shard).await?),
+            None => {
+                let is_found = |shard| find_shard().is_ok_and(|found| found == Some(shard));
+                self.synchronize_until(account, is_found).await?;
+            }
+        }
+        self.get_known_order(account, reference, pair)
     }
 
-    /// Returns the state after the last update applied.
+    /// Returns the state after the last update applied. The order may be in another pair of
+    /// `pair`'s shard.
     pub fn get_known_order(
         &self,
         account: AccountId,
         reference: &OrderReference,
+        pair: Option<&str>,
     ) -> ApiResult<OrderState> {
         let mut state = self.lock_state(account);
-        let mut receipt_id = None;
+        let (shard, mut receipt_id) = (self.find_order_shard(&mut state, reference, pair)?, None);
         if let OrderReference::ClientOrderId(id) = reference {
-            check_client_order_id(id)?;
-            match state.store.get(Key::Request(account, id))? {
-                Some(Binding::Active(request)) => receipt_id = Some(request.receipt_id),
-                Some(Binding::Expired { receipt_id: id, .. }) => receipt_id = id,
-                None if state.queues.find_active_id(id, u64::MAX).is_some() => {
-                    return Err(describe_unknown_outcome("the request has no receipt yet"));
-                }
-                None => {}
+            let mut records = state.list_id_records(id)?;
+            records.retain(|record| shard.is_none_or(|shard| shard == record.shard));
+            receipt_id = records.iter().find_map(|record| record.get_receipt_id());
+            let is_final = shard.is_some() && !records.is_empty();
+            if !is_final && state.queues.has_active_id(id, u64::MAX, shard) {
+                return Err(describe_unknown_outcome("the request has no receipt yet"));
             }
         }
         let add_receipt_id = |error| ApiError { receipt_id, ..error };
-        let (id, _) = state.resolve_reference(reference).map_err(add_receipt_id)?;
+        let shard = shard.ok_or_else(|| add_receipt_id(describe_unknown_order(reference)))?;
+        let (id, _) = state.resolve_reference(reference, shard).map_err(add_receipt_id)?;
         if let Some(order) = state.find_order(id)? {
             return Ok(order);
         }
@@ -136,15 +167,16 @@ impl OrderEntry {
         Err(add_receipt_id(describe_unknown_order(id)))
     }
 
-    /// Returns the error for `command` if a different request has executed with `id`.
+    /// Returns the error for `command` if a different request has used `id` in its shard.
     pub fn find_conflict(
         &self,
         account: AccountId,
         id: &str,
         command: &Command,
     ) -> Option<ApiError> {
-        let request = Request { client_order_id: Some(id.into()), command: command.clone() };
-        let error = self.lock_state(account).find_original_result(&request)?.err()?;
+        let (request, directory) =
+            (Request::new(Some(id.into()), command.clone()), self.sdk.get_directory());
+        let error = self.lock_state(account).find_original_result(&directory, &request)?.err()?;
         (error.code == ErrorCode::ClientOrderIdConflict).then_some(error)
     }
 
@@ -153,8 +185,12 @@ impl OrderEntry {
         &self,
         account: AccountId,
         reference: &OrderReference,
+        pair: Option<&str>,
     ) -> ApiResult<(OrderId, Order)> {
-        self.lock_state(account).find_target(&self.sdk.get_directory(), reference)
+        let mut state = self.lock_state(account);
+        let shard = self.find_order_shard(&mut state, reference, pair)?;
+        let shard = shard.ok_or_else(|| describe_unknown_order(reference))?;
+        state.find_target(&self.sdk.get_directory(), reference, shard)
     }
 
     /// Call `synchronize_shard` first.

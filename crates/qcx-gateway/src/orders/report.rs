@@ -2,6 +2,7 @@
 //! change needs a new store format version.
 
 use super::command::{OrderType, Source, TimeInForce};
+use super::state::describe_unknown_order;
 use crate::error::{ApiError, ApiResult};
 use crate::values::*;
 use qcx_client::{MarketDirectory, Pair};
@@ -334,8 +335,19 @@ pub fn iter_event_reports(update: &FeedUpdate) -> impl Iterator<Item = (OrderId,
 }
 
 pub fn summarize_reports(receipt_id: ReceiptId, reports: &[Report]) -> ApiResult<Completion> {
-    if let Some(reason) = reports.iter().find_map(|report| report.reject_reason) {
-        return Err(ApiError { receipt_id: Some(receipt_id), ..reason.into() });
+    if let Some((report, reason)) =
+        reports.iter().find_map(|report| Some((report, report.reject_reason?)))
+    {
+        let error = match (report.kind, reason, &report.request) {
+            (ReportKind::Other, RejectReason::UnknownTarget, Some(request)) => {
+                describe_unknown_order(match &request.target_client_order_id {
+                    Some(id) => format!("client:{id}"),
+                    None => "with that order_id".to_owned(),
+                })
+            }
+            _ => reason.into(),
+        };
+        return Err(ApiError { receipt_id: Some(receipt_id), ..error });
     }
     let cancelled_count = reports.iter().find_map(|report| report.cancelled_count);
     let last_report = reports.last().filter(|_| cancelled_count.is_none());

@@ -18,7 +18,6 @@ use qcx_protocol::{AccountId, SecretKey};
 use qcx_storage::disk::{DirectoryDisk, make_private_directory};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tokio::sync::{broadcast, mpsc, watch};
 
@@ -51,8 +50,6 @@ impl OrderEntry {
             accounts: Default::default(),
             activations,
             index_requests: iter_shards(sdk).map(start_index_reader).collect(),
-            shard_times: iter_shards(sdk).map(|_| Default::default()).collect(),
-            recovery_epochs: iter_shards(sdk).map(|_| Default::default()).collect(),
             database,
             receipts,
             commits: Default::default(),
@@ -96,7 +93,6 @@ impl OrderEntry {
             account: self.sdk.open_account(id, key.clone()).into(),
             key: watch::Sender::new(key),
             is_started: Default::default(),
-            has_searched_listings: Default::default(),
             forbidden_shards: Default::default(),
             state: state.into(),
             updates: broadcast::Sender::new(UPDATE_QUEUE_CAPACITY),
@@ -156,15 +152,14 @@ impl OrderEntry {
         };
         select_all(wait_for_answers()).await;
         let _ = tokio::time::timeout(SHARD_ANSWER_TIMEOUT, join_all(wait_for_answers())).await;
-        self.accounts[&account].has_searched_listings.store(true, SeqCst);
-        self.dispatch_calls(account, |_| ());
         for feed in feeds {
             feed.wait_until(|index| Some(&index) >= feed.start_index.get()).await;
         }
         self.accounts[&account].is_started.send_replace(true);
-        // A later request then does not depend on the shards that the account does not use.
+        self.dispatch_calls(account, |_| ());
+        // A later withdrawal then depends only on its own shard and on shard 0.
         select_all(feeds.iter().map(|feed| Box::pin(feed.wait_until(|index| index > 0)))).await;
-        while let Err(error) = self.determine_home_shard(account).await
+        while let Err(error) = self.read_earlier_ids(account).await
             && error.code == ErrorCode::Unavailable
         {
             tokio::time::sleep(SHARD_ANSWER_TIMEOUT).await;

@@ -1,11 +1,9 @@
 //! One account's requests, orders and queues.
 
-use super::claims::ClaimQueue;
 use super::command::*;
 use super::database::Database;
-use super::home_shard::HomeShard;
 use super::keys::Key;
-use super::label::Label;
+use super::label::{CARRIER_ACTION, Label};
 use super::queue::Queues;
 use super::report::{Completion, FeedUpdate, OrderState};
 use super::store::Store;
@@ -13,31 +11,10 @@ use super::synchronization::{ReadTarget, SharedRead};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId};
 use qcx_protocol::event::{Action, Event, Order};
-use qcx_protocol::{AccountId, Amount, OrderNumber, PairId, Quantity, ShardId};
+use qcx_protocol::{AccountId, Amount, PairId, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-
-/// What a client order ID is bound to.
-#[derive(Serialize, Deserialize)]
-pub enum Binding {
-    Active(StoredRequest),
-    /// The request has been pruned.
-    Expired {
-        order_id: Option<OrderId>,
-        receipt_id: Option<ReceiptId>,
-    },
-}
-
-/// A request that has executed.
-#[derive(Serialize, Deserialize)]
-pub struct StoredRequest {
-    pub fingerprint: u64,
-    pub number: OrderNumber,
-    /// The order that the request placed, cancelled or reduced.
-    pub order_id: Option<OrderId>,
-    pub receipt_id: ReceiptId,
-}
 
 /// A label whose event is in a later update.
 #[derive(Serialize, Deserialize)]
@@ -53,6 +30,7 @@ pub struct EventLabel {
 pub fn find_event_order(shard: ShardId, event: &Event) -> Option<(OrderId, Option<Order>)> {
     match find_terms(&event.action) {
         Some(order) => Some((OrderId { shard, number: event.number }, Some(order))),
+        None if event.action == CARRIER_ACTION => None,
         None => Some((OrderId { shard, number: event.action.get_operands()?.target? }, None)),
     }
 }
@@ -68,7 +46,7 @@ pub fn find_terms(action: &Action) -> Option<Order> {
 /// An event of the batch that is being built. Only later events of that batch may target it.
 pub struct Draft {
     /// See `find_event_order`.
-    order: Option<(OrderId, Option<Order>)>,
+    pub order: Option<(OrderId, Option<Order>)>,
     /// The order's quantity plus the fills of the orders that it replaces, if those are known.
     pub chain_quantity: Option<Amount>,
 }
@@ -89,22 +67,15 @@ pub struct State {
     pub open_orders: BTreeMap<OrderId, Box<OrderState>>,
     /// The keys of `open_orders`, by shard and pair.
     open_order_ids: BTreeMap<(ShardId, PairId), BTreeSet<OrderId>>,
-    pub home: Option<HomeShard>,
-    /// The shards that have had no disaster recovery, so that their tags can name `home`.
-    pub unrecovered_shards: BTreeSet<ShardId>,
     pub queues: Queues,
-    /// By the shard that records them.
-    pub claims: BTreeMap<ShardId, ClaimQueue>,
-    /// Like `claims`, which must not wait behind them.
-    pub refusal_records: BTreeMap<ShardId, ClaimQueue>,
     pub shared_reads: foldhash::HashMap<ReadTarget, SharedRead>,
     pub drafts: foldhash::HashMap<OrderId, Draft>,
     /// The keys of `drafts`, by client order ID.
     pub draft_ids: foldhash::HashMap<Arc<str>, OrderId>,
     /// The bot of each feed's next event, which can be in a later update than its `Record::Bot`.
     pub next_event_bots: BTreeMap<ShardId, u8>,
-    /// The number of mass cancels in progress and the latest one's attempt number, by client order ID.
-    pub mass_cancel_counts: foldhash::HashMap<Arc<str>, (usize, u64)>,
+    /// The latest attempt of each mass cancel in progress, by client order ID.
+    pub mass_cancel_attempts: foldhash::HashMap<Arc<str>, u64>,
     /// Whether each imported request is either bound or can no longer execute.
     pub are_imports_final: bool,
     /// An update was applied partly, so nothing may be committed any more.
@@ -114,7 +85,6 @@ pub struct State {
 impl State {
     pub fn load(database: &Arc<Database>, account: AccountId) -> Result<Self, StoreError> {
         let mut state = Self::open_committed(database, account);
-        state.home = state.store.get(Key::HomeShard(account))?;
         for id in state.store.list_open_orders()? {
             let order = state.find_order(id)?.ok_or(StoreError::MissingRecord)?;
             state.open_order_ids.entry((id.shard, order.pair_id)).or_default().insert(id);
@@ -130,30 +100,15 @@ impl State {
             store: Store::new(database, account),
             open_orders: BTreeMap::new(),
             open_order_ids: BTreeMap::new(),
-            home: None,
-            unrecovered_shards: BTreeSet::new(),
             queues: Default::default(),
-            claims: Default::default(),
-            refusal_records: Default::default(),
             shared_reads: Default::default(),
             drafts: Default::default(),
             draft_ids: Default::default(),
             next_event_bots: BTreeMap::new(),
-            mass_cancel_counts: Default::default(),
+            mass_cancel_attempts: Default::default(),
             are_imports_final: false,
             is_poisoned: false,
         }
-    }
-
-    /// Whether a request with `client_order_id` has executed.
-    pub fn is_bound(&mut self, client_order_id: &str) -> Result<bool, StoreError> {
-        Ok(self.store.read_bytes(Key::Request(self.account, client_order_id), |_| ())?.is_some())
-    }
-
-    /// Whether release 0.1.0 has sent an event for the unbound `id`, whose outcome is not known yet.
-    pub fn is_import_pending(&mut self, id: &str) -> Result<bool, StoreError> {
-        let key = Key::UnpublishedId(self.account, id);
-        Ok(!self.are_imports_final && self.store.read_bytes(key, |_| ())?.is_some())
     }
 
     pub fn save_order(&mut self, order: &OrderState) {
@@ -239,76 +194,6 @@ impl State {
         match self.open_orders.get(&id) {
             Some(order) => Ok(Some(OrderState::clone(order))),
             None => self.store.get(Key::Order(self.account, id)),
-        }
-    }
-
-    /// Fails with `Expired` if order `id`, which the store lacks, may have been pruned.
-    pub fn check_not_pruned(&mut self, reference: &OrderReference, id: OrderId) -> ApiResult<()> {
-        if let OrderReference::ClientOrderId(client_order_id) = reference {
-            return self.check_request_not_pruned(client_order_id, id);
-        }
-        if self.store.get(Key::PrunedOrderNumber(self.account, id.shard))? < Some(id.number.0) {
-            return Ok(());
-        }
-        Err(ErrorCode::Expired.with_message(format!(
-            "order {id} is not open, and may have closed more than history_retention_s ago"
-        )))
-    }
-
-    fn check_request_not_pruned(&mut self, client_order_id: &str, id: OrderId) -> ApiResult<()> {
-        let receipt_id =
-            match self.store.get::<Binding>(Key::Request(self.account, client_order_id))? {
-                Some(Binding::Expired { receipt_id, .. }) => receipt_id,
-                Some(Binding::Active(StoredRequest { receipt_id, .. }))
-                    if self.may_have_reported(receipt_id, id)? =>
-                {
-                    Some(receipt_id)
-                }
-                _ => return Ok(()),
-            };
-        Err(ApiError { duplicate: false, ..describe_expired_request(client_order_id, receipt_id) })
-    }
-
-    fn may_have_reported(&mut self, update: ReceiptId, id: OrderId) -> Result<bool, StoreError> {
-        match self.load_update(update) {
-            Err(StoreError::Pruned(_)) => Ok(true),
-            update => Ok(update?
-                .reports
-                .iter()
-                .flat_map(|report| &report.order)
-                .any(|order| order.order_id == id)),
-        }
-    }
-
-    /// The client order ID of a cancellation names its target. Also returns the order's terms
-    /// if it is a draft.
-    pub fn resolve_reference(
-        &mut self,
-        reference: &OrderReference,
-    ) -> ApiResult<(OrderId, Option<Order>)> {
-        let id = match reference {
-            OrderReference::OrderId(id) => return Ok((*id, None)),
-            OrderReference::ClientOrderId(id) => id,
-        };
-        check_client_order_id(id)?;
-        let order = match self.store.get(Key::Request(self.account, id))? {
-            Some(
-                Binding::Active(StoredRequest { order_id, .. }) | Binding::Expired { order_id, .. },
-            ) => order_id.map(|id| (id, None)),
-            None => self.draft_ids.get(id).and_then(|id| self.drafts[id].order),
-        };
-        order.ok_or_else(|| describe_unknown_order(format_args!("client:{id}")))
-    }
-
-    pub fn find_order_shard(&mut self, reference: &OrderReference) -> Option<ShardId> {
-        match (self.resolve_reference(reference), reference) {
-            (Ok((id, _)), _) => Some(id.shard),
-            (Err(error), OrderReference::ClientOrderId(id))
-                if error.code == ErrorCode::UnknownOrder =>
-            {
-                self.find_claim(id).ok()?
-            }
-            _ => None,
         }
     }
 }

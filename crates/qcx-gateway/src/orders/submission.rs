@@ -5,7 +5,7 @@ use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::queue::{Call, Reply};
 use super::report::Completion;
-use super::state::{describe_conflict, describe_timeout, describe_unknown_outcome};
+use super::state::{describe_timeout, describe_unknown_outcome};
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
@@ -62,7 +62,10 @@ impl OrderEntry {
             reply(result);
         };
         if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id)
-            && !matches!(request.command, Command::MassCancelPart { .. })
+            && !matches!(
+                request.command,
+                Command::MassCancelPart { .. } | Command::MassCancelEnd { .. }
+            )
         {
             return reply(Err(error));
         }
@@ -78,7 +81,6 @@ impl OrderEntry {
                 late_reply: options.late_reply,
                 received_at,
                 deadline: received_at + self.timeout,
-                claim_failure: None,
             };
             dispatcher.admit_call(call, options.admission);
         });
@@ -114,9 +116,8 @@ impl OrderEntry {
     }
 }
 
-/// This follows the lookup of the ID, so that no executed request is denied. It precedes the other
-/// checks, whose refusals are recorded in the venue.
-fn check_permissions(Call { principal, request, .. }: &Call) -> ApiResult<()> {
+/// This follows the lookup of the ID, so that no executed request is denied.
+pub(super) fn check_permissions(principal: &Principal, request: &Request) -> ApiResult<()> {
     if request.command.get_authorizer() == Authorizer::AccountManagement {
         principal.check_withdrawal_permission()?;
     }
@@ -133,10 +134,10 @@ impl Dispatcher<'_> {
         if !self.state.queues.late_replies.is_empty() {
             self.state.queues.late_replies.remove(&call.compute_key());
         }
-        if let Some(result) = self.state.find_original_result(&call.request) {
+        if let Some(result) = self.state.find_original_result(&self.directory, &call.request) {
             return self.finish_call(call, result);
         }
-        let result = check_permissions(&call).and_then(|()| self.state.check_not_refused(&call));
+        let result = check_permissions(&call.principal, &call.request);
         match result.and_then(|()| self.check_admission(&call, admission)) {
             Ok(()) => {
                 let queue = self.state.queues.clients.entry(call.get_queue_key()).or_default();
@@ -147,7 +148,7 @@ impl Dispatcher<'_> {
     }
 
     fn check_admission(&self, call: &Call, admission: Option<ApiResult<()>>) -> ApiResult<()> {
-        let (state, Request { client_order_id, command }) = (&*self.state, &call.request);
+        let (state, Request { client_order_id, command, .. }) = (&*self.state, &call.request);
         // The refusals have their own limits.
         if state.queues.count_calls() - state.queues.refused.len() > MAX_PENDING_COUNT
             || state.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
@@ -156,15 +157,9 @@ impl Dispatcher<'_> {
                 "too many requests are waiting for the venue or the disk; nothing was sent";
             return Err(ErrorCode::Overloaded.with_message(message));
         }
-        if let Some(id) = client_order_id {
-            if admission.is_none() && state.queues.find_active_id(id, call.serial).is_some() {
-                return Ok(());
-            }
-            if state.mass_cancel_counts.contains_key(id)
-                && !matches!(command, Command::MassCancelEnd { .. })
-            {
-                return Err(describe_conflict(id));
-            }
+        let is_repetition = |id| state.queues.has_active_id(id, call.serial, None);
+        if admission.is_none() && client_order_id.as_ref().is_some_and(is_repetition) {
+            return Ok(());
         }
         admission.unwrap_or_else(|| call.principal.admit_command(command.is_cancellation()))
     }
@@ -197,11 +192,5 @@ impl Dispatcher<'_> {
                 }
             }
         }
-        // Every call that an older record covers has been answered.
-        let retention = self.entry.timeout + TIMEOUT_MARGIN;
-        queues.recent_refusals.retain(|_, records| {
-            records.retain(|(time, _)| now < *time + retention);
-            !records.is_empty()
-        });
     }
 }

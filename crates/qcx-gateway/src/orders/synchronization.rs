@@ -5,7 +5,6 @@ use super::entry::OrderEntry;
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::iter_shards;
 use futures_util::future::join_all;
-use qcx_client::ClientError;
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
 use std::task::Poll;
@@ -14,16 +13,13 @@ use std::time::{Duration, Instant};
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A request with an unknown pair delays its client's later requests for at most this long.
 const LISTINGS_TIMEOUT: Duration = Duration::from_millis(1500);
-const HOME_SHARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum ReadTarget {
     Feed(ShardId),
+    AllFeeds,
     Listings,
     ShardListings(ShardId),
-    HomeShard,
-    /// Succeeds if the given shard answers and the home shard then does not.
-    HomeShardStall(ShardId),
 }
 
 #[derive(Default)]
@@ -57,27 +53,15 @@ impl OrderEntry {
         results.into_iter().try_for_each(|result| Ok(result.map(drop)?))
     }
 
-    async fn detect_home_shard_stall(&self, account: AccountId, shard: ShardId) -> ApiResult<()> {
-        self.synchronize_shard(account, shard).await?;
-        let home = self.lock_state(account).home.expect("a claim has a home shard");
-        let reader = self.get_account(account).with_timeout(HOME_SHARD_TIMEOUT);
-        // The second read of `shard` excludes an outage of all shards.
-        if let Err(ClientError::ReadTimeout(_)) = reader.get_summary(home.shard).await {
-            return Ok(reader.get_summary(shard).await.map(drop)?);
-        }
-        Err(ErrorCode::Unavailable.with_message("the home shard does not stall"))
-    }
-
     async fn run_shared_read(self: Arc<Self>, account: AccountId, target: ReadTarget) {
         let started_at = Instant::now();
         let result = match target {
             ReadTarget::Feed(shard) => self.synchronize_shard(account, shard).await.map(drop),
+            ReadTarget::AllFeeds => self.read_all_feeds(account).await,
             ReadTarget::Listings => self.refresh_listings().await,
             ReadTarget::ShardListings(shard) => {
                 self.sdk.get_markets(shard).await.map(drop).map_err(Into::into)
             }
-            ReadTarget::HomeShard => self.determine_home_shard(account).await,
-            ReadTarget::HomeShardStall(shard) => self.detect_home_shard_stall(account, shard).await,
         };
         let needs_retry = target != ReadTarget::Listings
             && result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);

@@ -2,13 +2,12 @@
 //!
 //! The result depends only on the feed, so every gateway derives the same reports.
 
-use super::home_shard::HomeShard;
+use super::ids::{IdRecord, IdUsage, StoredRequest};
 use super::keys::Key;
-use super::label::{CARRIER_ACTION, HOME_SHARD_SUFFIX, ImportedEvent, Label, is_part_id};
+use super::label::{CARRIER_ACTION, Label, Purpose, is_part_id};
 use super::queue::Reply;
-use super::refusals::RefusalRecord;
 use super::report::*;
-use super::state::{Binding, EventLabel, State, StoredRequest, find_event_order, find_terms};
+use super::state::{EventLabel, State, find_event_order, find_terms};
 use crate::error::StoreError;
 use crate::values::{OrderId, ReceiptId, Time};
 use qcx_client::MarketDirectory;
@@ -72,7 +71,6 @@ impl<'a> Tracker<'a> {
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
         self.update.recovery_epoch = self.update.receipt_id.recovery_epoch.try_into().ok();
         self.state.record_recovery(self.update.receipt_id)?;
-        self.state.record_registration(self.update.receipt_id, self.update.time, records)?;
         self.update.reports.reserve(records.len());
         records.iter().try_for_each(|record| self.apply_record(record))?;
         let account = self.state.account;
@@ -92,40 +90,26 @@ impl<'a> Tracker<'a> {
         self.request = None;
         match record {
             &Record::Tagged { number, ref event_tag, tag_count } => {
-                // The previous tag may have had no event.
-                self.known_tag_count = Some(tag_count - 1);
-                let label = Label::from_tag(event_tag);
-                match label.inspect(|label| self.apply_tag_suffix(label, &event_tag.metadata)) {
-                    Some(label) if label.get_standalone_epoch().is_some() => {
-                        self.import_label(label)?;
-                        self.known_tag_count = Some(tag_count);
-                    }
-                    Some(label) => {
-                        if label.source.is_none() && label.import.is_none() {
-                            self.reserve_foreign_id(&label.client_order_id, number)?;
-                            self.known_tag_count = Some(tag_count);
-                        }
-                        let label = EventLabel { label, event: None, tag_count: Some(tag_count) };
-                        self.label = Some((number, label));
-                    }
-                    None => self.known_tag_count = Some(tag_count),
-                }
+                self.apply_tag(number, Label::from_tag(event_tag), tag_count)?;
             }
             Record::Executed { event, outcome, .. } => {
                 let bot = self.state.next_event_bots.remove(&self.update.receipt_id.shard);
                 if event.action.can_be_tagged() {
                     let mut label = self.take_label(event)?;
-                    if let Some(label) = label.take_if(|label| label.import.is_some()) {
-                        self.import_label(label)?;
+                    let purpose = label.as_mut().and_then(|label| label.purpose.take());
+                    if let Some(Purpose::Import(imported)) = purpose
+                        && let Some(label) = label.take()
+                    {
+                        self.state.import_label(self.update.receipt_id.shard, label, imported)?;
                         if matches!(outcome, Outcome::Rejected(_)) {
                             return Ok(());
                         }
                     }
-                    let is_carrier = label.is_some() && event.action == CARRIER_ACTION;
+                    let carrier_id = (label.as_ref().filter(|_| event.action == CARRIER_ACTION))
+                        .map(|label| label.client_order_id.clone());
                     self.request = Some(self.record_execution(event, label, bot)?);
-                    if is_carrier {
-                        self.add_report(ReportKind::Other, None);
-                        return Ok(());
+                    if let Some(id) = carrier_id {
+                        return self.apply_carrier(&id, purpose);
                     }
                 }
                 self.apply_outcome(record, event, outcome)?;
@@ -155,25 +139,51 @@ impl<'a> Tracker<'a> {
         Ok(())
     }
 
-    fn apply_tag_suffix(&mut self, label: &Label, metadata: &str) {
-        // Another program's metadata can end with any character.
-        if label.source.is_none() && label.import.is_none() {
-            return;
+    /// A tag counts as known once its ID is recorded, which for a request's tag is with its event.
+    fn apply_tag(
+        &mut self,
+        number: OrderNumber,
+        label: Option<Label>,
+        tag_count: u64,
+    ) -> Result<(), StoreError> {
+        self.known_tag_count = Some(tag_count);
+        let Some(label) = label else { return Ok(()) };
+        if let Some(Purpose::Reservation { shard, .. }) = label.purpose {
+            let usage = shard.map(IdUsage::ReservedFor);
+            return usage.map_or(Ok(()), |usage| self.record_first_use(&label, usage));
         }
-        let shard = self.update.receipt_id.shard;
-        if metadata.ends_with(HOME_SHARD_SUFFIX) && self.state.unrecovered_shards.contains(&shard) {
-            self.state.set_home_shard(HomeShard { shard, has_all_ids: true });
-        }
-    }
-
-    /// Another program's tag may be standalone. If an event follows, it replaces this binding.
-    fn reserve_foreign_id(&mut self, id: &str, number: OrderNumber) -> Result<(), StoreError> {
-        if !self.state.is_bound(id)? {
+        if label.source.is_none() && label.purpose.is_none() {
+            // Another program's tag may be standalone. If an event follows, it replaces this record.
             let receipt_id = self.update.receipt_id;
             let request = StoredRequest { fingerprint: 0, number, order_id: None, receipt_id };
-            self.state
-                .store
-                .insert(Key::Request(self.state.account, id), &Binding::Active(request));
+            self.record_first_use(&label, IdUsage::Executed(request))?;
+        } else {
+            self.known_tag_count = Some(tag_count - 1);
+        }
+        self.label = Some((number, EventLabel { label, event: None, tag_count: Some(tag_count) }));
+        Ok(())
+    }
+
+    fn record_first_use(&mut self, label: &Label, usage: IdUsage) -> Result<(), StoreError> {
+        let (id, shard) = (&label.client_order_id, self.update.receipt_id.shard);
+        if self.state.find_id_record(id, shard)?.is_none() {
+            self.state.save_id_record(id, IdRecord { shard, usage })?;
+        }
+        Ok(())
+    }
+
+    /// The shard's rejection of a carrier has no meaning, so its report comes from `purpose`.
+    fn apply_carrier(&mut self, id: &str, purpose: Option<Purpose>) -> Result<(), StoreError> {
+        let report = self.add_report(ReportKind::Other, None);
+        match purpose {
+            Some(Purpose::UnknownOrder) => report.reject_reason = Some(RejectReason::UnknownTarget),
+            Some(Purpose::MassCancelEnd(outcome)) => {
+                let key = Key::MassCancelOutcome(self.state.account, id);
+                if self.state.store.read_bytes(key, |_| ())?.is_none() {
+                    self.state.store.insert(key, &outcome);
+                }
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -203,90 +213,17 @@ impl<'a> Tracker<'a> {
         if let Some(Label { client_order_id, fingerprint: Some(fingerprint), .. }) = &label {
             let order_id = find_event_order(event_id.shard, event).map(|(id, _)| id);
             let (fingerprint, number) = (*fingerprint, event.number);
-            let request = StoredRequest { fingerprint, number, order_id, receipt_id };
-            self.bind_request(client_order_id, request)?;
+            let usage =
+                IdUsage::Executed(StoredRequest { fingerprint, number, order_id, receipt_id });
+            self.state
+                .save_id_record(client_order_id, IdRecord { shard: event_id.shard, usage })?;
         }
         let info = describe_request(event_id, label);
-        let id = info.client_order_id.as_ref();
-        let call = self.state.queues.take_executed_call(event_id.shard, event, id, bot);
+        let call = self.state.queues.take_executed_call(event, &info, bot);
         self.completed.extend(Some(event_id).zip(call));
         // A mass cancel has one answer, so its parts are reported like events without a client.
         let is_part = info.client_order_id.as_deref().is_some_and(is_part_id);
         Ok(if is_part { describe_request(event_id, None) } else { info })
-    }
-
-    fn bind_request(&mut self, id: &str, request: StoredRequest) -> Result<(), StoreError> {
-        let State { account, store, home, .. } = &mut *self.state;
-        if store.read_bytes(Key::Claim(*account, id), |_| ())?.is_some() {
-            store.remove(Key::Claim(*account, id));
-        } else if home.is_none_or(|home| home.shard != request.receipt_id.shard)
-            && request.order_id.is_some_and(|order_id| order_id.number == request.number)
-        {
-            store.insert(Key::UnreadClaim(*account, id), &());
-        }
-        // Release 0.2.0 could execute different requests with one ID in different shards.
-        if let Some(Binding::Active(other)) = store.get(Key::Request(*account, id))?
-            && other.receipt_id.shard != request.receipt_id.shard
-        {
-            store.insert(Key::ConflictingRequest(*account, id, other.fingerprint), &other);
-        }
-        store.insert(Key::Request(*account, id), &Binding::Active(request));
-        Ok(())
-    }
-
-    /// Applies a label to an earlier event, unless this gateway has imported the label itself.
-    fn import_label(&mut self, label: Label) -> Result<(), StoreError> {
-        let Some(ImportedEvent { number, order, feed_index }) = label.import else { return Ok(()) };
-        let account = self.state.account;
-        if self.state.is_bound(&label.client_order_id)? {
-            if label.get_claimed_shard().is_some()
-                && self.state.has_unread_claim(&label.client_order_id)?
-            {
-                self.state.store.remove(Key::UnreadClaim(account, &label.client_order_id));
-            }
-            return Ok(());
-        }
-        if let Some((source, fingerprint)) = label.get_refused_request() {
-            let record = RefusalRecord { shard: self.update.receipt_id.shard, fingerprint };
-            return self.state.apply_refusal(&label, source, record);
-        }
-        if let Some(shard) = label.get_claimed_shard() {
-            self.state.store.insert(Key::Claim(account, &label.client_order_id), &shard);
-            return Ok(());
-        }
-        let key = Key::Request(account, &label.client_order_id);
-        let receipt_id = ReceiptId::new(self.update.receipt_id.shard, feed_index);
-        let order_id = order.map(|number| self.to_id(number));
-        let binding = match label.fingerprint.zip(number) {
-            Some((fingerprint, number)) => {
-                Binding::Active(StoredRequest { fingerprint, number, order_id, receipt_id })
-            }
-            None => Binding::Expired { order_id, receipt_id: Some(receipt_id) },
-        };
-        self.state.store.insert(key, &binding);
-        let Some(event_id) = number.map(|number| self.to_id(number)) else { return Ok(()) };
-        let info = describe_request(event_id, Some(label));
-        if order_id == Some(event_id) {
-            let key = Key::ImportedOrder(account, event_id);
-            self.state.store.insert(key, &(&info.client_order_id, &info.source));
-        }
-        if let Some(mut order) = self.state.find_order(event_id)?
-            && order.client_order_id.is_none()
-        {
-            order.client_order_id.clone_from(&info.client_order_id);
-            order.source.clone_from(&info.source);
-            self.state.save_order(&order);
-        }
-        let key = Key::Update(account, receipt_id);
-        if let Some(mut update) = self.state.store.get::<FeedUpdate>(key)? {
-            for report in &mut update.reports {
-                if report.request.as_ref().is_some_and(|request| request.event_id == event_id) {
-                    report.request = Some(info.clone());
-                }
-            }
-            self.state.store.insert(key, &update);
-        }
-        Ok(())
     }
 
     fn apply_outcome(
@@ -460,7 +397,7 @@ impl<'a> Tracker<'a> {
     }
 }
 
-fn describe_request(event_id: OrderId, label: Option<Label>) -> RequestInfo {
+pub fn describe_request(event_id: OrderId, label: Option<Label>) -> RequestInfo {
     let (client_order_id, target_client_order_id, source) = label
         .map(|label| (Some(label.client_order_id), label.target_client_order_id, label.source))
         .unwrap_or_default();
@@ -477,22 +414,26 @@ mod tests {
     use std::sync::Arc;
 
     #[test]
-    fn claims_of_both_forms_count_and_have_no_report() {
+    fn reservations_and_foreign_tags_count_and_have_no_report() {
         let create_tag = |id: &str, metadata: &str, tag_count| Record::Tagged {
             number: OrderNumber(tag_count),
             event_tag: Tag { id: id.into(), metadata: metadata.into() },
             tag_count,
         };
         let records = [
-            create_tag("old", r#"[null,1,null,{"number":null,"order":null,"feed_index":0}] "#, 1),
-            Record::Executed {
-                sequence: 1,
-                event: Event::new(OrderNumber(1), CARRIER_ACTION),
-                outcome: Outcome::Rejected(RejectReason::UnknownTarget),
-            },
-            create_tag("new", r#"[null,1,null,{"number":0,"order":null,"feed_index":0}] "#, 2),
-            create_tag("foreign", "", 3),
-            create_tag("last", "", 4),
+            create_tag("claim", r#"[null,1,null,{"number":0,"order":null,"feed_index":0}] "#, 1),
+            create_tag(
+                "new",
+                r#"[null,null,null,{"reservation":{"shard":1,"recovery_epoch":0}}]"#,
+                2,
+            ),
+            create_tag(
+                "refusal",
+                r#"[["a","fix"],7,null,{"number":0,"order":null,"feed_index":0}]"#,
+                3,
+            ),
+            create_tag("foreign", "", 4),
+            create_tag("last", "", 5),
         ];
         for records_per_update in [1, records.len()] {
             let data_directory = tempfile::tempdir().unwrap();
@@ -505,11 +446,13 @@ mod tests {
                 tracker.apply_records(records).unwrap();
                 assert!(tracker.update.reports.is_empty());
             }
-            for id in ["old", "new"] {
-                assert_eq!(state.find_claim(id).unwrap(), Some(ShardId(1)));
+            let mut find_record = |id| state.find_id_record(id, shard).unwrap();
+            for id in ["claim", "new"] {
+                assert!(find_record(id).unwrap().is_reserved_for(ShardId(1)));
             }
-            assert_eq!(state.store.get(Key::TagCount(account, shard)).unwrap(), Some(4u64));
-            assert!(state.is_bound("foreign").unwrap() && state.is_bound("last").unwrap());
+            assert!(find_record("refusal").is_none());
+            assert!(find_record("foreign").is_some() && find_record("last").is_some());
+            assert_eq!(state.store.get(Key::TagCount(account, shard)).unwrap(), Some(5u64));
         }
     }
 }

@@ -1,13 +1,15 @@
 //! Imports what the feeds cannot supply from a store of format version 1: the client order IDs of
 //! its untagged events, and its FIX sessions. That store stays in place.
 
-use super::command::{Command, Source};
-use super::database::{Database, split_value};
-use super::keys::{Key, get_marker_tag};
-use super::label::Label;
-use super::state::{Binding, EventLabel};
-use super::store::Store;
+use super::{FIX_KEY_TAGS, MAX_BATCH_BYTES};
 use crate::error::StoreError;
+use crate::orders::command::{Command, Source};
+use crate::orders::database::{Database, split_value};
+use crate::orders::ids::{IdRecord, IdUsage};
+use crate::orders::keys::{Key, get_marker_tag};
+use crate::orders::label::Label;
+use crate::orders::state::EventLabel;
+use crate::orders::store::Store;
 use crate::values::{OrderId, ReceiptId, Time};
 use qcx_protocol::event::Event;
 use qcx_protocol::{AccountId, Amount, Digest, ShardId, codec};
@@ -22,9 +24,6 @@ const DATABASE_NAME: &str = "orders";
 const IMPORT_MARKER_NAME: &str = "orders.imported";
 /// Release 0.2.0 has no marker, but creates this directory after its import. 0.1.0 never does.
 const TRADES_DIRECTORY_NAME: &str = "trades";
-const MAX_BATCH_BYTES: usize = 16 << 20;
-/// The first bytes of the keys of FIX sessions, whose format is unchanged.
-const FIX_KEY_TAGS: [u8; 4] = [0x18, 0x19, 0x1a, 0x21];
 
 #[derive(Deserialize)]
 enum BindingV1 {
@@ -69,18 +68,23 @@ pub fn record_import(directory: &Path) -> Result<(), StoreError> {
     Ok(())
 }
 
-/// Does nothing if `directory` has no such store.
+/// Does nothing if `directory` has no such store. A cache of a later release has newer FIX sessions.
 pub fn import_version_1(
     disk: Arc<dyn Disk>,
     directory: &Path,
     cluster_id: Digest,
     cache: &Arc<Database>,
+    has_later_cache: bool,
 ) -> Result<(), StoreError> {
     let path = directory.join(DATABASE_NAME);
     if !path.try_exists()? {
         return Ok(());
     }
-    import_store(disk, &path, cluster_id, cache).map_err(|cause| StoreError::Import(cause.into()))
+    let is_rebuild = has_later_cache
+        || directory.join(IMPORT_MARKER_NAME).try_exists()?
+        || directory.join(TRADES_DIRECTORY_NAME).try_exists()?;
+    import_store(disk, &path, cluster_id, cache, is_rebuild)
+        .map_err(|cause| StoreError::Import(cause.into()))
 }
 
 fn import_store(
@@ -88,11 +92,10 @@ fn import_store(
     path: &Path,
     cluster_id: Digest,
     cache: &Arc<Database>,
+    is_rebuild: bool,
 ) -> Result<(), StoreError> {
     let database = Database::open_existing(path, (1, cluster_id))?;
     let mut store = Store::new(cache, AccountId::default());
-    let is_rebuild = path.with_file_name(IMPORT_MARKER_NAME).try_exists()?
-        || path.with_file_name(TRADES_DIRECTORY_NAME).try_exists()?;
     let import_entry = |store: &mut Store, key: &[u8], value: &[u8]| {
         if is_rebuild && FIX_KEY_TAGS.contains(&key[0]) {
             Ok(())
@@ -129,7 +132,7 @@ fn import_store(
 fn import_entry(store: &mut Store, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
     match Key::decode_prunable(key) {
         _ if FIX_KEY_TAGS.contains(&key[0]) => store.insert_encoded(key, value),
-        Some((account, key @ Key::Request(_, id))) => {
+        Some((account, key @ Key::IdRecords(_, id))) => {
             let label = match codec::decode(value)? {
                 BindingV1::Active { command, source, shard, event, .. } => {
                     let label = Label::new(id.into(), source, &command);
@@ -141,8 +144,10 @@ fn import_entry(store: &mut Store, key: &[u8], value: &[u8]) -> Result<(), Store
                     label
                 }
                 BindingV1::Expired { order_id, receipt_id } => {
-                    store.insert(key, &Binding::Expired { order_id, receipt_id });
-                    create_pruned_label(id.into(), None)
+                    let shard = receipt_id.map(|id| id.shard).or(order_id.map(|id| id.shard));
+                    let usage = IdUsage::Pruned { order_id, receipt_id };
+                    store.insert(key, &vec![IdRecord { shard: shard.unwrap_or_default(), usage }]);
+                    Label::from_id(id.into(), None)
                 }
             };
             store.insert(Key::UnpublishedId(account, id), &label);
@@ -165,11 +170,6 @@ fn import_entry(store: &mut Store, key: &[u8], value: &[u8]) -> Result<(), Store
     Ok(())
 }
 
-fn create_pruned_label(client_order_id: Arc<str>, source: Option<Source>) -> Label {
-    let (fingerprint, target_client_order_id, import) = Default::default();
-    Label { client_order_id, source, fingerprint, target_client_order_id, import }
-}
-
 /// Does nothing if the order's request has supplied the label.
 fn import_event_label(
     store: &mut Store,
@@ -180,7 +180,7 @@ fn import_event_label(
     if let Some(id) = client_order_id
         && store.read_bytes(key, |_| ())?.is_none()
     {
-        let label = create_pruned_label(id.clone(), source);
+        let label = Label { source, ..Label::from_id(id.clone(), None) };
         store.insert(Key::UnpublishedId(account, &id), &label);
         store.insert(key, &EventLabel { label, event: None, tag_count: None });
     }
