@@ -101,6 +101,8 @@ pub enum ErrorCode {
     Overloaded,
     /// The venue proved that the request did not execute.
     NotExecuted,
+    /// No attempt with the request's `deadline`, or with an earlier one, ever executes.
+    DeadlineExceeded,
     /// A read failed.
     Unavailable,
     /// The request may have executed.

@@ -53,6 +53,8 @@ struct OperatorHealth {
 pub struct Health {
     /// The worst status of a shard.
     status: Status,
+    /// The gateway's clock, with which it compares a request's `deadline`.
+    time: jiff::Timestamp,
     venue: String,
     cluster_id: Digest,
     epoch: Epoch,
@@ -191,6 +193,7 @@ impl HealthMonitor {
         });
         Ok(Health {
             status: shards.iter().map(|shard| shard.status).max().unwrap_or_default(),
+            time: jiff::Timestamp::now(),
             venue: self.sdk.genesis().name.clone(),
             cluster_id: committee.cluster_id,
             epoch: committee.epoch,

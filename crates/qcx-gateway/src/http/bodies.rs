@@ -19,6 +19,7 @@ pub fn convert_time(field: &str, time: jiff::Timestamp) -> ApiResult<Time> {
 #[serde(deny_unknown_fields)]
 pub struct PlaceOrder {
     client_order_id: Arc<str>,
+    deadline: Option<jiff::Timestamp>,
     pair: String,
     side: Side,
     #[serde(default, rename = "type")]
@@ -56,7 +57,7 @@ impl PlaceOrder {
                 ));
             }
         };
-        Ok(Request::new(Some(self.client_order_id), command))
+        Ok(Request { deadline: self.deadline, ..Request::new(Some(self.client_order_id), command) })
     }
 }
 
@@ -64,6 +65,7 @@ impl PlaceOrder {
 #[serde(deny_unknown_fields)]
 pub struct ReplaceOrder {
     client_order_id: Arc<str>,
+    deadline: Option<jiff::Timestamp>,
     pair: Option<String>,
     price: Amount,
     quantity: Amount,
@@ -72,14 +74,15 @@ pub struct ReplaceOrder {
 
 impl ReplaceOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
-        let Self { client_order_id, pair, price, quantity, expected_open_quantity } = self;
+        let Self { client_order_id, deadline, pair, price, quantity, expected_open_quantity } =
+            self;
         let command = match expected_open_quantity {
             Some(open_quantity) => {
                 Command::ConditionalReplace { target, price, quantity, open_quantity }
             }
             None => Command::Replace { target, price, quantity },
         };
-        Request { client_order_id: Some(client_order_id), command, target_pair: pair }
+        Request { client_order_id: Some(client_order_id), command, target_pair: pair, deadline }
     }
 }
 
@@ -87,6 +90,7 @@ impl ReplaceOrder {
 #[serde(deny_unknown_fields)]
 pub struct ReduceOrder {
     client_order_id: Arc<str>,
+    deadline: Option<jiff::Timestamp>,
     pair: Option<String>,
     quantity: Amount,
 }
@@ -94,7 +98,12 @@ pub struct ReduceOrder {
 impl ReduceOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
         let command = Command::Reduce { target, quantity: self.quantity };
-        Request { client_order_id: Some(self.client_order_id), command, target_pair: self.pair }
+        Request {
+            client_order_id: Some(self.client_order_id),
+            command,
+            target_pair: self.pair,
+            deadline: self.deadline,
+        }
     }
 }
 
@@ -102,13 +111,14 @@ impl ReduceOrder {
 #[serde(deny_unknown_fields)]
 pub struct CancelOrder {
     client_order_id: Option<Arc<str>>,
+    deadline: Option<jiff::Timestamp>,
     pair: Option<String>,
 }
 
 impl CancelOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
-        let Self { client_order_id, pair: target_pair } = self;
-        Request { client_order_id, command: Command::Cancel(target), target_pair }
+        let Self { client_order_id, deadline, pair: target_pair } = self;
+        Request { client_order_id, command: Command::Cancel(target), target_pair, deadline }
     }
 }
 
@@ -116,13 +126,14 @@ impl CancelOrder {
 #[serde(deny_unknown_fields)]
 pub struct CancelAllOrders {
     client_order_id: Option<Arc<str>>,
+    deadline: Option<jiff::Timestamp>,
     pair: String,
 }
 
 impl CancelAllOrders {
     pub fn into_request(self) -> Request {
-        let Self { client_order_id, pair } = self;
-        Request::new(client_order_id, Command::CancelAll { pair })
+        let Self { client_order_id, deadline, pair } = self;
+        Request { deadline, ..Request::new(client_order_id, Command::CancelAll { pair }) }
     }
 }
 

@@ -10,7 +10,7 @@ use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::label::{CARRIER_ACTION, Label, Purpose};
 use super::queue::{Batch, Call, QueueKey, SentCall, ShardQueue};
-use super::state::{Draft, describe_timeout, describe_unknown_outcome};
+use super::state::{Draft, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
@@ -111,7 +111,7 @@ impl Dispatcher<'_> {
         let id = OrderId { shard, number: events.first()?.number };
         self.state.drafts.clear();
         self.state.draft_ids.clear();
-        let mut deadline = calls.iter().map(|sent| sent.call.deadline).min()?;
+        let mut deadline = calls.iter().map(|sent| sent.call.expires_at).min()?;
         if calls.iter().any(|sent| is_order(&sent.call)) {
             let lifetime = MIN_ORDER_BATCH_LIFETIME.max(self.entry.timeout / 4);
             deadline = deadline.min(Instant::now() + lifetime);
@@ -202,13 +202,13 @@ impl Dispatcher<'_> {
     fn poll_preconditions(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<()>> {
         let (account, entry) = (self.state.account, self.entry);
         let (feed, command) = (entry.get_feed(account, shard), &call.request.command);
-        let mut min_lifetime = MIN_EVENT_LIFETIME.min(entry.timeout / 4);
+        let mut min_lifetime = MIN_EVENT_LIFETIME.min((call.expires_at - call.received_at) / 4);
         // Such a call is then still sent after the calls before it have waited for the feed.
         if call.request.client_order_id.is_none() {
             min_lifetime /= 4;
         }
-        if call.deadline <= Instant::now() + min_lifetime {
-            return Poll::Ready(Err(describe_timeout()));
+        if call.expires_at <= Instant::now() + min_lifetime {
+            return Poll::Ready(Err(call.describe_expiry()));
         }
         call.principal.check_not_revoked()?;
         // Until then, the directory may have only the genesis listings.

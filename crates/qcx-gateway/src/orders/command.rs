@@ -22,11 +22,13 @@ pub struct Request {
     pub command: Command,
     /// The pair of the command's target, which selects the shard of a `client:` reference.
     pub target_pair: Option<String>,
+    /// The attempt expires at this time of the gateway's clock, if that precedes its timeout.
+    pub deadline: Option<jiff::Timestamp>,
 }
 
 impl Request {
     pub fn new(client_order_id: Option<Arc<str>>, command: Command) -> Self {
-        Self { client_order_id, command, target_pair: None }
+        Self { client_order_id, command, target_pair: None, deadline: None }
     }
 
     /// Returns the name of the request's pair, if the request states it.

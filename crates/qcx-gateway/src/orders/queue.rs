@@ -3,7 +3,7 @@
 use super::command::{Request, Source};
 use super::report::{Completion, RequestInfo};
 use crate::clients::{Principal, Protocol};
-use crate::error::{ApiError, ApiResult};
+use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
 use qcx_client::ClientError;
 use qcx_protocol::ShardId;
@@ -29,6 +29,8 @@ pub struct Call {
     pub late_reply: Option<Reply>,
     pub received_at: Instant,
     /// No event of the call executes after this time.
+    pub expires_at: Instant,
+    /// The end of the request timeout. Every earlier attempt has expired by then.
     pub deadline: Instant,
 }
 
@@ -39,6 +41,14 @@ type RequestKey = (Source, Option<Arc<str>>, u64);
 pub type QueueKey = (Source, u64);
 
 impl Call {
+    /// Describes a call that has not executed by `expires_at`.
+    pub fn describe_expiry(&self) -> ApiError {
+        if self.expires_at < self.deadline {
+            return ErrorCode::DeadlineExceeded.with_message("the request's deadline has passed");
+        }
+        ErrorCode::NotExecuted.with_message("the request expired and will never execute")
+    }
+
     /// Concurrent REST requests have no order. Cancellations without an ID therefore need not wait
     /// for orders, and orders need not wait for withdrawals.
     pub fn get_queue_key(&self) -> QueueKey {

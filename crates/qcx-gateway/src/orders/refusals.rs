@@ -14,6 +14,7 @@ use super::synchronization::ReadTarget;
 use crate::clients::Protocol;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 /// Far below a connection's limit on unanswered calls, so that its cancellations are still read.
 const MAX_WAITING_COUNT: usize = 1024;
@@ -21,6 +22,8 @@ const MAX_WAITING_COUNT: usize = 1024;
 const MAX_FIX_WAITING_COUNT: usize = 16_384;
 /// This many waiting refusals are confirmed only at the interval of `expire_requests`.
 const MIN_BACKLOG_COUNT: usize = 2048;
+/// Each gateway compares a request's `deadline` with its own clock.
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(1);
 
 impl Dispatcher<'_> {
     pub fn refuse_call(&mut self, call: Call, error: ApiError) {
@@ -34,7 +37,7 @@ impl Dispatcher<'_> {
         let count = if is_fix { *fix_refusal_count } else { refused.len() - fix_refusal_count };
         let max_count = match error.code {
             // The other codes end after one read, or come from calls that the rate limit admitted.
-            Overloaded | Forbidden | UnknownOrder | ClientOrderIdConflict => {
+            Overloaded | Forbidden | UnknownOrder | ClientOrderIdConflict | DeadlineExceeded => {
                 if is_fix {
                     MAX_FIX_WAITING_COUNT
                 } else {
@@ -90,12 +93,14 @@ impl Dispatcher<'_> {
         if id.is_some_and(|id| self.state.queues.has_active_id(id, u64::MAX, shard)) {
             return Poll::Pending;
         }
-        let needs_expiry = match error.code {
-            NotExecuted | Overloaded | UnknownOrder => true,
-            ClientOrderIdConflict => !self.state.is_reservation_impossible(&call.request)?,
-            _ => false,
+        let min_time = match error.code {
+            NotExecuted | Overloaded | UnknownOrder => call.deadline,
+            ClientOrderIdConflict if !self.state.is_reservation_impossible(&call.request)? => {
+                call.deadline
+            }
+            DeadlineExceeded => call.expires_at + MAX_CLOCK_DIFFERENCE,
+            _ => call.received_at,
         };
-        let min_time = if needs_expiry { call.deadline } else { call.received_at };
         // No request can have executed in a pair or a shard that does not exist.
         if error.code != UnknownPair
             && shard.is_none_or(|shard| self.entry.sdk.genesis().get_group(shard).is_some())

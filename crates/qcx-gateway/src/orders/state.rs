@@ -211,10 +211,6 @@ pub fn describe_unknown_outcome(cause: impl std::fmt::Display) -> ApiError {
     ))
 }
 
-pub fn describe_timeout() -> ApiError {
-    ErrorCode::NotExecuted.with_message("the request expired and will never execute")
-}
-
 pub fn describe_conflict(id: &str) -> ApiError {
     let message = format!("client_order_id {id:?} was used for a different request");
     ErrorCode::ClientOrderIdConflict.with_message(message)

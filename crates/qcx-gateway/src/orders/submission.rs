@@ -5,7 +5,7 @@ use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::queue::{Call, Reply};
 use super::report::Completion;
-use super::state::{describe_timeout, describe_unknown_outcome};
+use super::state::describe_unknown_outcome;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
@@ -69,6 +69,11 @@ impl OrderEntry {
         {
             return reply(Err(error));
         }
+        let deadline = received_at + self.timeout;
+        let expires_at = request.deadline.map_or(deadline, |time| {
+            let lifetime = time.duration_since(jiff::Timestamp::now()).try_into();
+            deadline.min(Instant::now() + self.timeout.min(lifetime.unwrap_or_default()))
+        });
         self.dispatch_calls(principal.account, |dispatcher| {
             dispatcher.state.queues.last_serial += 1;
             let call = Call {
@@ -80,7 +85,8 @@ impl OrderEntry {
                 reply: Some(Box::new(reply)),
                 late_reply: options.late_reply,
                 received_at,
-                deadline: received_at + self.timeout,
+                expires_at,
+                deadline,
             };
             dispatcher.admit_call(call, options.admission);
         });
@@ -149,6 +155,9 @@ impl Dispatcher<'_> {
 
     fn check_admission(&self, call: &Call, admission: Option<ApiResult<()>>) -> ApiResult<()> {
         let (state, Request { client_order_id, command, .. }) = (&*self.state, &call.request);
+        if call.request.deadline.is_some() && call.expires_at <= Instant::now() {
+            return Err(call.describe_expiry());
+        }
         // The refusals have their own limits.
         if state.queues.count_calls() - state.queues.refused.len() > MAX_PENDING_COUNT
             || state.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
@@ -169,14 +178,17 @@ impl Dispatcher<'_> {
         for client in self.state.queues.clients.values_mut() {
             let queues = client.shards.values_mut().map(|queue| &mut queue.waiting);
             for calls in queues.chain([&mut client.unrouted]) {
-                if calls.iter().any(|call| call.deadline <= now) {
+                if calls.iter().any(|call| call.expires_at <= now) {
                     let mut remaining = Vec::from(std::mem::take(calls));
-                    expired.extend(remaining.extract_if(.., |call| call.deadline <= now));
+                    expired.extend(remaining.extract_if(.., |call| call.expires_at <= now));
                     *calls = remaining.into();
                 }
             }
         }
-        expired.into_iter().for_each(|call| self.refuse_call(call, describe_timeout()));
+        for call in expired {
+            let error = call.describe_expiry();
+            self.refuse_call(call, error);
+        }
         self.confirm_refusals();
 
         let queues = &mut self.state.queues;

@@ -6,6 +6,7 @@ mod publication;
 use super::command::Command;
 use super::database::{Database, split_value};
 use super::ids::IdUsage;
+use super::keys::get_keyspace_index;
 use super::label::{ImportedEvent, MassCancelOutcome, Metadata, Purpose, derive_part_id};
 use super::state::State;
 use super::store::Store;
@@ -51,18 +52,8 @@ pub fn copy_fix_sessions(
     cluster_id: Digest,
     cache: &Arc<Database>,
 ) -> Result<(), StoreError> {
-    let visit_records = |visit: &mut dyn FnMut(&[u8], &[u8]) -> Result<(), StoreError>| {
-        let database = Database::open_existing(path, (2, cluster_id))?;
-        for tag in FIX_KEY_TAGS {
-            for entry in database.keyspaces.iter().flat_map(|keyspace| keyspace.prefix([tag])) {
-                let (key, value) = entry.into_inner()?;
-                visit(&key, split_value(&value)?.1)?;
-            }
-        }
-        Ok::<_, StoreError>(())
-    };
     // The first pass only reads, so that no session is copied in part.
-    match visit_records(&mut |_, _| Ok(())) {
+    match visit_fix_records(path, cluster_id, |_, _| Ok(())) {
         Err(error) if error.is_damage() => {
             tracing::warn!(?path, %error, "the earlier order store has lost its FIX sessions");
             return Ok(());
@@ -70,7 +61,7 @@ pub fn copy_fix_sessions(
         result => result?,
     }
     let mut store = Store::new(cache, AccountId::default());
-    visit_records(&mut |key, value| {
+    visit_fix_records(path, cluster_id, |key, value| {
         store.insert_encoded(key, value);
         if store.count_uncommitted_bytes() >= MAX_BATCH_BYTES {
             cache.commit_batch(store.take_changes().as_slice())?;
@@ -78,6 +69,21 @@ pub fn copy_fix_sessions(
         Ok(())
     })?;
     cache.commit_batch(store.take_changes().as_slice())
+}
+
+fn visit_fix_records(
+    path: &Path,
+    cluster_id: Digest,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    let database = Database::open_existing(path, (2, cluster_id))?;
+    for tag in FIX_KEY_TAGS {
+        for entry in database.keyspaces[get_keyspace_index(&[tag])].prefix([tag]) {
+            let (key, value) = entry.into_inner()?;
+            visit(&key, split_value(&value)?.1)?;
+        }
+    }
+    Ok(())
 }
 
 impl State {
