@@ -69,23 +69,19 @@ test("a pipelined cancellation follows its order when another gateway uses its n
   });
 });
 
-test(
-  "known issue: a FIX order gets a report when another gateway executes it under the same number",
-  { todo: true },
-  async (context) => {
-    const { venue, lagging } = await startGatewaysWithEqualNumbers(context);
-    const client = new FixClient(lagging);
-    const formatAsk = (id) => `11=${id}|55=BTC-USD|54=2|40=2|44=100|38=1`;
-    await client.assertLogon("141=Y", "35=A");
-    await client.assertExchange("D", formatAsk("first"), "150=0");
-    lagging.proxy.setState("stalled");
-    await venue.placeOrder("ask", "sell", "100", "1");
-    client.sendMessage("D", formatAsk("ask"));
-    await sleep(300);
-    lagging.proxy.setState("open");
-    await client.assertAnswers("11=ask|150=I");
-  },
-);
+test("a FIX order gets a report when another gateway executes it under the same number", async (context) => {
+  const { venue, lagging } = await startGatewaysWithEqualNumbers(context);
+  const client = new FixClient(lagging);
+  const formatAsk = (id) => `11=${id}|55=BTC-USD|54=2|40=2|44=100|38=1`;
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("D", formatAsk("first"), "150=0");
+  lagging.proxy.setState("stalled");
+  await venue.placeOrder("ask", "sell", "100", "1");
+  client.sendMessage("D", formatAsk("ask"));
+  await sleep(300);
+  lagging.proxy.setState("open");
+  await client.assertAnswers("11=ask|150=I");
+});
 
 test("equal dead-man switches of two bots each get their own event", async (context) => {
   const venue = await Venue.start(context);

@@ -1,7 +1,6 @@
 /** A venue whose shards run on separate nodes, so that one can stall alone. */
 
 import fs from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
 import { FREE_PORTS, SELLER, Venue } from "./harness.js";
 
 /** By shard. */
@@ -24,12 +23,10 @@ export function startCluster(context, markets = undefined) {
   return venue;
 }
 
-/** Shard 1 is the home shard of `SELLER`. */
+/** `SELLER` has escrow in both shards. */
 export async function startVenue(context, markets = undefined) {
   const venue = startCluster(context, markets);
-  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
-  await sleep(1500);
-  venue.runCommand(`deposit 1000 BTC -a ${SELLER}`);
+  for (const asset of ["BTC", "SOL"]) venue.runCommand(`deposit 1000 ${asset} -a ${SELLER}`);
   venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
   await venue.startGateway();
   return venue;

@@ -66,7 +66,10 @@ test("a gateway with an empty or damaged disk returns the original outcomes", as
 });
 
 test("a repeated mass cancel of all pairs cancels no later order", async (context) => {
-  const venue = await Venue.start(context);
+  // The conflict with another shard's ID is answered at the timeout.
+  const venue = await Venue.start(context, (config) =>
+    config.replace(/(?<=request_timeout_ms = )\d+/, "10000"),
+  );
   const createAsk = (id, pair) => `11=${id}|55=${pair}|54=2|40=2|44=100|38=1`;
   const logOn = async (target) => {
     const client = new FixClient(target);

@@ -7,6 +7,7 @@ import { placeAsk, startVenue } from "./cells.js";
 import { FixClient } from "./fix_client.js";
 import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
+import { applySettings } from "./settings.js";
 
 test("a restarted gateway waits for the current listings", async (context) => {
   const direct = await Venue.start(context);
@@ -48,7 +49,11 @@ test("a restarted gateway waits for the current listings", async (context) => {
 
 test("a FIX order whose listing cannot be read gets a final report", async (context) => {
   const direct = await Venue.start(context);
-  const venue = await addProxiedGateway(context, direct);
+  const venue = await addProxiedGateway(
+    context,
+    direct,
+    applySettings({ request_timeout_ms: 15_000 }),
+  );
   await venue.placeOrder("earlier", "sell", "100", "1");
   const client = new FixClient(venue);
   await client.assertLogon("141=Y", "35=A");
@@ -103,7 +108,7 @@ test("a mass cancel that reaches a replaced listing is rejected", async (context
   await client.assertLogon("141=Y", "35=A");
   venue.proxy.setState("stalled");
   client.sendMessage("q", "11=all|530=7");
-  // One read of the home shard releases all parts, so shard 0's part is then in the proxy.
+  // All parts are sent together, so shard 0's part is then in the proxy.
   await waitUntil(
     async () =>
       (await direct.sendRequest(SELLER, "GET", "orders/client:ask-1")).status === "cancelled",
@@ -111,8 +116,8 @@ test("a mass cancel that reaches a replaced listing is rejected", async (context
   direct.runCommand("admin set-tick-size BTC-USD 1");
   direct.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
   venue.proxy.setState("open");
-  await client.assertAnswers("35=j|380=4");
-  const [report] = await client.assertExchange("q", "11=all|530=7", "35=r|531=0");
+  const [report] = await client.assertAnswers("35=r|531=0");
   assert.match(report[58], /BTC-USD: the pair has a new listing/);
   await client.assertExchange("q", "11=new|530=7", "35=r|531=7|533=1");
+  await client.assertExchange("q", "11=all|530=7", `35=r|531=0|58=${report[58]}`);
 });

@@ -1,31 +1,42 @@
-/** A client order ID executes once across shards. */
+/** A client order ID executes once for each account and shard. */
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { PAIRS, listRecords, placeAsk, stallShard, startCluster, startVenue } from "./cells.js";
-import { createClockWrapper } from "./clock.js";
-import { FixClient } from "./fix_client.js";
-import {
-  EXECUTABLE,
-  FREE_PORTS,
-  SELLER,
-  TIMEOUT_MS,
-  Venue,
-  assertIncludes,
-  createOrder,
-  waitUntil,
-} from "./harness.js";
-import { addProxiedGateway, waitForAnswers } from "./proxy.js";
+import { PAIRS, listRecords, placeAsk } from "./cells.js";
+import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
+import { addGatewayWithKey, applySettings } from "./settings.js";
 
-test("of two concurrent orders with one ID for two shards, one executes", async (context) => {
+async function startVenue(context) {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 100 SOL -a ${SELLER}`);
+  return venue;
+}
+
+/** Executes an order with `id` in both shards, through gateways that cannot know of each other. */
+async function placeInBothShards(context, venue, id) {
+  const answers = [];
+  for (const shard of [0, 1]) {
+    const scopes = [null, null].with(shard, "read,trade");
+    answers.push(
+      await placeAsk(await addGatewayWithKey(context, venue, SELLER, scopes), id, shard),
+    );
+  }
+  return answers;
+}
+
+test("of two concurrent orders with one ID for one shard, one executes", async (context) => {
   const venue = await startVenue(context);
   const venues = [venue, await venue.addGateway(context)];
   for (let index = 0; index < 20; index++) {
+    const options = { pair: PAIRS[index % 2] };
     const sendOrders = (targets) =>
-      Promise.all(targets.map((target, shard) => placeAsk(target, `${index}`, shard)));
+      Promise.all(
+        targets.map((target, offset) =>
+          target.placeOrder(`${index}`, "sell", `${100 + offset}`, "1", options),
+        ),
+      );
     const answers = await sendOrders(venues);
     assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
     assertIncludes(
@@ -36,23 +47,73 @@ test("of two concurrent orders with one ID for two shards, one executes", async 
   assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 20);
 });
 
-test("a new gateway refuses a stalled shard's IDs, and serves the home shard", async (context) => {
+test("an ID that two shards have executed keeps both outcomes", async (context) => {
   const venue = await startVenue(context);
-  const addGateway = () =>
-    venue.addGateway(context, (config) => config.replace("= 10000", "= 3000"));
-  const placeNewOrder = (target, id) =>
-    waitUntil(async () => (await placeAsk(target, id, 1)).order);
-  await placeNewOrder(venue, "home");
-  await stallShard(venue, 0, async () => placeNewOrder(await addGateway(), "without-claims"));
-  await waitUntil(async () => (await placeAsk(venue, "claimed", 0)).order);
-  await stallShard(venue, 0, async () => {
-    const standby = await addGateway();
-    await placeNewOrder(standby, "new");
-    assertIncludes(await placeAsk(standby, "claimed", 1), { httpStatus: 409 });
+  const answers = await placeInBothShards(context, venue, "ask");
+  assertIncludes(answers, [{ duplicate: false }, { duplicate: false }]);
+  const other = await venue.addGateway(context, applySettings({ request_timeout_ms: 8000 }));
+  for (const [shard, { order, receipt_id }] of answers.entries()) {
+    assertIncludes(await placeAsk(other, "ask", shard), { duplicate: true, receipt_id });
+    const target = `orders/client:ask?pair=${PAIRS[shard]}`;
+    assertIncludes(await other.sendRequest(SELLER, "GET", target), order);
+  }
+  for (const [method, query] of [
+    ["GET", ""],
+    ["DELETE", ""],
+    ["DELETE", "?client_order_id=cancel"],
+  ])
+    assertIncludes(await other.sendRequest(SELLER, method, `orders/client:ask${query}`), {
+      httpStatus: 409,
+    });
+  const cancelAsk = (shard) =>
+    other.sendRequest(
+      SELLER,
+      "DELETE",
+      `orders/client:ask?client_order_id=cancel&pair=${PAIRS[shard]}`,
+    );
+  assertIncludes(await cancelAsk(1), { order: { pair: PAIRS[1], status: "cancelled" } });
+  assertIncludes(await cancelAsk(0), { httpStatus: 409 });
+  assertIncludes(await other.sendRequest(SELLER, "GET", "orders"), {
+    orders: [{ pair: PAIRS[0] }],
   });
-  await stallShard(venue, 1, async () =>
-    assertIncludes(await placeAsk(await addGateway(), "home", 0), { httpStatus: 503 }),
+});
+
+test("a conflict with another shard's ID denies no attempt that executes", async (context) => {
+  const venue = await startVenue(context);
+  const settings = { request_timeout_ms: 8000 };
+  const informed = await venue.addGateway(context, applySettings(settings));
+  const blind = await addGatewayWithKey(context, venue, SELLER, [null, "read,trade"], settings);
+  for (const id of ["refused", "executed"]) await placeAsk(informed, id, 0);
+  const stream = await informed.openStream(SELLER);
+  const ids = ["refused", "executed"].map((id) =>
+    stream.sendCall("place_order", createOrder(id, "sell", "100", "1", { pair: PAIRS[1] })),
   );
+  await waitUntilQueued(stream);
+  const { receipt_id } = await placeAsk(blind, "executed", 1);
+  assertIncludes(await waitForAnswers(stream, ids), [
+    { error: { code: "client_order_id_conflict" } },
+    { result: { duplicate: true, receipt_id } },
+  ]);
+  assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 3);
+});
+
+test("a change may state or omit the pair of its target, but not misstate it", async (context) => {
+  const venue = await startVenue(context);
+  const { order } = await placeAsk(venue, "ask", 0);
+  const sendRequest = (method, target) => venue.sendRequest(SELLER, method, `orders/${target}`);
+  for (const method of ["GET", "DELETE"])
+    for (const [target, code] of [
+      ["client:ask?pair=ETH-USD", "invalid_request"],
+      [`${order.order_id}?pair=SOL-USD`, "invalid_request"],
+      ["client:ask?pair=SOL-USD", "unknown_order"],
+      ["client:ask?pair=X", "unknown_pair"],
+    ])
+      assertIncludes(await sendRequest(method, target), { error: { code } });
+  const { receipt_id } = await sendRequest("DELETE", "client:ask?client_order_id=c&pair=btc-usd");
+  assertIncludes(await sendRequest("DELETE", "client:ask?client_order_id=c"), {
+    duplicate: true,
+    receipt_id,
+  });
 });
 
 test("a read_only client gets the outcome of an executed request", async (context) => {
@@ -94,18 +155,27 @@ test("a client without can_withdraw is denied no executed debit, and sends no ev
   }
 });
 
-test("a read_only client records no refusal", async (context) => {
-  const venue = await Venue.start(context);
-  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
-  const client = new FixClient(venue);
-  await client.assertLogon("141=Y", "35=A");
-  await client.assertExchange("F", "11=refused|41=absent|55=BTC-USD|54=2", "35=9");
-  const other = await venue.addGateway(context, (config) =>
-    config.replace("read_only = false", "read_only = true"),
+test("a refusal writes nothing", async (context) => {
+  const venue = await startVenue(context);
+  const settings = { request_timeout_ms: 8000, max_requests_per_second: 1 };
+  const readOnly = await venue.addGateway(context, applySettings({ read_only: true }));
+  const stream = await (
+    await venue.addGateway(context, applySettings(settings))
+  ).openStream(SELLER);
+  const records = await listRecords(venue);
+  assertIncludes(await placeAsk(readOnly, "forbidden", 1), { httpStatus: 403 });
+  const ids = [
+    stream.sendCall("place_order", createOrder("invalid", "sell", "100.001", "1")),
+    stream.sendCall("place_order", createOrder("overloaded", "sell", "100", "1")),
+    stream.sendCall("cancel_order", { client_order_id: "absent" }, "client:absent"),
+  ];
+  assertIncludes(
+    await waitForAnswers(stream, ids),
+    ["invalid_request", "overloaded", "unknown_order"].map((code) => ({ error: { code } })),
   );
-  const records = await listRecords(other);
-  assertIncludes(await placeAsk(other, "refused", 1), { httpStatus: 403 });
-  assert.deepEqual(await listRecords(other), records);
+  assert.deepEqual(await listRecords(venue), records);
+  for (const id of ["forbidden", "invalid", "overloaded", "absent"])
+    assertIncludes(await placeAsk(venue, id, 0), { duplicate: false });
 });
 
 test("a read_only client has at most 1,024 waiting refusals", async (context) => {
@@ -118,24 +188,6 @@ test("a read_only client has at most 1,024 waiting refusals", async (context) =>
     stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "1")),
   );
   assertIncludes(await waitForAnswers(stream, ids.slice(-1)), [{ error: { code: "unknown" } }]);
-});
-
-test("a key without the trade scope withdraws outside the home shard", async (context) => {
-  const venue = await Venue.start(context);
-  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
-  const { public_key } = venue.runCommand("keygen qcx-local/gateway/api.key");
-  venue.runCommand(`api-key add ${public_key} --scopes read,withdraw -a ${SELLER}`);
-  const other = await venue.addGateway(context, (config) =>
-    config
-      .replace(/key_file.*/, 'key_file = "api.key"')
-      .replace("can_withdraw = false", "can_withdraw = true"),
-  );
-  const body = { client_order_id: "w", shard: 1, asset: "SOL", amount: "1", address: "a" };
-  assertIncludes(await other.sendRequest(SELLER, "POST", "withdrawals", body), { httpStatus: 200 });
-  assertIncludes(await placeAsk(other, "ask", 1), { httpStatus: 403 });
-  assertIncludes(await venue.sendRequest(SELLER, "GET", "withdrawals"), {
-    withdrawals: [{ amount: "1" }],
-  });
 });
 
 test("a standby gateway reads the feeds before its first request", async (context) => {
@@ -152,140 +204,29 @@ test("a standby gateway reads the feeds before its first request", async (contex
   );
 });
 
-test("a key that is limited to one shard does not change the home shard", async (context) => {
-  const venue = await Venue.start(context);
-  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
-  await placeAsk(venue, "used", 0);
-  const gateways = [];
-  for (const shard of [0, 1]) {
-    const { public_key } = venue.runCommand(`keygen qcx-local/gateway/${shard}.key`);
-    venue.runCommand(`api-key add ${public_key} --scopes read,trade --shard ${shard} -a ${SELLER}`);
-    const editConfig = (config) => config.replace(/key_file.*/, `key_file = "${shard}.key"`);
-    gateways.push(await venue.addGateway(context, editConfig));
-  }
-  assertIncludes(await placeAsk(gateways[0], "new", 0), { httpStatus: 200 });
-  for (const shard of [0, 1]) {
-    assertIncludes(await placeAsk(gateways[1], "used", shard), { httpStatus: 504 });
-  }
-  assertIncludes(await gateways[1].sendRequest(SELLER, "GET", "orders/client:used"), {
-    httpStatus: 403,
-  });
-});
-
-test("gateways agree on the home shard if a shard's clock lags", async (context) => {
-  const venue = startCluster(context);
-  await venue.killNodes(0, 1, 2, 3);
-  const [executable, ...args] = [...createClockWrapper("-6"), EXECUTABLE, "cluster", "up"];
-  execFileSync(executable, args, { cwd: venue.directory });
-  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
-  venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
-  await venue.startGateway();
-  await sleep(2500);
-  // This registration is the later one, but has the earlier time.
-  venue.runCommand(`deposit 1000 BTC -a ${SELLER}`);
-  const venues = [await venue.addGateway(context), venue];
-  // This needs the home shard, and writes no tag that would name it.
-  for (const target of venues) await target.sendRequest(SELLER, "DELETE", "orders/client:absent");
-  const answers = await Promise.all(venues.map((target, shard) => placeAsk(target, "ask", shard)));
-  assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
-});
-
-test("gateways agree on the home shard if an event precedes a registration", async (context) => {
-  const venue = startCluster(context);
-  const depositArguments = `deposit 1000 BTC -a ${SELLER}`;
-  venue.runCommand(`${depositArguments} --propose deposit.json`);
-  const keys = fs
-    .readdirSync(venue.getPath("keys"))
-    .filter((name) => /^custodian-.*key$/.test(name));
-  for (const key of keys)
-    venue.runCommand(`approve deposit.json --key qcx-local/keys/${key} --yes`);
-  assert.throws(() => venue.runCommand(`submit deposit.json --key qcx-local/keys/${keys[0]}`), {
-    stdout: /unknown_account/,
-  });
-  await sleep(1500);
-  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
-  venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
-  await venue.startGateway();
-  // This needs the home shard, and writes no tag that would name it.
-  const findHomeShard = (target) => target.sendRequest(SELLER, "DELETE", "orders/client:absent");
-  await findHomeShard(venue);
-  venue.runCommand(depositArguments);
-  const other = await venue.addGateway(context);
-  await findHomeShard(other);
-  // Only an order outside the home shard has a claim, which is a second tag.
-  assertIncludes(await placeAsk(other, "ask", 0), { httpStatus: 200 });
-  assert.equal((await listRecords(venue)).filter(({ tagged }) => tagged).length, 2);
-  const answers = await Promise.all(
-    [other, venue].map((target, shard) => placeAsk(target, "same", shard)),
-  );
-  assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
-});
-
-test("a revoked shard may have IDs without claims, unless a tag rules that out", async (context) => {
-  const venue = startCluster(context);
-  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
-  await sleep(1500);
-  venue.runCommand(`deposit 1000 BTC -a ${SELLER}`);
-  const { public_key } = venue.runCommand("keygen api.key");
-  const addKey = `api-key add ${public_key} --scopes read,trade -a ${SELLER}`;
-  venue.runCommand(addKey);
-  venue.runCommand(`gateway init -a ${SELLER} --key api.key ${FREE_PORTS}`);
-  // Like that of release 0.2.0, the cache gets the feed of shard 0 but no home shard.
-  await stallShard(venue, 1, async () => {
-    await venue.startGateway();
-    await waitUntil(
-      async () => (await venue.sendRequest(SELLER, "GET", `orders?pair=${PAIRS[0]}`)).orders,
-    );
-    await sleep(1000);
-    await venue.gateway.sendSignal("SIGTERM");
-  });
-  venue.runCommand(`api-key revoke ${public_key} -a ${SELLER} --shard 0`);
-  await venue.startGateway();
-  assertIncludes(await placeAsk(venue, "ask", 1), { httpStatus: 504 });
-  venue.runCommand(`${addKey} --shard 0`);
-  await waitUntil(async () => (await placeAsk(venue, "ask", 1)).order);
-});
-
-test("an ID stays used when a disaster recovery loses its claim", async (context) => {
+test("a key that is limited to one shard denies nothing in another", async (context) => {
   const venue = await startVenue(context);
-  const runOnNodes = (indexes, command) =>
-    indexes.forEach((index) =>
-      venue.runCommand(`${command} --config qcx-local/nodes/node-${index}/node.toml`),
-    );
-  const homeNodes = [4, 5, 6, 7];
-  await waitUntil(async () => (await placeAsk(venue, "first", 1)).order);
-  venue.runCommand("cluster down");
-  runOnNodes(homeNodes, "backup backups");
-  venue.runCommand("cluster up");
-  await waitUntil(async () => (await placeAsk(venue, "ask", 0)).order);
-  await venue.gateway.sendSignal("SIGKILL");
-  venue.runCommand("cluster down");
-  for (const index of homeNodes)
-    fs.rmSync(venue.getPath(`nodes/node-${index}/data`), { recursive: true });
-  runOnNodes(homeNodes, "restore backups");
-  for (const step of ["join", "approve", "apply"])
-    runOnNodes([...homeNodes, 0, 1, 2, 3], `disaster-recovery ${step} plan.json --lost-group 0`);
-  venue.runCommand("cluster up");
-  let other;
-  await stallShard(venue, 0, async () => {
-    other = await venue.addGateway(context, (config) => config.replace("= 10000", "= 3000"));
-    assert.match(`${(await placeAsk(other, "ask", 1)).error?.code}`, /^(not_executed|unknown)$/);
-  });
-  await waitUntil(async () => (await placeAsk(other, "new", 1)).order);
-  assertIncludes(await placeAsk(other, "ask", 1), { httpStatus: 409 });
+  await placeAsk(venue, "used", 0);
+  const limited = await addGatewayWithKey(context, venue, SELLER, [null, "read,trade"]);
+  assertIncludes(await placeAsk(limited, "new", 1), { httpStatus: 200 });
+  assertIncludes(await placeAsk(limited, "used", 0), { httpStatus: 504 });
+  for (const [method, query, httpStatus] of [
+    ["GET", "", 403],
+    ["DELETE", "", 403],
+    ["DELETE", `?client_order_id=cancel&pair=${PAIRS[0]}`, 504],
+  ])
+    assertIncludes(await limited.sendRequest(SELLER, method, `orders/client:used${query}`), {
+      httpStatus,
+    });
 });
 
-test("the raw feed has one event for a client order ID", async (context) => {
-  const venue = await Venue.start(context);
-  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+test("an order has one tag and one event, in its own shard", async (context) => {
+  const venue = await startVenue(context);
+  const listNames = async () =>
+    (await listRecords(venue)).flatMap(
+      ({ tagged, executed }) => tagged?.event_tag.id ?? Object.keys(executed?.event.action ?? {}),
+    );
+  const earlierNames = await listNames();
   assertIncludes(await placeAsk(venue, "ask", 1), { httpStatus: 200 });
-  const target = "orders/client:absent?client_order_id=refused";
-  assertIncludes(await venue.sendRequest(SELLER, "DELETE", target), { httpStatus: 404 });
-  const records = await listRecords(venue);
-  assert.deepEqual(
-    records.map(
-      ({ tagged, executed }) => tagged?.event_tag.id ?? Object.keys(executed.event.action)[0],
-    ),
-    ["register", "deposit", "ask", "refused", "register", "deposit", "ask", "place"],
-  );
+  assert.deepEqual(await listNames(), [...earlierNames, "ask", "place"]);
 });

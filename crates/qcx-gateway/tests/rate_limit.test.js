@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { waitForAnswers } from "./proxy.js";
+import { applySettings } from "./settings.js";
 
 test("a client above its rate limit can still cancel and repeat a request", async (context) => {
   const venue = await Venue.start(context, (config) =>
@@ -41,33 +42,27 @@ async function lowerAccountLimit(venue) {
   await venue.startGateway();
 }
 
-/** Sends 2,000 orders at an `account_limit` that admits 550 events before their deadline. */
-async function assertBurstProgresses(context, pair) {
+test("a burst outside shard 0 gets the account's whole rate limit", async (context) => {
+  const pair = "SOL-USD";
   const venue = await Venue.start(context, (config) =>
     config.replace(/request_timeout_ms.*/, "request_timeout_ms = 10000"),
   );
   venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
   await lowerAccountLimit(venue);
-  // The gateway sends claims in advance only once it has read the feeds.
   assertIncludes(await venue.placeOrder("first", "sell", "100", "0.1", { pair }), {
     httpStatus: 200,
   });
   const stream = await venue.openStream(SELLER);
+  // The limit admits 550 events before their deadline.
   const ids = Array.from({ length: 2000 }, (_, index) =>
     stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "0.1", { pair })),
   );
   const acceptedCount = (await waitForAnswers(stream, ids)).filter(({ result }) => result).length;
   assert(acceptedCount >= 100, `${acceptedCount} orders were accepted`);
-}
+});
 
-test(
-  "known issue: claims leave a part of the account's rate limit to their orders",
-  { todo: true },
-  (context) => assertBurstProgresses(context, "SOL-USD"),
-);
-
-test("a FIX connection is read while its cancellations of unknown orders wait for records", async (context) => {
-  const venue = await Venue.start(context);
+test("a FIX connection is read while its cancellations of unknown orders are throttled", async (context) => {
+  const venue = await Venue.start(context, applySettings({ request_timeout_ms: 10_000 }));
   await lowerAccountLimit(venue);
   await venue.placeOrder("first", "sell", "100", "1");
   const client = new FixClient(venue);
@@ -77,7 +72,7 @@ test("a FIX connection is read while its cancellations of unknown orders wait fo
     tail = tail.slice(-16) + data;
     hasHeartbeat ||= tail.includes("112=queued");
   });
-  // A connection is not read at 32,768 unanswered requests. The records of the excess take 144 s.
+  // A connection is not read at 32,768 unanswered requests. The excess would take 144 s to execute.
   for (let index = 0; index < 40_000; index++)
     client.sendMessage("F", `11=${index}|41=absent-${index}|55=BTC-USD|54=2`);
   client.sendMessage("1", "112=queued");

@@ -3,7 +3,8 @@ import fs from "node:fs";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
-import { waitForAnswers, waitUntilQueued } from "./proxy.js";
+import { waitForAnswers } from "./proxy.js";
+import { applySettings } from "./settings.js";
 
 const NODES = [0, 1, 2, 3].map((index) => `nodes/node-${index}`);
 
@@ -128,44 +129,56 @@ test("an update that holds only a tag has the recovery epoch in its cursor", asy
   assertIncludes(await resumeStream(tagId), { receipt_id: orderId });
 });
 
-test("a standalone tag reuses no receipt ID or cursor after a recovery", async (context) => {
-  const venue = await Venue.start(context);
+function withdrawOutsideShard0(venue) {
+  const body = { client_order_id: "w", shard: 1, asset: "SOL", amount: "1", address: "a" };
+  return venue.sendRequest(SELLER, "POST", "withdrawals", body);
+}
+
+async function startWithdrawalVenue(context) {
+  const venue = await Venue.start(context, applySettings({ can_withdraw: true }));
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  return venue;
+}
+
+test("a reservation reuses no receipt ID or cursor after a recovery", async (context) => {
+  const venue = await startWithdrawalVenue(context);
   backUpNodes(venue);
   const lostId = (await venue.placeOrder("lost", "sell", "100", "1")).receipt_id;
   await recoverVenue(venue);
-  await venue.sendRequest(SELLER, "DELETE", "orders/client:lost?client_order_id=refused");
+  assertIncludes(await withdrawOutsideShard0(venue), { httpStatus: 200 });
   const { error } = await venue.sendRequest(SELLER, "GET", `receipts/${lostId}`);
   const [newId] = error.message.match(RegExp(`${lostId}-R\\d+`));
-  assertIncludes(await venue.verifyReceipt(SELLER, newId), {
-    update: { records: [{ tagged: { event_tag: { id: "refused" } } }] },
-  });
+  const { update } = await venue.verifyReceipt(SELLER, newId);
+  assertIncludes(update.records[0], { tagged: { event_tag: { id: "w" } } });
   const stream = await venue.openStream(SELLER);
   const params = { channel: "account", after: { 0: lostId } };
   assertIncludes(await stream.callMethod("subscribe", params), { error: { code: "expired" } });
 });
 
-test("the claim of a gateway that starts during an outage has the recovery epoch", async (context) => {
-  const venue = await Venue.start(context);
-  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
-  backUpNodes(venue);
-  const lostId = (await venue.placeOrder("lost", "sell", "100", "1")).receipt_id;
-  await recoverVenue(venue);
-  // The cache gets the feeds and the home shard, and the venue gets no tag.
-  await venue.sendRequest(SELLER, "DELETE", "orders/client:absent");
-  await venue.gateway.sendSignal("SIGTERM");
-  NODES.forEach((_, index) => venue.signalNode(index, "SIGSTOP"));
-  let stream, id;
-  try {
-    await venue.startGateway();
-    stream = await venue.openStream(SELLER);
-    id = stream.sendCall(
-      "place_order",
-      createOrder("new", "sell", "100", "1", { pair: "SOL-USD" }),
-    );
-    await waitUntilQueued(stream);
-  } finally {
-    NODES.forEach((_, index) => venue.signalNode(index, "SIGCONT"));
-  }
-  assertIncludes(await waitForAnswers(stream, [id]), [{ type: "result" }]);
-  assertIncludes(await venue.sendRequest(SELLER, "GET", `receipts/${lostId}`), { httpStatus: 404 });
+test("a gateway that runs through a recovery has the receipt IDs of a new one", async (context) => {
+  const venue = await startWithdrawalVenue(context);
+  const cursor = (await venue.placeOrder("before", "sell", "100", "1")).receipt_id;
+  venue.runCommand("cluster down");
+  for (const step of ["join", "approve", "apply"])
+    runOnNodes(venue, `disaster-recovery ${step} plan.json`);
+  venue.runCommand("cluster up");
+  const gateways = [venue, await venue.addGateway(context)];
+  // The reservation is the first update after the recovery, and has no sequence number.
+  assertIncludes(await withdrawOutsideShard0(venue), { httpStatus: 200 });
+  const { receipt_id } = await venue.placeOrder("after", "sell", "100", "1");
+  const [, index, suffix] = receipt_id.match(/^0-(\d+)(-R\d+)$/);
+  const reservationId = `0-${index - 1}${suffix}`;
+  for (const gateway of gateways)
+    for (const [after, expectedId] of [
+      [cursor, reservationId],
+      [reservationId, receipt_id],
+    ]) {
+      const stream = await gateway.openStream(SELLER);
+      await stream.callMethod("subscribe", { channel: "account", after: { 0: after } });
+      const update = await waitUntil(() =>
+        stream.listMessages("account").find(({ shard }) => shard === 0),
+      );
+      assert.equal(update.receipt_id, expectedId);
+      await gateway.verifyReceipt(SELLER, expectedId);
+    }
 });

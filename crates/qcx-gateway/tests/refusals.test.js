@@ -9,14 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
-
-/** Returns a function that applies `settings` to the text of `gateway.toml`. */
-function applySettings(settings) {
-  return (config) =>
-    config.replace(/^(\w+) = .*/gm, (line, name) =>
-      name in settings ? `${name} = ${JSON.stringify(settings[name])}` : line,
-    );
-}
+import { applySettings } from "./settings.js";
 
 test("a rate-limited repetition gets the outcome of another gateway's attempt", async (context) => {
   const venue = await Venue.start(context, applySettings({ max_requests_per_second: 1 }));
@@ -247,44 +240,54 @@ test("a repetition may state or omit the default time in force", async (context)
   }
 });
 
-test("unknown_order covers another gateway's attempt", async (context) => {
+test("unknown_order with a pair is final on every gateway", async (context) => {
   const venue = await Venue.start(context);
   const lagging = await addProxiedGateway(context, venue);
-  const [stream, params] = [await lagging.openStream(SELLER), { client_order_id: "cancel" }];
+  const stream = await lagging.openStream(SELLER);
   await lagging.placeOrder("first", "sell", "100", "1");
   lagging.proxy.setState("stalled");
   stream.sendCall("place_order", createOrder("ask", "sell", "100", "1"));
-  const id = stream.sendCall("cancel_order", params, "client:ask");
+  const id = stream.sendCall("cancel_order", { client_order_id: "cancel" }, "client:ask");
   await waitUntilQueued(stream);
-  const cancelOrder = () =>
-    venue.sendRequest(SELLER, "DELETE", "orders/client:ask?client_order_id=cancel");
-  assertIncludes(await cancelOrder(), { error: { code: "unknown_order" } });
+  const cancelOrder = (id) =>
+    venue.sendRequest(SELLER, "DELETE", `orders/client:ask?client_order_id=${id}&pair=BTC-USD`);
+  const { error } = await cancelOrder("cancel");
+  assertIncludes(error, { code: "unknown_order", duplicate: undefined });
+  await venue.verifyReceipt(SELLER, error.receipt_id);
   lagging.proxy.setState("open");
-  assertIncludes(await waitForAnswers(stream, [id]), [{ error: { code: "not_executed" } }]);
+  const repetition = { error: { ...error, duplicate: true } };
+  assertIncludes(await waitForAnswers(stream, [id]), [repetition]);
+  assertIncludes(await cancelOrder("cancel"), repetition);
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:ask"), { status: "open" });
-  assertIncludes(await cancelOrder(), { order: { status: "cancelled" } });
+  assertIncludes(await cancelOrder("next"), { order: { status: "cancelled" } });
 });
 
-test("a refusal covers an attempt that reached another gateway later", async (context) => {
-  const venue = await Venue.start(context);
-  const lagging = await addProxiedGateway(context, venue);
-  const settings = applySettings({ max_requests_per_second: 1, request_timeout_ms: 8000 });
-  const limited = await venue.addGateway(context, settings);
-  const [first, second] = [await limited.openStream(SELLER), await lagging.openStream(SELLER)];
-  await lagging.placeOrder("first", "sell", "100", "1");
-  lagging.proxy.setState("stalled");
-  const sendAsk = (stream, id) =>
-    stream.sendCall("place_order", createOrder(id, "sell", "100", "1"));
-  const firstId = ["a", "b", "ask"].map((id) => sendAsk(first, id)).at(-1);
-  const secondId = sendAsk(second, "ask");
-  await waitUntilQueued(second);
-  assertIncludes(await waitForAnswers(first, [firstId]), [{ error: { code: "overloaded" } }]);
-  lagging.proxy.setState("open");
-  assertIncludes(await waitForAnswers(second, [secondId]), [{ error: { code: "not_executed" } }]);
-  assertIncludes(await lagging.placeOrder("ask", "sell", "100", "1"), { duplicate: false });
-});
+for (const [code, call] of [
+  ["overloaded", ["place_order", createOrder("ask", "sell", "100", "1")]],
+  ["unknown_order", ["cancel_order", { client_order_id: "cancel" }, "client:target"]],
+])
+  test(`${code} covers an earlier attempt on another gateway`, async (context) => {
+    const venue = await Venue.start(context, applySettings({ request_timeout_ms: 8000 }));
+    const lagging = await addProxiedGateway(context, venue);
+    const limited = await venue.addGateway(context, applySettings({ max_requests_per_second: 1 }));
+    const [first, second] = [await lagging.openStream(SELLER), await limited.openStream(SELLER)];
+    const sendAsk = (stream, id) =>
+      stream.sendCall("place_order", createOrder(id, "sell", "100", "1"));
+    await waitUntil(async () => (await lagging.placeOrder("first", "sell", "100", "1")).order);
+    lagging.proxy.setState("stalled");
+    sendAsk(first, "target");
+    const firstId = first.sendCall(...call);
+    await waitUntilQueued(first);
+    ["a", "b"].forEach((id) => sendAsk(second, id));
+    assertIncludes(await second.callMethod(...call), { error: { code } });
+    lagging.proxy.setState("open");
+    const [{ error }] = await waitForAnswers(first, [firstId]);
+    assert.match(`${error?.code}`, /^(not_executed|unknown)$/);
+    await waitUntil(async () => (await lagging.placeOrder("target", "sell", "100", "1")).order);
+    assertIncludes(await first.callMethod(...call), { result: { duplicate: false } });
+  });
 
-test("an order that FIX reports as Expired executes on no gateway", async (context) => {
+test("an order that FIX reports as Expired executes only if it is sent again", async (context) => {
   const venue = await Venue.start(context);
   venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
   const settings = applySettings({ request_timeout_ms: 4000 });
@@ -294,34 +297,23 @@ test("an order that FIX reports as Expired executes on no gateway", async (conte
   await client.assertLogon("141=Y", "35=A");
   let received = "";
   client.socket.on("data", (data) => (received += `${data}`.replaceAll("\x01", "|")));
-  const assertExpiredCount = async (count) => {
-    const listStatuses = () =>
-      [...received.matchAll(/\|150=([^A])\|.*?\b39=(\w)/g)].map((match) => match[1] + match[2]);
-    await waitUntil(() => listStatuses().length >= count);
-    assert.deepEqual(listStatuses(), Array(count).fill("CC"));
-  };
-  // The second pair is outside the home shard.
+  const listStatuses = () =>
+    [...received.matchAll(/\|150=([^A])\|.*?\b39=(\w)/g)].map((match) => match[1] + match[2]);
   const pairs = ["BTC-USD", "SOL-USD"];
-  const sendOrders = () =>
-    pairs.forEach((pair) => client.sendMessage("D", `11=${pair}|55=${pair}|54=2|40=2|44=100|38=1`));
-  proxied.proxy.setState("closed");
-  sendOrders();
+  proxied.proxy.setState("stalled");
+  for (const pair of pairs) client.sendMessage("D", `11=${pair}|55=${pair}|54=2|40=2|44=100|38=1`);
   await sleep(4500);
   proxied.proxy.setState("open");
-  await assertExpiredCount(2);
-  sendOrders();
-  await assertExpiredCount(4);
-  for (const other of [venue, await venue.addGateway(context)]) {
-    for (const pair of pairs) {
-      const answer = await other.placeOrder(pair, "sell", "100", "1", { pair });
-      assertIncludes(answer, { error: { code: "not_executed" } });
-    }
-  }
-  assertIncludes(await venue.placeOrder(pairs[0], "sell", "101", "1"), { httpStatus: 503 });
+  await waitUntil(() => listStatuses().length >= 2);
+  assert.deepEqual(listStatuses(), ["CC", "CC"]);
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
+  for (const pair of pairs)
+    assertIncludes(await venue.placeOrder(pair, "sell", "100", "1", { pair }), {
+      duplicate: false,
+    });
 });
 
-test("a backlog of refusals delays no claim", async (context) => {
+test("unknown cancellations in one shard delay no order in another", async (context) => {
   const venue = await Venue.start(context, applySettings({ request_timeout_ms: 20_000 }));
   venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
   venue.runCommand("cluster down");
@@ -336,7 +328,7 @@ test("a backlog of refusals delays no claim", async (context) => {
     client.sendMessage("F", `11=${index}|41=absent|55=BTC-USD|54=2`);
   await waitUntil(() => client.lastReceivedSequence > 500);
   const startCount = client.lastReceivedSequence;
-  const answer = await venue.placeOrder("claimed", "sell", "100", "1", { pair: "SOL-USD" });
+  const answer = await venue.placeOrder("other", "sell", "100", "1", { pair: "SOL-USD" });
   assertIncludes(answer, { httpStatus: 200 });
   assert(client.lastReceivedSequence - startCount < 500);
 });

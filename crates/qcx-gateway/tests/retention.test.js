@@ -3,9 +3,9 @@ import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 
-function startVenue(context, extraSettings = "") {
+function startVenue(context) {
   return Venue.start(context, (config) =>
-    config.replace(/history_retention_s.*/, `history_retention_s = 1\n${extraSettings}`),
+    config.replace(/history_retention_s.*/, "history_retention_s = 1"),
   );
 }
 
@@ -44,17 +44,6 @@ test("a pruned request is refused, and its open order and receipt remain", async
   assertIncludes(await venue.sendRequest(SELLER, "DELETE", "orders/client:ask"), {
     order: { status: "cancelled", filled_quantity: "1" },
   });
-});
-
-test("the former setting expired_id_retention_s frees no ID", async (context) => {
-  const venue = await startVenue(context, "expired_id_retention_s = 0");
-  const placeOrder = (id) => venue.placeOrder(id, "sell", "100", "1", { time_in_force: "ioc" });
-  const { receipt_id } = await placeOrder("first");
-  // Each iteration takes a retention period and a scan of the store.
-  for (const id of ["first", "second", "third"]) {
-    await waitUntil(async () => (await placeOrder(id)).error);
-  }
-  assertIncludes(await placeOrder("first"), { error: { code: "expired", receipt_id } });
 });
 
 test("a repeated FIX replace whose outcome is pruned does not deny its order", async (context) => {

@@ -15,6 +15,7 @@ import {
   createOrder,
   waitUntil,
 } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 import { addProxiedGateway, waitForAnswers } from "./proxy.js";
 
 async function startThrottledVenue(context) {
@@ -47,15 +48,16 @@ test("a dead-man renewal takes effect before the throttled orders end", async (c
   assert(!(await readDeadline()));
 });
 
-test(
-  "known issue: a renewal is answered before its switch fires",
-  { todo: true },
+testKnownIssue(
+  "a renewal is answered before its switch fires",
+  /the renewal's answer took/,
   async (context) => {
     const { stream, placeAsk, setSwitch } = await startThrottledVenue(context);
     for (let index = 0; index < 1500; index++) placeAsk(`${index}`);
     const startTime = performance.now();
     await waitForAnswers(stream, [setSwitch(2000)]);
-    assert(performance.now() - startTime < 2000);
+    const elapsedMs = performance.now() - startTime;
+    assert(elapsedMs < 2000, `the renewal's answer took ${elapsedMs} ms`);
   },
 );
 
@@ -73,9 +75,8 @@ test("a mass cancel that timed out gets a final answer", async (context) => {
     return (await client.assertAnswers(expectedAnswer))[0];
   };
   await waitUntil(async () => (await venue.placeOrder("ask", "sell", "100", "1")).order);
-  assertIncludes(await cancelDuringStall("first", "35=j|380=4"), {
-    58: "orders may remain in BTC-USD; the request expired; repeat it",
-  });
+  const reject = await cancelDuringStall("first", "35=j|380=4");
+  assert.match(reject[58], /^orders may remain in BTC-USD; .*the request expired.*repeat/);
   await client.assertExchange("q", "11=first|530=7", "35=r|531=7|533=1");
   await cancelDuringStall("second", "35=r|531=7|533=0");
 
@@ -159,10 +160,7 @@ test("an expired mass cancel names each of 200 pairs that keep their orders", as
   await client.assertExchange("q", "11=all|530=7", "35=j|380=4");
   venue.proxy.setState("open");
   const [answer] = await client.assertAnswers("35=j|380=4");
-  assert.equal(
-    answer[58],
-    `orders may remain in ${pairs.join(", ")}; the request expired; repeat it`,
-  );
+  assert.match(answer[58], RegExp(`^orders may remain in ${pairs.join(", ")}; .*request expired`));
 });
 
 async function startWithFullDisks(context, nodeIndexes, timeoutMs) {
@@ -204,21 +202,17 @@ test("a request that full disks refuse lets the later cancellations execute", as
   }
 });
 
-test(
-  "known issue: a series of orders on full disks has no unknown outcome",
-  { todo: true },
-  async (context) => {
-    const venue = await startWithFullDisks(context, [0, 1, 2, 3], 10_000);
-    const answers = [];
-    for (let index = 0; index < 400; index++) {
-      answers.push(venue.placeOrder(`${index}`, "sell", "100", "0.01"));
-      // The slow start staggers the batches of the REST queues, so that one is always delayed.
-      await sleep(index < 4 ? 750 : 40);
-    }
-    const codes = (await Promise.all(answers)).map(({ error }) => error?.code);
-    assert.equal(codes.filter((code) => code === "unknown").length, 0);
-  },
-);
+test("a series of orders on full disks has no unknown outcome", async (context) => {
+  const venue = await startWithFullDisks(context, [0, 1, 2, 3], 10_000);
+  const answers = [];
+  for (let index = 0; index < 400; index++) {
+    answers.push(venue.placeOrder(`${index}`, "sell", "100", "0.01"));
+    // The slow start staggers the batches of the REST queues, so that one is always delayed.
+    await sleep(index < 4 ? 750 : 40);
+  }
+  const codes = (await Promise.all(answers)).map(({ error }) => error?.code);
+  assert.equal(codes.filter((code) => code === "unknown").length, 0);
+});
 
 test("one full disk and a stall refuse no order", async (context) => {
   const venue = await startWithFullDisks(context, [0], 20_000);
@@ -238,22 +232,21 @@ test("one full disk and a stall refuse no order", async (context) => {
   assertIncludes(await waitForAnswers(stream, ids), [{ type: "result" }, { type: "result" }]);
 });
 
-test("the records of rejected FIX orders starve no batch of cancellations", async (context) => {
+test("rejected FIX orders use none of the account's rate limit", async (context) => {
   const { venue, stream, placeAsk } = await startThrottledVenue(context);
   const ids = Array.from({ length: 100 }, (_, index) => `ask-${index}`);
-  await waitForAnswers(stream, ids.map(placeAsk));
+  const { result } = (await waitForAnswers(stream, ids.map(placeAsk))).at(-1);
   const client = new FixClient(venue);
   await client.assertLogon("141=Y", "35=A");
   const orderCount = 10_000;
   for (let index = 0; index < orderCount; index++)
     client.sendMessage("D", `11=${index}|55=BTC-USD|54=2|40=2|44=100.001|38=1`);
-  await waitUntil(() => client.lastReceivedSequence > 500);
-  const cancellations = ids.map((id) => stream.sendCall("cancel_order", {}, `client:${id}`));
-  assertIncludes(
-    await waitForAnswers(stream, cancellations),
-    ids.map(() => ({ type: "result" })),
-  );
-  assert(client.lastReceivedSequence < 2000, `${client.lastReceivedSequence} reports came first`);
+  await waitUntil(() => client.lastReceivedSequence > orderCount);
+  const nextIndex = Number(result.receipt_id.split("-")[1]) + 1;
+  assertIncludes(await venue.sendRequest(SELLER, "DELETE", "orders?pair=BTC-USD"), {
+    cancelled_count: ids.length,
+    receipt_id: `0-${nextIndex}`,
+  });
 });
 
 test("a shard that stalls during a restart withholds no FIX report of another", async (context) => {

@@ -2,10 +2,6 @@
  * fixtures/VERSION.tar.gz is a stopped cluster of that release, with a gateway that was killed right
  * after its last request. It includes those requests with their answers, and a FIX client's store.
  * In 0.1.0-pruned-fill.tar.gz, a FIX order filled and was pruned while its client was logged out.
- * In a71d7ba-recovered.tar.gz, of that commit, a disaster recovery lost an order with receipt ID 0-3,
- * and the order "new" then got its feed index.
- * In 84111f2-refunded.tar.gz, the transfer "t" overflowed its destination's supply, was refunded, and
- * was pruned.
  */
 
 import assert from "node:assert/strict";
@@ -225,53 +221,4 @@ test("an imported request without an outcome is resent only after it expired", a
   await venue.startGateway();
   assertIncludes(await venue.sendRequest(...request), { httpStatus: 200, duplicate: false });
   assert(performance.now() - startTime > 3000);
-});
-
-async function assertLostIdIsRefused(venue) {
-  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), {
-    orders: [{ client_order_id: "new" }],
-  });
-  const stream = await venue.openStream(SELLER);
-  const answer = await stream.callMethod("subscribe", { channel: "account", after: { 0: "0-3" } });
-  assertIncludes(answer, { error: { code: "expired" } });
-  assertIncludes(await venue.sendRequest(SELLER, "GET", "receipts/0-3"), { httpStatus: 404 });
-}
-
-test("a cache of a71d7ba returns no other receipt for a lost ID", async (context) => {
-  const venue = await startFixture(context, "a71d7ba-recovered");
-  const { error } = await venue.sendRequest(SELLER, "GET", "receipts/0-3");
-  assertIncludes(error, { code: "not_found" });
-  await venue.verifyReceipt(SELLER, error.message.match(/0-3-R\d+/)[0]);
-});
-
-test("known issue: a cache of a71d7ba refuses a lost cursor", { todo: true }, async (context) =>
-  assertLostIdIsRefused(await startFixture(context, "a71d7ba-recovered")),
-);
-
-test("a lost receipt ID is refused once the cache of a71d7ba is deleted", async (context) => {
-  const venue = await startFixture(context, "a71d7ba-recovered");
-  await venue.gateway.sendSignal("SIGKILL");
-  fs.rmSync(venue.getPath("gateway/data/cache"), { recursive: true });
-  await venue.startGateway();
-  await assertLostIdIsRefused(venue);
-});
-
-async function assertRefundIsReported(venue) {
-  const shards = { source_shard: 0, destination_shard: 1 };
-  const transfer = { client_order_id: "t", ...shards, asset: "USD", amount: "10" };
-  assertIncludes(await venue.sendRequest(BUYER, "POST", "transfers", transfer), {
-    error: { code: "rejected", reason: "transfer_returned" },
-  });
-}
-
-test("known issue: a cache of 84111f2 reports a refund", { todo: true }, async (context) =>
-  assertRefundIsReported(await startFixture(context, "84111f2-refunded")),
-);
-
-test("a refund is reported once the cache of 84111f2 is deleted", async (context) => {
-  const venue = await startFixture(context, "84111f2-refunded");
-  await venue.gateway.sendSignal("SIGKILL");
-  fs.rmSync(venue.getPath("gateway/data/cache"), { recursive: true });
-  await venue.startGateway();
-  await assertRefundIsReported(venue);
 });

@@ -1,0 +1,55 @@
+/** A request with a `deadline` never executes after it, and a later repetition learns its outcome. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
+import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
+
+const EXCEEDED = { httpStatus: 410, error: { code: "deadline_exceeded" } };
+
+async function createDeadline(venue, lifetimeMs) {
+  const { time } = await venue.sendRequest(SELLER, "GET", "health");
+  return new Date(Date.parse(time) + lifetimeMs).toISOString();
+}
+
+test("a request after its deadline gets its outcome or executes nothing", async (context) => {
+  const venue = await Venue.start(context);
+  const placeAsk = (id, deadline) => venue.placeOrder(id, "sell", "100", "2", { deadline });
+  const [future, past] = [await createDeadline(venue, 50_000), await createDeadline(venue, -1)];
+  const { receipt_id } = await placeAsk("ask", future);
+  for (const deadline of [past, "0001-01-01T00:00:00Z", "9000-01-01T00:00:00Z", undefined])
+    assertIncludes(await placeAsk("ask", deadline), { duplicate: true, receipt_id });
+  const body = { client_order_id: "late", quantity: "1", deadline: past };
+  for (const request of [
+    ["POST", "orders", createOrder("late", "sell", "100", "1", { deadline: past })],
+    ["POST", "orders/client:ask/replace", { ...body, price: "101" }],
+    ["POST", "orders/client:ask/reduce", body],
+    ["DELETE", `orders/client:ask?deadline=${past}`],
+    ["DELETE", `orders?pair=BTC-USD&client_order_id=late&deadline=${past}`],
+  ])
+    assertIncludes(await venue.sendRequest(SELLER, ...request), EXCEEDED);
+  assertIncludes(await placeAsk("late", "soon"), { httpStatus: 400 });
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [{ receipt_id }] });
+  assertIncludes(await placeAsk("late", future), { duplicate: false });
+});
+
+test("deadline_exceeded covers another gateway's attempt, and no other call", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  await lagging.placeOrder("first", "sell", "100", "1");
+  const [stream, deadline] = [await lagging.openStream(SELLER), await createDeadline(venue, 2000)];
+  lagging.proxy.setState("stalled");
+  const ids = [
+    stream.sendCall("place_order", createOrder("ask", "sell", "100", "1", { deadline })),
+    stream.sendCall("place_order", createOrder("other", "sell", "100", "1")),
+  ];
+  await waitUntilQueued(stream);
+  await new Promise((resolve) => setTimeout(resolve, Date.parse(deadline) - Date.now()));
+  assertIncludes(await venue.placeOrder("ask", "sell", "100", "1", { deadline }), EXCEEDED);
+  lagging.proxy.setState("open");
+  assertIncludes(await waitForAnswers(stream, ids), [
+    { error: EXCEEDED.error },
+    { type: "result" },
+  ]);
+  assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 2);
+});

@@ -1,0 +1,146 @@
+/** A stalled shard delays no request that names another shard. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { PAIRS, placeAsk, stallShard, startVenue } from "./cells.js";
+import { FixClient } from "./fix_client.js";
+import { SELLER, TIMEOUT_MS, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { addProxiedGateway, waitForAnswers } from "./proxy.js";
+import { applySettings } from "./settings.js";
+
+/** A request that waited for the stalled shard would fail its test instead of timing out. */
+const LONG_TIMEOUT = applySettings({ request_timeout_ms: 2 * TIMEOUT_MS });
+
+function getStatus(venue, id, shard) {
+  const target = `orders/client:${id}?pair=${PAIRS[shard]}`;
+  return venue.sendRequest(SELLER, "GET", target).then(({ status }) => status);
+}
+
+async function logOn(venue) {
+  const client = new FixClient(venue);
+  await client.assertExchange("A", `141=Y|98=0|108=300|554=${client.token}`, "35=A");
+  return client;
+}
+
+test("a stalled shard delays no request of another shard, also on an empty disk", async (context) => {
+  const direct = await startVenue(context);
+  const running = await direct.addGateway(context, LONG_TIMEOUT);
+  for (const shard of [0, 1])
+    await stallShard(direct, 1 - shard, async () => {
+      const pair = PAIRS[shard];
+      for (const [index, venue] of [running, await direct.addGateway(context)].entries()) {
+        const [stream, prefix] = [await venue.openStream(SELLER), `${shard}-${index}`];
+        const change = (method, id, target, terms = {}) =>
+          stream.sendCall(
+            method,
+            { client_order_id: `${prefix}-${id}`, pair, ...terms },
+            `client:${prefix}-${target}`,
+          );
+        const ids = [
+          stream.sendCall("place_order", createOrder(`${prefix}-a`, "sell", "100", "3", { pair })),
+          change("cancel_order", "b", "absent"),
+          change("reduce_order", "c", "a", { quantity: "1" }),
+          change("replace_order", "d", "a", { price: "101", quantity: "1" }),
+          change("cancel_order", "e", "d"),
+        ];
+        assertIncludes(await waitForAnswers(stream, ids), [
+          { result: { order: { status: "open" } } },
+          { error: { code: "unknown_order" } },
+          { result: { order: { open_quantity: "2" } } },
+          { result: { order: { price: "101" } } },
+          { result: { order: { status: "cancelled" } } },
+        ]);
+        const absent = await venue.sendRequest(SELLER, "GET", `orders/client:absent?pair=${pair}`);
+        assertIncludes(absent, { error: { code: "unknown_order" } });
+
+        const client = await logOn(venue);
+        const fields = `55=${pair}|54=2`;
+        await client.assertExchange("D", `11=${prefix}-f|${fields}|40=2|44=100|38=1`, "150=0");
+        await client.assertExchange("F", `11=${prefix}-g|41=absent|${fields}`, "35=9|102=1");
+        await client.assertExchange("F", `11=${prefix}-h|41=${prefix}-f|${fields}`, "150=4");
+        await client.assertExchange("5", "58=done", "35=5");
+        await client.waitUntilClosed();
+      }
+    });
+});
+
+test("a target without a pair is never reported as absent while a shard stalls", async (context) => {
+  const venue = await startVenue(context);
+  await waitUntil(async () => (await placeAsk(venue, "hidden", 1)).order);
+  await waitUntil(async () => (await placeAsk(venue, "ask", 0)).order);
+  await stallShard(venue, 1, async () => {
+    const standby = await venue.addGateway(context, applySettings({ request_timeout_ms: 6000 }));
+    await waitUntil(async () => (await getStatus(standby, "ask", 0)) === "open");
+    const stream = await standby.openStream(SELLER);
+    const ids = [
+      stream.sendCall("cancel_order", {}, "client:hidden"),
+      stream.sendCall("cancel_order", { client_order_id: "cancel-hidden" }, "client:hidden"),
+      stream.sendCall("cancel_order", { client_order_id: "cancel-ask" }, "client:ask"),
+    ];
+    assertIncludes(await waitForAnswers(stream, ids), [
+      { error: { code: "not_executed" } },
+      { error: { code: "unknown" } },
+      { result: { order: { status: "cancelled" } } },
+    ]);
+    assertIncludes(await standby.sendRequest(SELLER, "GET", "orders/client:hidden"), {
+      error: { code: "unavailable" },
+    });
+  });
+  assert.equal(await getStatus(venue, "hidden", 1), "open");
+});
+
+test("a request with an ID that its shard has used executes nothing during a stall", async (context) => {
+  const venue = await startVenue(context);
+  const standby = await venue.addGateway(context);
+  await waitUntil(async () => (await placeAsk(standby, "ask", 0)).order);
+  // The standby's cache must lack the ID "used".
+  await standby.gateway.sendSignal("SIGTERM");
+  await waitUntil(async () => (await placeAsk(venue, "used", 0)).order);
+  await stallShard(venue, 1, async () => {
+    await standby.startGateway();
+    const target = "orders/client:ask?client_order_id=used";
+    assertIncludes(await standby.sendRequest(SELLER, "DELETE", target), { httpStatus: 409 });
+    await (await logOn(standby)).assertExchange("q", "11=used|530=7", "35=j|380=4");
+  });
+  for (const id of ["ask", "used"]) assert.equal(await getStatus(venue, id, 0), "open");
+});
+
+test("a mass cancel empties the other shards during a stall, and no later order", async (context) => {
+  const venue = await startVenue(context);
+  venue.runCommand(`deposit 1000 ETH --pair ETH-USD -a ${SELLER}`);
+  venue.runCommand(`order sell 1 ETH-USD --price 500 -a ${SELLER}`);
+  for (const shard of [0, 1])
+    await waitUntil(async () => (await placeAsk(venue, `ask-${shard}`, shard)).order);
+  const listOrders = async (pair) =>
+    (await venue.sendRequest(SELLER, "GET", `orders?pair=${pair}`)).orders;
+  await stallShard(venue, 1, async () => {
+    const standby = await venue.addGateway(context, applySettings({ request_timeout_ms: 6000 }));
+    for (const target of [standby, venue]) {
+      const client = await logOn(target);
+      const [answer] = await client.assertExchange("q", "11=all|530=7", "35=j|380=4");
+      assert.match(answer[58], /^orders may remain in SOL-USD; /);
+      assert.deepEqual(await listOrders("ETH-USD"), []);
+      assertIncludes(await placeAsk(venue, "later", 0), { httpStatus: 200 });
+      client.socket.destroy();
+    }
+    await standby.gateway.sendSignal("SIGKILL");
+  });
+  const client = await logOn(await venue.addGateway(context, LONG_TIMEOUT));
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=3");
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), {
+    orders: [{ client_order_id: "later" }],
+  });
+});
+
+test("a repeated mass cancel that waits for a stalled shard delays no later one", async (context) => {
+  const direct = await startVenue(context);
+  const venue = await addProxiedGateway(context, direct, LONG_TIMEOUT, [4, 5, 6, 7]);
+  await placeAsk(venue, "ask", 0);
+  const client = await logOn(venue);
+  venue.proxy.setState("stalled");
+  client.sendMessage("q", "11=first|530=7");
+  await client.assertExchange("D", "11=later|55=BTC-USD|54=2|40=2|44=100|38=1", "150=0");
+  assert.equal(await getStatus(direct, "ask", 0), "cancelled");
+  client.sendMessage("q", "11=first|530=7");
+  await client.assertExchange("q", "11=second|530=7", "11=later|150=4");
+});
