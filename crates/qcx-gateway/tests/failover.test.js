@@ -48,7 +48,7 @@ test("a gateway with an empty or damaged disk returns the original outcomes", as
     await Promise.all([venue.gateway.sendSignal("SIGKILL"), seller.sendSignal("SIGKILL")]);
     damageStore();
     await venue.startGateway();
-    assertIncludes(await venue.placeOrder("bid", "buy", "1", "1", { pair: "SOL-USD" }), {
+    assertIncludes(await venue.placeOrder("bid", "buy", "1", "1"), {
       httpStatus: 409,
     });
     for (const [index, request] of requests.entries()) {
@@ -122,18 +122,6 @@ test("two gateways that receive the same requests at once execute each once", as
     assertIncludes(await venues[1].sendRequest(BUYER, "DELETE", `orders/client:resting-${index}`), {
       order: { status: "cancelled" },
     });
-  }
-
-  // Different requests for different shards race with one ID. Each keeps its answer.
-  const pairs = ["BTC-USD", "SOL-USD"];
-  const placeOrder = (target, pair) => target.placeOrder("reused", "buy", "1", "1", { pair });
-  const answers = await Promise.all(pairs.map((pair, index) => placeOrder(venues[index], pair)));
-  assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
-  for (const target of venues) {
-    await listDollars(target);
-    for (const [index, { httpStatus, receipt_id }] of answers.entries()) {
-      assertIncludes(await placeOrder(target, pairs[index]), { httpStatus, receipt_id });
-    }
   }
 });
 

@@ -25,7 +25,7 @@ async function countOrders(venue) {
 test("a successful mass cancel stays successful after listings, halts and pruning", async (context) => {
   const venue = await Venue.start(context, applySettings({ history_retention_s: 1 }));
   venue.runCommand(`deposit 10 ETH --pair ETH-USD -a ${SELLER}`);
-  venue.runCommand("admin delist-pair ETH-USD");
+  venue.runCommand("admin delist ETH-USD");
   await placeAsk(venue, "ask", 0);
   const client = await logOn(venue);
   await cancelAllPairs(client, "all", "35=r|531=7|533=1");
@@ -47,7 +47,7 @@ test("a rejected mass cancel stays rejected once its pairs are empty", async (co
   venue.runCommand("admin set-rules BTC-USD --status halted");
   const client = await logOn(venue);
   const report = await cancelAllPairs(client, "all", "35=r|531=0");
-  venue.runCommand("admin set-rules BTC-USD --status active");
+  venue.runCommand("admin set-rules BTC-USD --status open");
   await cancelAllPairs(client, "next", "35=r|531=7|533=1");
   for (const session of [client, await logOn(await venue.addGateway(context))])
     assertIncludes(await cancelAllPairs(session, "all", "35=r|531=0"), { 58: report[58] });

@@ -2,15 +2,16 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
 import { SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
 
 const ORDER_COUNT = 5000;
 /** Less than the size of one order in a feed. */
 const MAX_BYTES_PER_ORDER = 30;
 
-test(
-  "known issue: a new gateway's first order does not wait for the history",
-  { todo: true },
+testKnownIssue(
+  "a new gateway's first order does not wait for the history",
+  /^read \d+ bytes/,
   async (context) => {
     const venue = await addProxiedGateway(context, await Venue.start(context));
     const stream = await venue.openStream(SELLER);

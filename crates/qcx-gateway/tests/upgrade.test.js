@@ -11,6 +11,7 @@ import { test } from "node:test";
 import { FixClient, parseFields } from "./fix_client.js";
 import { BUYER, EXECUTABLE, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 import { Initiator, setSessionStartTime } from "./initiator.js";
+import { applySettings } from "./settings.js";
 
 /** Replaces everything but the addresses of a new cluster. */
 async function startFixture(context, name = "0.1.0") {
@@ -27,7 +28,8 @@ async function startFixture(context, name = "0.1.0") {
   // Otherwise the fixture's records would be pruned once it is three days old.
   const configPath = venue.getPath("gateway/gateway.toml");
   const config = fs.readFileSync(configPath, "utf8");
-  fs.writeFileSync(configPath, config.replace(/(?<=history_retention_s = )\d+/, "3000000000"));
+  const settings = applySettings({ history_retention_s: 3e9, request_timeout_ms: 15_000 });
+  fs.writeFileSync(configPath, settings(config));
   venue.runCommand("cluster up");
   await venue.startGateway();
   return venue;
@@ -150,7 +152,8 @@ test("a gateway directory of release 0.2.0 keeps its outcomes and FIX session", 
     }
   }
   await assertOutcomes(venue);
-  assertIncludes(await venue.placeOrder("pruned", "sell", "200", "1"), { httpStatus: 410 });
+  // The rebuilt cache has the outcomes that release 0.2.0 had pruned.
+  assertIncludes(await venue.placeOrder("pruned", "sell", "200", "1"), { duplicate: true });
   const seller = await new Initiator(context, venue, SELLER).waitForLogon();
   await seller.assertExchange(null, "150=F|11=fix-ask|14=1");
 

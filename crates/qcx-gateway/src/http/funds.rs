@@ -70,7 +70,7 @@ pub async fn transfer_escrow(
         let result = services.orders.get_account(account).check_destination(&transfer).await;
         result.map_err(|error| describe_refusal(account, &transfer, error))
     };
-    let (_, answer_deadline) = services.orders.compute_deadlines(Instant::now());
+    let answer_deadline = services.orders.compute_answer_deadline(Instant::now());
     let command = Command::Transfer { source, destination, asset: asset.clone(), amount };
     let request = Request::new(Some(client_order_id), command);
     let result = services.orders.execute_debit(&principal, request, check_shards).await;

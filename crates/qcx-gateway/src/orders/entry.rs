@@ -12,7 +12,7 @@ use crate::metrics::METRICS;
 use parking_lot::{Mutex, MutexGuard};
 use qcx_client::{Account, CertifiedUpdate, Client};
 use qcx_protocol::query::AccountSummary;
-use qcx_protocol::{AccountId, SecretKey, ShardId};
+use qcx_protocol::{AccountId, SecretKey, ShardId, Timestamp};
 use qcx_storage::DirectoryDisk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

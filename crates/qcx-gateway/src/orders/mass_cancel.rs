@@ -166,28 +166,30 @@ impl OrderEntry {
             Ok(requests) => requests,
             Err(error) => return reply(Err(error)),
         };
-        let submit_step = |(shard, request): (ShardId, Request)| {
-            let (sender, late_result) = oneshot::channel();
-            let options = RequestOptions {
-                admission: Some(Ok(())),
-                late_reply: Some(Box::new(|result| drop(sender.send(result)))),
-                ..Default::default()
-            };
-            let result = self.execute_request(&principal, protocol, request.clone(), options);
-            (shard, request, result, late_result)
-        };
-        let mut state = self.lock_state(principal.account);
-        state.queues.last_serial += 1;
-        let attempt_number = state.queues.last_serial;
-        state.mass_cancel_attempts.insert(id.clone(), attempt_number);
-        drop(state);
-        let submissions: Vec<_> = requests.into_iter().map(submit_step).collect();
+        let (mut submissions, mut attempt_number) = (Vec::new(), 0);
+        self.dispatch_calls(principal.account, |dispatcher| {
+            dispatcher.state.queues.last_serial += 1;
+            attempt_number = dispatcher.state.queues.last_serial;
+            dispatcher.state.mass_cancel_attempts.insert(id.clone(), attempt_number);
+            for (shard, request) in requests {
+                let ((sender, result), (late_sender, late_result)) =
+                    (oneshot::channel(), oneshot::channel());
+                let options = RequestOptions {
+                    admission: Some(Ok(())),
+                    late_reply: Some(Box::new(|result| drop(late_sender.send(result)))),
+                    ..Default::default()
+                };
+                let reply = |result| drop(sender.send(result));
+                dispatcher.submit_call(&principal, protocol, request.clone(), options, reply);
+                submissions.push((shard, request, result, late_result));
+            }
+        });
         let (entry, steps) = (self.clone(), Vec::new());
         let mut attempt = MassCancel { entry, principal, protocol, id, attempt_number, steps };
         tokio::spawn(async move {
             let mut late_results = Vec::new();
             for (shard, request, result, mut late_result) in submissions {
-                let mut result = result.await;
+                let Ok(mut result) = result.await else { return };
                 if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unknown) {
                     match late_result.try_recv() {
                         Ok(late_result) => result = late_result,

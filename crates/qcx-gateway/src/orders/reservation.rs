@@ -130,10 +130,13 @@ impl OrderEntry {
             state.add_tag(ShardId::REGISTRY, label, Action::NoOperation)?
         };
         let event = Event::new(self.sdk.allocate_number(), action);
-        let results = collect_feed_indexes(vec![sender.submit_event(ShardId::REGISTRY, event)]).await;
+        let results =
+            collect_feed_indexes(vec![sender.submit_event(ShardId::REGISTRY, event)]).await;
         self.synchronize_shard(account, ShardId::REGISTRY).await?;
         let error = results[0].as_ref().err();
-        error.and_then(|error| describe_denial(account, ShardId::REGISTRY, error)).map_or(Ok(()), Err)
+        error
+            .and_then(|error| describe_denial(account, ShardId::REGISTRY, error))
+            .map_or(Ok(()), Err)
     }
 
     /// Reads all of the account's feeds once for each cache. Shard 0 lacks the IDs that earlier

@@ -55,40 +55,8 @@ impl OrderEntry {
         options: RequestOptions,
         reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
     ) {
-        let received_at = options.received_at.unwrap_or_else(Instant::now);
-        let reply = move |result: ApiResult<Completion>| {
-            let code = result.as_ref().err().map(|error| error.code);
-            METRICS.record_request(protocol, code, received_at.elapsed());
-            reply(result);
-        };
-        if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id)
-            && !matches!(
-                request.command,
-                Command::MassCancelPart { .. } | Command::MassCancelEnd { .. }
-            )
-        {
-            return reply(Err(error));
-        }
-        let deadline = received_at + self.timeout;
-        let expires_at = request.deadline.map_or(deadline, |time| {
-            let lifetime = time.duration_since(jiff::Timestamp::now()).try_into();
-            deadline.min(Instant::now() + self.timeout.min(lifetime.unwrap_or_default()))
-        });
         self.dispatch_calls(principal.account, |dispatcher| {
-            dispatcher.state.queues.last_serial += 1;
-            let call = Call {
-                request,
-                principal: principal.clone(),
-                source: Source { client: principal.name.clone(), protocol },
-                serial: dispatcher.state.queues.last_serial,
-                target_order_id: options.target_order_id,
-                reply: Some(Box::new(reply)),
-                late_reply: options.late_reply,
-                received_at,
-                expires_at,
-                deadline,
-            };
-            dispatcher.admit_call(call, options.admission);
+            dispatcher.submit_call(principal, protocol, request, options, reply);
         });
     }
 
@@ -107,9 +75,9 @@ impl OrderEntry {
         async { receiver.await.map_err(|_| describe_unknown_outcome("the gateway is stopping"))? }
     }
 
-    /// Returns the deadline of a request's events, and that of its answer.
-    pub fn compute_deadlines(&self, received_at: Instant) -> (Instant, Instant) {
-        (received_at + self.timeout, received_at + self.timeout + TIMEOUT_MARGIN)
+    /// Returns the time by which a request that arrived at `received_at` has an answer.
+    pub fn compute_answer_deadline(&self, received_at: Instant) -> Instant {
+        received_at + self.timeout + TIMEOUT_MARGIN
     }
 
     pub(super) async fn expire_requests(self: Arc<Self>) -> Result<(), GatewayError> {
@@ -135,6 +103,51 @@ pub(super) fn check_permissions(principal: &Principal, request: &Request) -> Api
 }
 
 impl Dispatcher<'_> {
+    /// Like `OrderEntry::submit_with_options`. The calls of one dispatch can share a batch.
+    pub fn submit_call(
+        &mut self,
+        principal: &Arc<Principal>,
+        protocol: Protocol,
+        request: Request,
+        options: RequestOptions,
+        reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
+    ) {
+        let received_at = options.received_at.unwrap_or_else(Instant::now);
+        let reply = Box::new(move |result: ApiResult<Completion>| {
+            let code = result.as_ref().err().map(|error| error.code);
+            METRICS.record_request(protocol, code, received_at.elapsed());
+            reply(result);
+        });
+        let has_derived_id = matches!(
+            request.command,
+            Command::MassCancelPart { .. } | Command::MassCancelEnd { .. }
+        );
+        if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id)
+            && !has_derived_id
+        {
+            return self.answers.push((reply, Err(error)));
+        }
+        let (timeout, deadline) = (self.entry.timeout, received_at + self.entry.timeout);
+        let expires_at = request.deadline.map_or(deadline, |time| {
+            let lifetime = time.duration_since(jiff::Timestamp::now()).try_into();
+            deadline.min(Instant::now() + timeout.min(lifetime.unwrap_or_default()))
+        });
+        self.state.queues.last_serial += 1;
+        let call = Call {
+            request,
+            principal: principal.clone(),
+            source: Source { client: principal.name.clone(), protocol },
+            serial: self.state.queues.last_serial,
+            target_order_id: options.target_order_id,
+            reply: Some(reply),
+            late_reply: options.late_reply,
+            received_at,
+            expires_at,
+            deadline,
+        };
+        self.admit_call(call, options.admission);
+    }
+
     fn admit_call(&mut self, call: Call, admission: Option<ApiResult<()>>) {
         self.state.queues.register_call(&call);
         if !self.state.queues.late_replies.is_empty() {
