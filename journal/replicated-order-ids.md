@@ -1,3 +1,5 @@
+Partly superseded by [order-ids-per-shard.md](order-ids-per-shard.md), which removes claims and the home shard.
+
 # Client order IDs in the replicated history
 
 ## Problem

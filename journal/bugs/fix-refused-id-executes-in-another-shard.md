@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # A ClOrdID that FIX had refused executed in another shard
 
 Found by a model-run check of client records under faults. An order outside the home shard was refused, and its shard then stalled. A gateway that had not read that shard

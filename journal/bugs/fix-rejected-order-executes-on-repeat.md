@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # A rejected FIX order executed when it was repeated
 
 Found by a model-run test of FIX. An order for an unlisted pair was Rejected. The pair was then listed, and a repetition with the same ClOrdID executed.

@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # A stalled home shard blocked cancellations, and the first fix skipped their ID check
 
 Found by a model-run test of the fix of [K1](k1-id-executes-in-two-shards.md). While the home shard stalled, a REST cancellation for a healthy shard waited 9 s behind an order.

@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # A claim stated recovery epoch 0
 
 **Found** by a model-run test of the [standalone tags](gateway-claim-looks-like-execution.md). A gateway restarted during an outage after a disaster recovery. Its first claim got a lost update's receipt ID, so a lost cursor was accepted.

@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # On full disks, the claims of refused orders make cancellations expire (open)
 
 **Found** by a model-run test of the gateway. All nodes had a full disk. For 30 s, a FIX client sent 2,000 orders and one cancellation per second outside its home shard.

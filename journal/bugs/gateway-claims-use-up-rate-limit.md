@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # Claims use up the account's rate limit (open)
 
 **Found** by a model-run test of the gateway. With `account_limit` at 50/s and a burst of 50, one of 2,000 orders outside the home shard was accepted.

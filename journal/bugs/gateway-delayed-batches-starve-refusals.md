@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # An account's delayed batches starve its refusal records (open)
 
 **Found** by a model-run test of [the fix that pauses those records](fix-rejection-records-starve-cancellations.md), which caused it. On full disks, an account sent 20 REST orders per second for 25 s.

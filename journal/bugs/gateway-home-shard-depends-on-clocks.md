@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # Two gateways chose different home shards
 
 Found by a model-run review of the fix of [K1](k1-id-executes-in-two-shards.md). With the clocks of shard 0 set back by 6 s, one ID executed in two shards.

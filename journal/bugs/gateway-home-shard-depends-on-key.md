@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # The home shard depended on the gateway's key
 
 Found by a model-run test of the fix of [K1](k1-id-executes-in-two-shards.md). A gateway whose key could not read the real home shard chose another one, and IDs executed twice, also after the key was added.

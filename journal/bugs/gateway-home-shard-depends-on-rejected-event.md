@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # An event before the registration gave two gateways different home shards
 
 **Found** by a model-run test of the gateway. A deposit in shard 0 was rejected before the account was registered anywhere. One gateway started after the registration in shard 1,

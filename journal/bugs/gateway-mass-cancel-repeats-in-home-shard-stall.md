@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # A finished mass cancel executed again during a stall of the home shard
 
 **Found** by a model-run test of the gateway. A standby started during the stall and received a mass cancel of all pairs whose ID had been reported or refused. It cancelled a newer order.

@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # A cache of an earlier build hides a refund (open)
 
 **Found** by a model-run test of the gateway. Under `84111f2`, a transfer's credit overflowed the destination's supply, and the transfer was refunded and pruned.

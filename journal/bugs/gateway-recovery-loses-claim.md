@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # An ID executed twice after a disaster recovery lost its claim
 
 Found by a model-run test of recoveries. The home shard went back to a backup, and an order survived in another group without its [claim](k1-id-executes-in-two-shards.md).

@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # A refused request executed through another attempt
 
 Found by a model-run check of client records under faults. A FIX client reconnected and repeated an unanswered order. It read Expired for the

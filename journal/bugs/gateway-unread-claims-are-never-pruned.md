@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # The cache kept an entry for each request without a claim
 
 **Found** by a model-run review.

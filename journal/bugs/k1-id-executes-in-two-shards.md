@@ -1,3 +1,5 @@
+Superseded by [order-ids-per-shard.md](../order-ids-per-shard.md).
+
 # K1: one client order ID executed in two shards
 
 Found as a documented limit, and reproduced by model-run tests of the gateway. Two gateways that got one ID for different shards executed
