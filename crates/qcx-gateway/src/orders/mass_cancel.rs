@@ -23,7 +23,7 @@ use qcx_protocol::outcome::RejectReason;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -420,15 +420,18 @@ impl MassCancel {
         }
         let results = self.steps.iter().filter_map(|step| step.result.as_ref().ok());
         let cancelled_count = results.filter_map(|result| result.cancelled_count).sum();
-        let tag_rejection = rejection.clone().map(|text| match text.len() {
-            ..=MAX_RECORDED_REJECTION_BYTES => text,
-            _ => format!("orders may remain in {} pairs", remaining.names.len()),
+        let fits_in_tag =
+            |text: &str| text.escape_default().count() <= MAX_RECORDED_REJECTION_BYTES;
+        let tag_rejection = rejection.clone().map(|text| match fits_in_tag(&text) {
+            true => text,
+            false => format!("orders may remain in {} pairs", remaining.names.len()),
         });
         Ok([rejection, tag_rejection]
             .map(|rejection| MassCancelOutcome { cancelled_count, rejection })
             .into())
     }
 
+    /// Fails with `Unavailable` if a marker has timed out.
     async fn send_end_markers(
         &self,
         shards: Vec<ShardId>,
@@ -440,13 +443,14 @@ impl MassCancel {
             let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
             self.entry.execute_request(&self.principal, self.protocol, request, options)
         };
+        let started_at = Instant::now();
         let results = join_all(shards.into_iter().map(send_marker)).await;
-        let mut errors = results.into_iter().filter_map(Result::err);
-        let is_stall =
-            |error: &ApiError| matches!(error.code, ErrorCode::Unknown | ErrorCode::NotExecuted);
-        match errors.find(is_stall) {
-            Some(error) => Err(ErrorCode::Unavailable.with_message(error.message)),
-            None => Ok(()),
+        match results.into_iter().find_map(Result::err) {
+            // An earlier failure is a denial, which another attempt would get too.
+            Some(error) if started_at.elapsed() > self.entry.timeout / 2 => {
+                Err(ErrorCode::Unavailable.with_message(error.message))
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -9,7 +9,7 @@ use super::entry::OrderEntry;
 use super::keys::Key;
 use super::label::{Label, Purpose};
 use super::report::Completion;
-use super::state::{State, describe_conflict};
+use super::state::{State, describe_conflict, describe_unknown_outcome};
 use super::submission::{RequestOptions, check_permissions};
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
@@ -71,7 +71,7 @@ impl OrderEntry {
             let directory = self.sdk.get_directory();
             // A repetition gets its outcome from the submission, whatever its admission is.
             if self.lock_state(account).find_original_result(&directory, &request).is_some() {
-                return Ok(());
+                return Err(describe_unknown_outcome("the ID is used"));
             }
             principal.admit_command(false)?;
             check.await?;
