@@ -253,7 +253,7 @@ impl Dispatcher<'_> {
             && call.request.command.get_target().is_none()
             && call.request.get_pair().is_some()
         {
-            ready!(self.poll_read(ReadTarget::ShardListings(shard), call.received_at))?;
+            ready!(self.poll_read(ReadTarget::Listings(shard), call.received_at))?;
         }
         Poll::Ready(action.map_err(|error| match error.code {
             Unavailable => ApiError { code: NotExecuted, ..error },

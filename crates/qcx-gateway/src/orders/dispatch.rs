@@ -13,10 +13,10 @@ use crate::error::{ApiResult, ErrorCode};
 use qcx_client::MarketDirectory;
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
-use std::task::{Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
-/// The search of all shards for a call's target delays the client's later calls for this long.
+/// The search for a call's pair or target delays the client's later calls for at most this long.
 const MAX_SEARCH_DELAY: Duration = Duration::from_millis(1500);
 
 /// Holds an account's lock. Its `poll_` methods return `Pending` until a read, a batch or a feed
@@ -98,28 +98,35 @@ impl Dispatcher<'_> {
 
     fn poll_shard(&mut self, call: &Call, has_successor: bool) -> Poll<ApiResult<ShardId>> {
         let request = &call.request;
-        let shard = self.state.find_request_shard(&self.directory, request)?;
-        if let Some(target @ OrderReference::ClientOrderId(id)) = request.command.get_target()
-            && request.get_pair().is_none()
-        {
-            let result = self.poll_target_shard(call, id, shard)?;
-            if result.is_pending() && has_successor && call.received_at.elapsed() > MAX_SEARCH_DELAY
-            {
-                return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(format!(
-                    "the search for order {target} was delaying later requests; pass its pair"
-                ))));
-            }
-            return result.map(|shard| shard.ok_or_else(|| describe_unknown_order(target)));
+        let cached_shard = self.state.find_request_shard(&self.directory, request)?;
+        let result = match (request.get_pair(), request.command.get_target(), cached_shard) {
+            (None, Some(target @ OrderReference::ClientOrderId(id)), _) => self
+                .poll_target_shard(call, id, cached_shard)
+                .map(|shard| shard?.ok_or_else(|| describe_unknown_order(target))),
+            (.., Some(shard)) => Poll::Ready(check_shard(&self.entry.sdk, shard)),
+            (name, ..) => self.poll_pair_shard(call, name.unwrap_or_default()),
+        };
+        if result.is_pending() && has_successor && call.received_at.elapsed() > MAX_SEARCH_DELAY {
+            let message = "the search for the request's shard was delaying later requests";
+            return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
         }
-        if let Some(shard) = shard {
-            return Poll::Ready(check_shard(&self.entry.sdk, shard));
+        result
+    }
+
+    /// Reads the listings of the shards that could have `name`, which the directory lacks.
+    fn poll_pair_shard(&mut self, call: &Call, name: &str) -> Poll<ApiResult<ShardId>> {
+        let shards = match self.directory.get_assigned_shard(name) {
+            Some(shard) => vec![shard],
+            None => self.directory.iter_deciding_shards(name).collect(),
+        };
+        let mut is_pending = false;
+        for shard in shards {
+            is_pending |=
+                self.poll_read(ReadTarget::Listings(shard), call.received_at)?.is_pending();
         }
-        let read = ready!(self.poll_read(ReadTarget::Listings, call.received_at));
-        let name = request.get_pair().unwrap_or_default();
-        read.map_err(|error| {
-            let message = format!("the listing of {name:?} cannot be read: {}", error.message);
-            ErrorCode::NotExecuted.with_message(message)
-        })?;
+        if is_pending {
+            return Poll::Pending;
+        }
         Poll::Ready(Ok(self.directory.find_pair(name)?.shard))
     }
 

@@ -226,16 +226,10 @@ impl OrderEntry {
         let start =
             |shard| (shard, Request::new(Some(id.clone()), Command::MassCancelStart { shard }));
         let mut steps = Vec::from_iter(iter_shards(&self.sdk).map(start));
-        let directory = self.sdk.get_directory();
-        for pair in directory.iter_pairs() {
-            if directory.find_pair(&pair.name).is_ok_and(|listing| listing == pair) {
-                let command =
-                    Command::MassCancelPart { parent_id: id.clone(), pair: pair.name.clone() };
-                steps.push((
-                    pair.shard,
-                    Request::new(Some(derive_part_id(id, &pair.name)), command),
-                ));
-            }
+        for pair in self.sdk.get_directory().iter_pairs() {
+            let command =
+                Command::MassCancelPart { parent_id: id.clone(), pair: pair.name.clone() };
+            steps.push((pair.shard, Request::new(Some(derive_part_id(id, &pair.name)), command)));
         }
         Ok(steps)
     }
@@ -334,7 +328,7 @@ impl MassCancel {
         // A further part would execute after the client's later requests.
         let directory = self.entry.sdk.get_directory();
         for (shard, name) in open_pairs {
-            if directory.find_pair(name).is_ok_and(|pair| pair.shard == shard) {
+            if directory.get_assigned_shard(name).is_none_or(|assigned| assigned == shard) {
                 remaining.add_pair(name, "the gateway had not read the pair's listing", true);
             } else {
                 let cause = "the name does not resolve to its shard, so cancel each order";

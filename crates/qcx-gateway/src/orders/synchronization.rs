@@ -3,23 +3,18 @@
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use crate::error::{ApiResult, ErrorCode};
-use crate::values::iter_shards;
-use futures_util::future::join_all;
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// A request with an unknown pair delays its client's later requests for at most this long.
-const LISTINGS_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum ReadTarget {
     Feed(ShardId),
     AllFeeds,
-    Listings,
-    ShardListings(ShardId),
+    Listings(ShardId),
 }
 
 #[derive(Default)]
@@ -46,25 +41,16 @@ impl Dispatcher<'_> {
 }
 
 impl OrderEntry {
-    /// Updates the SDK's directory. It fails unless every shard has answered.
-    async fn refresh_listings(&self) -> ApiResult<()> {
-        let sdk = self.sdk.with_timeout(LISTINGS_TIMEOUT);
-        let results = join_all(iter_shards(&sdk).map(|shard| sdk.get_markets(shard))).await;
-        results.into_iter().try_for_each(|result| Ok(result.map(drop)?))
-    }
-
     async fn run_shared_read(self: Arc<Self>, account: AccountId, target: ReadTarget) {
         let started_at = Instant::now();
         let result = match target {
             ReadTarget::Feed(shard) => self.synchronize_shard(account, shard).await.map(drop),
             ReadTarget::AllFeeds => self.read_all_feeds(account).await,
-            ReadTarget::Listings => self.refresh_listings().await,
-            ReadTarget::ShardListings(shard) => {
+            ReadTarget::Listings(shard) => {
                 self.sdk.get_markets(shard).await.map(drop).map_err(Into::into)
             }
         };
-        let needs_retry = target != ReadTarget::Listings
-            && result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
+        let needs_retry = result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
         if needs_retry {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
