@@ -155,7 +155,7 @@ test("sequence numbers survive a kill, and unconfirmed messages also a reset", a
     client = new FixClient(venue);
     return client.assertLogon(fields, ...expected);
   }
-  const order = "11=a|55=X|54=2|40=1|38=1";
+  const order = "11=a|55=BTC-USD|54=2|40=1|38=1000";
   await restartAndLogOn("34=1", "35=A|34=1");
   const [rejection] = await assertExchange("D", `34=2|${order}`, "34=2|150=8");
 

@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { stallShard, startVenue } from "./cells.js";
 import { FixClient, parseFields } from "./fix_client.js";
 import { SELLER, TIMEOUT_MS, Venue, waitUntil } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 
 /** Exceeds the 32,768 unanswered requests at which a connection is not read. */
 const BACKLOG_COUNT = 33_000;
@@ -122,9 +123,9 @@ async function assertTimelyCancellation({ client, reports }, pair, timeoutMs = 2
   assert(reports[4].includes("valid"), `no cancellation within ${timeoutMs} ms`);
 }
 
-test(
-  "known issue: a burst for a stalled shard delays no cancellation in another",
-  { todo: true },
+testKnownIssue(
+  "a burst for a stalled shard delays no cancellation in another",
+  /the cancellation waited for the orders' timeout/,
   async (context) => {
     const venue = await startVenue(context);
     const { client, reports } = await placeFixAsk(venue, "SOL-USD");
@@ -138,9 +139,9 @@ test(
   },
 );
 
-test(
-  "known issue: a burst of unknown cancellations delays no valid one",
-  { todo: true },
+testKnownIssue(
+  "a burst of unknown cancellations delays no valid one",
+  /no cancellation within/,
   async (context) => {
     const session = await placeFixAsk(await Venue.start(context), "BTC-USD");
     for (let index = 0; index < 200_000; index++)
@@ -149,28 +150,24 @@ test(
   },
 );
 
-test(
-  "known issue: claims of orders that full disks refuse block no cancellation",
-  { todo: true },
-  async (context) => {
-    const pair = "SOL-USD";
-    const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "10000"));
-    venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
-    await venue.placeOrder("first", "sell", "100", "1", { pair });
-    const session = await placeFixAsk(venue, pair);
-    venue.runCommand("cluster down");
-    const limit = `\n[replica.history]\nmin_free_bytes = ${10 ** 15}\n`;
-    for (const node of fs.readdirSync(venue.getPath("nodes")))
-      fs.appendFileSync(venue.getPath(`nodes/${node}/node.toml`), limit);
-    venue.runCommand("cluster up");
-    await waitUntil(
-      async () => (await venue.sendRequest(SELLER, "DELETE", "orders/client:first")).order,
-    );
-    // These orders exceed the 10,000 cancellations, and 1,000 per second, that a full disk admits.
-    for (let index = 0; index < 30_000; index++) {
-      session.client.sendMessage("D", formatAsk(index, pair));
-      if (index % 600 === 0) await sleep(100);
-    }
-    await assertTimelyCancellation(session, pair, 10_000);
-  },
-);
+test("orders that full disks refuse block no cancellation", async (context) => {
+  const pair = "SOL-USD";
+  const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "10000"));
+  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+  await venue.placeOrder("first", "sell", "100", "1", { pair });
+  const session = await placeFixAsk(venue, pair);
+  venue.runCommand("cluster down");
+  const limit = `\n[replica.history]\nmin_free_bytes = ${10 ** 15}\n`;
+  for (const node of fs.readdirSync(venue.getPath("nodes")))
+    fs.appendFileSync(venue.getPath(`nodes/${node}/node.toml`), limit);
+  venue.runCommand("cluster up");
+  await waitUntil(
+    async () => (await venue.sendRequest(SELLER, "DELETE", "orders/client:first")).order,
+  );
+  // These orders exceed the 10,000 cancellations, and 1,000 per second, that a full disk admits.
+  for (let index = 0; index < 30_000; index++) {
+    session.client.sendMessage("D", formatAsk(index, pair));
+    if (index % 600 === 0) await sleep(100);
+  }
+  await assertTimelyCancellation(session, pair, 10_000);
+});

@@ -85,6 +85,18 @@ export class FixClient {
     }
   }
 
+  /** Returns a list that receives every later message, also one that `assertAnswers` drops. */
+  recordMessages() {
+    const messages = [];
+    let partialMessage = "";
+    this.socket.on("data", (data) => {
+      const texts = (partialMessage + data).split("\x0110=");
+      partialMessage = texts.pop();
+      for (const text of texts) messages.push(parseFields(text));
+    });
+    return messages;
+  }
+
   /** Adds the next MsgSeqNum, unless `fields` starts with one. */
   sendMessage(type, fields) {
     if (!fields.startsWith("34=")) fields = `34=${this.nextSequence}|${fields}`;

@@ -10,6 +10,7 @@ import {
   SELLER,
   TIMEOUT_MS,
   Venue,
+  assertIncludes,
   createOrder,
   encodeFixMessage,
   waitUntil,
@@ -212,7 +213,7 @@ test("a replace that executes after its timeout leaves an open order", async (co
   assert(received.includes("\x01150=5\x01") && !received.includes("\x0139=4\x01"), received);
 });
 
-test("a request that expired gets its final answer, also after a reload", async (context) => {
+test("a request that expired during a reload must be repeated", async (context) => {
   const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "2000"));
   await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders")).orders);
   const first = new FixClient(venue);
@@ -223,7 +224,7 @@ test("a request that expired gets its final answer, also after a reload", async 
   fs.writeFileSync(configPath, fs.readFileSync(configPath, "utf8").replace("= 50000", "= 40000"));
   await first.waitUntilClosed();
   venue.runCommand("cluster up");
-  await new FixClient(venue).assertLogon(`34=${first.nextSequence}`, "35=A", "150=C|11=a");
+  await new FixClient(venue).assertLogon(`34=${first.nextSequence}`, "35=A", "35=j|379=a|380=4");
 });
 
 test("another gateway's attempt resolves a Pending request after a reload", async (context) => {
@@ -245,7 +246,7 @@ test("another gateway's attempt resolves a Pending request after a reload", asyn
   await second.assertLogon(`34=${first.nextSequence}`, "35=A", "150=I|39=4|11=cancel");
 });
 
-test("a repetition that may have crossed an Expired report does not execute", async (context) => {
+test("an Expired order executes only if it is sent again, and then once", async (context) => {
   const venue = await addProxiedGateway(context, await Venue.start(context), (config) =>
     config.replace(`${TIMEOUT_MS}`, "2000"),
   );
@@ -256,7 +257,9 @@ test("a repetition that may have crossed an Expired report does not execute", as
   await client.assertExchange("D", ASK, "150=A");
   venue.proxy.setState("open");
   await client.assertAnswers("150=C");
-  await client.assertExchange("D", ASK, "150=C");
+  await client.assertExchange("H", `11=a|${TARGET}`, "150=I|39=8|103=5");
+  await client.assertExchange("D", ASK, "150=0");
+  await client.assertExchange("D", ASK, "150=I|39=0");
 });
 
 test("a client's Logout above its own gap hides no fill", async (context) => {
@@ -298,7 +301,7 @@ test("a return to an earlier gateway without a reset loses no fill", async (cont
   await last.assertExchange("H", `11=a|${TARGET}`, "35=A", "150=F|14=2", "150=I");
 });
 
-test("a resend to an earlier gateway does not execute an Expired order", async (context) => {
+test("a return to an earlier gateway with a reset does not execute an Expired order", async (context) => {
   const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "3000"));
   const first = new FixClient(venue);
   await first.assertLogon("141=Y", "35=A");
@@ -307,16 +310,12 @@ test("a resend to an earlier gateway does not execute an Expired order", async (
   const second = new FixClient(other);
   await second.assertLogon("141=Y", "35=A");
   other.proxy.setState("closed");
-  const sendingTime = parseFields(encodeFixMessage("D", ASK))[52];
   await second.assertExchange("D", ASK, "150=A");
   other.proxy.setState("open");
   await second.assertAnswers("150=C");
   const third = new FixClient(venue);
-  await third.assertLogon("34=3", "35=A", "35=2|7=2");
-  let received = "";
-  third.socket.on("data", (data) => (received += data));
-  third.sendMessage("D", `34=2|43=Y|122=${sendingTime}|${ASK}`);
-  assert.equal((await waitUntil(() => received.match(/\b150=[^A]/)))[0], "150=C");
+  await third.assertLogon("141=Y", "35=A");
+  await third.assertExchange("H", `11=a|${TARGET}`, "150=I|39=8|103=5");
 });
 
 test("a gateway that stops directly after a reset loses no fill", async (context) => {
@@ -367,7 +366,7 @@ test("a reply that waited for a Logon has the order's current state", async (con
   assert.doesNotMatch(received.replaceAll("\x0110=", "\n"), /\b150=I.*\b11=altered/);
 });
 
-test("an order that a reload refused does not execute when it is repeated", async (context) => {
+test("an order that a reload refused is not reported as rejected, and its repetition executes", async (context) => {
   const venue = await addProxiedGateway(context, await Venue.start(context));
   const first = new FixClient(venue);
   await first.assertLogon("141=Y", "35=A");
@@ -385,11 +384,12 @@ test("an order that a reload refused does not execute when it is repeated", asyn
     return /^(?=.*"fix").*"unauthenticated".* 1$/m.test(metrics);
   });
   const second = new FixClient(venue);
-  let received = "";
-  second.socket.on("data", (data) => (received += `${data}`.replaceAll("\x0110=", "\n")));
+  const messages = second.recordMessages();
+  const listAnswers = () => messages.filter((fields) => (fields[11] ?? fields[379]) === "queued");
   second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
-  for (const id of ["queued", "last"]) second.sendMessage("D", ASK.replace("a", id));
-  await waitUntil(() => received.includes("11=last") && received.includes("11=queued"));
-  assert.match(received, /\b150=8.*\b11=queued/);
+  await waitUntil(() => listAnswers().length === 1);
   assert.equal((await readOrder()).status, undefined);
+  second.sendMessage("D", `97=Y|${ASK.replace("a", "queued")}`);
+  await waitUntil(() => listAnswers().length === 2);
+  assertIncludes(listAnswers(), ["35=j|380=4", "150=0"].map(parseFields));
 });

@@ -1,8 +1,7 @@
-/** A FIX order above the rate limit gets a final report. */
+/** A FIX order above the rate limit gets a final report, or a request to repeat it. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { placeAsk, stallShard, startVenue } from "./cells.js";
 import { FixClient } from "./fix_client.js";
 import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
@@ -25,44 +24,28 @@ async function sendOrders(context, orderCount, massCancelCount = 0, markets = un
   return { venue, client, countReports: () => finalCount };
 }
 
-async function assertFinalReports(context, orderCount) {
-  const { countReports } = await sendOrders(context, orderCount);
+test("every FIX order of a burst gets a final report", async (context) => {
+  const { countReports } = await sendOrders(context, 1500);
   await waitUntil(
-    () => countReports() >= orderCount,
+    () => countReports() >= 1500,
     () => `${countReports()} final reports`,
   );
-}
-
-test("a FIX refusal holds in all shards while the refused order's shard stalls", async (context) => {
-  const venue = await startVenue(context);
-  const [limited, other] = [
-    await venue.addGateway(context, (config) =>
-      config.replace("= 50000", "= 1").replace("= 10000", "= 4000"),
-    ),
-    await venue.addGateway(context),
-  ];
-  await waitUntil(async () => (await placeAsk(other, "first", 0)).order);
-  await other.gateway.sendSignal("SIGTERM");
-  const client = new FixClient(limited);
-  await client.assertLogon("141=Y", "35=A");
-  let received = "";
-  client.socket.on("data", (data) => (received += `${data}`.replaceAll("\x0110=", "\n")));
-  for (let index = 0; index < 10; index++)
-    client.sendMessage("D", `11=ask-${index}|55=BTC-USD|54=2|40=2|44=100|38=1`);
-  const [, id] = await waitUntil(() => received.match(/\b150=8.*\b11=(ask-\d)\W/));
-  await stallShard(venue, 0, async () => {
-    await other.startGateway();
-    const { error } = await placeAsk(other, id, 1);
-    assert.match(`${error?.message}`, /refused over FIX/);
-  });
 });
 
-test("every FIX order of a burst gets a final report", (context) =>
-  assertFinalReports(context, 1500));
-
-test("known issue: every FIX order of a flood gets a final report", { todo: true }, (context) =>
-  assertFinalReports(context, 17_000),
-);
+test("every FIX order of a flood gets a final report or must be repeated", async (context) => {
+  const orderCount = 17_000;
+  const { client } = await sendOrders(context, orderCount);
+  const messages = client.recordMessages();
+  const listIds = (isMatch) => messages.filter(isMatch).map((fields) => fields[11] ?? fields[379]);
+  const isFinal = (fields) => ["0", "8", "C"].includes(fields[150]);
+  const listAnsweredIds = () => listIds((fields) => isFinal(fields) || fields[380] === "4");
+  await waitUntil(
+    () => messages.length >= orderCount && listAnsweredIds().length >= orderCount,
+    () => `${listAnsweredIds().length} answers`,
+  );
+  assert.equal(new Set(listAnsweredIds()).size, orderCount);
+  assert(listIds(isFinal).length >= 16_384, `${listIds(isFinal).length} final reports`);
+});
 
 test("the refusals of a FIX flood delay no WebSocket refusal", async (context) => {
   const orderCount = 16_000;

@@ -4,13 +4,14 @@
 //! on, because a Logon may reset the message store. The feed position is saved after the messages.
 
 use super::builder::Builder;
+use super::refusals::create_repetition_request;
 use super::reports;
 use super::requests::{Echo, Instruction, RequestType};
 use super::session_store::Origin;
 use super::tags::{ACCOUNT, EXECUTION_REPORT, ORDER_CANCEL_REJECT};
 use super::unanswered_orders::UnansweredOrders;
 use crate::clients::{Principal, Protocol};
-use crate::error::{ApiResult, ErrorCode, StoreError};
+use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::orders::{
     Command, Completion, FeedUpdate, OrderEntry, OrderReference, OrderState, ReportStream, Request,
     RequestOptions, Source,
@@ -42,6 +43,7 @@ pub struct Application {
     replies: mpsc::UnboundedReceiver<Reply>,
     /// The next reply, its message, and by shard the index of the last update that must precede it.
     next_reply: Option<(Reply, Builder, Vec<u64>)>,
+    connection_number: u64,
     unanswered_orders: UnansweredOrders,
     untranslated_update: Option<Arc<FeedUpdate>>,
     /// The next update that has messages for this client.
@@ -60,6 +62,7 @@ impl Application {
         predecessor: Option<Self>,
     ) -> Result<Self, StoreError> {
         let stream = orders.resume_fix_reports(&principal)?;
+        let connection_number = predecessor.as_ref().map_or(0, |other| other.connection_number);
         let ((reply_sender, replies), next_reply) = match predecessor {
             Some(other) if other.principal.account == principal.account => {
                 ((other.reply_sender, other.replies), other.next_reply)
@@ -74,6 +77,7 @@ impl Application {
             reply_sender,
             replies,
             next_reply,
+            connection_number,
             unanswered_orders: UnansweredOrders::default(),
             untranslated_update: None,
             next_reports: None,
@@ -87,6 +91,7 @@ impl Application {
     }
 
     pub fn start_connection(&mut self) {
+        self.connection_number += 1;
         // Another gateway may have reported a later state of the order since the message was built.
         if let Some((reply, ..)) = self.next_reply.take() {
             self.prepare_reply(reply);
@@ -108,11 +113,12 @@ impl Application {
         }
     }
 
-    pub fn execute_instruction(&mut self, echo: Echo, instruction: Instruction) {
+    pub fn execute_instruction(&mut self, mut echo: Echo, instruction: Instruction) {
+        echo.connection_number = self.connection_number;
         let sender = self.reply_sender.clone();
         // Sending fails only while the gateway stops.
         let queue_reply = move |echo, result| drop(sender.send((echo, result)));
-        if let Err(error) = self.check_target(&echo) {
+        if let Err(error) = self.check_target(&echo, echo.symbol.as_deref()) {
             return queue_reply(echo, Err(error));
         }
         match instruction {
@@ -145,7 +151,13 @@ impl Application {
         let request = Request::new(Some(echo.client_order_id.clone()), command);
         let (target_order_id, sender) =
             (echo.order_id, Mutex::new(Some(self.reply_sender.downgrade())));
-        let queue_reply = Arc::new(move |result: ApiResult<Completion>, is_late: bool| {
+        let queue_reply = Arc::new(move |mut result: ApiResult<Completion>, is_last: bool| {
+            // A Pending report promises a final one, so the client must repeat the request instead.
+            if let Err(error @ ApiError { code: ErrorCode::Unknown, .. }) = &mut result
+                && is_last
+            {
+                error.code = ErrorCode::Unavailable;
+            }
             let is_in_feed = match &result {
                 Ok(completion) => !completion.duplicate,
                 Err(error) => error.code == ErrorCode::Rejected && !error.duplicate,
@@ -156,9 +168,10 @@ impl Application {
                 drop(sender.send((echo.clone(), count)));
             }
             // The timeout comes from another thread, and must not follow the final result.
-            sender.take_if(|_| is_late);
+            sender.take_if(|_| is_last);
         });
-        let queue_late_reply = queue_reply.clone();
+        let queue_late_reply = Arc::new(queue_reply.clone());
+        let late_reply = Arc::downgrade(&queue_late_reply);
         let options = RequestOptions {
             target_order_id,
             late_reply: Some(Box::new(move |result| queue_late_reply(result, true))),
@@ -166,26 +179,24 @@ impl Application {
         };
         let strong_sender = self.reply_sender.clone();
         let reply = move |result| {
-            queue_reply(result, false);
+            // Order entry drops `late_reply` if no further result follows.
+            queue_reply(result, late_reply.strong_count() == 0);
             drop(strong_sender);
         };
         self.orders.submit_with_options(&self.principal, Protocol::Fix, request, options, reply);
     }
 
-    /// Fails if the request describes its target incorrectly. Order entry reports a missing target.
-    fn check_target(&self, echo: &Echo) -> ApiResult<()> {
+    /// Fails if the request incorrectly describes its target, which is searched in the shard of
+    /// `pair`, or else in all shards. Order entry reports a missing target.
+    fn check_target(&self, echo: &Echo, pair: Option<&str>) -> ApiResult<()> {
         if matches!(echo.request_type, RequestType::NewOrder | RequestType::MassCancel) {
             return Ok(());
         }
-        let Ok((id, order)) = self.orders.find_target(
-            self.principal.account,
-            &echo.to_reference(),
-            echo.symbol.as_deref(),
-        ) else {
+        let account = self.principal.account;
+        let Ok((id, order)) = self.orders.find_target(account, &echo.to_reference(), pair) else {
             return Ok(());
         };
         let directory = self.sdk.get_directory();
-        // Several listings can have the name, in the order's shard or in others.
         let names = echo.symbol.as_ref().zip(directory.get_pair(id.shard, order.pair));
         let field = if !names.is_some_and(|(symbol, pair)| pair.name.eq_ignore_ascii_case(symbol)) {
             "Symbol(55)"
@@ -261,54 +272,93 @@ impl Application {
         }
     }
 
-    fn prepare_reply(&mut self, reply: Reply) {
-        let (echo, mut result) = (&reply.0, reply.1.clone());
-        // Since the timeout, the feed may have shown another request with this ClOrdID.
-        if let Err(error) = &mut result
-            && error.code == ErrorCode::Unknown
-            && let Some(command) = &echo.command
-            && let Some(conflict) =
-                self.orders.find_conflict(self.principal.account, &echo.client_order_id, command)
-        {
-            *error = conflict;
-        }
+    fn prepare_reply(&mut self, (mut echo, result): Reply) {
+        echo.sequence.take_if(|_| echo.connection_number != self.connection_number);
         let mut indexes = self.stream.list_latest_indexes();
-        let get_order = |reference| {
-            self.orders.get_known_order(self.principal.account, &reference, echo.symbol.as_deref())
-        };
-        let get_own_order =
-            || get_order(OrderReference::ClientOrderId(echo.client_order_id.clone()));
-        let (order, result) = match (echo.request_type, &result) {
-            (RequestType::Replace, Ok(_)) => (get_own_order(), result),
-            // The replace has executed since its timeout, so its target is no longer the order.
-            (RequestType::Replace, Err(error))
-                if error.code == ErrorCode::Unknown
-                    && let Ok(order) = get_own_order() =>
-            {
-                (Ok(order), Ok(0))
-            }
-            // The order may have been unknown when the request arrived.
-            (RequestType::Status, Ok(_)) => {
-                (get_order(echo.to_reference()), self.check_target(echo).and(result))
-            }
-            _ => (get_order(echo.to_reference()), result),
-        };
+        let (latest_result, is_refusal) = self.update_result(&echo, result.clone());
+        let (order, latest_result) = self.find_order(&echo, latest_result);
         // While other shards caught up, later reports of the order would overtake its state.
         if let Ok(OrderState { receipt_id: ReceiptId { shard, feed_index, .. }, .. }) = order {
             let index = feed_index.max(indexes[usize::from(shard.0)]);
             indexes.fill(0);
             indexes[usize::from(shard.0)] = index;
         }
-        let result = match &order {
+        let message = match &latest_result {
+            Err(error) if is_refusal && echo.sequence.is_none() => {
+                let request_type = echo.request_type.get_message_type();
+                create_repetition_request(request_type, &echo.client_order_id, &error.message)
+            }
+            Err(error) if is_refusal && echo.is_retransmission => {
+                reports::refuse_retransmission(&echo, error)
+            }
+            _ => {
+                let target_command = (echo.request_type != RequestType::NewOrder)
+                    .then(|| self.unanswered_orders.find_command(echo.get_target_id()));
+                let command = target_command.flatten().or(echo.command.clone());
+                reports::create_reply(&echo, &latest_result, &order, command.as_deref())
+            }
+        };
+        self.next_reply = Some(((echo, result), message, indexes));
+    }
+
+    /// Since `result`, the feed may have shown a use of the ClOrdID. Also returns whether the result
+    /// is a refusal, which a later attempt can contradict.
+    fn update_result(&self, echo: &Echo, result: ApiResult<u64>) -> (ApiResult<u64>, bool) {
+        let Err(error) = &result else { return (result, false) };
+        let is_refusal = error.is_refusal() && echo.request_type != RequestType::Status;
+        let outcome = echo.command.as_ref().and_then(|command| {
+            self.orders.find_outcome(self.principal.account, &echo.client_order_id, command)
+        });
+        match outcome {
+            Some(Err(error)) if is_refusal || error.code == ErrorCode::ClientOrderIdConflict => {
+                (Err(error), false)
+            }
+            Some(Ok(completion)) if is_refusal => {
+                (Ok(completion.cancelled_count.unwrap_or(0)), false)
+            }
+            _ => (result, is_refusal),
+        }
+    }
+
+    /// Returns the order that the answer describes, and the result that agrees with its state.
+    fn find_order(
+        &self,
+        echo: &Echo,
+        result: ApiResult<u64>,
+    ) -> (ApiResult<OrderState>, ApiResult<u64>) {
+        use ErrorCode::*;
+        let (account, pair) = (self.principal.account, echo.symbol.as_deref());
+        let get_target = |pair| self.orders.get_known_order(account, &echo.to_reference(), pair);
+        let get_own_order = || {
+            let reference = OrderReference::ClientOrderId(echo.client_order_id.clone());
+            self.orders.get_known_order(account, &reference, pair)
+        };
+        let (order, result) = match (echo.request_type, result.as_ref().map_err(|error| error.code))
+        {
+            (RequestType::Replace, Ok(_)) => (get_own_order(), result),
+            // The replace has executed since its timeout, so its target is no longer the order.
+            (RequestType::Replace, Err(Unknown)) if let Ok(order) = get_own_order() => {
+                (Ok(order), Ok(0))
+            }
+            // The order may have been unknown when the request arrived.
+            (RequestType::Status, Ok(_)) => {
+                (get_target(pair), self.check_target(echo, pair).and(result))
+            }
+            // OrdStatus Rejected would deny an order that has another Symbol.
+            (_, Err(UnknownOrder | UnknownPair))
+                if let Err(mismatch) = self.check_target(echo, None) =>
+            {
+                (get_target(None), Err(mismatch))
+            }
+            _ => (get_target(pair), result),
+        };
+        match &order {
             // An order can be pruned before the outcome of its request.
-            Err(error) if error.code == ErrorCode::Expired => result.and(Err(error.clone())),
-            _ => result,
-        };
-        let placing_command = match echo.request_type {
-            RequestType::NewOrder => echo.command.clone(),
-            _ => self.unanswered_orders.find_command(echo.get_target_id()).or(echo.command.clone()),
-        };
-        let message = reports::create_reply(echo, &result, &order, placing_command.as_deref());
-        self.next_reply = Some((reply, message, indexes));
+            Err(error) if error.code == Expired => {
+                let result = result.and(Err(error.clone()));
+                (order, result)
+            }
+            _ => (order, result),
+        }
     }
 }

@@ -7,6 +7,7 @@
 
 use super::message::Message;
 use super::order_fields::{PENDING_CANCEL, PENDING_NEW, PENDING_REPLACE};
+use super::refusals::find_refused_type;
 use super::reports::ORDER_STATUS;
 use super::resend::MAX_LOOKUPS_PER_STEP;
 use super::session_store::{SessionStore, StoredMessage};
@@ -74,10 +75,11 @@ impl Repetition {
 }
 
 /// A client cannot tell that a status or a Pending report is older than another gateway's reports,
-/// and a RefSeqNum would name another message after a reset.
+/// or that a refusal or a reject concerns an earlier attempt.
 fn is_repeatable(message: &StoredMessage) -> bool {
     let body = Message::parse(&message.body);
     let exec_type = body.find_text(EXEC_TYPE).unwrap_or_default();
     !exec_type.starts_with([ORDER_STATUS, PENDING_NEW, PENDING_CANCEL, PENDING_REPLACE])
-        && body.find_bytes(REF_SEQ_NUM).is_none()
+        && !matches!(&*message.message_type, REJECT | BUSINESS_MESSAGE_REJECT)
+        && find_refused_type(&message.message_type, &body).is_none()
 }

@@ -15,6 +15,7 @@ mod framing;
 mod message;
 mod message_store;
 mod order_fields;
+mod refusals;
 mod rejection;
 mod reports;
 mod requests;

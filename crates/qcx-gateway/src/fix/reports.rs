@@ -20,7 +20,7 @@ const OTHER_REASON: u8 = 99;
 const ABSOLUTE_COMMISSION: u8 = 3;
 const PARTIAL_DECLINE: u8 = 5;
 const OTHER_BUSINESS_REASON: u8 = 0;
-const APPLICATION_NOT_AVAILABLE: u8 = 4;
+pub const APPLICATION_NOT_AVAILABLE: u8 = 4;
 
 /// Returns OrdRejReason and CxlRejReason.
 fn encode_reasons(error: &ApiError, has_order: bool) -> (u8, u8) {
@@ -173,21 +173,18 @@ pub fn create_reply(
         (Cancel, Err((Unknown, _))) => describe_pending(PENDING_CANCEL),
         (Replace, Err((Unknown, _))) => describe_pending(PENDING_REPLACE),
         (Status, Err((Unknown, _))) => describe(ORDER_STATUS, PENDING_NEW),
-        // An earlier attempt may have executed, so this must not be an OrderCancelReject.
-        (Replace, Err((Unavailable, error))) => return create_business_reject("G", echo, error),
-        (MassCancel, Err((Unknown, error))) => return create_business_reject("q", echo, error),
-        (Status, Err((Unavailable | Forbidden | Overloaded, error))) => {
-            return create_business_reject("H", echo, error);
+        (_, Err((Unavailable, error)))
+        | (MassCancel, Err((Unknown, error)))
+        | (Status, Err((Forbidden | Overloaded, error))) => {
+            return reject_attempt(echo, APPLICATION_NOT_AVAILABLE, error);
         }
         // OrdStatus Rejected would deny the fills of a pruned or incorrectly described order.
         (Status, Err((Expired | InvalidRequest, error))) => {
-            return create_business_reject("H", echo, error)
-                .add_field(BUSINESS_REJECT_REASON, OTHER_BUSINESS_REASON);
+            return reject_attempt(echo, OTHER_BUSINESS_REASON, error);
         }
         // The replace has executed, and OrdStatus Rejected would deny its order.
         (Replace, Err((Expired, error))) if error.duplicate && order.is_none() => {
-            return create_business_reject("G", echo, error)
-                .add_field(BUSINESS_REJECT_REASON, OTHER_BUSINESS_REASON);
+            return reject_attempt(echo, OTHER_BUSINESS_REASON, error);
         }
         (MassCancel, Err((_, error))) => {
             create_mass_cancel_report(echo.symbol.is_some(), Err(error))
@@ -209,10 +206,25 @@ pub fn create_reply(
         .add_optional(TEXT, result.as_ref().err().map(|error| &error.message))
 }
 
-fn create_business_reject(message_type: &str, echo: &Echo, error: &ApiError) -> Builder {
+/// Refuses a message that may have an earlier attempt. That attempt can wait unread at another
+/// gateway, so the answer says nothing about the ClOrdID.
+pub fn refuse_retransmission(echo: &Echo, error: &ApiError) -> Builder {
+    use ErrorCode::*;
+    let is_transient = matches!(error.code, NotExecuted | Overloaded | Unavailable);
+    let reason = if is_transient { APPLICATION_NOT_AVAILABLE } else { OTHER_BUSINESS_REASON };
+    reject_attempt(echo, reason, error)
+}
+
+fn reject_attempt(echo: &Echo, reason: u8, error: &ApiError) -> Builder {
+    let request_type = echo.request_type.get_message_type();
+    create_business_reject(request_type, &echo.client_order_id, reason, &error.message)
+        .add_optional(REF_SEQ_NUM, echo.sequence)
+}
+
+pub fn create_business_reject(request_type: &str, id: &str, reason: u8, text: &str) -> Builder {
     Builder::new(BUSINESS_MESSAGE_REJECT)
-        .add_field(REF_MSG_TYPE, message_type)
-        .add_field(BUSINESS_REJECT_REF_ID, &echo.client_order_id)
-        .add_field(BUSINESS_REJECT_REASON, APPLICATION_NOT_AVAILABLE)
-        .add_field(TEXT, &error.message)
+        .add_field(REF_MSG_TYPE, request_type)
+        .add_field(BUSINESS_REJECT_REF_ID, id)
+        .add_field(BUSINESS_REJECT_REASON, reason)
+        .add_field(TEXT, text)
 }

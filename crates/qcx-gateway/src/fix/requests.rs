@@ -25,10 +25,28 @@ pub enum RequestType {
     MassCancel,
 }
 
-/// The fields of a request that its answer repeats.
+impl RequestType {
+    pub fn get_message_type(self) -> &'static str {
+        match self {
+            Self::NewOrder => NEW_ORDER_SINGLE,
+            Self::Cancel => ORDER_CANCEL_REQUEST,
+            Self::Replace => ORDER_CANCEL_REPLACE_REQUEST,
+            Self::Status => ORDER_STATUS_REQUEST,
+            Self::MassCancel => ORDER_MASS_CANCEL_REQUEST,
+        }
+    }
+}
+
+/// The fields of a request that its answer repeats or depends on.
 #[derive(Clone)]
 pub struct Echo {
     pub request_type: RequestType,
+    /// The MsgSeqNum. It is removed once the connection has ended, because a reset reuses it.
+    pub sequence: Option<u64>,
+    /// Whether PossDupFlag or PossResend says that the request may have an earlier attempt.
+    pub is_retransmission: bool,
+    /// Counts the client's connections. It is set when the request executes.
+    pub connection_number: u64,
     pub client_order_id: Arc<str>,
     pub target_client_order_id: Option<Arc<str>>,
     /// The OrderID that the client gave for the target.
@@ -177,6 +195,9 @@ fn decode_fields(fields: &Fields) -> DecodeResult<(Echo, Instruction)> {
     let has_target = matches!(request_type, Cancel | Replace);
     let echo = Echo {
         request_type,
+        sequence: fields.0.find_number(MSG_SEQ_NUM),
+        is_retransmission: fields.0.has_flag(POSS_DUP_FLAG) || fields.0.has_flag(POSS_RESEND),
+        connection_number: 0,
         client_order_id: fields.get_text(CL_ORD_ID)?,
         target_client_order_id: has_target.then(|| fields.get_text(ORIG_CL_ORD_ID)).transpose()?,
         order_id: fields.find_order_id()?,

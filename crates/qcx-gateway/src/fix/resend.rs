@@ -1,6 +1,7 @@
 //! Answers a ResendRequest in bounded steps, with the stored messages and gap fills between them.
 
 use super::builder::{Builder, Header, SessionId};
+use super::refusals::replace_refusal;
 use super::session_store::SessionStore;
 use super::tags::*;
 use crate::error::StoreError;
@@ -32,9 +33,11 @@ impl Resend {
         *self = Self { next_lookup: range.start, remaining: range };
     }
 
+    /// The messages below `first_own_index` are those of earlier connections.
     pub fn encode_step(
         &mut self,
         store: &impl SessionStore,
+        first_own_index: u64,
         id: &SessionId,
         sending_time: &str,
         output: &mut Vec<u8>,
@@ -44,7 +47,10 @@ impl Resend {
             self.next_lookup.max(store.get_pruned_index()?.saturating_sub(offset) + 1);
         self.next_lookup = end.min(first_lookup + MAX_LOOKUPS_PER_STEP);
         for sequence in first_lookup..self.next_lookup {
-            let Some(message) = store.load_message(offset + sequence)? else { continue };
+            let Some(mut message) = store.load_message(offset + sequence)? else { continue };
+            if offset + sequence < first_own_index {
+                message = replace_refusal(message);
+            }
             encode_gap_fill(self.remaining.start..sequence, id, sending_time, output);
             let header = Header {
                 id,

@@ -2,7 +2,7 @@
 
 use super::command::{Command, OrderReference, Request, check_client_order_id};
 use super::entry::{OrderEntry, TimedSummary};
-use super::report::OrderState;
+use super::report::{Completion, OrderState};
 use super::state::{State, describe_unknown_order, describe_unknown_outcome};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::{OrderId, iter_shards};
@@ -167,17 +167,15 @@ impl OrderEntry {
         Err(add_receipt_id(describe_unknown_order(id)))
     }
 
-    /// Returns the error for `command` if a different request has used `id` in its shard.
-    pub fn find_conflict(
+    /// Returns `None` unless `command`, or a different request, has used `id` in its shard.
+    pub fn find_outcome(
         &self,
         account: AccountId,
         id: &str,
         command: &Command,
-    ) -> Option<ApiError> {
-        let (request, directory) =
-            (Request::new(Some(id.into()), command.clone()), self.sdk.get_directory());
-        let error = self.lock_state(account).find_original_result(&directory, &request)?.err()?;
-        (error.code == ErrorCode::ClientOrderIdConflict).then_some(error)
+    ) -> Option<ApiResult<Completion>> {
+        let request = Request::new(Some(id.into()), command.clone());
+        self.lock_state(account).find_original_result(&self.sdk.get_directory(), &request)
     }
 
     /// Returns the ID and the terms of an order that has a receipt.

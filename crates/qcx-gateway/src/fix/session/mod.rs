@@ -67,6 +67,8 @@ pub struct Session<'a, S> {
     confirmation_deadline: Option<Instant>,
     /// The answer to a TestRequest below this index confirms nothing, because the client had a gap.
     first_confirming_index: u64,
+    /// The index of this connection's first message.
+    first_own_index: u64,
     heartbeat_interval: Duration,
     last_receive_time: Instant,
     last_send_time: Instant,
@@ -78,6 +80,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
     /// The first message passed to `receive_message` must be an authenticated Logon.
     pub fn new(id: &'a SessionId, store: &'a mut S, now: ClockReading) -> Self {
         Self {
+            first_own_index: store.get_next_index(),
             store,
             now,
             id,
@@ -415,6 +418,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
         }
         self.resend.encode_step(
             self.store,
+            self.first_own_index,
             self.id,
             &format_time(self.now.utc),
             &mut self.output,

@@ -549,16 +549,20 @@ fn short_connections_complete_a_long_repetition() {
     assert!(answers.iter().filter_map(|answer| answer.find_number(CL_ORD_ID)).eq(2..end));
 }
 
-/// The client reset its numbers on another gateway, and gave number 2 to an order that it could not send.
+/// A Logon has no session ID. The client reset its numbers on another gateway, and gave number 2 to
+/// an order that it could not send. Its Logons then equal those of a client that never left, so only
+/// the reset that the manual requires makes the gateway expect that number.
 #[test]
-#[should_panic(expected = "the order is never requested")]
-fn known_issue_numbers_of_another_gateway_continue_an_old_session() {
+fn only_a_reset_discards_the_numbers_of_an_old_session() {
     let mut fixture = Fixture::log_on();
     fixture.assert_exchange("35=4|34=2|36=5", &[]);
-    for sequence in 3..=5 {
+    let mut log_on = |fields, expected| {
         fixture = Fixture::connect(std::mem::take(fixture.session.store));
-        fixture.receive_bytes(&encode_message(&format!("35=A|34={sequence}|108=10")));
-    }
-    let answers = fixture.take_answers();
-    assert_ne!(answers.last().unwrap().get_type(), LOGON, "the order is never requested");
+        fixture.assert_exchange(fields, expected);
+    };
+    log_on("35=A|34=3|108=10", &["35=5"]);
+    log_on("35=A|34=4|108=10", &["35=5"]);
+    log_on("35=A|34=5|108=10", &["35=A"]);
+    log_on("35=A|34=1|108=10|141=Y", &["35=A|34=1"]);
+    fixture.assert_exchange("35=D|34=2|11=a", &["35=8|11=a"]);
 }
