@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from decimal import Decimal
 
-from record import PAIRS, Json, Request, StreamedFill, extract_values
+from record import PAIRS, Json, Request, StreamedFill, extract_values, truncate_time
 from venue import STEP_TIMEOUT_S, Venue, kill_process
 
 
@@ -53,7 +53,12 @@ class AccountHistory:
             version = OrderVersion(record["sequence"], time, open_quantity)
             self.order_versions[self._numbers[shard, event_number]].append(version)
 
-        self._update_balances(shard, receipt_id, record)
+        fills = [record] if record["type"] == "maker_fill" else record.get("fills", [])
+        self.fills += [
+            StreamedFill(receipt_id, fill["price"], fill["quantity"], truncate_time(update["time"]))
+            for fill in fills
+        ]
+        self._update_balances(shard, record, fills)
         if record["type"] == "maker_fill":
             self.maker_fills.append(record | {"time": update["time"]})
         if record.get("action") in (
@@ -90,11 +95,10 @@ class AccountHistory:
         has_same_terms = all(record[key] == getattr(request, key) for key in keys)
         return request if has_same_terms and request.kind in record["action"] else None
 
-    def _update_balances(self, shard: int, receipt_id: str, record: Json) -> None:
+    def _update_balances(self, shard: int, record: Json, fills: list[Json]) -> None:
         """The local cluster's pairs have no fees."""
         base, quote = PAIRS[shard].split("-")
-        for fill in [record] if record["type"] == "maker_fill" else record.get("fills", []):
-            self.fills.append(StreamedFill(receipt_id, fill["price"], fill["quantity"]))
+        for fill in fills:
             quantity = Decimal(fill["quantity"]) * (1 if record["side"] == "buy" else -1)
             self.balances[shard, base] += quantity
             self.balances[shard, quote] -= quantity * Decimal(fill["price"])

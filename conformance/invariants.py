@@ -22,6 +22,12 @@ def group_attempts(record: InterfaceRecord) -> dict[int, list[Attempt]]:
     return groups
 
 
+def is_denial(attempt: Attempt) -> bool:
+    status = attempt.answer.status
+    is_shared = bool(attempt.request.shared_id)
+    return status == Status.NOT_EXECUTED or (is_shared and status == Status.CONFLICT)
+
+
 def check_documented_answers(record: InterfaceRecord) -> Iterator[str]:
     yield from record.protocol_errors
     for attempt in record.attempts:
@@ -51,9 +57,34 @@ def check_at_most_once(record: InterfaceRecord) -> Iterator[str]:
         if (execution_count := len(record.history.executions[number])) > 1:
             yield f"executed {execution_count} times: {attempts[0]}"
         for attempt in attempts:
+            if attempt.request.shared_id:
+                continue
             is_original = attempt.request == attempts[0].request
             if attempt.answer.status == (Status.CONFLICT if is_original else Status.FINAL):
                 yield f"the ID belongs to {attempts[0].request}: {attempt}"
+
+
+def check_shared_ids(record: InterfaceRecord) -> Iterator[str]:
+    """An order's ID is unique in its shard, and a withdrawal's in the venue.
+
+    A conflict needs a use of the ID in the other shard. It also counts as a denial.
+    """
+    groups = defaultdict(list)
+    for attempt in record.attempts:
+        if attempt.request.shared_id:
+            groups[attempt.request.shared_id].append(attempt)
+    for attempts in groups.values():
+        requests = {attempt.request for attempt in attempts}
+        executed = {request for request in requests if record.history.executions[request.number]}
+        is_withdrawal = attempts[0].request.kind == "withdraw"
+        if is_withdrawal and len(executed) > 1:
+            yield f"one withdrawal ID executed in both shards: {attempts}"
+        conflicts = {item.request for item in attempts if item.answer.status == Status.CONFLICT}
+        # A withdrawal reserves its ID before it executes.
+        owners = requests - conflicts if is_withdrawal else executed
+        for request in conflicts:
+            if not owners - {request}:
+                yield f"no other request owns the ID of {request}: {attempts}"
 
 
 def check_no_false_denial(record: InterfaceRecord) -> Iterator[str]:
@@ -67,7 +98,7 @@ def check_no_false_denial(record: InterfaceRecord) -> Iterator[str]:
             if attempt.request != attempts[0].request:
                 continue
             has_outcome |= attempt.answer.status == Status.FINAL
-            if attempt.answer.status == Status.NOT_EXECUTED:
+            if is_denial(attempt):
                 candidates.clear()
                 if has_outcome:
                     yield f"denied after its outcome was reported: {attempt}"
@@ -90,8 +121,8 @@ def check_call_order(record: InterfaceRecord) -> Iterator[str]:
     """The attempts of one connection that execute do so in the order of sending."""
     executed = []
     for number, attempts in group_attempts(record).items():
-        failures = (Status.NOT_EXECUTED, Status.UNAVAILABLE)
-        attempt = next((item for item in attempts if item.answer.status not in failures), None)
+        sent = (item for item in attempts if item.answer.status != Status.UNAVAILABLE)
+        attempt = next((item for item in sent if not is_denial(item)), None)
         if attempt and attempt.answer.status == Status.FINAL and attempt.answer.connection_id:
             executed += [(attempt, item) for item in record.history.executions[number]]
     last_sequences: Counter[tuple[int | None, int]] = Counter()
@@ -139,7 +170,7 @@ def check_reads(record: InterfaceRecord) -> Iterator[str]:
 
 
 def check_streamed_fills(record: InterfaceRecord) -> Iterator[str]:
-    """A WebSocket subscriber or FIX session receives each of its fills once."""
+    """A REST poller, WebSocket subscriber or FIX session gets each fill once, with its time."""
     if record.streamed_fills is not None:
         actual, expected = Counter(record.streamed_fills), Counter(record.history.fills)
         yield from (f"not delivered: {fill}" for fill in expected - actual)
@@ -160,6 +191,7 @@ CHECKS = [
     check_documented_answers,
     check_finality,
     check_at_most_once,
+    check_shared_ids,
     check_no_false_denial,
     check_expiry,
     check_call_order,

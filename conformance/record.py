@@ -30,6 +30,12 @@ class Request:
     target: int = 0
     # Whether the request must use the adapter's ordered connection.
     is_pipelined: bool = False
+    # If set, the ID that is sent in place of `number`, and that the other shard gets too.
+    shared_id: int = 0
+
+    @property
+    def client_order_id(self) -> str:
+        return str(self.shared_id or self.number)
 
     @property
     def pair(self) -> str:
@@ -76,6 +82,12 @@ class StreamedFill(NamedTuple):
     receipt_id: str
     price: str
     quantity: str
+    # When the trade matched, in RFC 3339 form without a zone, to the millisecond.
+    time: str
+
+
+def truncate_time(time: str) -> str:
+    return time[: len("2000-01-01T00:00:00.000")]
 
 
 def format_decimal(value: Decimal | str) -> str:

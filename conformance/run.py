@@ -70,6 +70,7 @@ async def run_workload(venue: Venue, clients: dict[str, Client]) -> None:
             runs = [tasks.create_task(worker.run_scenarios(stop)) for worker in workers]
             runs += [tasks.create_task(worker.send_without_retry(stop)) for worker in workers]
             runs += [tasks.create_task(worker.cancel_without_waiting(stop)) for worker in workers]
+            runs += [tasks.create_task(worker.share_ids_between_shards(stop)) for worker in workers]
             try:
                 await Faults(venue, lambda: wait_for_progress(venue, workers)).inject_all()
             finally:

@@ -90,6 +90,17 @@ class Worker:
                     tasks.create_task(self.client.send_request(request))
                 await asyncio.sleep(PIPELINED_ORDER_INTERVAL_S)
 
+    async def share_ids_between_shards(self, stop: asyncio.Event) -> None:
+        """Uses an ID in both shards: for two orders in turn, and for two withdrawals at once."""
+        adapter = self.client.adapter
+        while adapter.uses_gateway and not stop.is_set():
+            orders = self._create_requests_with_one_id("place")
+            for order in [*orders, *orders]:
+                await self._retry_request(replace(order, time_in_force="ioc"))
+            if "withdraw" not in adapter.unsupported_kinds:
+                withdrawals = self._create_requests_with_one_id("withdraw")
+                await asyncio.gather(*map(self._retry_request, withdrawals))
+
     async def exceed_escrow(self) -> None:
         order = self.client.create_request("place", self.shard)
         quantity = format_decimal(Decimal(order.quantity) + 2 * DEPOSIT_AMOUNT)
@@ -124,6 +135,11 @@ class Worker:
     def _create_crossing_order(self) -> Request:
         side, price = self._random.choice(["buy", "sell"]), str(self._random.randint(99, 101))
         return self.client.create_request("place", self.shard, side=side, price=price)
+
+    def _create_requests_with_one_id(self, kind: Kind) -> list[Request]:
+        first = self.client.create_request(kind, self.shard)
+        second = self.client.create_request(kind, first.destination_shard)
+        return [replace(request, shared_id=first.number) for request in (first, second)]
 
     def _create_change(self, kind: Kind, target: Request) -> Request:
         return self.client.create_request(kind, self.shard, side=target.side, target=target.number)

@@ -41,6 +41,13 @@ def test_workload_covers_every_request_and_outcome(run_record, interface):
     }
     assert statuses[Status.UNKNOWN] or statuses[Status.UNAVAILABLE]
     assert statuses[Status.CONFLICT] and record.history.fills
+    if ADAPTERS[interface].uses_gateway:
+        shared = [attempt for attempt in record.attempts if attempt.request.shared_id]
+        assert {(attempt.request.kind, attempt.answer.status) for attempt in shared} >= {
+            (kind, status)
+            for kind in kinds & {"place", "withdraw"}
+            for status in (Status.FINAL, Status.CONFLICT)
+        }
 
 
 def test_every_node_conserves_assets(run_record):

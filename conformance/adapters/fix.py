@@ -3,6 +3,7 @@
 import asyncio
 import re
 from contextlib import AsyncExitStack
+from datetime import datetime
 from enum import IntEnum
 from typing import TypeAlias
 
@@ -29,6 +30,7 @@ class Tag(IntEnum):
     MSG_SEQ_NUM = 34
     MSG_TYPE = 35
     NEW_SEQ_NO = 36
+    ORDER_ID = 37
     ORDER_QTY = 38
     ORD_STATUS = 39
     ORD_TYPE = 40
@@ -40,6 +42,7 @@ class Tag(IntEnum):
     SIDE = 54
     SYMBOL = 55
     TARGET_COMP_ID = 56
+    TEXT = 58
     TIME_IN_FORCE = 59
     TRANSACT_TIME = 60
     POSS_RESEND = 97
@@ -86,7 +89,7 @@ def parse_fields(message: bytes) -> Fields:
 
 def create_message(request: Request) -> tuple[str, Fields]:
     fields: Fields = {
-        Tag.CL_ORD_ID: str(request.number),
+        Tag.CL_ORD_ID: request.client_order_id,
         Tag.SYMBOL: request.pair,
         Tag.SIDE: "1" if request.side == "buy" else "2",
     }
@@ -106,10 +109,20 @@ def create_message(request: Request) -> tuple[str, Fields]:
     }[request.kind]
 
 
+def is_refusal(fields: Fields) -> bool:
+    """Returns whether a report denies a request without a certified outcome."""
+    if fields[Tag.MSG_TYPE] == "9":
+        return fields[Tag.CXL_REJ_REASON] == "99" and Tag.TRANSACT_TIME not in fields
+    return fields.get(Tag.EXEC_TYPE) in ("8", "C") and fields[Tag.ORDER_ID] == "NONE"
+
+
 def classify_message(fields: Fields) -> tuple[Status, Json]:
     exec_type = fields.get(Tag.EXEC_TYPE)
     if fields.get(Tag.BUSINESS_REJECT_REASON) == "4":
         return Status.UNKNOWN, {}
+    if fields[Tag.MSG_TYPE] == "j":
+        is_conflict = "was used for a different request" in fields[Tag.TEXT]
+        return Status.CONFLICT if is_conflict else Status.ERROR, {}
     if DUPLICATE_ID_REASON in (fields.get(Tag.ORD_REJ_REASON), fields.get(Tag.CXL_REJ_REASON)):
         return Status.CONFLICT, {}
     if exec_type == "C":
@@ -141,6 +154,12 @@ class FixAdapter(Adapter):
         self._calls, self._is_logged_on = PendingCalls(), False
         self._report_bodies: dict[str, Fields] = {}
         self._final_order_ids: set[str] = set()
+        # The requests that have an attempt which was not refused. The next one has PossResend.
+        self._attempted_requests: set[Request] = set()
+        # By ClOrdID: the latest request other than a read, and whether it had PossResend.
+        self._latest_attempts: dict[str, tuple[Request, bool]] = {}
+        # The ClOrdIDs with an attempt on this connection that had no PossResend and has no answer.
+        self._refusable_ids: set[str] = set()
         task = asyncio.create_task(self._calls.maintain_connection(self._run_connection))
         stack.push_async_callback(stop_task, task)
 
@@ -157,6 +176,7 @@ class FixAdapter(Adapter):
             Tag.PASSWORD: self.venue.get_token(self.account),
         }
         remainder = b""
+        self._refusable_ids.clear()
         try:
             await self._send_message("A", logon)
             while data := await asyncio.wait_for(reader.read(1 << 16), GATEWAY_TIMEOUT_S):
@@ -221,16 +241,32 @@ class FixAdapter(Adapter):
             case "8" if fields[Tag.EXEC_TYPE] == "F":
                 self._record_fill(fields)
             case "8" | "9" | "j":
-                order_id = fields.get(Tag.CL_ORD_ID) or fields[Tag.BUSINESS_REJECT_REF_ID]
-                # A report that the gateway repeats after a restart answers no later request.
-                if fields.get(Tag.POSS_RESEND) == "Y" and order_id in self._final_order_ids:
+                self._handle_answer(fields)
+
+    def _handle_answer(self, fields: Fields) -> None:
+        order_id = fields.get(Tag.CL_ORD_ID) or fields[Tag.BUSINESS_REJECT_REF_ID]
+        is_read = Tag.ORD_STATUS_REQ_ID in fields or fields.get(Tag.REF_MSG_TYPE) == "H"
+        answer = Answer(*classify_message(fields), message=str(fields))
+        if not is_read:
+            request, is_retransmission = self._latest_attempts[order_id]
+            if is_refusal(fields):
+                if order_id not in self._refusable_ids:
+                    self.protocol_errors.append(f"no first attempt explains the refusal {fields}")
+                self._refusable_ids.discard(order_id)
+                # The refusal has crossed the retransmission, and covers only the earlier attempt.
+                if is_retransmission:
                     return
-                is_read = Tag.ORD_STATUS_REQ_ID in fields or fields.get(Tag.REF_MSG_TYPE) == "H"
-                answer = Answer(*classify_message(fields), message=str(fields))
-                if answer.status == Status.FINAL and not is_read:
-                    self._final_order_ids.add(order_id)
-                if int(fields[Tag.MSG_SEQ_NUM]) > self._logon_sequence:
-                    self._calls.set_answer((order_id, is_read), answer)
+            # The report concerns the order with this ClOrdID in the other shard.
+            if fields.get(Tag.SYMBOL, request.pair) != request.pair:
+                return
+        # A report that the gateway repeats after a restart answers no later request.
+        if fields.get(Tag.POSS_RESEND) == "Y" and order_id in self._final_order_ids:
+            return
+        if answer.status == Status.FINAL and not is_read:
+            self._final_order_ids.add(order_id)
+            self._refusable_ids.discard(order_id)
+        if int(fields[Tag.MSG_SEQ_NUM]) > self._logon_sequence:
+            self._calls.set_answer((order_id, is_read), answer)
 
     def _check_repetition(self, fields: Fields) -> bool:
         """Returns whether `fields` repeats a certified report, which must have an equal body."""
@@ -248,12 +284,25 @@ class FixAdapter(Adapter):
 
     def _record_fill(self, fields: Fields) -> None:
         price, quantity = (format_decimal(fields[tag]) for tag in (Tag.LAST_PX, Tag.LAST_QTY))
-        self.streamed_fills.append(StreamedFill(fields[Tag.SECONDARY_EXEC_ID], price, quantity))
+        time = datetime.strptime(fields[Tag.TRANSACT_TIME], "%Y%m%d-%H:%M:%S.%f")
+        receipt_id, text = fields[Tag.SECONDARY_EXEC_ID], time.isoformat(timespec="milliseconds")
+        self.streamed_fills.append(StreamedFill(receipt_id, price, quantity, text))
 
     async def send_request(self, request: Request) -> Answer:
         if not self._is_logged_on:
             return Answer(Status.UNAVAILABLE, message="the session is not logged on")
         message_type, fields = create_message(request)
-        key = (fields[Tag.CL_ORD_ID], request.kind == "read")
+        order_id, is_read = fields[Tag.CL_ORD_ID], request.kind == "read"
+        if not is_read:
+            is_retransmission = request in self._attempted_requests
+            self._attempted_requests.add(request)
+            self._latest_attempts[order_id] = (request, is_retransmission)
+            if is_retransmission:
+                fields = {Tag.POSS_RESEND: "Y", **fields}
+            else:
+                self._refusable_ids.add(order_id)
         send = self._send_message(message_type, fields)
-        return await self._calls.wait_for_answer(key, send, GATEWAY_TIMEOUT_S)
+        answer = await self._calls.wait_for_answer((order_id, is_read), send, GATEWAY_TIMEOUT_S)
+        if answer.status == Status.NOT_EXECUTED:
+            self._attempted_requests.discard(request)
+        return answer

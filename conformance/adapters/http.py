@@ -3,11 +3,11 @@
 import asyncio
 import itertools
 import random
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 import aiohttp
 
-from record import PAIRS, Answer, Json, Request, Status, StreamedFill, list_fills
+from record import PAIRS, Answer, Json, Request, Status, StreamedFill, list_fills, truncate_time
 
 from .base import CONNECTION_ERRORS, GATEWAY_TIMEOUT_S, Adapter, PendingCalls, stop_task
 
@@ -18,6 +18,16 @@ STATUS_BY_ERROR_CODE = {
     "unavailable": Status.UNAVAILABLE,
     "unknown": Status.UNKNOWN,
 }
+POLL_INTERVAL_S = 0.02
+
+
+def create_target_parameters(request: Request) -> Json:
+    """Half of the requests that have a target state its pair, which is optional."""
+    return {"pair": request.pair} if request.target and request.number % 2 else {}
+
+
+def convert_fill(receipt_id: str, fill: Json) -> StreamedFill:
+    return StreamedFill(receipt_id, fill["price"], fill["quantity"], truncate_time(fill["time"]))
 
 
 def create_parameters(request: Request) -> Json:
@@ -31,7 +41,8 @@ def create_parameters(request: Request) -> Json:
         "withdraw": {**funds, "shard": request.shard, "address": "address"},
         "transfer": {**funds, **shards},
     }
-    return {"client_order_id": str(request.number), **parameters.get(request.kind, {})}
+    identity = {} if request.kind == "read" else {"client_order_id": request.client_order_id}
+    return identity | parameters.get(request.kind, {}) | create_target_parameters(request)
 
 
 def parse_answer(body: Json) -> Answer:
@@ -47,8 +58,9 @@ def parse_answer(body: Json) -> Answer:
     return Answer(Status.FINAL, values)
 
 
-class RestAdapter(Adapter):
+class HttpAdapter(Adapter):
     uses_gateway = True
+    streams_fills = True
 
     async def open_resources(self, stack: AsyncExitStack) -> None:
         session = aiohttp.ClientSession(
@@ -74,25 +86,58 @@ class RestAdapter(Adapter):
         method, path = {
             "place": ("POST", "orders"),
             "replace": ("POST", f"{target}/replace"),
-            "cancel": ("DELETE", f"{target}?client_order_id={request.number}"),
+            "cancel": ("DELETE", target),
             "withdraw": ("POST", "withdrawals"),
             "transfer": ("POST", "transfers"),
             "read": ("GET", target),
         }[request.kind]
-        body = create_parameters(request) if method == "POST" else None
+        options: Json = {"json" if method == "POST" else "params": create_parameters(request)}
         url = self._get_url(path, addresses)
         try:
-            async with self._session.request(method, url, json=body) as response:
+            async with self._session.request(method, url, **options) as response:
                 return parse_answer(await response.json())
         except CONNECTION_ERRORS as error:
             return Answer(Status.DISCONNECTED, message=repr(error))
 
 
-class WebSocketAdapter(RestAdapter):
+class RestAdapter(HttpAdapter):
+    """Polls the fills of all shards from the newest time that it has received."""
+
+    async def open_resources(self, stack: AsyncExitStack) -> None:
+        await super().open_resources(stack)
+        stack.push_async_callback(stop_task, asyncio.create_task(self._poll_fills()))
+
+    async def _poll_fills(self) -> None:
+        start_time, trade_ids = "1970-01-01T00:00:00.000000Z", set()
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            for fill in await self._list_fills(start_time):
+                start_time = max(start_time, fill["time"])
+                if fill["trade_id"] not in trade_ids:
+                    trade_ids.add(fill["trade_id"])
+                    self.streamed_fills.append(convert_fill(fill["receipt_id"], fill))
+
+    async def _list_fills(self, start_time: str) -> list[Json]:
+        """Returns no fill unless it has read all pages."""
+        fills: list[Json] = []
+        parameters = {"start_time": start_time}
+        with suppress(*CONNECTION_ERRORS):
+            while True:
+                async with self._session.get(self._get_url("fills"), params=parameters) as response:
+                    page = await response.json()
+                if not response.ok:
+                    break
+                fills += page["fills"]
+                if "next" not in page:
+                    return fills
+                parameters["after"] = page["next"]
+        return []
+
+
+class WebSocketAdapter(HttpAdapter):
     """Follows the account channel across reconnections. Reads use REST."""
 
     unsupported_kinds = ("withdraw", "transfer")
-    streams_fills = True
     keeps_call_order = True
 
     async def open_resources(self, stack: AsyncExitStack) -> None:
@@ -126,7 +171,7 @@ class WebSocketAdapter(RestAdapter):
             self.protocol_errors.append(f"expected feed_index {expected_index}: {update}")
         self._feed_indexes[update["shard"]] = update["feed_index"]
         self.streamed_fills += [
-            StreamedFill(update["receipt_id"], fill["price"], fill["quantity"])
+            convert_fill(update["receipt_id"], fill)
             for report in update["reports"]
             if (fill := report["fill"])
         ]

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
-import { BUYER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { FixClient } from "./fix_client.js";
+import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
 async function readHistory(venue) {
   const readMarket = (target) => venue.sendRequest(BUYER, "GET", `markets/BTC-USD/${target}`);
@@ -54,4 +55,43 @@ test("a list of 1,000 trades is complete while more trades arrive", async (conte
     assert.equal(trades.length, 1000);
   }
   stream.socket.off("message", placeBid);
+});
+
+test("every interface gives a trade the time of its match, also under a later header", async (context) => {
+  const ORDER_COUNT = 30_000;
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 1000 ETH -a ${SELLER}`);
+  await venue.placeOrder("bid", "buy", "100", "1");
+  const stream = await venue.openStream(SELLER);
+  for (let index = 0; index < ORDER_COUNT; index++)
+    stream.sendCall(
+      "place_order",
+      createOrder(`${index}`, "sell", "100", "0.01", { pair: "ETH-USD" }),
+    );
+  await waitUntil(() => stream.messages.length === ORDER_COUNT);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  // The last two requests wait for the first and share a batch, whose work delays its header.
+  client.socket.cork();
+  client.sendMessage("D", "11=first|55=BTC-USD|54=2|40=2|44=200|38=1");
+  client.sendMessage("q", "11=all|530=1|55=ETH-USD");
+  client.sendMessage("D", "11=ask|55=BTC-USD|54=2|40=2|44=100|38=1");
+  client.socket.uncork();
+  const answers = await client.assertAnswers("150=0", `533=${ORDER_COUNT}`, "150=0", "150=F");
+  const { trades } = await venue.sendRequest(BUYER, "GET", "markets/BTC-USD/trades");
+  const [{ time }] = trades;
+  assert.equal(answers[3][60], time.slice(0, 23).replaceAll("-", "").replace("T", "-"));
+  for (const account of [SELLER, BUYER]) {
+    const page = await venue.sendRequest(account, "GET", `fills?start_time=${time}`);
+    assertIncludes(page, { fills: [{ time }] });
+    const receipt = await venue.verifyReceipt(account, page.fills[0].receipt_id);
+    const headerTime = new Date(Number(BigInt(receipt.header.time) / 1_000_000n));
+    assert(headerTime > new Date(time), `the header's time is ${headerTime.toISOString()}`);
+    const earlier = await venue.sendRequest(
+      account,
+      "GET",
+      `fills?end_time=${headerTime.toISOString()}`,
+    );
+    assert.deepEqual(earlier.fills, page.fills);
+  }
 });
