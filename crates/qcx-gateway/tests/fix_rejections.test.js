@@ -114,7 +114,11 @@ test("the refusal of a retransmission names only its message", async (context) =
 });
 
 test("a retransmission that expires must be repeated", async (context) => {
-  const venue = await addProxiedGateway(context, await Venue.start(context), applySettings({ request_timeout_ms: 4000 }));
+  const venue = await addProxiedGateway(
+    context,
+    await Venue.start(context),
+    applySettings({ request_timeout_ms: 4000 }),
+  );
   await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders")).orders);
   const client = await logOn(venue);
   venue.proxy.setState("closed");

@@ -46,6 +46,8 @@ export function countUnreadBytes(address) {
 /** A QuickFIX session that validates every message against the FIX 4.4 dictionary. */
 export class Initiator extends ChildProcess {
   #execIds = new Set();
+  /** Recognizes the PossResend(97) copies of messages that an earlier process has received. */
+  isKnownCopy = () => false;
 
   /** `overrides` holds further settings, separated by spaces. */
   constructor(context, venue, account, previous, resetOnLogon = "N", overrides = "") {
@@ -84,7 +86,8 @@ export class Initiator extends ChildProcess {
           () => expectedAnswers,
         ),
       );
-      const isRepeated = fields[97] === "Y" && this.#execIds.has(fields[17]);
+      const isRepeated =
+        fields[97] === "Y" && (this.#execIds.has(fields[17]) || this.isKnownCopy(fields));
       if ((!fields.event || fields[35] === "3") && !isRepeated) answers.push(fields);
       this.#execIds.add(fields[17]);
     }

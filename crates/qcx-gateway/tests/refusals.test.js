@@ -171,8 +171,9 @@ test("a mass cancel that lacks a new listing does not report success", async (co
   const client = new FixClient(lagging);
   await client.assertLogon("141=Y", "35=A");
   lagging.proxy.setState("stalled");
-  venue.runCommand("admin list-pair BTC ETH --shard 0 --tick-size 0.01 --lot-size 0.01");
-  venue.runCommand(`order sell 1 BTC-ETH --price 100 -a ${SELLER}`);
+  // This name belongs to shard 0, so one read resolves it.
+  venue.runCommand("admin list-pair BTC ETH --name NEW-USD --tick-size 0.01 --lot-size 0.01");
+  venue.runCommand(`order sell 1 NEW-USD --price 100 -a ${SELLER}`);
   client.sendMessage("q", "11=all|530=7");
   await client.assertExchange("1", "112=queued", "35=0");
   lagging.proxy.setState("open");
@@ -216,12 +217,14 @@ test("a mass cancel that waits during a tick change cancels in the new listing",
   await client.assertLogon("141=Y", "35=A");
   await lagging.placeOrder("first", "sell", "100", "1");
   lagging.proxy.setState("stalled");
+  // The mass cancel waits for this order's batch.
+  client.sendMessage("D", "11=ahead|55=BTC-USD|54=2|40=2|44=100|38=1");
   client.sendMessage("q", "11=all|530=7");
   await client.assertExchange("1", "112=queued", "35=0");
   venue.runCommand("admin set-tick-size BTC-USD 1");
   venue.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
   lagging.proxy.setState("open");
-  await client.assertAnswers("35=r|531=7|533=1");
+  await client.assertAnswers("11=ahead|150=8", "35=r|531=7|533=1");
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
   await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=1");
 });

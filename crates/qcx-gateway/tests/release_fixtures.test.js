@@ -43,12 +43,13 @@ for (const version of listReleases()) {
     await assertStoredState(venue, answers.exchanges);
     // The client logs on with its stored sequence numbers, and gets the two fills that it missed.
     const seller = await new Initiator(context, venue, SELLER).waitForLogon();
-    const missedFills = new Set(["fix-btc 1.25", "fix-sol 1"]);
-    while (missedFills.size > 0) {
-      const [report] = await seller.assertExchange(null, "35=8");
-      const isMissedFill = report[150] === "F" && missedFills.delete(`${report[11]} ${report[14]}`);
-      assert(isMissedFill || report[97] === "Y", `unflagged copy: ${JSON.stringify(report)}`);
-    }
+    const missedFills = ["fix-btc 1.25", "fix-sol 1"];
+    const formatFill = (report) => `${report[11]} ${report[14]}`;
+    // The copies of unconfirmed messages can precede or follow them.
+    seller.isKnownCopy = (report) =>
+      report[150] !== "F" || !missedFills.includes(formatFill(report));
+    const reports = await seller.assertExchange(null, "150=F", "150=F");
+    assert.deepEqual(reports.map(formatFill).sort(), missedFills);
 
     activateLatestRules(venue);
     // A gateway of 0.1.0 kept its IDs only on its disk, so they reach the venue after the activation.

@@ -27,11 +27,6 @@ impl Client {
         }
     }
 
-    /// Returns the shard of a pair that the directory has. It sends nothing.
-    pub fn get_resolved_shard(&self, name: &str) -> Option<ShardId> {
-        Some(self.get_directory().find_pair(name).ok()?.shard)
-    }
-
     /// Returns the shard to which `name` belongs, even if that shard has not listed the pair yet.
     /// `None` means that the name was unused at the time of the call.
     pub async fn find_assigned_shard(&self, name: &str) -> Result<Option<ShardId>, ClientError> {
