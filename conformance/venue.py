@@ -7,6 +7,8 @@ import json
 import os
 import re
 import signal
+import socket
+import weakref
 from asyncio.subprocess import PIPE, Process
 from dataclasses import dataclass
 from pathlib import Path
@@ -59,8 +61,19 @@ class Venue:
         assert process.returncode == 0, f"qcx {command} failed: {output.decode()}"
         return dict(json.loads(output))
 
+    def _lock_ports(self) -> None:
+        """Keeps a concurrent test from taking the port of a stopped node; see `reserve_ports`."""
+        manifest = (self.cluster_directory / "cluster.toml").read_text()
+        for port in re.findall(r'"127\.0\.0\.1:(\d+)"', manifest):
+            lock = socket.socket(type=socket.SOCK_DGRAM)
+            weakref.finalize(self, lock.close)
+            # The bind fails while another launcher probes the port.
+            with contextlib.suppress(OSError):
+                lock.bind(("127.0.0.1", int(port)))
+
     async def start(self, accounts: list[int], gateway_accounts: list[int]) -> None:
         await self.run_command(f"cluster up --groups {len(PAIRS)}")
+        self._lock_ports()
         for account in accounts:
             for pair in PAIRS:
                 for asset in pair.split("-"):

@@ -1,9 +1,13 @@
 """A cluster of four real `qcx node` processes on loopback, in a temporary directory."""
 
+import contextlib
 import json
 import os
+import re
 import signal
+import socket
 import subprocess
+import weakref
 from pathlib import Path
 
 import qcx
@@ -32,8 +36,19 @@ class LocalCluster:
     def start_nodes(self, options: str = "") -> None:
         """Starts the nodes that are not running."""
         self.run_command(f"cluster up {options}")
+        self._lock_ports()
         status = json.loads(self.run_command("cluster status --json"))
         self._process_ids = [node["pid"] for node in status["nodes"]]
+
+    def _lock_ports(self) -> None:
+        """Keeps a concurrent test from taking the port of a stopped node; see `reserve_ports`."""
+        manifest = (self.directory / "cluster.toml").read_text()
+        for port in re.findall(r'"127\.0\.0\.1:(\d+)"', manifest):
+            lock = socket.socket(type=socket.SOCK_DGRAM)
+            weakref.finalize(self, lock.close)
+            # An earlier call may already hold the lock.
+            with contextlib.suppress(OSError):
+                lock.bind(("127.0.0.1", int(port)))
 
     def signal_nodes(self, signal_number: signal.Signals, *operators: int) -> None:
         for operator in operators:

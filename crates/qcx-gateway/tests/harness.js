@@ -3,6 +3,7 @@
 import Ajv from "ajv/dist/2020.js";
 import assert from "node:assert/strict";
 import { execFileSync, spawn, spawnSync } from "node:child_process";
+import dgram from "node:dgram";
 import { once } from "node:events";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
@@ -81,6 +82,7 @@ export class ChildProcess {
 /** A cluster in which `SELLER` has BTC and `BUYER` has USD, and a gateway for both. */
 export class Venue {
   directory = fs.mkdtempSync(path.join(tmpdir(), "qcx-gateway-"));
+  #portLocks = [];
 
   /** Returns a venue without a cluster, whose processes and files end with the test. */
   static create(context) {
@@ -88,6 +90,7 @@ export class Venue {
     context.after(async () => {
       await venue.gateway?.sendSignal("SIGKILL");
       venue.runCommand("cluster down");
+      venue.#portLocks.forEach((socket) => socket.close());
       fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
     });
     return venue;
@@ -118,7 +121,24 @@ export class Venue {
 
   runCommand(command) {
     const args = `${command} -C qcx-local --json --timeout ${TIMEOUT_MS}ms`.split(" ");
-    return JSON.parse(execFileSync(EXECUTABLE, args, { cwd: this.directory, encoding: "utf8" }));
+    const output = execFileSync(EXECUTABLE, args, { cwd: this.directory, encoding: "utf8" });
+    if (command.startsWith("cluster up") && this.#portLocks.length === 0) this.#lockPorts();
+    return JSON.parse(output);
+  }
+
+  /**
+   * A new cluster avoids each port whose UDP socket is bound. Without these sockets, a concurrent
+   * test could take the port of a node that this test has stopped.
+   */
+  #lockPorts() {
+    const manifest = fs.readFileSync(this.getPath("cluster.toml"), "utf8");
+    // This lookup makes `bind` synchronous, as the commands that follow it are.
+    const lookup = (address, family, callback) => callback(null, address, family);
+    for (const [, port] of manifest.matchAll(/"127\.0\.0\.1:(\d+)"/g)) {
+      // A bind fails only while another launcher probes that port, which it finds in use.
+      const socket = dgram.createSocket({ type: "udp4", lookup }).on("error", () => {});
+      this.#portLocks.push(socket.bind(Number(port), "127.0.0.1").unref());
+    }
   }
 
   /** `wrapper` is a command that executes the gateway. */
