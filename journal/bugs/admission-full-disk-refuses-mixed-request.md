@@ -15,4 +15,4 @@ Pure cancellations end with the book. A client that is refused can send its canc
 
 **Cost.** Those orders execute, and use the disk's reserve.
 
-**Tests.** `full_disk_admits_a_cancellation_beside_an_order`, `full_disk_limits_the_orders_beside_cancellations` and `known_issue_full_disk_admits_every_cancellation_beside_an_order`.
+**Tests.** `full_disk_admits_a_cancellation_beside_an_order`, `full_disk_limits_the_orders_beside_cancellations` and `full_disk_refuses_a_mixed_request_whole_and_admits_its_cancellation_alone`.

@@ -37,4 +37,4 @@ It was dropped, because the blocks alone exceed the bound. Three log entries of 
 
 **Cost.** None, because nothing was kept.
 
-**Test.** `known_issue_orders_wait_for_a_long_catch_up_that_the_quorum_needs`. The simulator charges no time for computation, and without a checkpoint the links' rate alone exceeds the bound after a lag of 6 s. A lag of 1 s meets it.
+**Test.** `orders_wait_for_about_the_lag_of_a_replica_that_the_quorum_needs`. The simulator charges no time for computation, and without a checkpoint the links' rate alone exceeds the bound after a lag of 6 s. A lag of 1 s meets it.

@@ -28,5 +28,5 @@
   No ordering rule excludes every race. An operator that reads A, and has faster links than the trader, can deliver its own B to all honest replicas before A arrives at any. They cannot tell that from a B that was sent first, for which the promise requires that B executes first.
   So the operator must not be able to read A. That needs sealed orders, which are a new feature.
 
-**Tests.** `fair_order::` in the simulator, which includes `known_issue_power_loss_of_all_nodes_reorders_unsynced_requests` and
-`known_issue_shard_move_reorders_the_requests_in_flight`, and `known_issue_operator_overtakes_a_nearby_trader`.
+**Tests.** `fair_order::` in the simulator, which includes `power_loss_of_all_nodes_keeps_only_each_accounts_order_of_unsynced_requests` and
+`known_issue_shard_move_reorders_the_requests_in_flight`, and `operator_overtakes_a_nearby_trader_only_while_honest_arrivals_overlap`.

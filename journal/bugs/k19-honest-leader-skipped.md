@@ -17,4 +17,4 @@ We also tried [five limits on deferred verification](byzantine-invalid-signature
 
 A skipped operator still votes, logs and signs. The complaint gives way to one about a dead or slow operator, so it keeps no faulty leader in the rotation.
 
-**Test.** `known_issue_clients_cannot_put_an_honest_peer_over_its_quota`.
+**Test.** `honest_peer_that_two_accounts_flood_is_in_deficit_for_100_seconds`.

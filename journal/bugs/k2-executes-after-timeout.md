@@ -36,6 +36,6 @@ That would pass the known issue's test, and leave the bug one message later, whe
 Such a block's content and time were fixed before the expiry. Its requests execute against the book of that time, before every later request, and a later read shows them.
 So the sender, who was told that the outcome is unknown, sees what a delayed receipt would have shown.
 
-**Tests.** `block_that_was_proposed_before_a_stall_executes_no_expired_request`, the tests in `stall.rs`, and `known_issue_block_with_votes_in_transit_commits_after_the_deadline`.
+**Tests.** `block_that_was_proposed_before_a_stall_executes_no_expired_request`, the tests in `stall.rs`, and `block_with_votes_in_transit_commits_after_an_unknown_outcome`.
 
 The original reproduction still reports late orders. A separate model-run test confirmed that it would reject any safe fix, because it also counts blocks whose votes were in transit. It therefore does not show whether the refusal works.

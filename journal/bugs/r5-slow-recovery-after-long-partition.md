@@ -24,4 +24,4 @@ Most of those requests expire before they commit, and their new copies need the 
 The bound cannot hold for every queue: a replica must learn the order in which the other side received n requests, which is log2(n!) bits, and the partition's length sets no limit on n.
 
 **Test.** `orders_drain_within_two_seconds_of_a_long_partition`: 2,000 orders in a partition of 75 s, on links of 300 kB/s. Without the fix, they had not drained after 20 s.
-`known_issue_large_queue_drains_within_two_seconds_of_a_long_partition` shows the remainder.
+`queue_that_exceeds_the_links_drains_in_proportion_to_their_bandwidth` shows the remainder.

@@ -18,4 +18,4 @@ Three logs must reach a horizon, and two a fair time, so one faulty operator can
 **Cost.** One copy of the sequencer for each branch, at a restart. A wrong time that three logs share now persists from a replica's vote, instead of from the commit.
 If only one replica voted, only its log clock stays ahead, until its next restart.
 
-**Tests.** `timestamps_do_not_decrease_after_a_power_loss_with_earlier_clocks` and `restarted_logs_pass_the_time_of_a_block_without_a_known_qc`. Both fail without the fix.
+**Tests.** `restarted_logs_pass_the_time_of_a_block_without_a_known_qc` fails without the fix.

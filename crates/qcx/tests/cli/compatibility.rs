@@ -1,5 +1,6 @@
 //! Every release must read the files in `tests/fixtures/VERSION`, which that version wrote. Never
 //! regenerate a released version's files. Their private keys belong to no real venue.
+//! A new release adds its files to `tests/release_fixtures` instead.
 
 use crate::harness::*;
 use qcx_cluster::{Cluster, Node, fetch_endpoint};
@@ -8,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-const ARCHIVE_NAME: &str = "nodes.tar.gz";
 const SELL_ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
 const BUY_ORDER: &str = "order buy 0.01 BTC-USD -p 100 -a 2";
 const FILL_COUNT: usize = 15;
@@ -18,17 +18,13 @@ fn list_fixtures() -> Vec<PathBuf> {
     entries.map(|entry| entry.unwrap().path()).collect()
 }
 
-fn run_tar(workspace: &Workspace, mode: &str, fixture: &Path, members: &[String]) {
-    let mut command = Command::new("tar");
-    command.current_dir(workspace.get_path("qcx-local")).arg(mode).arg(fixture.join(ARCHIVE_NAME));
-    assert!(command.args(members).status().unwrap().success());
-}
-
 pub fn unpack_fixture(fixture: &Path) -> (Workspace, Cluster) {
     let mut workspace = Workspace::start_cluster();
     let mut cluster = workspace.cluster.take().unwrap();
     cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
-    run_tar(&workspace, "-xzf", fixture, &[]);
+    let mut tar = Command::new("tar");
+    tar.current_dir(&cluster.directory).arg("-xzf").arg(fixture.join("nodes.tar.gz"));
+    assert!(tar.status().unwrap().success());
     std::fs::copy(fixture.join("genesis.toml"), cluster.directory.join("genesis.toml")).unwrap();
     (workspace, cluster)
 }
@@ -141,30 +137,4 @@ fn first_release_upgrades_to_the_latest_rules() {
         workspace.run_command(&format!("audit --config {}", node.config_path().display()))
     });
     assert!(audits.filter(|audit| audit["groups"][0]["fill_count"] == FILL_COUNT + 2).count() >= 3);
-}
-
-#[test]
-#[ignore = "writes target/tmp/VERSION, which each release adds to tests/fixtures"]
-fn create_fixture() {
-    let fixture = Path::new(env!("CARGO_TARGET_TMPDIR")).join(env!("CARGO_PKG_VERSION"));
-    std::fs::create_dir_all(&fixture).unwrap();
-    let mut workspace = Workspace::start_custom_cluster(|spec| spec.checkpoint_interval = 200);
-    let mut cluster = workspace.cluster.take().unwrap();
-    workspace.run_command("deposit 2 BTC -a 1");
-    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
-    workspace.run_command(SELL_ORDER);
-    for _ in 0..FILL_COUNT {
-        workspace.run_command(&format!("{BUY_ORDER} --receipt receipt.json"));
-    }
-    // The restart seals a history segment.
-    cluster.stop().unwrap();
-    cluster.start().unwrap();
-    workspace.run_command("transfer 5 USD --from BTC-USD --to SOL-USD -a 2");
-    cluster.nodes.iter_mut().try_for_each(Node::kill).unwrap();
-
-    let mut members: Vec<_> = (0..4).map(|index| format!("nodes/node-{index}/data")).collect();
-    members.push("keys".to_owned());
-    run_tar(&workspace, "-czf", &fixture, &members);
-    std::fs::copy(cluster.directory.join("genesis.toml"), fixture.join("genesis.toml")).unwrap();
-    std::fs::copy(workspace.get_path("receipt.json"), fixture.join("receipt.json")).unwrap();
 }
