@@ -155,7 +155,9 @@ test("sequence numbers survive a kill, and unconfirmed messages also a reset", a
     client = new FixClient(venue);
     return client.assertLogon(fields, ...expected);
   }
-  const order = "11=a|55=BTC-USD|54=2|40=1|38=1000";
+  // The answer to a used ID exists only in the session's store, and holds on every connection.
+  await venue.placeOrder("a", "sell", "100", "1");
+  const order = "11=a|55=BTC-USD|54=2|40=1|38=1";
   await restartAndLogOn("34=1", "35=A|34=1");
   const [rejection] = await assertExchange("D", `34=2|${order}`, "34=2|150=8");
 

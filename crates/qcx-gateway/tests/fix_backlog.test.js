@@ -66,7 +66,11 @@ test("Pending orders of a stalled shard delay no cancellation in another", async
       const [stream, maxDurationMs] = [await venue.openStream(SELLER), 20];
       await waitUntil(async () => {
         const startTime = performance.now();
-        const { error } = await stream.callMethod("cancel_order", {}, "client:absent");
+        const { error } = await stream.callMethod(
+          "cancel_order",
+          { pair: "SOL-USD" },
+          "client:absent",
+        );
         return error.code === "unknown_order" && performance.now() - startTime < maxDurationMs;
       });
     });

@@ -60,7 +60,11 @@ test("the refusals of a FIX flood delay no WebSocket refusal", async (context) =
     stream.callMethod("place_order", createOrder(`ask-${index++}`, "sell", "100", "0.01"));
   const overload = waitUntil(async () => (await sendAsk()).error);
   await waitUntil(() => countReports() > 2000);
-  const answer = await stream.callMethod("cancel_order", { client_order_id: "c" }, "client:absent");
+  const answer = await stream.callMethod(
+    "cancel_order",
+    { client_order_id: "c", pair: "BTC-USD" },
+    "client:absent",
+  );
   assertIncludes(answer, { error: { code: "unknown_order" } });
   assert(countReports() < orderCount / 2, `${countReports()} final reports came first`);
   assertIncludes(await overload, { code: "overloaded" });
