@@ -9,6 +9,7 @@ use crate::market_data::{FeedReader, MarketData};
 use crate::orders::{OrderEntry, Receipts};
 use crate::quota::Quota;
 use crate::services::Services;
+use crate::shutdown::Shutdown;
 use crate::tasks::Tasks;
 use crate::{fix, http, reload};
 use qcx_client::{Client, ClientConfig};
@@ -83,6 +84,7 @@ impl Gateway {
             health,
             sdk: sdk.clone(),
             clients,
+            shutdown: Shutdown::default(),
         });
         let mut fix_address = None;
         if let Some(section) = &config.fix {
@@ -140,6 +142,7 @@ impl Gateway {
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
             }
+            self.services.shutdown.close_connections().await;
             // The next start cannot read the latest updates again from a stalled shard.
             self.services.orders.flush_store().await;
         };

@@ -20,6 +20,7 @@ mod quota;
 mod rate_limiter;
 mod reload;
 mod services;
+mod shutdown;
 mod switch_renewals;
 mod tasks;
 mod values;

@@ -4,6 +4,7 @@ use crate::clients::ClientRegistry;
 use crate::health::HealthMonitor;
 use crate::market_data::MarketData;
 use crate::orders::OrderEntry;
+use crate::shutdown::Shutdown;
 use qcx_client::Client;
 use std::sync::Arc;
 
@@ -13,4 +14,5 @@ pub struct Services {
     pub orders: Arc<OrderEntry>,
     pub market_data: MarketData,
     pub health: Arc<HealthMonitor>,
+    pub shutdown: Shutdown,
 }

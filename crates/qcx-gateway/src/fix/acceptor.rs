@@ -82,8 +82,9 @@ impl Acceptor {
             timeout(HANDOVER_TIMEOUT, route.exclusive_access.clone().acquire_owned()).await;
         let permit =
             permit.map_err(|_| format!("client {:?} is already connected", route.id.client))??;
-        let result =
-            route.connections.send(Connection { socket, decoder, logon, principal, permit }).await;
+        let shutdown = self.services.shutdown.subscribe();
+        let connection = Connection { socket, decoder, logon, principal, permit, shutdown };
+        let result = route.connections.send(connection).await;
         Ok(result.map_err(|_| "the gateway is stopping")?)
     }
 

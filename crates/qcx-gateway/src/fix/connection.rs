@@ -12,6 +12,7 @@ use crate::error::{GatewayError, StoreError};
 use crate::listener::Socket;
 use crate::orders::OrderEntry;
 use crate::services::Services;
+use crate::shutdown::ShutdownSignal;
 use futures_util::FutureExt;
 use std::io;
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub struct Connection {
     pub principal: Arc<Principal>,
     /// Excludes other connections of the client.
     pub permit: OwnedSemaphorePermit,
+    pub shutdown: ShutdownSignal,
 }
 
 /// Encoded messages, and the log record that must be durable before they are sent.
@@ -45,6 +47,7 @@ enum Event {
     Reports,
     ResendStep,
     Tick,
+    Shutdown,
 }
 
 fn read_clock() -> ClockReading {
@@ -113,7 +116,7 @@ async fn serve_connection(
     id: &SessionId,
     store: &mut MessageStore,
     application: &mut Application,
-    Connection { socket, decoder, logon, permit, .. }: Connection,
+    Connection { socket, decoder, logon, permit, mut shutdown, .. }: Connection,
 ) -> Result<(), StoreError> {
     let (mut reader, writer) = tokio::io::split(socket);
     let (output, receiver) = mpsc::channel(OUTPUT_QUEUE_CAPACITY);
@@ -122,7 +125,7 @@ async fn serve_connection(
     let session = Session::new(id, store, read_clock());
     let driver = Driver { session, application, decoder, output };
     tracing::info!(client = id.client, "a FIX client connected");
-    let cause = driver.run_session(logon, &mut reader).await?;
+    let cause = driver.run_session(logon, &mut reader, &mut shutdown).await?;
     tracing::info!(client = id.client, cause, "a FIX client disconnected");
     drop(permit);
     tokio::spawn(async move {
@@ -131,6 +134,7 @@ async fn serve_connection(
             let mut sink = tokio::io::sink();
             let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut reader, &mut sink)).await;
         }
+        drop(shutdown);
     });
     Ok(())
 }
@@ -148,11 +152,13 @@ impl Driver<'_> {
         mut self,
         logon: Message,
         reader: &mut ReadHalf<Socket>,
+        shutdown: &mut ShutdownSignal,
     ) -> Result<String, StoreError> {
         let mut ticks = tokio::time::interval(TIMEOUT_CHECK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let principal = self.application.principal.clone();
         let mut revocation = std::pin::pin!(principal.wait_for_revocation());
+        let mut shutdown = std::pin::pin!(shutdown.wait_for_shutdown());
         self.process_message(logon).await?;
         self.process_input().await?;
         loop {
@@ -173,6 +179,7 @@ impl Driver<'_> {
                 () = tokio::task::yield_now(), if is_resending => Event::ResendStep,
                 _ = ticks.tick() => Event::Tick,
                 () = &mut revocation => Event::Tick,
+                () = &mut shutdown => Event::Shutdown,
                 () = self.output.closed() => return Ok("a write failed or timed out".into()),
             };
             // `select!` can choose another ready branch after a revocation.
@@ -188,6 +195,7 @@ impl Driver<'_> {
                 Event::Reports => self.deliver_messages()?,
                 Event::ResendStep => self.session.continue_resend()?,
                 Event::Tick => self.session.check_timeouts(),
+                Event::Shutdown => self.session.close_session("the gateway is stopping".into()),
             }
         }
     }

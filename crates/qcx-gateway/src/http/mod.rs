@@ -4,6 +4,7 @@ mod account;
 mod bodies;
 mod console;
 mod extractors;
+mod framing;
 mod funds;
 mod history;
 mod markets;
@@ -20,8 +21,8 @@ use crate::quota::Quota;
 use crate::services::Services;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderValue, Method, Request, StatusCode, Uri, header};
-use axum::middleware::map_response;
-use axum::response::Response;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Router};
 use extractors::{ConnectionQuota, MAX_REQUEST_BYTES};
@@ -35,6 +36,7 @@ use std::time::Duration;
 
 /// Also closes an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
+const PREFLIGHT_MAX_AGE_S: &str = "86400";
 
 fn create_market_router() -> Router<Arc<Services>> {
     use markets::*;
@@ -54,10 +56,24 @@ pub async fn serve_public_requests(
     quota: Quota,
 ) -> Result<(), GatewayError> {
     let reader = Reader { quota: Arc::new(quota), is_anonymous: true };
-    let allow_origins =
-        async |response: Response| ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], response);
-    let router = create_market_router().layer(Extension(reader)).layer(map_response(allow_origins));
-    serve_router(router, services, listener).await
+    let router = add_fallbacks(create_market_router()).layer(Extension(reader));
+    serve_router(router.layer(middleware::from_fn(allow_all_origins)), services, listener).await
+}
+
+/// Answers a CORS preflight, and lets a page of any origin read every response.
+async fn allow_all_origins(request: axum::extract::Request, next: Next) -> impl IntoResponse {
+    let response: Response = if request.method() == Method::OPTIONS {
+        let headers = [
+            (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD"),
+            // The wildcard does not cover `Authorization`, which this listener ignores.
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "*, Authorization"),
+            (header::ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MAX_AGE_S),
+        ];
+        (StatusCode::NO_CONTENT, headers).into_response()
+    } else {
+        next.run(request).await
+    };
+    ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], response)
 }
 
 pub async fn serve_requests(
@@ -90,7 +106,13 @@ pub async fn serve_requests(
         .route("/v1/transfers", route_history(Transfers, "transfers").post(funds::transfer_escrow))
         .route("/v1/receipts/{receipt_id}", get(get_receipt))
         .merge(console::create_router());
-    serve_router(router, services, listener).await
+    serve_router(add_fallbacks(router), services, listener).await
+}
+
+fn add_fallbacks(router: Router<Arc<Services>>) -> Router<Arc<Services>> {
+    router.fallback(describe_unknown_route).method_not_allowed_fallback(async |method, uri| {
+        (StatusCode::METHOD_NOT_ALLOWED, describe_unknown_route(method, uri).await)
+    })
 }
 
 async fn serve_router(
@@ -98,13 +120,8 @@ async fn serve_router(
     services: Arc<Services>,
     listener: Listener,
 ) -> ! {
-    let router = router
-        .fallback(describe_unknown_route)
-        .method_not_allowed_fallback(async |method, uri| {
-            (StatusCode::METHOD_NOT_ALLOWED, describe_unknown_route(method, uri).await)
-        })
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
-    let service = TowerToHyperService::new(router.with_state(services));
+    let router = router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
+    let service = TowerToHyperService::new(router.with_state(services.clone()));
     let serve = |socket, address| async move {
         let quota = ConnectionQuota::default();
         let service = service_fn(move |mut request: Request<Incoming>| {
@@ -122,7 +139,16 @@ async fn serve_router(
         let mut builder = hyper::server::conn::http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
         let connection = builder.serve_connection(TokioIo::new(socket), service).with_upgrades();
-        if let Err(error) = connection.await {
+        let (mut connection, mut shutdown) =
+            (std::pin::pin!(connection), services.shutdown.subscribe());
+        let result = tokio::select! {
+            result = &mut connection => result,
+            () = shutdown.wait_for_shutdown() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        if let Err(error) = result {
             tracing::debug!(%address, %error, "closed an HTTP connection");
         }
     };

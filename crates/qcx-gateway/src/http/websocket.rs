@@ -2,6 +2,7 @@
 
 use super::bodies::*;
 use super::extractors::*;
+use super::framing::*;
 use super::responder::{Responder, ResponseQueue};
 use super::streams::{Channel, Subscriber, stream_outages};
 use crate::clients::{Principal, Reader};
@@ -9,16 +10,14 @@ use crate::error::{ApiResult, ErrorCode};
 use crate::orders::{OrderReference, Request};
 use crate::quota::Output;
 use crate::services::Services;
+use crate::shutdown::{SHUTDOWN_TIMEOUT, ShutdownSignal};
 use crate::switch_renewals::submit_websocket_request;
 use crate::values::FeedCursor;
-use axum::body::{Body, Bytes};
 use axum::extract::{self, Extension};
 use axum::http::{HeaderMap, header};
-use axum::response::Response;
-use futures_util::stream::{SplitSink, SplitStream};
-use futures_util::{SinkExt, StreamExt};
-use hyper::upgrade::Upgraded;
-use hyper_util::rt::TokioIo;
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use futures_util::stream::SplitStream;
 use qcx_client::ClientError;
 use qcx_protocol::event::MAX_TEXT_BYTES;
 use qcx_protocol::{AccountId, ShardId};
@@ -28,29 +27,18 @@ use serde_json::value::RawValue;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
-use tokio_tungstenite::WebSocketStream;
-use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
-use tokio_tungstenite::tungstenite::protocol::frame::Frame;
-use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
-use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
-use tokio_tungstenite::tungstenite::{self, Message};
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::tungstenite::Message;
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// With this many unanswered requests, the gateway stops reading from the connection.
 const MAX_PENDING_REQUESTS: usize = 8192;
 /// Applies instead of `MAX_PENDING_REQUESTS` while a connection has no token.
 const MAX_ANONYMOUS_REQUESTS: usize = 16;
 const MAX_ID_BYTES: usize = 128;
 const STREAM_QUEUE_CAPACITY: usize = 64;
-/// A larger message counts towards its client's output limit until it is flushed.
-const MAX_UNFLUSHED_BYTES: usize = 64 * 1024;
-/// Limits the unread pongs. Messages need tungstenite's `write_buffer_size` and one fragment.
-const MAX_WRITE_BUFFER_BYTES: usize = 256 * 1024;
-const READ_BUFFER_BYTES: usize = 16 * 1024;
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -126,8 +114,6 @@ struct Connection {
     subscriptions: HashMap<(Channel, Option<String>), JoinSet<Option<()>>>,
 }
 
-type WebSocket = WebSocketStream<TokioIo<Upgraded>>;
-
 pub async fn accept_connection(
     extract::State(services): SharedServices,
     Extension(quota): Extension<ConnectionQuota>,
@@ -140,120 +126,98 @@ pub async fn accept_connection(
     let principal = has_header
         .then(|| quota.admit_client(authenticate_headers(&services, &headers)?))
         .transpose()?;
-    let response = create_response_with_body(&request, Body::empty).map_err(to_invalid_request)?;
-    let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES))
-        .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES)
-        .max_frame_size(Some(MAX_REQUEST_BYTES))
-        .max_message_size(Some(MAX_REQUEST_BYTES));
-    let upgrade = hyper::upgrade::on(&mut request);
+    let response = match accept_handshake(&request) {
+        Ok(response) => response,
+        Err(error) => {
+            return Ok(
+                ([(header::SEC_WEBSOCKET_VERSION, WEBSOCKET_VERSION)], error).into_response()
+            );
+        }
+    };
+    let (upgrade, mut shutdown) = (hyper::upgrade::on(&mut request), services.shutdown.subscribe());
     tokio::spawn(async move {
         let Ok(stream) = upgrade.await else { return };
-        let socket =
-            WebSocket::from_raw_socket(TokioIo::new(stream), Role::Server, Some(config)).await;
-        let (sink, source) = socket.split();
+        let (mut sink, mut source) = open_socket(stream).await.split();
         let (responses, response_receiver) = mpsc::unbounded_channel();
         let (stream_queue, stream_receiver) = mpsc::channel(STREAM_QUEUE_CAPACITY);
-        let subscriptions = HashMap::new();
-        let (principal, mut authentication) = watch::channel(principal);
-        let is_public = public_reader.is_some();
-        let end_of_access = async {
-            let admission =
-                timeout(AUTHENTICATION_TIMEOUT, authentication.wait_for(Option::is_some));
-            let principal = admission.await.ok()?.ok()?.clone()?;
-            principal.wait_for_revocation().await;
-            Some(())
-        };
+        let (principal, subscriptions) = (watch::Sender::new(principal), HashMap::new());
         let connection = Connection {
             services,
-            // The channel stays open while the last answers are written.
-            principal: principal.clone(),
+            principal,
             responses,
             stream_queue,
-            quota: quota.clone(),
+            quota,
             subscriptions,
             public_reader,
         };
-        let mut writer = std::pin::pin!(write_messages(sink, response_receiver, stream_receiver));
-        tokio::select! {
-            _ = connection.read_messages(source) => writer.await.unwrap_or_default(),
-            _ = &mut writer => {}
-            _ = end_of_access, if !is_public => {}
-        }
+        let writer = write_messages(&mut sink, response_receiver, stream_receiver);
+        let cause = connection.serve_calls(&mut source, writer, &mut shutdown).await;
+        close_socket(sink.reunite(source).expect("both halves are of one socket"), cause).await;
     });
     Ok(response)
 }
 
-/// The socket's write buffer never shrinks, so it must not hold a whole snapshot.
-async fn send_fragments(
-    sink: &mut SplitSink<WebSocket, Message>,
-    mut text: Bytes,
-) -> tungstenite::Result<()> {
-    let mut kind = Data::Text;
-    while !text.is_empty() {
-        let fragment = text.split_to(text.len().min(MAX_UNFLUSHED_BYTES));
-        let opcode = OpCode::Data(std::mem::replace(&mut kind, Data::Continue));
-        sink.send(Message::Frame(Frame::message(fragment, opcode, text.is_empty()))).await?;
-    }
-    Ok(())
-}
-
-/// Ends when the connection fails, or when the reader has ended and every response is written.
-async fn write_messages(
-    mut sink: SplitSink<WebSocket, Message>,
-    mut responses: mpsc::UnboundedReceiver<(Output, Option<OwnedSemaphorePermit>)>,
-    mut stream_queue: mpsc::Receiver<Output>,
-) -> Option<()> {
-    let mut pings = tokio::time::interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
-    loop {
-        let (message, _permits) = tokio::select! {
-            biased;
-            response = responses.recv() => match response {
-                Some((Output { text, permit }, bytes)) => (Message::text(text), [Some(permit), bytes]),
-                None => return sink.close().await.ok(),
-            },
-            Some(Output { text, permit }) = stream_queue.recv() => {
-                (Message::text(text), [Some(permit), None])
-            },
-            _ = pings.tick() => (Message::Ping(Bytes::new()), [None, None]),
-        };
-        let write = async {
-            match message {
-                Message::Text(text) if text.len() > MAX_UNFLUSHED_BYTES => {
-                    send_fragments(&mut sink, text.into()).await?
-                }
-                message => sink.feed(message).await?,
-            }
-            if responses.is_empty() && stream_queue.is_empty() {
-                sink.flush().await?;
-            }
-            Ok::<_, tungstenite::Error>(())
-        };
-        write.await.ok()?;
-    }
-}
-
 impl Connection {
-    async fn read_messages(mut self, mut source: SplitStream<WebSocket>) -> Option<()> {
+    /// Unless the client loses its access, the answers to its calls precede the return.
+    async fn serve_calls(
+        self,
+        source: &mut SplitStream<WebSocket>,
+        writer: impl Future<Output = Option<()>>,
+        shutdown: &mut ShutdownSignal,
+    ) -> CloseCause {
+        // The channel and the connection's permit last while the last answers are written.
+        let (principal, _quota) = (self.principal.clone(), self.quota.clone());
+        let is_public = self.public_reader.is_some();
+        let mut end_of_access = std::pin::pin!(async {
+            let mut authentication = principal.subscribe();
+            let admission = async { authentication.wait_for(Option::is_some).await.ok()?.clone() };
+            let Ok(Some(principal)) = timeout(AUTHENTICATION_TIMEOUT, admission).await else {
+                return CloseCause::AuthenticationTimeout;
+            };
+            principal.wait_for_revocation().await;
+            CloseCause::Revoked
+        });
+        let mut writer = std::pin::pin!(writer);
+        let cause = tokio::select! {
+            cause = self.read_messages(source) => cause,
+            () = shutdown.wait_for_shutdown() => CloseCause::Shutdown,
+            _ = &mut writer => return CloseCause::ClientClosed,
+            cause = &mut end_of_access, if !is_public => return cause,
+        };
+        let answer_timeout = async {
+            shutdown.wait_for_shutdown().await;
+            sleep(SHUTDOWN_TIMEOUT / 2).await;
+        };
+        tokio::select! {
+            _ = writer => cause,
+            () = answer_timeout => cause,
+            cause = end_of_access, if !is_public => cause,
+        }
+    }
+
+    async fn read_messages(mut self, source: &mut SplitStream<WebSocket>) -> CloseCause {
         let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUESTS));
         let withheld_count = (MAX_PENDING_REQUESTS - MAX_ANONYMOUS_REQUESTS) as u32;
         let mut withheld_permits = permits.try_acquire_many(withheld_count).ok();
         while !self.quota.is_exceeded() {
             withheld_permits.take_if(|_| self.principal.borrow().is_some());
-            let permit = permits.clone().acquire_owned().await.ok()?;
+            let permit = permits.clone().acquire_owned().await;
+            let permit = permit.expect("the semaphore is never closed");
             let quota = self.principal.borrow().as_ref().map(|client| client.quota.clone());
             let responder = Responder { id: None, queue: self.responses.clone(), permit, quota };
-            match source.next().await? {
-                Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
+            match source.next().await {
+                Some(Ok(message @ (Message::Text(_) | Message::Binary(_)))) => {
                     self.handle_message(&message.into_data(), responder);
                 }
-                Ok(_) => {}
-                Err(error) => {
-                    responder.send_error(to_invalid_request(error));
-                    return None;
+                Some(Ok(_)) => {}
+                Some(Err(error)) => {
+                    responder.send_error(to_invalid_request(&error));
+                    return CloseCause::from(&error);
                 }
+                None => return CloseCause::ClientClosed,
             }
         }
-        None
+        CloseCause::TooManyConnections
     }
 
     fn handle_message(&mut self, bytes: &[u8], mut responder: Responder) {

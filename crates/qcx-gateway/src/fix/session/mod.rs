@@ -494,6 +494,15 @@ impl<'a, S: SessionStore> Session<'a, S> {
         self.send_message(answer, Origin::Reply);
     }
 
+    /// Within a resend, the client would count a Logout as the next missing message.
+    pub fn close_session(&mut self, cause: String) {
+        if self.resend.is_active() {
+            self.phase = Phase::Closed { cause };
+        } else {
+            self.send_logout(cause);
+        }
+    }
+
     fn send_logout(&mut self, cause: String) {
         self.store.start_confirmations();
         self.send_message(Builder::new(LOGOUT).add_field(TEXT, &cause), Origin::Session);

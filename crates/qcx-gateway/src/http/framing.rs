@@ -1,0 +1,165 @@
+//! The WebSocket protocol of RFC 6455: the opening handshake, the output and the closing handshake.
+
+use super::extractors::{MAX_REQUEST_BYTES, to_invalid_request};
+use crate::error::ApiResult;
+use crate::quota::Output;
+use axum::body::{Body, Bytes};
+use axum::extract::Request;
+use axum::http::header;
+use axum::response::Response;
+use futures_util::SinkExt;
+use futures_util::stream::SplitSink;
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use std::time::Duration;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{Instant, timeout};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{self, Message};
+
+pub const WEBSOCKET_VERSION: &str = "13";
+const PING_INTERVAL: Duration = Duration::from_secs(20);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A larger message counts towards its client's output limit until it is flushed.
+const MAX_UNFLUSHED_BYTES: usize = 64 * 1024;
+/// Limits the unread pongs. Messages need tungstenite's `write_buffer_size` and one fragment.
+const MAX_WRITE_BUFFER_BYTES: usize = 256 * 1024;
+const READ_BUFFER_BYTES: usize = 16 * 1024;
+/// The base64 form of 16 bytes has this many characters before its padding.
+const KEY_CHARACTER_COUNT: usize = 22;
+
+pub type WebSocket = WebSocketStream<TokioIo<Upgraded>>;
+
+/// Why a connection ends.
+#[derive(Clone, Copy)]
+pub enum CloseCause {
+    /// The client has sent a Close frame, or the transport has failed.
+    ClientClosed,
+    ProtocolError,
+    InvalidText,
+    OversizedMessage,
+    AuthenticationTimeout,
+    Revoked,
+    TooManyConnections,
+    Shutdown,
+}
+
+impl From<&tungstenite::Error> for CloseCause {
+    fn from(error: &tungstenite::Error) -> Self {
+        match error {
+            tungstenite::Error::Capacity(_) => Self::OversizedMessage,
+            tungstenite::Error::Utf8(_) => Self::InvalidText,
+            tungstenite::Error::Protocol(_) => Self::ProtocolError,
+            _ => Self::ClientClosed,
+        }
+    }
+}
+
+impl From<CloseCause> for CloseFrame {
+    fn from(cause: CloseCause) -> Self {
+        let (code, reason) = match cause {
+            CloseCause::ClientClosed => (CloseCode::Normal, ""),
+            CloseCause::ProtocolError => (CloseCode::Protocol, "a frame violates RFC 6455"),
+            CloseCause::InvalidText => (CloseCode::Invalid, "a text message is not UTF-8"),
+            CloseCause::OversizedMessage => (CloseCode::Size, "a message exceeds the size limit"),
+            CloseCause::AuthenticationTimeout => (CloseCode::Policy, "no valid token arrived"),
+            CloseCause::Revoked => (CloseCode::Policy, "the client was removed or changed"),
+            CloseCause::TooManyConnections => {
+                (CloseCode::Again, "the token has too many connections")
+            }
+            CloseCause::Shutdown => (CloseCode::Away, "the gateway is stopping"),
+        };
+        Self { code, reason: reason.into() }
+    }
+}
+
+/// Returns the response that accepts the opening handshake.
+pub fn accept_handshake(request: &Request) -> ApiResult<Response> {
+    let response = create_response_with_body(request, Body::empty).map_err(to_invalid_request)?;
+    // tungstenite checks neither of these headers.
+    let key = request.headers().get(header::SEC_WEBSOCKET_KEY);
+    let characters = key.and_then(|key| key.as_bytes().strip_suffix(b"==")).unwrap_or_default();
+    let is_base64 = |byte: &u8| byte.is_ascii_alphanumeric() || b"+/".contains(byte);
+    if characters.len() != KEY_CHARACTER_COUNT || !characters.iter().all(is_base64) {
+        return Err(to_invalid_request("Sec-WebSocket-Key is not the base64 form of 16 bytes"));
+    }
+    if !request.headers().contains_key(header::HOST) {
+        return Err(to_invalid_request("the header Host is required"));
+    }
+    Ok(response)
+}
+
+pub async fn open_socket(stream: Upgraded) -> WebSocket {
+    let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES))
+        .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES)
+        .max_frame_size(Some(MAX_REQUEST_BYTES))
+        .max_message_size(Some(MAX_REQUEST_BYTES));
+    WebSocket::from_raw_socket(TokioIo::new(stream), Role::Server, Some(config)).await
+}
+
+pub async fn close_socket(mut socket: WebSocket, cause: CloseCause) {
+    let close = async {
+        // After the client's Close frame, tungstenite refuses this one and has queued an answer.
+        let _ = socket.close(Some(cause.into())).await;
+        let _ = socket.flush().await;
+        let stream = socket.get_mut();
+        stream.shutdown().await?;
+        // Closing a socket with unread input would reset it and could discard the Close frame.
+        tokio::io::copy(stream, &mut tokio::io::sink()).await
+    };
+    let _ = timeout(CLOSE_TIMEOUT, close).await;
+}
+
+/// The socket's write buffer never shrinks, so it must not hold a whole snapshot.
+async fn send_fragments(
+    sink: &mut SplitSink<WebSocket, Message>,
+    mut text: Bytes,
+) -> tungstenite::Result<()> {
+    let mut kind = Data::Text;
+    while !text.is_empty() {
+        let fragment = text.split_to(text.len().min(MAX_UNFLUSHED_BYTES));
+        let opcode = OpCode::Data(std::mem::replace(&mut kind, Data::Continue));
+        sink.send(Message::Frame(Frame::message(fragment, opcode, text.is_empty()))).await?;
+    }
+    Ok(())
+}
+
+/// Ends when the connection fails, or when the reader has ended and every response is written.
+pub async fn write_messages(
+    sink: &mut SplitSink<WebSocket, Message>,
+    mut responses: mpsc::UnboundedReceiver<(Output, Option<OwnedSemaphorePermit>)>,
+    mut stream_queue: mpsc::Receiver<Output>,
+) -> Option<()> {
+    let mut pings = tokio::time::interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
+    loop {
+        let (message, _permits) = tokio::select! {
+            biased;
+            response = responses.recv() => match response {
+                Some((Output { text, permit }, bytes)) => (Message::text(text), [Some(permit), bytes]),
+                None => return Some(()),
+            },
+            Some(Output { text, permit }) = stream_queue.recv() => {
+                (Message::text(text), [Some(permit), None])
+            },
+            _ = pings.tick() => (Message::Ping(Bytes::new()), [None, None]),
+        };
+        let write = async {
+            match message {
+                Message::Text(text) if text.len() > MAX_UNFLUSHED_BYTES => {
+                    send_fragments(sink, text.into()).await?
+                }
+                message => sink.feed(message).await?,
+            }
+            if responses.is_empty() && stream_queue.is_empty() {
+                sink.flush().await?;
+            }
+            Ok::<_, tungstenite::Error>(())
+        };
+        write.await.ok()?;
+    }
+}

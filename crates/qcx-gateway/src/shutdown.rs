@@ -1,0 +1,32 @@
+//! Lets the connections tell their clients that the gateway stops.
+
+use std::time::Duration;
+use tokio::sync::watch;
+
+/// The gateway exits after this time even if a client has not read its last message.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Shutdown(watch::Sender<bool>);
+
+/// A connection holds this until it has sent its last message.
+pub struct ShutdownSignal(watch::Receiver<bool>);
+
+impl Shutdown {
+    pub fn subscribe(&self) -> ShutdownSignal {
+        ShutdownSignal(self.0.subscribe())
+    }
+
+    /// Returns once every `ShutdownSignal` has been dropped, or after `SHUTDOWN_TIMEOUT`.
+    pub async fn close_connections(&self) {
+        self.0.send_replace(true);
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, self.0.closed()).await;
+    }
+}
+
+impl ShutdownSignal {
+    pub async fn wait_for_shutdown(&mut self) {
+        // An error means that the gateway has stopped.
+        let _ = self.0.wait_for(|&is_stopping| is_stopping).await;
+    }
+}
