@@ -12,7 +12,6 @@ import {
   Venue,
   assertIncludes,
   createOrder,
-  encodeFixMessage,
   waitUntil,
 } from "./harness.js";
 import { Initiator, countUnreadBytes, setSessionStartTime } from "./initiator.js";

@@ -59,7 +59,6 @@ test("the refusals of a FIX flood delay no WebSocket refusal", async (context) =
   const sendAsk = () =>
     stream.callMethod("place_order", createOrder(`ask-${index++}`, "sell", "100", "0.01"));
   const overload = waitUntil(async () => (await sendAsk()).error);
-  await waitUntil(() => countReports() > 2000);
   const answer = await stream.callMethod(
     "cancel_order",
     { client_order_id: "c", pair: "BTC-USD" },

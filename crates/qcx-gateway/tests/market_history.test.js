@@ -91,7 +91,7 @@ test("every interface gives a trade the time of its match, also under a later he
     const page = await venue.sendRequest(account, "GET", `fills?start_time=${time}`);
     assertIncludes(page, { fills: [{ time }] });
     const receipt = await venue.verifyReceipt(account, page.fills[0].receipt_id);
-    const headerTime = new Date(Number(BigInt(receipt.header.time) / 1_000_000n));
+    const headerTime = new Date(Number(BigInt(receipt.certificate.header.time) / 1_000_000n));
     assert(headerTime > new Date(time), `the header's time is ${headerTime.toISOString()}`);
     const earlier = await venue.sendRequest(
       account,
