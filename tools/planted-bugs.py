@@ -102,21 +102,25 @@ def update_copy(directory: Path) -> None:
             path.write_bytes(contents)
 
 
-def check_compilation(bugs: Iterable[Bug]) -> bool:
-    """Returns whether the libraries compile with all `bugs` at once."""
+def check_compilation(bugs: list[Bug]) -> bool:
+    """Returns whether the crates that `bugs` patch compile with all of them at once."""
     directory = TARGET_DIRECTORY / "planted-bugs" / "check"
     update_copy(directory)
     for bug in bugs:
         bug.plant(directory)
     # The repository's target directory already has the dependencies, from clippy. Another
     # opt-level keeps the copy's crates apart from those of an ordinary `cargo check`.
-    command = ["cargo", "check", "--workspace", "--all-targets", "--locked", "--quiet"]
+    command = ["cargo", "check", "--workspace", "--all-targets", "--keep-going", "--locked"]
     command += [f"--target-dir={TARGET_DIRECTORY}", "--config=profile.dev.opt-level=0"]
     command += ["--message-format=short"]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
-    if result.returncode != 0:
+    # Another crate may fail, for example on an array of `QUORUM` elements. No suite needs it.
+    failed_crates = set(re.findall(r"could not compile `(\S+)`", result.stderr))
+    patched_crates = {Path(bug.path).parts[0] for bug in bugs}
+    if result.returncode != 0 and (not failed_crates or failed_crates & patched_crates):
         print(f"a replacement in {BUG_FILE.name} does not compile:\n{result.stderr}")
-    return result.returncode == 0
+        return False
+    return True
 
 
 def run_tests(directory: Path, arguments: str) -> list[str]:
