@@ -92,13 +92,21 @@ impl<'a> Reader<'a> {
 
 /// Whether `bytes` start with a variant index that the enum `T` does not have in this release.
 pub fn has_unknown_variant<T: DeserializeOwned>(bytes: &[u8]) -> bool {
-    let mut variant_count = usize::MAX;
-    _ = T::deserialize(VariantCounter(&mut variant_count));
-    Reader(bytes).read_value::<u32>().is_ok_and(|index| index as usize >= variant_count)
+    let variant_count = count_variants(|counter| T::deserialize(counter));
+    Reader(bytes).read_value::<u32>().is_ok_and(|index| index >= variant_count)
+}
+
+/// `deserialize` is the derived function of an enum.
+pub(crate) fn count_variants<T>(
+    deserialize: impl FnOnce(VariantCounter<'_>) -> postcard::Result<T>,
+) -> u32 {
+    let mut variant_count = u32::MAX;
+    _ = deserialize(VariantCounter(&mut variant_count));
+    variant_count
 }
 
 /// Receives the list of variants that a derived `Deserialize` passes, and then fails.
-struct VariantCounter<'a>(&'a mut usize);
+pub(crate) struct VariantCounter<'a>(&'a mut u32);
 
 impl<'de> Deserializer<'de> for VariantCounter<'_> {
     type Error = postcard::Error;
@@ -109,7 +117,7 @@ impl<'de> Deserializer<'de> for VariantCounter<'_> {
         variants: &'static [&'static str],
         visitor: V,
     ) -> postcard::Result<V::Value> {
-        *self.0 = variants.len();
+        *self.0 = variants.len() as u32;
         self.deserialize_any(visitor)
     }
 

@@ -404,3 +404,56 @@ macro_rules! impl_open_unit_enum {
     };
 }
 pub(crate) use impl_open_unit_enum;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(remote = "Self")]
+    enum Earlier {
+        First,
+        Second { value: u8 },
+        Unrecognized(UnrecognizedVariant),
+    }
+    impl_open_enum!(Earlier, first_prefixed_index: 3, reserved_indexes: [1]);
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(remote = "Self")]
+    enum Later {
+        First,
+        Second { value: u8 },
+        Added(u64),
+        Unrecognized(UnrecognizedVariant),
+    }
+    impl_open_enum!(Later, first_prefixed_index: 3, reserved_indexes: [1]);
+
+    #[test]
+    fn earlier_release_reads_around_an_added_variant_and_passes_it_on() {
+        let values = vec![Later::Added(300), Later::Second { value: 7 }, Later::First];
+        let bytes = codec::encode(&values);
+        assert_eq!(bytes, [3, 3, 2, 0xac, 2, 2, 7, 0]);
+        let earlier: Vec<Earlier> = codec::decode(&bytes).unwrap();
+        assert_eq!(earlier[1..], [Earlier::Second { value: 7 }, Earlier::First]);
+        assert_eq!(codec::encode(&earlier), bytes);
+        assert_eq!(serde_json::from_value::<Vec<Later>>(json!(earlier)).unwrap(), values);
+        assert_eq!(codec::decode(&bytes), Ok(values));
+    }
+
+    /// A skipped event is encoded into its record, so a difference would split the replicas.
+    #[test]
+    fn both_releases_accept_and_encode_any_content_alike() {
+        let nested: &[u8] = &[4, 0];
+        for content in [&[][..], &[5], &[0x85, 0], &[5, 5], &[0x80], nested] {
+            for index in [3u32, 4, 5, u32::MAX] {
+                let bytes = codec::encode(&(index, Bytes::copy_from_slice(content)));
+                let later: Later = codec::decode(&bytes).unwrap();
+                assert_eq!(later == Later::Added(5), (index, content) == (3, &[5]));
+                assert_eq!(codec::encode(&later), bytes);
+                assert_eq!(codec::encode(&codec::decode::<Earlier>(&bytes).unwrap()), bytes);
+            }
+        }
+        assert!(codec::decode::<Later>(&[1]).is_err(), "index 1 is reserved");
+    }
+}

@@ -99,15 +99,18 @@ pub fn create_unsigned_request(request: &Request) -> SignedRequest {
 
 /// Returns `Action::Echo` of a build with the feature `next-rules`, also in a build without it.
 pub fn create_echo_action(value: u64) -> Action {
-    decode_first_later_variant(value)
+    decode_echo_variant(value)
 }
 
 /// Returns the outcome of `create_echo_action(value)`.
 pub fn create_echo_outcome(value: u64) -> Outcome {
-    decode_first_later_variant(value)
+    decode_echo_variant(value)
 }
 
-fn decode_first_later_variant<T: OpenEnum + DeserializeOwned>(value: u64) -> T {
-    codec::decode(&codec::encode(&(T::FIRST_PREFIXED_INDEX, codec::encode(&value))))
+fn decode_echo_variant<T: OpenEnum + DeserializeOwned>(value: u64) -> T {
+    // The variant is the last before `Unrecognized`, or has its position in a build that lacks it.
+    let variant_count = codec::count_variants(|counter| T::deserialize_derived(counter));
+    let position = variant_count - 1 - u32::from(cfg!(feature = "next-rules"));
+    codec::decode(&codec::encode(&(T::convert_position(position), codec::encode(&value))))
         .expect("every variant with a length decodes")
 }
