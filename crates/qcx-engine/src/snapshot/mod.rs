@@ -13,6 +13,7 @@ use format_4::FORMAT_VERSION;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::query::Balance;
+use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
 use qcx_protocol::{AccountId, Amount, AssetId, RequestPart, ShardId};
 use std::ops::RangeInclusive;
@@ -22,6 +23,9 @@ use stream::{Reader, Writer};
 pub enum SnapshotError {
     #[error("shard snapshot format version {0} is not supported; expected 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
+    /// Every format from 4 on has the rules version directly after its own.
+    #[error("the shard has rules version {0}, which this release lacks; install one that has it")]
+    MissingRules(RulesNumber),
     #[error("shard snapshot: {0}")]
     Decode(#[from] DecodeError),
     #[error("shard snapshot violates an invariant: {0}")]
@@ -108,6 +112,12 @@ impl ShardSnapshot {
     pub fn decode(venue: &Venue, bytes: &[u8]) -> Result<Self, SnapshotError> {
         let mut reader = Reader(bytes);
         let format_version = reader.read_value()?;
+        if format_version >= FORMAT_VERSION
+            && let Ok(number) = Reader(reader.0).read_value::<RulesNumber>()
+            && number > RulesVersion::LATEST.into()
+        {
+            return Err(SnapshotError::MissingRules(number));
+        }
         let state = match format_version {
             FORMAT_VERSION => format_4::read_state(&mut reader)?,
             _ => legacy::read_state(&mut reader, format_version)?,

@@ -103,3 +103,13 @@ fn only_an_approved_activation_of_a_later_version_invalidates_the_engine() {
     execute_changed_request(&mut shard, &request, |_| {});
     assert_eq!(shard.engine.missing_rules(), Some(version));
 }
+
+#[test]
+fn snapshot_of_later_rules_names_their_version() {
+    let shard = TestShard::with_escrow(1);
+    let mut bytes = shard.engine.create_snapshot().encode();
+    bytes[1] += 1;
+    let expected = RulesNumber(RulesVersion::LATEST.to_number() + 1);
+    let error = ShardSnapshot::decode(&shard.venue, &bytes).unwrap_err();
+    assert_eq!(error, qcx_engine::SnapshotError::MissingRules(expected));
+}

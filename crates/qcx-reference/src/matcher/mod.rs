@@ -182,6 +182,8 @@ impl ReferenceShard {
             Action::Reduce { pair, target, quantity } => {
                 return self.reduce_target(account, pair, target, quantity);
             }
+            #[cfg(feature = "next-rules")]
+            Action::Echo(value) => return Ok(Outcome::Echoed(value)),
             Action::CancelAll { pair } => return self.cancel_orders(account, pair),
             Action::TransferOut { destination, asset, amount } => {
                 let transfer_index = self.send_transfer(account, asset, amount, destination)?;
