@@ -27,7 +27,7 @@ The others' reports only propose the parent, and find plans that could not start
 | Give intact groups no anchor | Only the destination's step voids the approvals of a credit whose debit is lost. |
 
 **Cost.** Backups of killed nodes no longer keep the last block by themselves; its receipt does. In an intact group, two live logs can name a QC whose block no disk can execute.
-The plan is then refused, and the group must first run until it has caught up. The simulator met that in 4 of about 750 recoveries of a group.
+The plan is then refused, and the group must first run until it has caught up. The simulator met that in 10 of 1,557 recoveries of a group.
 
 ## Safety argument
 
@@ -55,6 +55,7 @@ shard rejects the refund. The former check of refunds is therefore gone. If a de
 | --- | --- |
 | two plans after three views | 4,060 |
 | three plans after two views | 16,093 |
+| three plans after three views (ignored by default) | 96,894 |
 | two plans of two groups with a transfer, after two views | 56,031 |
 
 Each of eight mutations fails it: a backup as a live log, a lost group without a proof, no comparison with the highest QC, none with the own proof, an anchor that counts forever, an earlier anchor's loss that is not
@@ -63,6 +64,7 @@ reported, a parent that `recoveries.toml` has abandoned, and no check of credits
 - **Two plans on one parent had one anchor.** The block did not name its epoch. With three plans, the commit of the first anchor counted for the second one, and the output denied a loss. Two replicas could also have executed
   that block in different epochs. Nobody had suspected this, and two plans do not show it. The anchor's segments now carry the epoch. A view that depends on the epoch was rejected: QCs of the lost chain below the anchor's view are still accepted, and two of them commit a block.
 - **A remedy looped.** `qcx-lab simulate --disaster` runs the real steps, with crashes, a faulty operator and transfers. In 2 of 200 seeds, a refusal named a holder that had the parent only in its log, together with a height limit, which omits the log.
+- **A gap in history went unmentioned.** On real processes, the only recent disk was that of a replica which had installed a checkpoint and not yet fetched the older batches. The group traded, but never became ready. No plan can fill such a gap, so the output now names it.
 - **A first guess for the anchor's proof was wrong.** It was to accept an anchor whose parent is at or below the heights of `recoveries.toml`. A sibling has the same height.
 
 Two checks that the design could do without remain, because they keep a plan from halting a group: an approver's entry must match its disk, and an operator that holds the parent must have approved.

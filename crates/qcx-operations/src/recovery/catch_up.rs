@@ -5,6 +5,7 @@ use qcx_protocol::topology::Topology;
 use qcx_protocol::{CommitteeChain, Epoch, Genesis, GroupId, Height, QUORUM, WEAK_QUORUM};
 use qcx_replica::disaster_recovery::ChainTip;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 pub(super) type Proposals = BTreeMap<GroupId, AnchorProposal>;
 
@@ -97,16 +98,32 @@ impl Plan {
         heights
     }
 
-    fn check_gaps(&self, group: GroupId, parent: &ChainTip) -> Result<(), RecoveryError> {
+    /// Returns the height up to which the participants have every batch above `height`.
+    fn find_reachable_height(&self, group: GroupId, height: Height) -> Height {
         let mut sources = Vec::from_iter(self.list_tips(group));
         sources.sort_by_key(|source| source.last_missing_height);
-        let can_catch_up = |&(mut height): &Height| {
-            for source in &sources {
-                if source.last_missing_height <= height {
-                    height = height.max(source.get_stored_height());
-                }
+        sources.into_iter().fold(height, |height, source| {
+            match source.last_missing_height <= height {
+                true => height.max(source.get_stored_height()),
+                false => height,
             }
-            height >= parent.get_stored_height()
+        })
+    }
+
+    /// Returns a range with all batches of `group` that no participant reports. A checkpoint has their
+    /// effects, but lookups of their outcomes fail.
+    pub fn find_missing_heights(&self, group: GroupId) -> Option<RangeInclusive<Height>> {
+        let last_height = self.list_tips(group).map(ChainTip::get_stored_height).max()?;
+        let gap_ends = self.list_tips(group).map(|tip| tip.last_missing_height).chain([0]);
+        let gap_end = gap_ends
+            .filter(|&height| self.find_reachable_height(group, height) >= last_height)
+            .min()?;
+        (gap_end > 0).then(|| self.find_reachable_height(group, 0) + 1..=gap_end)
+    }
+
+    fn check_gaps(&self, group: GroupId, parent: &ChainTip) -> Result<(), RecoveryError> {
+        let can_catch_up = |&height: &Height| {
+            self.find_reachable_height(group, height) >= parent.get_stored_height()
         };
         let count = self.list_catch_up_heights(group).into_iter().filter(can_catch_up).count();
         if count >= QUORUM {

@@ -284,7 +284,8 @@ fn list_outcomes(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId, Actio
 fn describe_missing_batch(height: Height) -> io::Error {
     io::Error::other(format!(
         "history lacks the batch at height {height}; run `qcx salvage`, or restore the group from \
-         a backup and its archive, which may be another operator's"
+         a backup and its archive, which may be another operator's. If the node was catching up \
+         and its group has a quorum, start the nodes until it is ready instead"
     ))
 }
 

@@ -41,6 +41,8 @@ struct Disaster {
     record: ReceiptRecord,
     /// By node: a copy of its disk at an earlier time.
     snapshots: Vec<MemoryDisk>,
+    /// Whether a plan has reported batches that no disk has. The nodes then cannot converge.
+    has_history_gap: bool,
 }
 
 pub fn run_disaster_seed(seed: u64) -> Result<Statistics, Violation> {
@@ -53,6 +55,11 @@ pub fn run_disaster_seed(seed: u64) -> Result<Statistics, Violation> {
                 disaster.simulation.statistics.add_count("recoveries during a first start", 1);
                 disaster.simulation.stop_venue();
                 disaster.recover_venue(false)?;
+            }
+            if disaster.has_history_gap {
+                disaster.simulation.statistics.add_count("histories without a complete copy", 1);
+                disaster.check_trading()?;
+                break;
             }
             disaster.check_venue()?;
         }
@@ -98,8 +105,13 @@ impl Disaster {
             simulation.wait_for_clients()?;
         }
         let operators = Operators::new(&simulation);
-        let mut disaster =
-            Self { simulation, operators, record: ReceiptRecord::default(), snapshots: Vec::new() };
+        let mut disaster = Self {
+            simulation,
+            operators,
+            record: ReceiptRecord::default(),
+            snapshots: Vec::new(),
+            has_history_gap: false,
+        };
         disaster.check_venue()?;
         disaster.snapshots =
             disaster.simulation.nodes.iter().map(|node| node.disk.copy_contents()).collect();
@@ -230,6 +242,7 @@ impl Disaster {
         let plan = self.operators.recover_venue(&mut self.simulation)?;
         self.record.record_plan(&self.simulation, &plan);
         for group in self.simulation.list_groups() {
+            self.has_history_gap |= plan.find_missing_heights(group).is_some();
             let is_lost = plan.lost_groups.contains(&group);
             self.simulation
                 .statistics
@@ -271,14 +284,19 @@ impl Disaster {
         Ok(())
     }
 
-    /// Requires that each shard trades, that all nodes converge, and that history keeps the promises.
-    fn check_venue(&mut self) -> Result<(), Violation> {
+    fn check_trading(&mut self) -> Result<(), Violation> {
         let client = self.simulation.add_client(AccountId(0));
         for shard in [0, 1].map(ShardId) {
             let action = Action::Place(draw_order(&mut self.simulation.rng, shard));
             let submission = self.simulation.submit_for_account(client, shard, action);
             self.simulation.wait_for_receipt(submission, RESUMPTION_TIMEOUT)?;
         }
+        Ok(())
+    }
+
+    /// Requires that each shard trades, that all nodes converge, and that history keeps the promises.
+    fn check_venue(&mut self) -> Result<(), Violation> {
+        self.check_trading()?;
         self.simulation.wait_for_convergence()?;
         self.record.check_history(&mut self.simulation)
     }

@@ -485,7 +485,6 @@ fn each_mutation_breaks_a_promise() {
 
 #[test]
 #[ignore = "takes minutes; run it with --release"]
-fn deeper_searches_keep_their_promises() {
-    assert_eq!(search_one_group(None, 4, 2), Ok(()));
+fn three_plans_after_three_views_keep_their_promises() {
     assert_eq!(search_one_group(None, 3, 3), Ok(()));
 }

@@ -664,7 +664,8 @@ fn recover_from_tip_above_a_gap(locations: &[&str]) {
     fs::remove_dir_all(directory.join("operator-0")).unwrap();
     fs::rename(directory.join("operator-3"), directory.join("operator-0")).unwrap();
     restore_groups(&workspace, &mut cluster.nodes[..1], &["newer"]);
-    recover_venue(&workspace, &cluster.nodes);
+    let heights = recover_venue(&workspace, &cluster.nodes)["groups"][0]["missing_heights"].take();
+    assert_eq!(heights["start"], 1 + locations.len(), "the output omits the gap");
     // No node becomes ready, because each lacks the archived batches.
     cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
     workspace.run_command(&format!("order sell 1 BTC-USD -p 100 -a 1 --timeout {TIMEOUT:?}"));

@@ -52,6 +52,7 @@ fn killed_nodes_with_intact_disks_lose_no_receipt() {
     let result = run_step(&workspace, &cluster.nodes, "approve plan.json");
     let row = json!({"is_lost": false, "may_lose_receipts": false, "live_logs": 3, "approvals": 3});
     assert_includes(&result, json!({"groups": [row], "omitted_groups": [0]}));
+    assert_eq!(result["groups"][0]["missing_heights"], json!(null));
     assert!(result["groups"][0]["surviving_height"].as_u64() >= outcome["height"].as_u64());
     let text = workspace.capture_output(&format_command(&cluster.nodes[0], "apply plan.json"), 0);
     assert!(text.contains("Group 0: no receipt is lost."), "{text}");

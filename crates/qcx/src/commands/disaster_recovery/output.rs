@@ -7,6 +7,7 @@ use qcx_operations::recovery::{AnchorProposal, Plan};
 use qcx_protocol::header::Header;
 use qcx_protocol::{Genesis, GroupId, QUORUM};
 use serde_json::json;
+use std::ops::RangeInclusive;
 
 /// `omitted_groups` are the hosted groups for which `approve` has cast no vote.
 pub fn describe_plan(plan: &Plan, genesis: &Genesis, omitted_groups: &[GroupId]) -> Report {
@@ -14,16 +15,24 @@ pub fn describe_plan(plan: &Plan, genesis: &Genesis, omitted_groups: &[GroupId])
     for group in genesis.list_possible_groups() {
         let Some(proposal) = plan.propose_anchor(group) else { continue };
         let can_be_approved = plan.check_expected_votes(group, &proposal).is_ok();
+        let missing_heights = plan.find_missing_heights(group);
         rows.push(json!({
             "group": group,
             "is_lost": plan.lost_groups.contains(&group),
             "surviving_height": proposal.surviving_height,
             "may_lose_receipts": proposal.may_lose_receipts || !can_be_approved,
             "last_header_time": format_time(proposal.parent.get_time()),
+            "missing_heights": missing_heights,
             "live_logs": plan.count_live_logs(group),
             "approvals": plan.count_votes(group),
         }));
         lines.push(format!("Group {group}: {}.", describe_loss(plan, group, &proposal)));
+        if let Some((first, last)) = missing_heights.map(RangeInclusive::into_inner) {
+            lines.push(format!(
+                "  No participant has all batches from height {first} to {last}. Their effects survive, but \
+                 lookups of the missing ones fail, and /ready fails, until `qcx salvage --from` adds a copy."
+            ));
+        }
         let headers = plan.receipt_headers.iter().map(|signed| signed.header);
         for Header { height, .. } in headers
             .filter(|header| header.group == group && !proposal.parent.includes_header(header))
