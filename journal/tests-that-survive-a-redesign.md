@@ -44,6 +44,11 @@ The history of the list maps the 19 seeds to 14 bugs.
 The marks paid off at once. The first scenario for the unproven root gave only one replica the order votes. It passed every check, but never reached the branch,
 because the next leader proposes when it forms the QC, before any order vote arrives. The situation needs a restart.
 
+A mark shows that a branch ran, but not that it mattered. Nine new planted bugs therefore undo fixes of this table, and all 45 bugs were caught.
+The scenarios caught seven of the nine. The other two reach their branch but pass without the fix, and only their unit tests fail:
+the unproven root, where a second scenario also ran identically with and without the fix, and the capped read timeout.
+The horizon has no planted bug, because three rules now raise the clock to it.
+
 Changing the default rules redrew every run, and so was a rehearsal of a redesign. Four tests noticed:
 
 - Two expected failures on slow links passed at their one seed, although both bugs are open. Each showed at the second seed, so such a test now tries up to 16.
