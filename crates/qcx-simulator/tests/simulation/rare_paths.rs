@@ -218,17 +218,24 @@ fn expiry_check_of_a_denied_retry_outlasts_a_stall() -> TestResult {
 }
 
 /// The nodes restart with clocks that are an hour behind, get the check, and lose it in a second restart.
+/// Their log clocks stay behind only if the power loss drops the latest commit, which is a random
+/// draw. So every seed must complete the check, and some seed must reach the path.
 #[test]
 fn expiry_check_is_repeated_after_a_restart_with_earlier_clocks() -> TestResult {
-    let mut simulation = start_simulation(0)?;
-    advance_clocks(&mut simulation, &ALL_NODES, HOUR);
-    simulation.run_for(3 * SECOND)?;
-    let submission = stall_expiry_check(&mut simulation)?;
-    simulation.inject_fault(Fault::LosePower(ALL_NODES.to_vec()), Duration::ZERO);
-    simulation.run_for(5 * SECOND)?;
-    assert_reached(&simulation, RarePath::ReadTimeoutCapped);
-    simulation.inject_fault(Fault::LosePower(ALL_NODES.to_vec()), Duration::ZERO);
-    assert_check_completes(simulation, submission)
+    let mut path_count = 0;
+    for seed in 0..32 {
+        let mut simulation = start_simulation(seed)?;
+        advance_clocks(&mut simulation, &ALL_NODES, HOUR);
+        simulation.run_for(3 * SECOND)?;
+        let submission = stall_expiry_check(&mut simulation)?;
+        simulation.inject_fault(Fault::LosePower(ALL_NODES.to_vec()), Duration::ZERO);
+        simulation.run_for(5 * SECOND)?;
+        path_count += simulation.get_path_count(RarePath::ReadTimeoutCapped);
+        simulation.inject_fault(Fault::LosePower(ALL_NODES.to_vec()), Duration::ZERO);
+        assert_check_completes(simulation, submission)?;
+    }
+    assert!(path_count > 0, "no seed reaches ReadTimeoutCapped");
+    Ok(())
 }
 
 /// The reference matcher fires the switch between the two events, whatever request holds them.
