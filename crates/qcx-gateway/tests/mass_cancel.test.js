@@ -1,4 +1,4 @@
-/** The answer to a FIX mass cancel of all pairs is an outcome, which no later state changes. */
+/** A FIX mass cancel of all pairs has one outcome, which no later state changes. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -106,4 +106,63 @@ test("a lagging gateway repeats no part of a mass cancel that has ended", async 
   lagging.proxy.setState("open");
   await clients[1].assertAnswers("35=r|531=7|533=1");
   assert.equal(await countOrders(venue), 1);
+});
+
+test("a mass cancel counts once against the rate limit", async (context) => {
+  const venue = await Venue.start(context);
+  for (const asset of ["BTC", "ETH", "SOL"]) {
+    venue.runCommand(`deposit 1 ${asset} -a ${SELLER}`);
+    await venue.placeOrder(asset, "sell", "100", "1", { pair: `${asset}-USD` });
+  }
+  const limited = await venue.addGateway(context, applySettings({ max_requests_per_second: 1 }));
+  const client = new FixClient(limited);
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=3");
+});
+
+test("a mass cancel that lacks a new listing does not report success", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  const client = new FixClient(lagging);
+  await client.assertLogon("141=Y", "35=A");
+  lagging.proxy.setState("stalled");
+  // This name belongs to shard 0, so one read resolves it.
+  venue.runCommand("admin list-pair BTC ETH --name NEW-USD --tick-size 0.01 --lot-size 0.01");
+  venue.runCommand(`order sell 1 NEW-USD --price 100 -a ${SELLER}`);
+  client.sendMessage("q", "11=all|530=7");
+  await client.assertExchange("1", "112=queued", "35=0");
+  lagging.proxy.setState("open");
+  await client.assertAnswers("35=j|380=4");
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=1");
+});
+
+test("a mass cancel that is resent ignores the shards without the account", async (context) => {
+  const venue = await addProxiedGateway(context, await Venue.start(context));
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  await venue.placeOrder("ask", "sell", "100", "1");
+  venue.proxy.setState("stalled");
+  client.sendMessage("q", "11=all|530=7");
+  await client.assertExchange("1", "112=queued", "35=0");
+  for (const state of ["closed", "open"]) venue.proxy.setState(state);
+  await client.assertAnswers("35=r|531=7|533=1");
+});
+
+test("a mass cancel that waits during a tick change cancels in the new listing", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  const client = new FixClient(lagging);
+  await client.assertLogon("141=Y", "35=A");
+  await lagging.placeOrder("first", "sell", "100", "1");
+  lagging.proxy.setState("stalled");
+  // The mass cancel waits for this order's batch.
+  client.sendMessage("D", "11=ahead|55=BTC-USD|54=2|40=2|44=100|38=1");
+  client.sendMessage("q", "11=all|530=7");
+  await client.assertExchange("1", "112=queued", "35=0");
+  venue.runCommand("admin set-tick-size BTC-USD 1");
+  venue.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
+  lagging.proxy.setState("open");
+  await client.assertAnswers("11=ahead|150=8", "35=r|531=7|533=1");
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "orders"), { orders: [] });
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=1");
 });

@@ -71,6 +71,7 @@ pub fn open_cache(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use qcx_protocol::ShardId;
     use qcx_storage::DirectoryDisk;
     use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -148,6 +149,38 @@ mod tests {
             journal.write_all_at(&u64::to_le_bytes(sequence_number), batch_offset + 5).unwrap();
             let _database = open_store(directory.path(), Digest::ZERO).unwrap();
             assert_eq!(journal.metadata().unwrap().nlink(), 0, "{sequence_number}");
+        }
+    }
+
+    #[test]
+    fn outdated_cache_keeps_only_its_fix_sessions_also_after_an_interruption() {
+        let account = AccountId(7);
+        let fix_keys = [
+            Key::FixFeedIndex(account, "desk", ShardId(1)),
+            Key::FixSession(account, "desk"),
+            Key::FixDelivery(account, "desk"),
+            Key::PrunedFixIndex(account, "desk"),
+            Key::FixMessage(account, "desk", 3),
+        ];
+        for name in [CACHE_NAME, OUTDATED_NAME] {
+            let directory = tempfile::tempdir().unwrap();
+            let database = Arc::new(Database::open(&directory.path().join(name)).unwrap());
+            let mut store = Store::new(&database, account);
+            store.insert(Key::Identity, &(2u32, Digest::ZERO));
+            fix_keys.iter().chain([&KEY]).for_each(|&key| store.insert(key, &5u8));
+            database.commit_batch(store.take_changes().as_slice()).unwrap();
+            drop((store, database));
+            fs::create_dir(directory.path().join(TEMPORARY_NAME)).unwrap();
+
+            let result = open_store(directory.path(), Digest([1; 32]));
+            assert!(matches!(result, Err(StoreError::WrongIdentity)));
+            let mut store =
+                Store::new(&open_store(directory.path(), Digest::ZERO).unwrap(), account);
+            for key in fix_keys {
+                assert_eq!(store.get(key).unwrap(), Some(5u8), "{key:?}");
+            }
+            assert_eq!(store.get::<u8>(KEY).unwrap(), None);
+            assert!(!directory.path().join(OUTDATED_NAME).exists());
         }
     }
 
