@@ -4,12 +4,12 @@ import { createOrderRow } from "./activity.js";
 import { fetchJson, toApiError } from "./api.js";
 import { createButton, createRow, getElement, getTypedElement, setContent } from "./dom.js";
 import { describeOrder, formatDecimal } from "./format.js";
+import { DOUBLE_CLICK_INTERVAL_MS } from "./repeated_input.js";
 import { cancelOrder, cancelOrders } from "./requests.js";
+import { renderCancellationFailures } from "./results.js";
 
 const PAGE_SIZE = 100;
 const MAX_API_PAGE_SIZE = 10_000;
-/** Exceeds the usual double-click interval of 500 ms. */
-const ROW_LOCK_DURATION_MS = 700;
 
 /** @type {(pair: string, limit: number, after?: string) => Promise<{orders: Order[], next?: string}>} */
 function fetchOrderPage(pair, limit, after) {
@@ -61,7 +61,7 @@ export class AccountView {
 
   constructor() {
     getElement("open-orders").onpointerdown = () => {
-      this.#rowsLockedUntil = performance.now() + ROW_LOCK_DURATION_MS;
+      this.#rowsLockedUntil = performance.now() + DOUBLE_CLICK_INTERVAL_MS;
     };
     this.#allPairsInput.onchange = () => this.#selectPage([]);
   }
@@ -118,6 +118,7 @@ export class AccountView {
   #showOrders(emptyText, ...rows) {
     getElement("open-orders").dataset.empty = emptyText;
     setContent("open-orders", ...rows);
+    renderCancellationFailures();
   }
 
   /** @param {Order} order */
@@ -158,7 +159,9 @@ export class AccountView {
       const orderRows = orders.map((order) => {
         const openPart = { ...order, quantity: order.open_quantity };
         const button = createButton("Cancel", () => this.#cancelOrder(openPart), order.order_id);
-        return createOrderRow(order.created_at, order.status, openPart, button);
+        const row = createOrderRow(order.created_at, order.status, openPart, button);
+        row.dataset.orderId = order.order_id;
+        return row;
       });
       const balanceRows = balances.map(({ asset, available, reserved }) =>
         createRow(asset, formatDecimal(available), formatDecimal(reserved)),

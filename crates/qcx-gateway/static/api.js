@@ -7,6 +7,9 @@ const REQUEST_TIMEOUT_MS = 15_000;
 const PROBE_INTERVAL_MS = 4000;
 const PROBE_ID = "probe";
 
+/** The gateway's clock minus the browser's, which may be set wrongly. */
+let clockOffsetMs = 0;
+
 export class ApiError extends Error {
   /** @param {{code: string, message: string, receipt_id?: string}} body */
   constructor({ code, message, receipt_id }) {
@@ -51,6 +54,18 @@ export async function fetchText(path, method, body, signal) {
 /** @param {Parameters<typeof fetchText>} request */
 export async function fetchJson(...request) {
   return JSON.parse(await fetchText(...request));
+}
+
+/** @type {(signal?: AbortSignal) => Promise<Health>} */
+export async function fetchHealth(signal) {
+  const health = await fetchJson("health", "GET", undefined, signal);
+  clockOffsetMs = Date.parse(health.time) - Date.now();
+  return health;
+}
+
+/** Returns Unix milliseconds. */
+export function estimateGatewayTime() {
+  return Date.now() + clockOffsetMs;
 }
 
 /**

@@ -94,22 +94,3 @@ export function confirmAction(title, paragraphs) {
     dialog.onclose = () => resolve(dialog.returnValue === "confirmed");
   });
 }
-
-/** Makes a double click or a held Enter key activate a button only once. */
-export function suppressRepeatedActivation() {
-  const suppressEvent = (/** @type {Event} */ event) => {
-    event.preventDefault();
-    event.stopPropagation();
-  };
-  document.addEventListener(
-    "click",
-    (event) =>
-      event.detail > 1 && event.target instanceof HTMLButtonElement && suppressEvent(event),
-    { capture: true },
-  );
-  document.addEventListener(
-    "keydown",
-    (event) => event.repeat && event.key === "Enter" && suppressEvent(event),
-    { capture: true },
-  );
-}

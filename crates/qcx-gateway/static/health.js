@@ -1,6 +1,6 @@
 /** The health of each operator and shard. */
 
-import { fetchJson, toApiError } from "./api.js";
+import { fetchHealth, toApiError } from "./api.js";
 import { createRow, createSpan, getElement, setContent } from "./dom.js";
 import { formatDecimal, formatLabel } from "./format.js";
 
@@ -51,6 +51,7 @@ export function updateConnection(changes) {
  * Returns to the sign-in page if the token was revoked. The promise then stays pending, so that no
  * second reload interrupts the first.
  * @param {unknown} error
+ * @returns {Promise<undefined>}
  */
 async function handleHealthError(error) {
   if (toApiError(error).code === "unauthenticated") await new Promise(() => location.reload());
@@ -58,8 +59,7 @@ async function handleHealthError(error) {
 
 export async function refreshHealth() {
   const signal = AbortSignal.timeout(HEALTH_TIMEOUT_MS);
-  /** @type {Health | undefined} */
-  const health = await fetchJson("health", "GET", undefined, signal).catch(handleHealthError);
+  const health = await fetchHealth(signal).catch(handleHealthError);
   updateConnection({ health, shardCount: health?.shards.length ?? connection.shardCount });
   const operators = (health?.operators ?? []).map(({ name, status, errors }) =>
     Object.assign(createRow(name, createStatus(status)), { title: errors.join("\n") }),

@@ -2,24 +2,23 @@
 
 import { AccountView } from "./account.js";
 import { ActivityView } from "./activity.js";
-import { Stream, fetchJson, getToken, repeatTask, saveToken, toApiError } from "./api.js";
-import { MAX_CANDLE_COUNT, drawChart } from "./chart.js";
 import {
-  confirmAction,
-  getElement,
-  getTypedElement,
-  setContent,
-  suppressRepeatedActivation,
-} from "./dom.js";
+  Stream,
+  fetchHealth,
+  fetchJson,
+  getToken,
+  repeatTask,
+  saveToken,
+  toApiError,
+} from "./api.js";
+import { MAX_CANDLE_COUNT, drawChart } from "./chart.js";
+import { confirmAction, getElement, getTypedElement, setContent } from "./dom.js";
 import { refreshHealth, updateConnection } from "./health.js";
 import { MarketView } from "./market.js";
 import { clearReceipt, saveClusterDirectory, showReceipt } from "./receipt.js";
-import {
-  clearResult,
-  listUnresolvedLabels,
-  refreshUnknownOrders,
-  restoreRequests,
-} from "./requests.js";
+import { suppressRepeatedActivation } from "./repeated_input.js";
+import { listUnresolvedLabels, refreshRequests, restoreRequests } from "./requests.js";
+import { clearResult } from "./results.js";
 import { prepareTicket, renderEstimate, renderRules } from "./ticket.js";
 
 const PAIR_KEY = "qcx-pair";
@@ -143,7 +142,7 @@ async function signIn() {
   const form = getTypedElement("login", HTMLFormElement);
   for (;;) {
     const error = getToken()
-      ? await fetchJson("health").then(() => undefined, toApiError)
+      ? await fetchHealth().then(() => undefined, toApiError)
       : { message: "" };
     form.hidden = !error;
     if (!error) return;
@@ -185,6 +184,6 @@ getElement("receipt-lookup").onsubmit = (event) => {
 getElement("sign-out").onclick = signOut;
 suppressRepeatedActivation();
 restoreRequests();
-repeatTask(refreshUnknownOrders, REFRESH_INTERVAL_MS);
+repeatTask(refreshRequests, REFRESH_INTERVAL_MS);
 repeatTask(refreshHealth, REFRESH_INTERVAL_MS);
 loadMarkets();

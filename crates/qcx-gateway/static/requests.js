@@ -1,29 +1,31 @@
-/** Sends trading requests, shows their results, and tracks those with an unknown outcome. */
+/**
+ * Sends trading requests, and tracks each one until its outcome is known.
+ *
+ * Every attempt has a deadline. After it, a repetition cannot execute, so the gateway's answer to
+ * one is either the original outcome or the proof that no attempt has executed.
+ */
 
-import { ApiError, fetchJson, getToken, toApiError } from "./api.js";
-import {
-  createButton,
-  createElement,
-  createSpan,
-  getElement,
-  replaceContent,
-  setContent,
-} from "./dom.js";
+import { estimateGatewayTime, fetchJson, getToken, toApiError } from "./api.js";
+import { createSpan } from "./dom.js";
 import { formatLabel } from "./format.js";
+import { describeClosedTarget, describeOutcome, describeSelfTrades } from "./outcomes.js";
 import { showReceipt } from "./receipt.js";
+import { addNotice, hasNotice, isDisplayed, selectResult, showStatus } from "./results.js";
+
+/** The gateway's default `request_timeout_ms`. */
+const ATTEMPT_LIFETIME_MS = 10_000;
 
 /** @type {Map<string, TradingRequest>} The requests that may have executed, by ID. */
 const unresolvedRequests = new Map();
-/** @type {Map<string, HTMLElement>} The notices of the requests that were unknown, by ID. */
-const notices = new Map();
-/** @type {Map<TradingRequest, Order>} The requests whose displayed outcome is an open order. */
-const openOrders = new Map();
-/** The ID of the request that `#ticket-result` shows. */
-let displayedId = "";
+/**
+ * The displayed requests that have an outcome, by ID.
+ * @type {Map<string, {request: TradingRequest, outcome: Outcome, durationMs?: number, selfTrades?: Order[]}>}
+ */
+const results = new Map();
 
 /** The key includes the token, so that no request is repeated for another account. */
 function getStorageKey() {
-  return `qcx-requests-${getToken()}`;
+  return `qcx-attempts-${getToken()}`;
 }
 
 function saveRequests() {
@@ -34,227 +36,194 @@ export function listUnresolvedLabels() {
   return [...unresolvedRequests.values()].map(({ label }) => label);
 }
 
-export function clearResult() {
-  displayedId = "";
-  setContent("ticket-result");
-}
-
 /** Shows the requests that were unresolved when the page was unloaded. */
 export function restoreRequests() {
   for (const request of JSON.parse(sessionStorage.getItem(getStorageKey()) ?? "[]")) {
     unresolvedRequests.set(request.id, request);
-    showNotice(request, createSpan("degraded", "Unknown: no outcome arrived before the reload."));
+    showUnknown(request, "no outcome arrived before the reload.");
   }
 }
 
-/** @type {(request: TradingRequest, status: HTMLElement) => void} */
-function showNotice(request, status) {
-  const dismissNotice = () => {
-    notices.get(request.id)?.remove();
-    notices.delete(request.id);
-    unresolvedRequests.delete(request.id);
-    saveRequests();
-  };
-  const notice = notices.get(request.id) ?? createElement("div", "notice");
-  if (!notices.has(request.id)) getElement("notices").append(notice);
-  notices.set(request.id, notice);
-  // The retry has the same client_order_id or target, so the request cannot execute twice.
-  const retryButton = createButton("Retry", () => executeRequest(request));
-  retryButton.hidden = !unresolvedRequests.has(request.id);
-  replaceContent(
-    notice,
-    createElement("p", "", createElement("strong", "", request.label), status.cloneNode(true)),
-    createButton("Dismiss", dismissNotice),
-    retryButton,
-  );
+/** @param {TradingRequest} request */
+function stopTracking(request) {
+  unresolvedRequests.delete(request.id);
+  saveRequests();
 }
 
-/** @type {(request: TradingRequest, status: HTMLElement) => void} */
-function showStatus(request, status) {
-  if (notices.has(request.id)) showNotice(request, status);
-  if (request.id === displayedId)
-    setContent("ticket-result", createElement("strong", "", request.label), status);
+/** @type {(request: TradingRequest, explanation: string) => void} */
+function showUnknown(request, explanation) {
+  // The retry has the same client_order_id, so the request cannot execute twice.
+  addNotice(request, {
+    onDismiss: () => stopTracking(request),
+    onRetry: () => executeRequest(request),
+  });
+  showStatus(request, createSpan("degraded", `Unknown: ${explanation}`), true);
 }
 
 /** @type {(request: TradingRequest, status: HTMLElement) => void} */
 function resolveRequest(request, status) {
-  unresolvedRequests.delete(request.id);
-  saveRequests();
-  showStatus(request, status);
+  stopTracking(request);
+  showStatus(request, status, false);
 }
 
-/** @type {(request: TradingRequest, outcome: Outcome, ...suffix: HTMLElement[]) => void} */
-function showOutcome(request, outcome, ...suffix) {
-  const { order, reject_reason } = outcome;
-  if (order && order.open_quantity !== "0" && !reject_reason) openOrders.set(request, order);
-  else openOrders.delete(request);
-  const status = describeOutcome(outcome);
-  status.append(...suffix);
+/**
+ * The gateway's answer and the account feed each supply a part of the result, in either order.
+ * @type {(request: TradingRequest, changes: {outcome: Outcome, durationMs?: number, selfTrades?: Order[]}) => void}
+ */
+function showOutcome(request, changes) {
+  const result = { request, ...results.get(request.id), ...changes };
+  results.set(request.id, result);
+  const status = describeOutcome(result.outcome);
+  if (result.selfTrades?.length) status.append(describeSelfTrades(result.selfTrades));
+  if (result.durationMs !== undefined)
+    status.append(createSpan("muted", ` Final after ${result.durationMs} ms.`));
   resolveRequest(request, status);
 }
 
+/** @type {(request: TradingRequest) => Promise<Outcome & {receipt_id: string}>} */
+function sendAttempt({ id, method, path, parameters, deadline = 0 }) {
+  const values = { ...parameters, client_order_id: id, deadline: new Date(deadline).toISOString() };
+  if (method === "POST") return fetchJson(path, method, values);
+  return fetchJson(`${path}?${new URLSearchParams(values)}`, method);
+}
+
 /**
- * Shows the state of a cancellation's closed target. Returns whether the target is cancelled.
- * @type {(request: TradingRequest, order: Order) => boolean}
+ * Shows an error that is the last word on `request`.
+ * @type {(request: TradingRequest, error: import("./api.js").ApiError) => Promise<void>}
  */
-function showClosedTarget(request, order) {
-  const { status, filled_quantity, quantity } = order;
-  if (status === "cancelled") {
-    showOutcome(request, { order });
-    return true;
-  }
-  const warning = status === "replaced" ? " The order that replaced it may be open." : "";
-  const text = `Not cancelled: the order is ${status}, with ${filled_quantity} of ${quantity} traded.`;
-  resolveRequest(request, createSpan("error", text + warning));
-  return false;
+async function showFinalError(request, { code, message, receiptId }) {
+  const isExpired = code === "deadline_exceeded";
+  const text = isExpired
+    ? "Not executed: its deadline has passed."
+    : `${formatLabel(code)}: ${message}.`;
+  /** @type {Order | undefined} */
+  const target =
+    request.targetId && receiptId
+      ? await fetchJson(request.path).catch(() => undefined)
+      : undefined;
+  const isClosed = target?.open_quantity === "0";
+  resolveRequest(request, isClosed ? describeClosedTarget(target) : createSpan("error", text));
 }
 
 /**
- * The venue records no cause for the cancelled remainder of an order that cannot rest.
- * @param {Order} order
- */
-function explainCancellation({ status, side, price, time_in_force }) {
-  if (status !== "cancelled" || time_in_force !== "ioc") return "";
-  const balance = side === "buy" && !price ? "the available balance was spent or " : "";
-  const bound = price ? "the limit price" : "the price band";
-  return ` The remainder was cancelled because ${balance}the book had no more orders within ${bound}.`;
-}
-
-/** @param {Outcome} outcome */
-function describeOutcome({ order, cancelled_count, reject_reason }) {
-  if (reject_reason) return createSpan("error", `Rejected: ${reject_reason.replaceAll("_", " ")}.`);
-  if (!order) return createSpan("", `Orders cancelled: ${cancelled_count}.`);
-  const { status, filled_quantity, quantity } = order;
-  const label =
-    status === "cancelled" && filled_quantity !== "0"
-      ? "Partially filled, then cancelled"
-      : formatLabel(status);
-  const text = `${label}: ${filled_quantity} of ${quantity} traded.${explainCancellation(order)}`;
-  return createSpan(status === "rejected" ? "error" : "", text);
-}
-
-/**
- * Returns whether the request succeeded.
+ * Sends an attempt with a new deadline. Returns whether the request succeeded.
  * @param {TradingRequest} request
  */
 async function executeRequest(request) {
-  const isRetry = unresolvedRequests.has(request.id);
-  request.unansweredCount++;
-  unresolvedRequests.set(request.id, request);
+  const isFirstAttempt = request.deadline === undefined;
+  const deadline = Math.max(
+    estimateGatewayTime() + ATTEMPT_LIFETIME_MS,
+    (request.deadline ?? 0) + 1,
+  );
+  unresolvedRequests.set(request.id, Object.assign(request, { deadline }));
   saveRequests();
-  displayedId = request.id;
-  showStatus(request, createSpan("muted", "Waiting for the receipt…"));
+  selectResult(request);
+  showStatus(request, createSpan("muted", "Waiting for the receipt…"), true);
   const startTime = performance.now();
   try {
-    /** @type {Outcome & {receipt_id: string}} */
-    const completion = await fetchJson(request.path, request.method, request.body);
-    const durationMs = Math.round(performance.now() - startTime);
-    displayedId = request.id;
-    showOutcome(request, completion, createSpan("muted", ` Final after ${durationMs} ms.`));
-    showReceipt(completion.receipt_id);
+    const outcome = await sendAttempt(request);
+    selectResult(request);
+    showOutcome(request, { outcome, durationMs: Math.round(performance.now() - startTime) });
+    showReceipt(outcome.receipt_id);
     return true;
-  } catch (error) {
-    if (error instanceof ApiError) request.unansweredCount--;
-    saveRequests();
-    const { code, message, receiptId } = toApiError(error);
-    // The venue rejects a copy of an executed cancellation, which the browser can send by itself.
-    const target =
-      request.targetId && receiptId && (await fetchJson(request.path).catch(toApiError));
-    if (target && target.open_quantity === "0") return showClosedTarget(request, target);
-    const isOutcome = receiptId && !target?.code;
-    // The account feed may have delivered the outcome already.
-    if (!isOutcome && !unresolvedRequests.has(request.id)) return false;
-    displayedId = request.id;
+  } catch (cause) {
+    const error = toApiError(cause);
+    const { code, message, receiptId } = error;
+    // The account feed has delivered the outcome, or a later attempt is responsible for it.
+    if (!receiptId && (!unresolvedRequests.has(request.id) || request.deadline !== deadline))
+      return false;
+    selectResult(request);
     if (receiptId) showReceipt(receiptId);
-    // The refusal of a retry says nothing about the earlier attempt.
-    const isDisproved =
-      code === "not_executed" && !request.targetId && request.unansweredCount === 0;
-    if (code === "unknown" || (isRetry && !isOutcome && !isDisproved)) {
-      const cause = code === "unknown" ? "" : ` The retry failed: ${message}.`;
-      const status = createSpan("degraded", `Unknown: it may have executed.${cause}`);
-      showNotice(request, status);
-      showStatus(request, status);
-    } else resolveRequest(request, createSpan("error", `${formatLabel(code)}: ${message}.`));
+    if (code === "unknown") showUnknown(request, "it may have executed.");
+    else if (receiptId || isFirstAttempt || code === "deadline_exceeded")
+      await showFinalError(request, error);
+    // Any other refusal of a retry says nothing about an earlier attempt that is still in transit.
+    else showUnknown(request, `it may have executed. The retry failed: ${message}.`);
     return false;
   }
 }
 
-function createRequestId() {
-  return `console-${crypto.randomUUID()}`;
+/** @param {Omit<TradingRequest, "id">} request */
+function executeNewRequest(request) {
+  return executeRequest({ id: `console-${crypto.randomUUID()}`, ...request });
 }
 
-/** @type {(label: string, order: object) => Promise<boolean>} */
-export function placeOrder(label, order) {
-  const id = createRequestId();
-  const body = { ...order, client_order_id: id };
-  return executeRequest({ id, label, method: "POST", path: "orders", body, unansweredCount: 0 });
+/** @type {(label: string, parameters: TradingRequest["parameters"]) => Promise<boolean>} */
+export function placeOrder(label, parameters) {
+  return executeNewRequest({ label, method: "POST", path: "orders", parameters });
 }
 
 /** @type {(label: string, pair: string) => Promise<boolean>} */
 export function cancelOrders(label, pair) {
-  const id = createRequestId();
-  const path = `orders?${new URLSearchParams({ pair, client_order_id: id })}`;
-  return executeRequest({ id, label, method: "DELETE", path, unansweredCount: 0 });
+  return executeNewRequest({ label, method: "DELETE", path: "orders", parameters: { pair } });
+}
+
+/** @type {(label: string, targetId: string) => Promise<boolean>} */
+export function cancelOrder(label, targetId) {
+  const earlier = [...unresolvedRequests.values()].find((request) => request.targetId === targetId);
+  if (earlier) return executeRequest(earlier);
+  const path = `orders/${targetId}`;
+  return executeNewRequest({ label, method: "DELETE", path, parameters: {}, targetId });
 }
 
 /**
- * An order is cancelled at most once, so this sends no ID, which would wait for the home shard.
- * @type {(label: string, targetId: string) => Promise<boolean>}
+ * Returns the orders that the event of `reports[index]` cancelled to prevent self-trades. Their
+ * reports directly precede the event's own.
+ * @type {(reports: OrderReport[], index: number) => Order[]}
  */
-export function cancelOrder(label, targetId) {
-  const [id, path] = [createRequestId(), `orders/${targetId}`];
-  return executeRequest({ id, label, method: "DELETE", path, targetId, unansweredCount: 0 });
+function listSelfTrades(reports, index) {
+  const earlier = reports.slice(0, index);
+  const startIndex =
+    earlier.findLastIndex(({ order }) => order?.removal_cause !== "self_trade") + 1;
+  return earlier.slice(startIndex).flatMap(({ order }) => order ?? []);
 }
 
 /** @param {OrderReport[]} reports The reports of one update of the account feed. */
 export function resolveFromReports(reports) {
-  for (const request of unresolvedRequests.values()) {
-    const own = reports.filter((report) =>
-      request.targetId
-        ? report.kind === "cancelled" && report.order?.order_id === request.targetId
-        : report.request?.client_order_id === request.id,
-    );
-    const outcome = own.find((report) => report.kind === "cancelled_all") ?? own.at(-1);
-    if (outcome) showOutcome(request, outcome);
-  }
-}
-
-/** Reads the state of each unknown request. It repeats none, because that could execute it late. */
-export async function refreshUnknownOrders() {
-  for (const request of unresolvedRequests.values()) {
-    const displayed = notices.get(request.id)?.firstChild;
-    if (!displayed) continue;
-    const reference = request.targetId ?? `client:${request.id}`;
-    const answer = await fetchJson(`orders/${reference}`).catch(toApiError);
-    // A retry or the account feed may have changed the notice during the read.
-    if (!displayed.isConnected) continue;
-    // An attempt that the gateway has not answered can still be on its way.
-    const absence =
-      request.unansweredCount === 0
-        ? createSpan("error", "Not executed: the venue has no such request.")
-        : createSpan("degraded", "Unknown: the venue has no such request yet, but it may arrive.");
-    const openStatus = createSpan("degraded", "The order is still open.");
-    if (request.targetId) {
-      if (answer.open_quantity === "0") showClosedTarget(request, answer);
-      else if (!answer.code && !displayed.lastChild?.isEqualNode(openStatus))
-        showStatus(request, openStatus);
-    } else if (!answer.code && request.method === "POST") showOutcome(request, { order: answer });
-    else if (answer.receiptId)
-      resolveRequest(request, createSpan("", `Its outcome is in receipt ${answer.receiptId}.`));
-    else if (answer.code === "unknown_order" && !displayed.lastChild?.isEqualNode(absence))
-      showStatus(request, absence);
-  }
-  await refreshOpenOrders();
-}
-
-async function refreshOpenOrders() {
-  for (const [request, displayed] of openOrders) {
-    if (request.id !== displayedId && !notices.has(request.id)) {
-      openOrders.delete(request);
+  const resolved = [...results.values()].map(({ request }) => request);
+  for (const request of [...unresolvedRequests.values(), ...resolved]) {
+    const own = reports.filter((report) => report.request?.client_order_id === request.id);
+    const last = own.find((report) => report.kind === "cancelled_all") ?? own.at(-1);
+    if (!last) continue;
+    if (last.kind === "cancel_rejected" && last.order?.open_quantity === "0") {
+      resolveRequest(request, describeClosedTarget(last.order));
       continue;
     }
-    // The header reports a failure.
-    const order = await fetchJson(`orders/${displayed.order_id}`).catch(() => displayed);
-    if (order.open_quantity !== displayed.open_quantity) showOutcome(request, { order });
+    // A known outcome may already include later fills.
+    const outcome = results.get(request.id)?.outcome ?? last;
+    showOutcome(request, { outcome, selfTrades: listSelfTrades(reports, reports.indexOf(own[0])) });
+  }
+}
+
+/** @param {TradingRequest} request Its deadline has passed. */
+async function resolveExpiredRequest(request) {
+  const { deadline } = request;
+  const isCurrent = () => unresolvedRequests.has(request.id) && request.deadline === deadline;
+  try {
+    const outcome = await sendAttempt(request);
+    if (isCurrent()) showOutcome(request, { outcome });
+  } catch (cause) {
+    const error = toApiError(cause);
+    const isFinal =
+      error.code !== "unknown" &&
+      (error.receiptId || ["deadline_exceeded", "invalid_request"].includes(error.code));
+    if (isFinal && isCurrent()) await showFinalError(request, error);
+  }
+}
+
+/** Resolves the unknown requests whose deadlines have passed, and follows displayed open orders. */
+export async function refreshRequests() {
+  for (const request of unresolvedRequests.values())
+    if (hasNotice(request) && (request.deadline ?? 0) < estimateGatewayTime())
+      await resolveExpiredRequest(request);
+  for (const { request, outcome } of results.values()) {
+    const displayed = outcome.order;
+    if (!isDisplayed(request)) results.delete(request.id);
+    else if (displayed && displayed.open_quantity !== "0" && !outcome.reject_reason) {
+      // The header reports a failure.
+      const order = await fetchJson(`orders/${displayed.order_id}`).catch(() => displayed);
+      if (order.open_quantity !== displayed.open_quantity)
+        showOutcome(request, { outcome: { order }, durationMs: undefined });
+    }
   }
 }

@@ -3,7 +3,8 @@
 import { confirmAction, createSpan, getElement, getTypedElement, setContent } from "./dom.js";
 import { estimateOrder } from "./estimate.js";
 import { formatLabel } from "./format.js";
-import { clearResult, placeOrder } from "./requests.js";
+import { placeOrder } from "./requests.js";
+import { clearResult } from "./results.js";
 
 /** @typedef {import("./market.js").MarketView} MarketView */
 /** @typedef {import("./account.js").AccountView} AccountView */
@@ -104,14 +105,9 @@ async function submitOrder(marketView, accountView) {
     submitButton.focus({ preventScroll: true });
 }
 
-// Rows are replaced between a press and its release, so they receive no click. A touch that
-// scrolls ends with pointercancel instead of pointerup.
-const bookPanel = getElement("book-panel");
-/** @param {PointerEvent} event */
-bookPanel.onpointerdown = ({ target, pointerId, button }) => {
+// Rows are replaced between a press and its release, so they receive no click. A touch causes
+// mousedown only if it is a tap, and not if it scrolls.
+getElement("book-panel").onmousedown = ({ target, button }) => {
   const level = target instanceof Element && target.closest(".level");
-  if (!(level instanceof HTMLElement) || button !== 0) return;
-  bookPanel.setPointerCapture(pointerId);
-  bookPanel.onpointerup = () => (price.value = level.dataset.price ?? "");
+  if (level instanceof HTMLElement && button === 0) price.value = level.dataset.price ?? "";
 };
-bookPanel.onlostpointercapture = () => (bookPanel.onpointerup = null);

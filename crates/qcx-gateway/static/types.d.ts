@@ -60,11 +60,12 @@ interface TradingRequest {
   label: string;
   method: "POST" | "DELETE";
   path: string;
-  body?: object;
-  /** The `order_id` of a cancellation that is sent without `id`. */
+  /** The body or the query, without `client_order_id` and `deadline`. */
+  parameters: Record<string, string | undefined>;
+  /** The `order_id` of the order that the request cancels. */
   targetId?: string;
-  /** The number of attempts that the gateway has not answered. */
-  unansweredCount: number;
+  /** The deadline of the latest attempt, in Unix milliseconds by the gateway's clock. */
+  deadline?: number;
 }
 
 interface AccountUpdate {
@@ -78,6 +79,7 @@ interface AccountUpdate {
 interface Health {
   status: string;
   venue: string;
+  time: string;
   epoch: number;
   operators: { name: string; status: string; errors: string[] }[];
   shards: {

@@ -21,8 +21,8 @@ pub fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "text/css; charset=utf-8" => "console.css";
         "text/html; charset=utf-8" => "index.html";
         "text/javascript; charset=utf-8" => "account.js", "activity.js", "api.js", "chart.js",
-            "dom.js", "estimate.js", "format.js", "health.js", "main.js", "market.js", "receipt.js",
-            "requests.js", "ticket.js";
+            "dom.js", "estimate.js", "format.js", "health.js", "main.js", "market.js", "outcomes.js",
+            "receipt.js", "repeated_input.js", "requests.js", "results.js", "ticket.js";
     };
     files.into_iter().fold(Router::new(), |router, (path, content_type, content)| {
         let headers = [

@@ -1,0 +1,52 @@
+/** Describes the outcomes of trading requests. */
+
+import { createSpan } from "./dom.js";
+import { describeOrder, formatLabel } from "./format.js";
+
+const MAX_SELF_TRADE_COUNT = 3;
+
+/**
+ * The venue records no cause for the cancelled remainder of an order that cannot rest.
+ * @param {Order} order
+ */
+function explainCancellation({ status, side, price, time_in_force }) {
+  if (status !== "cancelled" || time_in_force !== "ioc") return "";
+  const balance = side === "buy" && !price ? "the available balance was spent or " : "";
+  const bound = price ? "the limit price" : "the price band";
+  return ` The remainder was cancelled because ${balance}the book had no more orders within ${bound}.`;
+}
+
+/** @param {Outcome} outcome */
+export function describeOutcome({ order, cancelled_count, reject_reason }) {
+  if (reject_reason) return createSpan("error", `Rejected: ${reject_reason.replaceAll("_", " ")}.`);
+  if (!order) return createSpan("", `Orders cancelled: ${cancelled_count}.`);
+  const { status, filled_quantity, quantity } = order;
+  const label =
+    status === "cancelled" && filled_quantity !== "0"
+      ? "Partially filled, then cancelled"
+      : formatLabel(status);
+  const text = `${label}: ${filled_quantity} of ${quantity} traded.${explainCancellation(order)}`;
+  return createSpan(status === "rejected" ? "error" : "", text);
+}
+
+/** @param {Order} order The target of a cancellation, which was closed before it. */
+export function describeClosedTarget(order) {
+  const { status, filled_quantity, quantity } = order;
+  if (status === "cancelled") return describeOutcome({ order });
+  const warning = status === "replaced" ? " The order that replaced it may be open." : "";
+  const text = `Not cancelled: the order is ${status}, with ${filled_quantity} of ${quantity} traded.`;
+  return createSpan("error", text + warning);
+}
+
+/** @param {Order[]} orders The account's own orders that a new order cancelled. */
+export function describeSelfTrades(orders) {
+  const names = orders
+    .slice(0, MAX_SELF_TRADE_COUNT)
+    .map((order) => describeOrder(order).join(" "));
+  if (orders.length > names.length) names.push(`${orders.length - names.length} more`);
+  const subject = orders.length === 1 ? "your own order" : `${orders.length} of your own orders`;
+  return createSpan(
+    "degraded",
+    ` It cancelled ${subject} to prevent a self-trade: ${names.join("; ")}.`,
+  );
+}
