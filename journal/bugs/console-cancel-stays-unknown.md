@@ -1,5 +1,7 @@
 # A cancellation that never executed stayed unknown
 
+Superseded by [deadlines for attempts](../console-deadlines.md).
+
 Found by a model-run test of the console in Chromium. Its notice never changed.
 
 **Cause.** Only orders were looked up.

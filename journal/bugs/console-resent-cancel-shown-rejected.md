@@ -1,5 +1,7 @@
 # The console showed an executed cancellation as rejected
 
+Superseded by [deadlines for attempts](../console-deadlines.md).
+
 Found by a model-run test of the console. A connection closed before the answer, and Chromium sent the request again.
 
 **Cause.** The console cancels a single order without a client order ID, so that a stalled home shard does not block it. The venue therefore rejects a copy, which the console expected only from its Retry button.

@@ -97,7 +97,8 @@ function describeReceipt({ update, certificate: { header, signatures } }, { epoc
     .map(describeRecord);
   const definitions = createDefinitions({
     Block: `${formatDecimal(`${header.height}`)} of group ${header.group}, epoch ${header.epoch}`,
-    "Consensus time": new Date(header.time / 1e6).toISOString(),
+    ...(update.time && { "Execution time": new Date(update.time / 1e6).toISOString() }),
+    "Header time": new Date(header.time / 1e6).toISOString(),
     Records: `${records.length} in shard ${update.shard}: ${[...new Set(records)].join(", ")}`,
     "Outcomes root": createElement("code", "", header.outcomes_root),
     "State root": createElement("code", "", header.state_root),

@@ -97,7 +97,7 @@ interface ReceiptRecord {
 }
 
 interface Receipt {
-  update: { shard: number; feed_index: number; records: ReceiptRecord[] };
+  update: { shard: number; feed_index: number; time?: number; records: ReceiptRecord[] };
   certificate: {
     header: {
       epoch: number;

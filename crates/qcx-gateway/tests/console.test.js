@@ -100,14 +100,13 @@ test("the console requires a token, keeps text as text, and retries safely", asy
   await waitForText("#receipt", markup);
   assert.equal(await page.locator("#injected").count(), 0);
 
-  // The account feed and reads of the order would resolve it before the retry.
+  // The account feed would resolve the order before the retry.
   await page.routeWebSocket("**/v1/ws", (socket) => {
     const server = socket.connectToServer();
     server.onMessage(
       (message) => JSON.parse(message).channel === "account" || socket.send(message),
     );
   });
-  await page.route("**/v1/orders/client:*", (route) => route.abort());
   await page.reload();
   await waitForText("#market-rules", "fee");
   const dropResponse = (route) => route.fetch().then(() => route.abort());
@@ -436,7 +435,9 @@ test("the console during and after a stall", async (context) => {
     const { page, placeOrder, waitForText, saveScreenshot } = await openConsole(context, venue);
     const orders = [];
     await page.route("**/v1/orders", (route) => {
-      orders.push(route.request().postDataJSON());
+      const order = route.request().postDataJSON();
+      const isRepetition = orders.some(({ price }) => price === order.price);
+      if (!isRepetition || Date.parse(order.deadline) > Date.now() + 1000) orders.push(order);
       return route.abort();
     });
     for (const price of ["600", "700"]) {
@@ -448,14 +449,15 @@ test("the console during and after a stall", async (context) => {
     await page.reload();
     await waitForText("#notices", /at 600.*at 700/);
     signalNodes("SIGCONT");
-    // The first request reaches the gateway late.
+    // The first request reaches the gateway late. Without its deadline, a slow host cannot expire it.
+    const lateOrder = { ...orders[0], deadline: undefined };
     await waitUntil(
-      async () => (await venue.sendRequest(SELLER, "POST", "orders", orders[0])).order,
+      async () => (await venue.sendRequest(SELLER, "POST", "orders", lateOrder)).order,
     );
     await waitForText(".notice", /at 600Open: 0 of 1 traded/);
-    await waitForText(".notice", /at 700Unknown: the venue has no such request yet/);
+    await waitForText(".notice", /at 700Unknown/);
     await saveScreenshot("resolved.png");
-    assert.equal(orders.length, 2);
+    assert.equal(orders.length, 2, "the console repeated a request that could still execute");
   });
 
   await context.test("an order that timed out is resolved after the stall", async (context) => {

@@ -60,25 +60,23 @@ test("the console's orders and activity", async (context) => {
     assert.equal(requests.length, 1);
   });
 
-  await context.test(
-    "Cancel sends no ID, and shows its target after a lost request",
-    async (context) => {
-      await venue.placeOrder("target", "sell", "300", "1");
-      const { page, waitForText } = await openConsole(context, venue);
-      const urls = [];
-      await page.route("**/v1/orders/*", (route) =>
-        route.request().method() === "DELETE" && urls.push(route.request().url()) === 1
-          ? route.abort()
-          : route.continue(),
-      );
-      await page.click("#open-orders button");
-      await waitUntil(() => urls.length > 0);
-      assert.doesNotMatch(urls[0], /client_order_id/);
-      await waitForText("#notices", "The order is still open");
-      await page.getByRole("button", { name: "Retry" }).click();
-      await waitForText("#notices", /Cancelled.*Final/);
-    },
-  );
+  await context.test("a retry of a lost cancellation has its ID", async (context) => {
+    await venue.placeOrder("target", "sell", "300", "1");
+    const { page, waitForText } = await openConsole(context, venue);
+    const urls = [];
+    await page.route("**/v1/orders/*", (route) => {
+      if (route.request().method() !== "DELETE") return route.continue();
+      urls.push(route.request().url());
+      return urls.at(-1) === urls[0] ? route.abort() : route.continue();
+    });
+    await page.click("#open-orders button");
+    await waitForText("#open-orders .row", /at 300.*Cancel: Unknown/);
+    await page.getByRole("button", { name: "Retry" }).click();
+    await waitForText("#notices", /Cancelled.*Final/);
+    const ids = urls.map((url) => new URL(url).searchParams.get("client_order_id"));
+    assert.match(ids[0], /^console-/);
+    assert.equal(new Set(ids).size, 1);
+  });
 
   await context.test(
     "a cancellation that the browser resends is not shown as rejected",
@@ -89,11 +87,8 @@ test("the console's orders and activity", async (context) => {
         if (route.request().method() === "DELETE") await route.fetch();
         await route.continue();
       });
-      const rejection = page.waitForResponse((response) => response.status() === 422);
       await page.click("#open-orders button");
-      await (await rejection).finished();
-      await page.waitForTimeout(500);
-      await waitForText("#ticket-result", "Cancelled: 0 of 1");
+      await waitForText("#ticket-result", /Cancelled: 0 of 1.*Final/);
     },
   );
 
@@ -174,8 +169,9 @@ test("the console during faults", async (context) => {
     await placeOrder("Sell", "500", "1");
     await waitForText("#ticket-result", "Unknown");
     await page.reload();
-    await waitForText(".notice", "Unknown: the venue has no such request yet");
-    await venue.sendRequest(SELLER, "POST", "orders", order);
+    await waitForText(".notice", "Unknown");
+    // The page has no proof that the request has missed its deadline.
+    await venue.sendRequest(SELLER, "POST", "orders", { ...order, deadline: undefined });
     await waitForText(".notice", "Open");
     await venue.placeOrder("bid", "buy", "500", "1");
     await waitForText(".notice", "Filled");
