@@ -1,6 +1,6 @@
-# A cancellation that never executed stayed unknown
-
 Superseded by [deadlines for attempts](../console-deadlines.md).
+
+# A cancellation that never executed stayed unknown
 
 Found by a model-run test of the console in Chromium. Its notice never changed.
 

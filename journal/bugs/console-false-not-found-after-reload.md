@@ -1,6 +1,6 @@
-# The console denied an order that was still on its way
-
 Superseded by [deadlines for attempts](../console-deadlines.md).
+
+# The console denied an order that was still on its way
 
 Found by a model-run test of the console in Chromium. With the POST delayed in a proxy, a reload showed "Not found", and
 the order then executed.

@@ -1,6 +1,6 @@
-# The console showed an executed cancellation as rejected
-
 Superseded by [deadlines for attempts](../console-deadlines.md).
+
+# The console showed an executed cancellation as rejected
 
 Found by a model-run test of the console. A connection closed before the answer, and Chromium sent the request again.
 

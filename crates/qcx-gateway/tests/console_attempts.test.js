@@ -180,7 +180,21 @@ test("the console reports side effects and failures", async (context) => {
     await waitForText("#open-orders", "at 701");
     assert.match(await page.textContent("#open-orders"), /at 700.*Cancel: .*halted/);
     assert.equal(await page.locator("#open-orders .failure").count(), 1);
-    await saveScreenshot("failed-cancellation.png");
+    for (const width of [1440, 390]) {
+      await page.setViewportSize({ width, height: 900 });
+      const layouts = await page
+        .locator("#open-orders .row")
+        .evaluateAll((rows) =>
+          rows.map((row) =>
+            [...row.querySelectorAll(":scope > :not(.failure)")].map((cell) => [
+              cell.offsetLeft,
+              cell.offsetTop - row.offsetTop,
+            ]),
+          ),
+        );
+      assert.deepEqual(layouts[0], layouts[1], "the failure has moved the row's cells");
+      await saveScreenshot(`failed-cancellation-${width}.png`);
+    }
   });
 
   await context.test("an order that cancels an own order says so", async (context) => {
