@@ -25,7 +25,8 @@ deny a live order. The answer therefore looks in the other shards of the cache, 
 cancellation whose ID a second gateway has used in both shards.
 
 **What remains.** A refusal can cross a repetition that the client has already sent. The client knows that it sent two messages, and gets two answers.
-A Logon has no session ID, so a client that changes gateways must reset its numbers.
+A Logon has no session ID, so a client that changes gateways must reset its numbers. Otherwise the earlier gateway requests messages that it never saw, and executes an order
+that another gateway has reported as Expired. The records of 0.3.0 prevented that. Refusing every PossDupFlag order would too, but a resend after a lost message must execute.
 
 **Conditionally required fields.** QuickFIX had validated every report, but its dictionary marks as optional what the specification's text requires under a condition.
 A model-run test found reports without TimeInForce, which FIX reads as Day orders. Reading the text for each outbound type found more: Account, the terms and LeavesQty of

@@ -300,7 +300,8 @@ test("a return to an earlier gateway without a reset loses no fill", async (cont
   await last.assertExchange("H", `11=a|${TARGET}`, "35=A", "150=F|14=2", "150=I");
 });
 
-test("a return to an earlier gateway with a reset does not execute an Expired order", async (context) => {
+/** Starts a session on the returned gateway, and then lets the order `a` expire on another one. */
+async function expireOrderElsewhere(context) {
   const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "3000"));
   const first = new FixClient(venue);
   await first.assertLogon("141=Y", "35=A");
@@ -312,9 +313,21 @@ test("a return to an earlier gateway with a reset does not execute an Expired or
   await second.assertExchange("D", ASK, "150=A");
   other.proxy.setState("open");
   await second.assertAnswers("150=C");
-  const third = new FixClient(venue);
-  await third.assertLogon("141=Y", "35=A");
-  await third.assertExchange("H", `11=a|${TARGET}`, "150=I|39=8|103=5");
+  return venue;
+}
+
+test("a return to an earlier gateway with a reset does not execute an Expired order", async (context) => {
+  const client = new FixClient(await expireOrderElsewhere(context));
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("H", `11=a|${TARGET}`, "150=I|39=8|103=5");
+});
+
+test("without a reset, an earlier gateway requests an Expired order and executes it once", async (context) => {
+  const client = new FixClient(await expireOrderElsewhere(context));
+  // This Logon equals that of a client whose message 2 was lost on its way to this gateway.
+  await client.assertLogon("34=3", "35=A", "35=2|7=2");
+  await client.assertExchange("D", `34=2|43=Y|122=20200101-00:00:00|${ASK}`, "150=0");
+  await client.assertExchange("D", `97=Y|${ASK}`, "150=I|39=0");
 });
 
 test("a gateway that stops directly after a reset loses no fill", async (context) => {

@@ -47,7 +47,7 @@ test("every FIX order of a flood gets a final report or must be repeated", async
   assert(listIds(isFinal).length >= 16_384, `${listIds(isFinal).length} final reports`);
 });
 
-test("the refusals of a FIX flood delay no WebSocket refusal", async (context) => {
+test("waiting FIX refusals neither delay a WebSocket call nor use its limit", async (context) => {
   const orderCount = 16_000;
   const { venue, client, countReports } = await sendOrders(context, orderCount);
   let hasHeartbeat = false;
