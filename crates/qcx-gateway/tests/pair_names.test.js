@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { startVenue } from "./cells.js";
+import { FixClient } from "./fix_client.js";
 import { SELLER, assertIncludes, waitUntil } from "./harness.js";
 import { addProxiedGateway } from "./proxy.js";
 
@@ -22,6 +23,17 @@ test("a gateway resolves a reserved name only with the answer of its name shard"
   await standby.startGateway();
   const { error } = await standby.sendRequest(SELLER, "GET", `markets/${PAIR}/book`);
   assert.equal(error.code, "unavailable");
+
+  // The pair's own shard answers, so the order is not reported as absent.
+  await waitUntil(
+    async () => (await standby.sendRequest(SELLER, "GET", "orders/client:ask")).order_id,
+  );
+  const client = new FixClient(standby);
+  await client.assertLogon("141=Y", "35=A");
+  const state = `150=I|39=0|37=${order.order_id}`;
+  await client.assertExchange("D", `97=Y|11=ask|55=${PAIR}|54=2|40=2|44=100|38=1`, state);
+  await client.assertExchange("H", `11=ask|55=${PAIR}|54=2`, state);
+  assertIncludes(await standby.sendRequest(SELLER, "GET", `orders/client:ask?pair=${PAIR}`), order);
 
   standby.proxy.setState("open");
   const repetition = await waitUntil(async () => {

@@ -99,20 +99,24 @@ impl OrderEntry {
         result
     }
 
-    /// Returns the shard of the order. It is `None` if only the cache could tell, and lacks it.
+    /// Returns `None` if neither the directory nor the cache knows the order's shard.
     fn find_order_shard(
         &self,
         state: &mut State,
         reference: &OrderReference,
         pair: Option<&str>,
     ) -> ApiResult<Option<ShardId>> {
-        match (reference, pair) {
-            (OrderReference::ClientOrderId(id), Some(name)) => {
-                check_client_order_id(id)?;
-                Ok(Some(self.sdk.get_directory().find_pair(name)?.shard))
-            }
-            _ => state.find_order_shard(reference),
-        }
+        let (OrderReference::ClientOrderId(id), Some(name)) = (reference, pair) else {
+            return state.find_order_shard(reference);
+        };
+        check_client_order_id(id)?;
+        let directory = self.sdk.get_directory();
+        let named_shard = directory.find_pair(name).ok().map(|pair| pair.shard);
+        // A shard that lists the name can have the order although the name does not resolve to it:
+        // the shard that decides the name has not answered, or an earlier release listed it twice.
+        let shards = state.list_id_records(id)?.into_iter().map(|record| record.shard);
+        let listing_shards = shards.filter(|&shard| directory.find_listing(shard, name).is_some());
+        Ok(listing_shards.min_by_key(|&shard| Some(shard) != named_shard).or(named_shard))
     }
 
     /// Returns a state that is no older than the call. With `pair`, it reads no other shard.
@@ -122,12 +126,12 @@ impl OrderEntry {
         reference: &OrderReference,
         pair: Option<&str>,
     ) -> ApiResult<OrderState> {
-        if let (OrderReference::ClientOrderId(_), Some(name)) = (reference, pair)
-            && self.sdk.get_directory().find_pair(name).is_err()
+        let find_shard = || self.find_order_shard(&mut self.lock_state(account), reference, pair);
+        if let Some(name) = pair
+            && find_shard()?.is_none()
         {
             self.sdk.find_pair(name).await?;
         }
-        let find_shard = || self.find_order_shard(&mut self.lock_state(account), reference, pair);
         match find_shard()? {
             Some(shard) => drop(self.synchronize_shard(account, shard).await?),
             None => {
