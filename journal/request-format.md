@@ -98,3 +98,29 @@ would cost a byte each and miss the untimed ones, so clients would still need th
 
 ## Measurements
 
+Instructions per request, counted by Cachegrind, for 0.3.0 and for format 2. The requests alternate orders and cancellations, with numbers from the clock, and the larger two have an `after`.
+
+| step | 1 event | 8 events | 3 parts of 2 events |
+| --- | --- | --- | --- |
+| bytes | 134, 133 | 281, 274 | 263, 244 |
+| parse, at each arrival at a node | 1,376, 669 | 4,432, 727 | 4,039, 906 |
+| decode for execution | 947, 810 | 3,703, 4,168 | 3,724, 3,814 |
+| encode the records | 535, 534 | 3,565, 3,571 | 2,717, 2,719 |
+| sign, in the client | 114,071, 113,520 | 127,399, 123,799 | 126,765, 123,624 |
+| decode the leaves, in the client | 1,070, 1,359 | 5,364, 6,992 | 4,844, 6,276 |
+
+A node saves 400 to 850 instructions per event, and a client about 250. Decoding a record costs about 200 more, through the adapters of three open enums.
+`#[inline(always)]` on all of them recovered only 33, so they stay as they are.
+
+The whole system does not show a gain of this size. These are alternating runs of `peak` at 40,000 events/s with 100,000 resting orders, on a machine with 46 to 49% steal time. The new build also has a time in each leaf,
+which explains its bytes to clients and to the disk.
+
+| per event, seeds 1 to 3 | 0.3.0 | new |
+| --- | --- | --- |
+| node CPU, µs | 87.3, 88.8, 113 | 87.4, 93.1, 115 |
+| generator CPU, µs | 46.0, 43.2, 58.1 | 44.9, 47.5, 57.1 |
+| bytes sent by clients | 151, 155, 162 | 152, 154, 161 |
+| bytes received by clients | 176, 174, 199 | 183, 186, 206 |
+| events per signature | 7.11, 6.79, 6.25 | 6.87, 6.71, 6.22 |
+
+The node's CPU is 0 to 5% higher in these runs, which is far less than the spread between them. It needs a quiet machine at the full rate.

@@ -58,7 +58,7 @@ async def trade_until_disconnected(cluster, tls_operator, data):
             return content
 
 
-@pytest.mark.parametrize("data", [b"\xff\xff\xff\xff", b"\x01\x00\x00\x00\x63", bytes(4)])
+@pytest.mark.parametrize("data", [b"\xff\xff\xff\xff", b"\x01\x00\x00\x00\x03", bytes(4)])
 async def test_malformed_frame_closes_only_its_connection(cluster, data):
     # The frame is in the same TLS record as the `Welcome`, so the client has not yet sent a login.
     assert await trade_until_disconnected(cluster, 0, data) == b""

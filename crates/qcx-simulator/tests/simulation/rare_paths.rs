@@ -231,7 +231,9 @@ fn expiry_check_is_repeated_after_a_restart_with_earlier_clocks() -> TestResult 
         simulation.inject_fault(Fault::LosePower(ALL_NODES.to_vec()), Duration::ZERO);
         simulation.run_for(5 * SECOND)?;
         path_count += simulation.get_path_count(RarePath::ReadTimeoutCapped);
-        simulation.inject_fault(Fault::LosePower(ALL_NODES.to_vec()), Duration::ZERO);
+        // Nodes that are behind refuse the check, so only an attempt during the outage is lost.
+        simulation.inject_fault(Fault::LosePower(ALL_NODES.to_vec()), 5 * SECOND);
+        simulation.run_for(5 * SECOND)?;
         assert_check_completes(simulation, submission)?;
     }
     assert!(path_count > 0, "no seed reaches ReadTimeoutCapped");
