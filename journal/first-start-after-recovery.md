@@ -18,7 +18,7 @@ header, and the fourth, which lags, cannot reach the anchor.
 | Accept a retired QC that two current peers have sent, as a dedicated group does | Fixes the second form. It is not enough if both replicas that began empty crash, because one peer then has the chain. |
 | Vote only once history holds every committed block | Fixes the first form, but not the second. |
 
-The last two are implemented. Both apply only while the replica's block tree holds an uncommitted anchor, so no other run changes.
+The last two are implemented. Both apply only while the replica's block tree holds an uncommitted anchor with its QC, so no other run changes. Without the QC, [a faulty leader could start the wait](review-of-recovery-and-formats.md).
 
 ## Safety argument
 

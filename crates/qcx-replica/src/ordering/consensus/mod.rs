@@ -180,8 +180,10 @@ impl Consensus {
     }
 
     /// Whether this replica has applied a disaster recovery whose anchor it has not committed yet.
+    /// The tree also holds unchecked proposals, so only its QC shows that a block is an anchor.
     pub fn has_uncommitted_anchor(&self) -> bool {
-        self.tree.iter_blocks().any(Block::skips_lost_sequences)
+        let mut anchors = self.tree.iter_blocks().filter(|block| block.skips_lost_sequences());
+        anchors.any(|block| self.tree.get_certificate(block.compute_id()).is_some())
     }
 
     pub fn get_view_lag(&self) -> View {

@@ -67,6 +67,22 @@ fn leader_that_forges_a_segment_gets_no_vote_and_its_view_ends_at_once() {
     assert_eq!(consensus.safety().state().last_voted_view(), 1);
 }
 
+/// A restarted replica delays its first vote for an anchor, so a leader must not be able to forge one.
+#[test]
+fn proposal_in_the_form_of_an_anchor_counts_as_one_only_with_a_qc() {
+    let (Components { env, mut health, .. }, mut consensus) = Components::start();
+    let mut proposal = create_proposal(&[], &[]);
+    let block = Arc::make_mut(&mut proposal.block);
+    block.extensions = std::array::from_fn(|_| vec![Segment::create_anchor(3).into()]);
+    let qc = certify_block(block);
+    proposal.signature =
+        create_context(block.author).sign(&ProposalStatement { group: GROUP, block: qc.block() });
+    consensus.handle_proposal(&env, &mut health, proposal).unwrap();
+    assert!(!consensus.has_uncommitted_anchor());
+    consensus.process_high_qc(&env, &mut health, &qc).unwrap();
+    assert!(consensus.has_uncommitted_anchor());
+}
+
 #[test]
 fn certified_block_commits_only_with_three_order_votes() {
     let (Components { env, mut health, .. }, mut consensus) = Components::start();
