@@ -97,6 +97,16 @@ fn summary_separates_earlier_executions() {
 }
 
 #[test]
+fn summary_advises_a_repetition_while_a_shard_is_unavailable() {
+    let mut workspace = crate::repetitions::start_separate_shards();
+    write_table(&workspace, "1,,0,USD,5\n1,,1,USD,5");
+    let submission = approve_proposal(&workspace, "onboard accounts.csv", "file.json", &CUSTODIANS);
+    crate::repetitions::kill_second_shard(&mut workspace);
+    let text = workspace.capture_output(&format!("{submission} --timeout 5s"), 4);
+    assert!(text.contains("Submit the file again"), "{text}");
+}
+
+#[test]
 fn separate_commands_with_consecutive_ids_execute_once() {
     let workspace = Workspace::start_cluster();
     let key = workspace.generate_key("owner.key");

@@ -101,3 +101,13 @@ fn lagging_feed_delivers_no_lost_update_under_the_new_recovery_epoch() {
     let price = lagging_feed.next_update().wait().unwrap().changes[0].price;
     assert_eq!(client.get_directory().find_pair("BTC-USD").unwrap().format_price(price), "200");
 }
+
+#[test]
+fn feed_resumes_by_index_after_a_key_rotation() {
+    let mut workspace = Workspace::start_funded_cluster();
+    crate::committee::rotate_keys(&mut workspace, "successor", 0);
+    for _ in 0..3 {
+        workspace.run_command("order sell 0.1 BTC-USD -p 100 -a 1");
+    }
+    workspace.assert_result("watch changes BTC-USD -n 1 --from 3", json!({"feed_index": 3}));
+}
