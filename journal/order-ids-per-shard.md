@@ -49,6 +49,9 @@ A success turned into a rejection when a pair was listed again. A shard in which
 The first version submitted the steps one by one. The start marker then left in a batch of its own, and the parts waited for its receipt and for a read of the feed.
 A test that stalls the parts in a proxy found no part there. All steps now enter the queues under one lock.
 
+One case remains. A shard that the account joins after the report has no marker. If a gateway with an empty cache cannot read any earlier shard, the repetition
+equals a new request there and executes. Waiting for those shards would keep a mass cancel from working during a stall, when it matters most.
+
 ## Receipt IDs of reservations
 
 An update with only a reservation has no sequence number from which to derive its recovery epoch, so the tag states it. Release 0.3.0 read the epoch once for each process, both to

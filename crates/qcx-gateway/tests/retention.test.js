@@ -57,3 +57,20 @@ test("a repeated FIX replace whose outcome is pruned does not deny its order", a
   await waitUntil(async () => (await venue.placeOrder("new", "sell", "1", "1")).httpStatus === 410);
   await client.assertExchange("G", `11=new|41=old|${terms}`, "35=j|380=0");
 });
+
+test("a repeated FIX order or cancel whose order is pruned is not rejected", async (context) => {
+  const venue = await startVenue(context);
+  const client = new FixClient(venue);
+  const order = ["D", "11=ask|55=BTC-USD|54=2|40=2|44=100|38=2"];
+  const cancellation = ["F", "11=cancel|41=ask|55=BTC-USD|54=2"];
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange(...order, "150=0");
+  await venue.placeOrder("bid", "buy", "100", "1");
+  await client.assertAnswers("150=F");
+  await client.assertExchange(...cancellation, "150=4");
+  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:ask")).error);
+  for (const id of ["ask", "cancel"])
+    await waitUntil(async () => (await venue.placeOrder(id, "sell", "1", "1")).httpStatus === 410);
+  for (const request of [order, cancellation])
+    await client.assertExchange(...request, "35=j|380=0");
+});

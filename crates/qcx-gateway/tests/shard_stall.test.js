@@ -2,9 +2,16 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { PAIRS, placeAsk, stallShard, startVenue } from "./cells.js";
+import { PAIRS, placeAsk, stallShard, startCluster, startVenue } from "./cells.js";
 import { FixClient } from "./fix_client.js";
-import { SELLER, TIMEOUT_MS, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import {
+  FREE_PORTS,
+  SELLER,
+  TIMEOUT_MS,
+  assertIncludes,
+  createOrder,
+  waitUntil,
+} from "./harness.js";
 import { addProxiedGateway, waitForAnswers } from "./proxy.js";
 import { applySettings } from "./settings.js";
 
@@ -143,4 +150,21 @@ test("a repeated mass cancel that waits for a stalled shard delays no later one"
   assert.equal(await getStatus(direct, "ask", 0), "cancelled");
   client.sendMessage("q", "11=first|530=7");
   await client.assertExchange("q", "11=second|530=7", "11=later|150=4");
+});
+
+test("a repeated mass cancel executes in a later shard only if its end cannot be read", async (context) => {
+  const venue = startCluster(context);
+  venue.runCommand(`deposit 10 BTC -a ${SELLER}`);
+  venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
+  await venue.startGateway();
+  const client = await logOn(venue);
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=0");
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  await waitUntil(async () => (await placeAsk(venue, "later", 1)).order);
+  await stallShard(venue, 0, async () => {
+    await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=0");
+    assert.equal(await getStatus(venue, "later", 1), "open");
+    (await logOn(await venue.addGateway(context))).sendMessage("q", "11=all|530=7");
+    await waitUntil(async () => (await getStatus(venue, "later", 1)) === "cancelled");
+  });
 });

@@ -182,8 +182,10 @@ pub fn create_reply(
         (Status, Err((Expired | InvalidRequest, error))) => {
             return reject_attempt(echo, OTHER_BUSINESS_REASON, error);
         }
-        // The replace has executed, and OrdStatus Rejected would deny its order.
-        (Replace, Err((Expired, error))) if error.duplicate && order.is_none() => {
+        // The request has executed, and OrdStatus Rejected would deny its order.
+        (NewOrder | Replace | Cancel, Err((Expired, error)))
+            if error.duplicate && order.is_none() =>
+        {
             return reject_attempt(echo, OTHER_BUSINESS_REASON, error);
         }
         (MassCancel, Err((_, error))) => {
