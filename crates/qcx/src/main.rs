@@ -15,6 +15,7 @@ mod proposal_arguments;
 mod proposal_file;
 mod registry;
 mod report;
+mod rules_activation;
 mod session;
 mod stored_history;
 mod submission;

@@ -9,6 +9,7 @@ use crate::name_reservation::reserve_pair_name;
 use crate::proposal::Proposal;
 use crate::registry::RegistrationGate;
 use crate::report::{Report, join_values};
+use crate::rules_activation::check_activation;
 use crate::session::Session;
 use crate::submission::{Submission, create_receipt_file};
 use anyhow::{Context, Result, ensure};
@@ -229,6 +230,7 @@ impl ProposalFile {
         };
         let (submissions, mut prerequisites) = (list_submissions(false), list_submissions(true));
         session.connect_any_shard(&self.list_shards())?;
+        check_activation(session, &submissions)?;
         // A revocation of the only event also ends the need for its prerequisite.
         if let ([Submission { shard, account, event, .. }], [_]) =
             (&submissions[..], &prerequisites[..])

@@ -18,7 +18,7 @@ use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
 use std::time::{Duration, Instant};
 
-const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Time to connect to the nodes of a local cluster that `qcx cluster up` did not start.
 const STOPPED_CHECK_DELAY: Duration = Duration::from_millis(500);
 

@@ -5,6 +5,7 @@ use crate::peers::Lane;
 use crate::shared::{GroupHandle, Shared};
 use procfs::process::{Process, Stat};
 use qcx_protocol::committee::CertifiedCommitteeChange;
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{Digest, GroupId, Height, OperatorId, QUORUM};
 use qcx_replica::checkpoints::CheckpointStatus;
 use qcx_replica::execution::ExecutionStatus;
@@ -20,6 +21,8 @@ use std::sync::{Mutex, PoisonError};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub version: String,
+    /// The latest rules version that the release has. Nodes of release 0.3.0 do not report it.
+    pub latest_rules_version: Option<u32>,
     pub cluster_id: Digest,
     pub operator: OperatorId,
     pub operator_name: String,
@@ -213,6 +216,7 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
     let min_free_bytes = shared.config.replica.history.min_free_bytes;
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
+        latest_rules_version: Some(RulesVersion::LATEST.to_number()),
         cluster_id: identity.cluster_id,
         operator: identity.operator,
         operator_name: identity.committees.get_chain().latest().operators

@@ -29,4 +29,5 @@ mod storage;
 mod streams;
 mod topology;
 mod trading;
+mod upgrades;
 mod workloads;

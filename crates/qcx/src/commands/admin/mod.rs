@@ -10,13 +10,14 @@ use crate::session::Session;
 use anyhow::Result;
 use listings::{AssetArguments, PairArguments, propose_asset, propose_pair};
 use qcx_protocol::event::Action;
-use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::{AccountId, Amount, ShardId};
 use rules::{RuleArguments, propose_rules};
 use serde_json::json;
 
 /// Listings and rule changes take their IDs from this account's administrator number space.
 const VENUE_ACCOUNT: AccountId = AccountId(0);
+const LATEST_RULES_VERSION: u32 = RulesVersion::LATEST.to_number();
 
 /// Halt the venue, manage pairs, rules and fees, and replace approvers, with approvals
 #[derive(clap::Args)]
@@ -49,8 +50,13 @@ enum Command {
     },
     /// Switch shards to this release's execution rules, after all four operators have upgraded
     ///
-    /// One proposal covers every shard, unless you select one. The switch cannot be reverted.
+    /// One proposal covers every shard, unless you select one. The switch cannot be reverted, so
+    /// it is sent only while every node of those shards is reachable and reports the version.
     ActivateRules {
+        /// The version to activate. Every shard rejects version 1, which only uses up --id
+        #[arg(long, value_name = "N", default_value_t = LATEST_RULES_VERSION)]
+        #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(LATEST_RULES_VERSION)))]
+        rules_version: u32,
         #[command(flatten)]
         shard: ShardArguments,
         #[command(flatten)]
@@ -123,8 +129,8 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         Command::SetRules { pair, rules, proposal } => {
             propose_rules(session, &pair, &rules, &proposal)
         }
-        Command::ActivateRules { shard, proposal } => {
-            let action = Action::ActivateRules { version: RulesVersion::LATEST.into() };
+        Command::ActivateRules { rules_version, shard, proposal } => {
+            let action = Action::ActivateRules { version: RulesNumber(rules_version) };
             proposal.propose_in_shards(
                 session,
                 &shard.resolve_shards(session)?,

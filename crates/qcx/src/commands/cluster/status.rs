@@ -50,8 +50,16 @@ pub fn run(context: &Context, Arguments { status_addresses }: Arguments) -> Resu
 
     let operators =
         OperatorId::ALL.map(|operator| describe_operator(committee, operator, &statuses));
-    let node_columns =
-        ["operator", "status_address", "state", "pid", "height", "clients", "memory_mib"];
+    let node_columns = [
+        "operator",
+        "status_address",
+        "state",
+        "pid",
+        "height",
+        "clients",
+        "memory_mib",
+        "latest_rules_version",
+    ];
     let operator_columns =
         ["operator", "responsive", "leader_delay_us", "complaints", "excluded_in_groups"];
     let report = Report::from_rows("nodes", &node_columns, rows)
@@ -83,6 +91,7 @@ fn update_node_row(row: &mut Value, cluster_id: Digest) -> Option<NodeStatus> {
     row["height"] = json!(status.groups.iter().map(|group| group.ordering.committed_height).max());
     row["clients"] = json!(status.client_count);
     row["memory_mib"] = json!(status.memory_bytes >> 20);
+    row["latest_rules_version"] = json!(status.latest_rules_version);
     Some(status)
 }
 
