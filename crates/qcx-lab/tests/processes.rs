@@ -225,6 +225,14 @@ fn rolling_restart_refuses_no_order() {
     run_procedure("rolling-restart");
 }
 
+/// `.ci/checks/upgrade` builds the executable and runs this test.
+#[test]
+#[ignore = "needs QCX_NEXT_EXECUTABLE"]
+fn rolling_upgrade_with_a_rollback_refuses_no_order() {
+    let next_executable = std::env::var("QCX_NEXT_EXECUTABLE").unwrap();
+    run_procedure(&format!("rolling-upgrade --next-executable {next_executable}"));
+}
+
 #[test]
 fn group_moves_to_new_nodes_while_it_trades() {
     run_procedure("move-group");

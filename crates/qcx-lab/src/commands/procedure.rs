@@ -4,8 +4,10 @@ use super::local_run::LocalRunOptions;
 use crate::report::Observations;
 use crate::testbed::Testbed;
 use crate::testbed::procedures::{Procedure, WARM_UP_EVENT_COUNT, audit_nodes};
-use anyhow::{Result, ensure};
+use crate::testbed::rolling_upgrade::RollingUpgrade;
+use anyhow::{Context, Result, ensure};
 use qcx_workload::driver::{LoadOptions, Phase};
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -18,17 +20,30 @@ use std::time::Instant;
 #[command(mut_arg("groups", |groups| groups.default_value("2").help("Number of consensus groups")))]
 pub struct Arguments {
     procedure: Procedure,
+    /// For rolling-upgrade, a `qcx` that was built with `--features next-rules`
+    #[arg(long, value_name = "FILE", required_if_eq("procedure", "rolling-upgrade"))]
+    next_executable: Option<PathBuf>,
     #[command(flatten)]
     common: LocalRunOptions,
 }
 
 /// The load runs for `WARM_UP_EVENT_COUNT` events before the procedure, and as many after it.
-pub fn run(Arguments { procedure, common }: Arguments) -> Result<()> {
+pub fn run(Arguments { procedure, next_executable, common }: Arguments) -> Result<()> {
     ensure!(
         common.cluster.get_conditions()? == Default::default(),
         "procedures do not support --rtt-ms and --loss-percent"
     );
+    ensure!(
+        next_executable.is_none() || procedure == Procedure::RollingUpgrade,
+        "--next-executable applies only to rolling-upgrade"
+    );
+    let next_executable = (next_executable.map(|path| {
+        path.canonicalize().with_context(|| format!("--next-executable {}", path.display()))
+    }))
+    .transpose()?;
     let (workload, options) = common.prepare_run()?;
+    let upgrade =
+        next_executable.as_ref().map(|path| RollingUpgrade::new(&workload, path)).transpose()?;
     let mut testbed = Testbed::create(&common.cluster, &workload.listing, |_| false)?;
     procedure.configure_nodes(&testbed.cluster)?;
     let topology_file = Some(testbed.cluster.directory.join("topology.toml"));
@@ -42,7 +57,7 @@ pub fn run(Arguments { procedure, common }: Arguments) -> Result<()> {
         }
         if !std::mem::replace(&mut has_run, true) {
             let started_at = Instant::now();
-            let outcome = procedure.run_steps(&mut testbed.cluster, &workload);
+            let outcome = procedure.run_steps(&mut testbed.cluster, &workload, upgrade.as_ref());
             options.is_stop_requested.store(outcome.is_err(), Relaxed);
             eprintln!("{procedure:?} took {:.1?}", started_at.elapsed());
             return outcome.map(|log| procedure_log = log);
@@ -61,7 +76,12 @@ pub fn run(Arguments { procedure, common }: Arguments) -> Result<()> {
     if refused_count > 0 && procedure != Procedure::TwoLostDisks {
         failures.push(format!("{refused_count} events were refused"));
     }
-    failures.extend(audit_nodes(&testbed.cluster).err().map(|error| format!("{error:#}")));
+    let final_results = [
+        upgrade.map_or(Ok(()), |upgrade| upgrade.execute_new_action(&testbed.cluster)),
+        audit_nodes(&testbed.cluster),
+    ];
+    let errors = final_results.into_iter().filter_map(Result::err);
+    failures.extend(errors.map(|error| format!("{error:#}")));
     let observations = Observations { failures, ..Observations::default() };
     common.finish_run(testbed, &workload, &result, observations)
 }

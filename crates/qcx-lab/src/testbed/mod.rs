@@ -7,6 +7,7 @@ pub mod procedures;
 pub mod raw_client;
 mod recovery_deadline;
 pub mod resources;
+pub mod rolling_upgrade;
 mod shard_move;
 mod signature_flood;
 pub mod stages;

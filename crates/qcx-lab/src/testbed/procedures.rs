@@ -1,17 +1,21 @@
 //! The procedures of docs/operations.md, performed with the `qcx` commands that operators use.
 
+use super::rolling_upgrade::RollingUpgrade;
 use super::shard_move::move_busiest_shard;
 use anyhow::{Context, Result, ensure};
-use qcx_client::{Client, ClientConfig, Wait};
-use qcx_cluster::{AuthorityRole, Cluster, Node, fetch_endpoint};
+use qcx_client::{Account, Client, ClientConfig, Wait};
+use qcx_cluster::{AuthorityRole, Cluster, Node, fetch_endpoint, list_authority_key_paths};
 use qcx_node::{GroupStatus, NodeConfig, NodeStatus};
 use qcx_protocol::header::Header;
-use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, SecretKey};
-use qcx_reference::ClientLog;
+use qcx_protocol::outcome::Record;
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, SecretKey, ShardId, Timestamp};
+use qcx_reference::{ClientLog, SendInterval};
 use qcx_storage::DirectoryDisk;
 use qcx_storage::names::FileName;
-use qcx_workload::{AccountKeys, Workload};
+use qcx_workload::{AccountKeys, Row, Workload};
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -24,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub enum Procedure {
     /// Restart each operator in turn
     RollingRestart,
+    /// Upgrade each operator in turn to --next-executable, roll one back, and activate its rules
+    RollingUpgrade,
     /// Move group 1 to four new nodes, two with its data and two with empty disks
     MoveGroup,
     /// Move the busiest shard to its dedicated group, on four new nodes
@@ -60,10 +66,20 @@ impl Procedure {
     }
 
     /// Returns the record of the events that the procedure itself executed.
-    pub fn run_steps(self, cluster: &mut Cluster, workload: &Workload) -> Result<ClientLog> {
+    pub fn run_steps(
+        self,
+        cluster: &mut Cluster,
+        workload: &Workload,
+        upgrade: Option<&RollingUpgrade>,
+    ) -> Result<ClientLog> {
         let mut operators = OperatorId::ALL.into_iter();
         match self {
             Self::RollingRestart => restart_nodes(cluster),
+            Self::RollingUpgrade => {
+                return upgrade
+                    .expect("the arguments require --next-executable")
+                    .run_steps(cluster);
+            }
             Self::MoveGroup => operators.try_for_each(|operator| move_replica(cluster, operator)),
             Self::ReplaceOperators => {
                 operators.try_for_each(|seat| replace_operator(cluster, seat))?;
@@ -88,6 +104,48 @@ pub(super) fn run_command(node: &Node, arguments: &str) -> Result<()> {
     let error = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "`qcx {arguments}` failed for {}: {error}", node.name());
     Ok(())
+}
+
+/// Proposes `command` with node 0's `qcx`, and returns the arguments that submit the approved file.
+pub(super) fn approve_proposal(cluster: &Cluster, command: &str) -> Result<String> {
+    let node = &cluster.nodes[0];
+    run_command(node, &format!("{command} --propose proposal.json --cluster ../.."))?;
+    let key_paths = list_authority_key_paths("../..".as_ref(), AuthorityRole::Administrator);
+    let format_arguments =
+        |path: &Path| format!("proposal.json --key {} --cluster ../..", path.display());
+    for path in &key_paths {
+        run_command(node, &format!("approve -y {}", format_arguments(path)))?;
+    }
+    Ok(format!("submit {}", format_arguments(&key_paths[0])))
+}
+
+/// Adds the events of the receipt file at `path` to `log`, as sent at an unknown time.
+pub(super) fn record_receipt(log: &mut ClientLog, path: &Path) -> Result<()> {
+    let Receipt { update, certificate, .. } = serde_json::from_slice(&fs::read(path)?)?;
+    for record in &update.records {
+        if let Record::Executed { event, .. } = record {
+            let interval = SendInterval { started_at: Timestamp::ZERO, completed_at: None };
+            log.record_send(interval, update.shard, update.account, event);
+        }
+    }
+    log.record_update(u32::MAX, Timestamp::MAX, &certificate.header, &update);
+    Ok(())
+}
+
+/// Returns a function that opens a row's account on a new client, and finds the row's shard.
+pub(super) fn connect_workload_accounts(
+    cluster: &Cluster,
+) -> Result<impl Fn(&Row) -> Result<(Account, ShardId)>> {
+    let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default())?;
+    let client = client.with_timeout(STEP_TIMEOUT);
+    let custodian_keys = cluster.load_authority_keys(AuthorityRole::Custodian)?;
+    let account_keys = AccountKeys::new(&client.cluster_id(), &custodian_keys[0]);
+    Ok(move |row: &Row| {
+        let market = cluster.genesis.markets.iter().find(|market| market.pair == row.pair);
+        let shard = market.context("the row's pair is not listed")?.shard;
+        let key = SecretKey::from_seed(&account_keys.derive_seed(row.account));
+        Ok((client.open_account(row.account, key).without_chaining(), shard))
+    })
 }
 
 pub(super) fn fetch_groups(node: &Node) -> Result<Vec<GroupStatus>> {
@@ -245,16 +303,10 @@ fn resubmit_from_archive(cluster: &mut Cluster, workload: &Workload) -> Result<(
 
 /// Submits the first timed rows again, and returns the headers of their original receipts.
 pub(super) fn resubmit_rows(cluster: &Cluster, workload: &Workload) -> Result<Vec<Header>> {
-    let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default())?;
-    let client = client.with_timeout(STEP_TIMEOUT);
-    let custodian_keys = cluster.load_authority_keys(AuthorityRole::Custodian)?;
-    let account_keys = AccountKeys::new(&client.cluster_id(), &custodian_keys[0]);
+    let open_account = connect_workload_accounts(cluster)?;
     let mut resubmissions = Vec::new();
     for row in workload.rows.iter().filter(|row| row.time_us >= 0).take(RESUBMITTED_ROW_COUNT) {
-        let market = cluster.genesis.markets.iter().find(|market| market.pair == row.pair);
-        let shard = market.context("the row's pair is not listed")?.shard;
-        let key = SecretKey::from_seed(&account_keys.derive_seed(row.account));
-        let account = client.open_account(row.account, key).without_chaining();
+        let (account, shard) = open_account(row)?;
         resubmissions.push((row, account.submit_event(shard, row.to_event())));
     }
     let headers = resubmissions.into_iter().map(|(row, pending)| {

@@ -1,12 +1,13 @@
 //! The procedure that moves the busiest shard to its dedicated group.
 
-use super::procedures::{STEP_TIMEOUT, fetch_groups, resubmit_rows, run_command, wait_until};
+use super::procedures::{
+    STEP_TIMEOUT, approve_proposal, fetch_groups, record_receipt, resubmit_rows, run_command,
+    wait_until,
+};
 use anyhow::{Context, Result, ensure};
-use qcx_cluster::{AuthorityRole, Cluster, list_authority_key_paths};
-use qcx_protocol::outcome::Record;
-use qcx_protocol::receipt::Receipt;
-use qcx_protocol::{OPERATOR_COUNT, Timestamp};
-use qcx_reference::{ClientLog, SendInterval};
+use qcx_cluster::Cluster;
+use qcx_protocol::OPERATOR_COUNT;
+use qcx_reference::ClientLog;
 use qcx_workload::Workload;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,17 +43,8 @@ pub fn move_busiest_shard(cluster: &mut Cluster, workload: &Workload) -> Result<
     }
     std::thread::sleep(CLIENT_CONNECT_DELAY);
 
-    let run_in_cluster =
-        |arguments: String| run_command(&cluster.nodes[0], &(arguments + " --cluster ../.."));
-    run_in_cluster(format!("admin move-shard {shard} --propose move.json"))?;
-    let key_paths = list_authority_key_paths("../..".as_ref(), AuthorityRole::Administrator);
-    for path in &key_paths {
-        run_in_cluster(format!("approve move.json -y --key {}", path.display()))?;
-    }
-    run_in_cluster(format!(
-        "submit move.json --receipt receipt.json --key {}",
-        key_paths[0].display()
-    ))?;
+    let submission = approve_proposal(cluster, &format!("admin move-shard {shard}"))?;
+    run_command(&cluster.nodes[0], &format!("{submission} --receipt receipt.json"))?;
     cluster.nodes.iter_mut().try_for_each(|node| node.wait_until_ready(STEP_TIMEOUT))?;
     eprintln!("shard {shard} has moved to group {}", shard.to_dedicated_group());
     for header in resubmit_rows(cluster, workload)? {
@@ -63,15 +55,7 @@ pub fn move_busiest_shard(cluster: &mut Cluster, workload: &Workload) -> Result<
     }
     std::thread::sleep(TRADING_DURATION);
 
-    let Receipt { update, certificate, .. } =
-        serde_json::from_slice(&std::fs::read(cluster.nodes[0].directory.join("receipt.json"))?)?;
     let mut log = ClientLog::default();
-    for record in &update.records {
-        if let Record::Executed { event, .. } = record {
-            let interval = SendInterval { started_at: Timestamp::ZERO, completed_at: None };
-            log.record_send(interval, shard, update.account, event);
-        }
-    }
-    log.record_update(u32::MAX, Timestamp::MAX, &certificate.header, &update);
+    record_receipt(&mut log, &cluster.nodes[0].directory.join("receipt.json"))?;
     Ok(log)
 }

@@ -226,8 +226,10 @@ impl ReferenceShard {
                     version > self.rules_version.into(),
                     RejectReason::RulesAlreadyActive,
                 )?;
+                // A later release applies a version that this one lacks. The matcher then goes on
+                // with its latest rules, so the checker reports any result that the version changes.
                 self.rules_version =
-                    RulesVersion::from_number(version.0).ok_or(RejectReason::UnsupportedAction)?;
+                    RulesVersion::from_number(version.0).unwrap_or(RulesVersion::LATEST);
             }
             Action::MoveShard => {
                 let is_movable = self.rules_version >= RulesVersion::V2 && !self.has_moved;
