@@ -67,4 +67,8 @@ reported, a parent that `recoveries.toml` has abandoned, and no check of credits
 - **A gap in history went unmentioned.** On real processes, the only recent disk was that of a replica which had installed a checkpoint and not yet fetched the older batches. The group traded, but never became ready. No plan can fill such a gap, so the output now names it.
 - **A first guess for the anchor's proof was wrong.** It was to accept an anchor whose parent is at or below the heights of `recoveries.toml`. A sibling has the same height.
 
-Two checks that the design could do without remain, because they keep a plan from halting a group: an approver's entry must match its disk, and an operator that holds the parent must have approved.
+- **The surviving height depended on one disk.** A test on real processes stopped the only holder of the parent after all four had approved. The group never started, and the next plan lost receipts below the promised height.
+  The first version required only that a holder had approved, but that one may be the faulty operator. Requiring two holders would force a copy of a backup in most recoveries. Instead, unless two voters hold the parent, each voter verifies the plan's
+  blocks from its own disk to the parent, and `apply` writes them to its log. Either way an honest operator has them. The model check cannot find this, because it has no requests.
+
+An approver's entry must still match its disk. Safety does not need that, but the count of holders does.

@@ -29,5 +29,7 @@ Of two current peers, one is honest, and serves only QCs that it has verified or
 
 When the anchor commits, two honest replicas therefore hold the former chain durably, and every other participant can fetch it from them.
 
+If fewer than two voters hold the former chain, `apply` now [stores it in each voter's log](anchor-votes.md). The rules above remain for the other case, in which one of two holders can fail.
+
 **Tests.** `qcx-simulator`, `simulation`: `group_resumes_after_the_nodes_that_began_empty_crash_at_the_anchors_commit` fails without the wait, even with the confirmation.
 `late_participant_replaces_one_that_fails_between_its_vote_and_its_header` failed before both.

@@ -1,13 +1,15 @@
 //! Compares a plan with the chains on this node's disks, and supplies the blocks that other nodes
-//! need for the same comparison.
+//! need for the same comparison, and in order to store them.
 
 use super::catch_up::Proposals;
 use super::debit_report::list_reported_debits;
 use super::plan::{EncodedBlocks, list_group_headers};
 use super::{DiskSummary, Recovery, RecoveryError, summarize_disk};
-use qcx_protocol::{GroupId, QUORUM, codec};
-use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit};
+use qcx_protocol::{GroupId, QUORUM, WEAK_QUORUM, codec};
+use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit, compute_rank};
+use qcx_replica::ordering::CertifiedBlock;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// For all groups together. The hexadecimal form must fit in a JSON file.
 const MAX_BLOCK_BYTES: usize = 96 << 20;
@@ -44,9 +46,6 @@ impl Recovery<'_> {
 
     /// For each anchor's parent that this node holds, adds the blocks that a participant lacks.
     pub(super) fn export_blocks(&mut self, chains: &StoredChains) -> Result<(), RecoveryError> {
-        if !self.has_several_groups() {
-            return Ok(());
-        }
         for (&group, chain) in chains {
             let proposal = self.plan.propose_anchor(group);
             if !proposal.is_some_and(|proposal| chain.tip.includes_tip(&proposal.parent)) {
@@ -61,6 +60,56 @@ impl Recovery<'_> {
             self.plan.blocks.insert(group, EncodedBlocks(codec::encode(&blocks)));
         }
         Ok(())
+    }
+
+    fn decode_blocks(&self, group: GroupId) -> Vec<Arc<CertifiedBlock>> {
+        let blocks = self.plan.blocks.get(&group);
+        blocks.and_then(|blocks| codec::decode(&blocks.0).ok()).unwrap_or_default()
+    }
+
+    pub(super) fn describe_missing_blocks(
+        &self,
+        chain: &StoredChain,
+        parent: &ChainTip,
+    ) -> RecoveryError {
+        let (stored_height, remedy) =
+            (chain.tip.get_stored_height(), self.plan.create_copy_remedy(parent));
+        RecoveryError::MissingBlocks { stored_height, height: parent.height, remedy }
+    }
+
+    /// Returns the plan's blocks that `chain` must store so that `parent` outlasts one faulty operator,
+    /// or `None` if the plan lacks one. If `holder_count` operators hold `parent`, one of two is honest.
+    pub(super) fn list_blocks_to_store(
+        &self,
+        chain: &StoredChain,
+        parent: &ChainTip,
+        holder_count: usize,
+    ) -> Option<Vec<Arc<CertifiedBlock>>> {
+        if holder_count >= WEAK_QUORUM {
+            return Some(Vec::new());
+        }
+        let group = parent.certificate.statement.group;
+        let mut path = chain.find_path_to_tip(parent, &self.decode_blocks(group))?;
+        let certificates = path.iter().map(|certified| &certified.certificate);
+        let certificates = [&chain.tip.stored_certificate]
+            .into_iter()
+            .chain(certificates)
+            .chain([&parent.certificate]);
+        if !certificates.map(compute_rank).is_sorted() {
+            return None;
+        }
+        let own_count = path
+            .iter()
+            .zip(&chain.tip.log_blocks)
+            .take_while(|(certified, own)| certified.block.compute_id() == own.block())
+            .count();
+        let blocks = path.split_off(own_count);
+        let is_certified = |certified: &Arc<CertifiedBlock>| {
+            let CertifiedBlock { block, certificate, .. } = &**certified;
+            certificate.block() == block.compute_id()
+                && certificate.verify(&self.chain, group).is_ok()
+        };
+        blocks.iter().all(is_certified).then_some(blocks)
     }
 
     /// Only a read finds a damaged batch among those that a quorum needs in order to catch up.
@@ -183,16 +232,10 @@ impl Recovery<'_> {
         let committee = self.chain.get_committee(self.plan.previous_epoch)?;
         let reported_debits = list_reported_debits(&self.plan, committee);
         for (&group, chain) in chains {
-            let (parent, blocks) = (parents[&group], self.plan.blocks.get(&group));
-            let blocks: Option<Vec<_>> = blocks.and_then(|blocks| codec::decode(&blocks.0).ok());
             let surviving = chain
-                .extend_to_tip(parent, &blocks.unwrap_or_default())
+                .extend_to_tip(parents[&group], &self.decode_blocks(group))
                 .map_err(RecoveryError::from_disk(group))?
-                .ok_or_else(|| RecoveryError::MissingBlocks {
-                    stored_height: chain.tip.get_stored_height(),
-                    height: parent.height,
-                    remedy: self.plan.create_copy_remedy(parent),
-                })?;
+                .ok_or_else(|| self.describe_missing_blocks(chain, parents[&group]))?;
             for &other in parents.keys().filter(|&&other| self.plan.has_shard_state(other)) {
                 if let Some(shard) = other.get_dedicated_shard()
                     && self.genesis.get_group(shard) == Some(group)

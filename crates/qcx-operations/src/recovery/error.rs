@@ -140,7 +140,7 @@ pub enum RecoveryError {
     )]
     HistoryGap { count: usize, height: Height, remedy: CopyRemedy },
     #[error(
-        "this node cannot check group {}, because the plan lacks the blocks from its height {stored_height} \
+        "this node cannot check and store group {}, because the plan lacks the blocks from its height {stored_height} \
          to height {height}. Let {} join again. If this error remains, {remedy}",
         .remedy.group, format_operators(&.remedy.holders)
     )]
@@ -207,12 +207,6 @@ pub enum RecoveryError {
     UncertifiedRotation(CertificateError),
     #[error("group {group} has too few approvals: {cause}")]
     UncertifiedAnchor { group: GroupId, cause: ConsensusError },
-    #[error(
-        "group {group} could not start, because no operator that holds its height {height} has approved. Let {} \
-         approve, or abandon this plan and start a new one without that operator",
-        format_operators(.holders)
-    )]
-    AbsentHolder { group: GroupId, height: Height, holders: Vec<OperatorId> },
     #[error("this node has already applied the plan")]
     AlreadyApplied,
     #[error("this node has begun to apply the plan to group {0}; repeat `apply`")]

@@ -13,7 +13,7 @@ use qcx_protocol::hash::HashDomain;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{CommitteeChain, Genesis, GroupId, Height, OperatorId, QUORUM, SecretKey};
-use qcx_replica::disaster_recovery::{create_anchor_timeout, read_live_log_rank};
+use qcx_replica::disaster_recovery::{ChainTip, create_anchor_timeout, read_live_log_rank};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Only an operator's node of this group signs key rotations, so that one record lists them all.
@@ -157,6 +157,21 @@ impl<'a> Recovery<'a> {
         self.check_dependencies(&chains, &proposals)?;
         self.check_new_epoch()?;
         self.check_own_entries(&chains)?;
+        let mut omitted_groups = Vec::new();
+        for (&group, chain) in &chains {
+            let ((own, _), proposal) =
+                (self.summarize_own_disk(group, &chain.tip), &proposals[&group]);
+            let holder_count = self.plan.list_holders(&proposal.parent).len();
+            if !may_vote_for_anchor(
+                self.options.lost_groups.contains(&group),
+                &own,
+                &proposal.candidate,
+            ) {
+                omitted_groups.push(group);
+            } else if self.list_blocks_to_store(chain, &proposal.parent, holder_count).is_none() {
+                return Err(self.describe_missing_blocks(chain, &proposal.parent));
+            }
+        }
         self.export_blocks(&chains)?;
         let new_key = self.load_new_key()?.ok_or(RecoveryError::NotJoined)?;
         self.sign_own_tips()?;
@@ -174,14 +189,8 @@ impl<'a> Recovery<'a> {
         self.sign_rotation()?;
         let Plan { id: plan_id, previous_epoch, .. } = self.plan;
         self.node.save_approval(Approval { plan_id, previous_epoch, digest })?;
-        let mut omitted_groups = Vec::new();
-        for (&group, chain) in &chains {
-            let (own, _) = self.summarize_own_disk(group, &chain.tip);
-            let is_group_lost = self.options.lost_groups.contains(&group);
-            match may_vote_for_anchor(is_group_lost, &own, &proposals[&group].candidate) {
-                true => self.add_vote(&new_key, &anchors[&group]),
-                false => omitted_groups.push(group),
-            }
+        for group in chains.keys().filter(|group| !omitted_groups.contains(group)) {
+            self.add_vote(&new_key, &anchors[group]);
         }
         Ok(omitted_groups)
     }
@@ -307,12 +316,23 @@ impl<'a> Recovery<'a> {
         let own = self.plan.participants.get(&self.node.get_operator());
         chains.retain(|group, _| own.is_some_and(|own| own.anchor_votes.contains_key(group)));
         self.check_dependencies(&chains, &proposals)?;
+        let mut added_blocks = BTreeMap::new();
+        for (&group, chain) in &chains {
+            let parent = &proposals[&group].parent;
+            let blocks =
+                self.list_blocks_to_store(chain, parent, self.count_approving_holders(parent));
+            added_blocks
+                .insert(group, blocks.ok_or_else(|| self.describe_missing_blocks(chain, parent))?);
+        }
         self.node.save_committees(&self.chain)?;
         self.node.discard_abandoned_history(epoch, &heights)?;
         for (&group, disk) in self.node.get_disks() {
             let parent = &proposals.get(&group).ok_or(RecoveryError::AbsentGroup(group))?.parent;
             let (qc, tc) = self.plan.create_anchor_certificates(parent);
-            parent.install_anchor(disk.clone(), qc, tc).map_err(RecoveryError::from_disk(group))?;
+            let blocks = added_blocks.remove(&group).unwrap_or_default();
+            parent
+                .install_anchor(disk.clone(), qc, tc, &blocks)
+                .map_err(RecoveryError::from_disk(group))?;
         }
         Ok(())
     }
@@ -322,20 +342,17 @@ impl<'a> Recovery<'a> {
             let (qc, tc) = self.plan.create_anchor_certificates(&proposal.parent);
             (qc.verify(&self.chain, group).and(tc.verify(&self.chain, group, qc.statement.epoch)))
                 .map_err(|cause| RecoveryError::UncertifiedAnchor { group, cause })?;
-            // An entry can be older than its disk's loss. Only an approval confirms it.
-            let holders = self.plan.list_holders(&proposal.parent);
-            let has_approved = |seat| {
-                self.plan.change_signatures.contains_key(seat)
-                    || self.plan.participants[seat].anchor_votes.contains_key(&group)
-            };
-            if !holders.iter().any(has_approved) {
-                return Err(RecoveryError::AbsentHolder {
-                    group,
-                    height: proposal.parent.height,
-                    holders,
-                });
-            }
         }
         Ok(())
+    }
+
+    /// An entry can be older than its disk's loss. Only an approval confirms it.
+    fn count_approving_holders(&self, parent: &ChainTip) -> usize {
+        let has_voted = |seat: &OperatorId| {
+            self.plan.participants[seat]
+                .anchor_votes
+                .contains_key(&parent.certificate.statement.group)
+        };
+        self.plan.list_holders(parent).into_iter().filter(has_voted).count()
     }
 }

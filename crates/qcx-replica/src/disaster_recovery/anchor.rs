@@ -2,6 +2,7 @@
 
 use super::{ChainTip, list_certificates, read_voting_log, read_wal_records};
 use crate::ReplicaError;
+use crate::ordering::CertifiedBlock;
 use crate::wal_writer::{VotingState, WalRecord};
 use qcx_consensus::{
     Block, Certificates, QuorumCertificate, SafetyState, TimeoutCertificate, TimeoutShare,
@@ -69,12 +70,14 @@ impl ChainTip {
     }
 
     /// Writes the log of a replica that has voted for the anchor and for nothing after it. Does
-    /// nothing if the disk has reached the anchor's epoch.
+    /// nothing if the disk has reached the anchor's epoch. `added_blocks` are verified ancestors of
+    /// the anchor that the disk lacks.
     pub fn install_anchor(
         &self,
         disk: Arc<dyn Disk>,
         anchor_qc: QuorumCertificate,
         anchor_tc: TimeoutCertificate,
+        added_blocks: &[Arc<CertifiedBlock>],
     ) -> Result<(), ReplicaError> {
         let (records, epoch) = (read_wal_records(&*disk)?, anchor_qc.statement.epoch);
         if records.iter().flat_map(list_certificates).any(|qc| qc.statement.epoch >= epoch) {
@@ -97,6 +100,11 @@ impl ChainTip {
             merged.blocks.extend(record.blocks.into_iter().filter(|block| block.view <= tip_view));
             merged.requests.extend(record.requests);
             merged.evidence = record.evidence;
+        }
+        for certified in added_blocks {
+            merged.blocks.push(certified.block.clone());
+            merged.parent_certificates.push(certified.certificate.clone());
+            merged.requests.extend_from_slice(&certified.requests);
         }
         merged.blocks.push(Arc::new(create_anchor(&self.certificate.statement, epoch)));
         // An interrupted call leaves the former records under the second name.

@@ -5,7 +5,6 @@ use super::{ChainTip, StoredChain, TransferRange, TransferSet};
 use crate::execution::MAX_LAG;
 use crate::history::decode_batch;
 use crate::ordering::CertifiedBlock;
-use qcx_consensus::BlockId;
 use qcx_protocol::event::Action;
 use qcx_protocol::{CommitteeChain, GroupId, Height, ShardId, SignedRequest};
 use qcx_sequencer::RequestKey;
@@ -33,32 +32,41 @@ pub struct SurvivingChain<'a> {
 }
 
 impl StoredChain {
-    /// Returns `None` unless the write-ahead log or the untrusted `blocks` hold every block from the
-    /// last stored header to `tip`, and every request that those sequence. `tip` must be verified.
+    /// Returns the blocks from the last stored header to `tip`, or `None` unless the write-ahead log or
+    /// the untrusted `blocks` hold each with all its requests. `tip` must be verified. Their QCs are not.
+    pub fn find_path_to_tip(
+        &self,
+        tip: &ChainTip,
+        blocks: &[Arc<CertifiedBlock>],
+    ) -> Option<Vec<Arc<CertifiedBlock>>> {
+        let blocks = blocks.iter().chain(&self.log_blocks);
+        let blocks =
+            BTreeMap::from_iter(blocks.map(|block| (block.block.compute_id().digest, block)));
+        let (mut path, mut digest) = (Vec::new(), tip.certificate.block().digest);
+        while digest != self.tip.stored_certificate.block().digest {
+            let certified = *blocks.get(&digest)?;
+            path.push(certified.clone());
+            digest = certified.block.parent.digest;
+        }
+        path.reverse();
+        let mut sequencer = self.sequencer.clone();
+        let has_requests = path.iter().all(|certified| {
+            let keys = certified.block.apply_to_sequencer(&mut sequencer);
+            certified.requests.iter().map(RequestKey::from).eq(keys)
+        });
+        has_requests.then_some(path)
+    }
+
+    /// Returns `None` if `find_path_to_tip` does.
     pub fn extend_to_tip(
         &self,
         tip: &ChainTip,
         blocks: &[Arc<CertifiedBlock>],
     ) -> io::Result<Option<SurvivingChain<'_>>> {
-        let blocks = blocks.iter().chain(&self.log_blocks);
-        let blocks =
-            BTreeMap::from_iter(blocks.map(|block| (block.block.compute_id().digest, block)));
-        let last_header = self.tip.last_header.as_ref();
-        let stored_digest =
-            last_header.map_or(BlockId::GENESIS.digest, |signed| signed.header.block);
-        let (mut path, mut digest) = (Vec::new(), tip.certificate.block().digest);
-        while digest != stored_digest {
-            let Some(&certified) = blocks.get(&digest) else { return Ok(None) };
-            path.push(certified);
-            digest = certified.block.parent.digest;
-        }
+        let Some(path) = self.find_path_to_tip(tip, blocks) else { return Ok(None) };
         let mut chain = SurvivingChain { stored: self, requested_actions: Vec::new() };
-        let (stored_height, mut sequencer) = (self.tip.get_stored_height(), self.sequencer.clone());
-        for (certified, height) in path.into_iter().rev().zip(stored_height + 1..) {
-            let keys = certified.block.apply_to_sequencer(&mut sequencer);
-            if !certified.requests.iter().map(RequestKey::from).eq(keys) {
-                return Ok(None);
-            }
+        let stored_height = self.tip.get_stored_height();
+        for (certified, height) in path.iter().zip(stored_height + 1..) {
             chain.add_requests(height, &certified.requests);
         }
         // The replica can propose these again after the anchor.

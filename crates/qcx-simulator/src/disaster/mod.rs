@@ -71,19 +71,20 @@ impl Simulation {
     /// Replaces the disk of node 0 by `backup` and erases the others. Three operators then recover the
     /// lost group. Receipts can be lost, so the clients crash. Returns a new client of the first account.
     pub fn recover_from_backup(&mut self, backup: MemoryDisk) -> Result<usize, Violation> {
-        self.recover_with_seats(backup, &OperatorId::ALL[..QUORUM])
+        self.recover_with_seats(backup, &OperatorId::ALL[..QUORUM], &[0])
     }
 
-    /// Like `recover_from_backup`, with `seats` as the participants.
+    /// Like `recover_from_backup`, with `seats` as the participants, and `backup` on each of `holders`.
     pub fn recover_with_seats(
         &mut self,
         backup: MemoryDisk,
         seats: &[OperatorId],
+        holders: &[NodeIndex],
     ) -> Result<usize, Violation> {
         self.stop_venue();
         self.run_for(DISASTER_DOWNTIME)?;
         self.nodes.iter_mut().for_each(|node| node.disk = MemoryDisk::new());
-        self.nodes[0].disk = restore_disk(&backup, true, None);
+        holders.iter().for_each(|&node| self.nodes[node].disk = restore_disk(&backup, true, None));
         let mut operators = Operators::new(self);
         operators.seats = seats.into();
         operators.recover_venue(self)?;

@@ -75,14 +75,14 @@ fn recovered_group_reuses_no_view_of_the_lost_chain() -> TestResult {
     simulation.wait_for_convergence()
 }
 
-/// Returns a run in which only node 0 has the chain, and a client. No checkpoint precedes the anchor.
-fn recover_from_one_disk(seats: &[OperatorId]) -> Result<(Simulation, usize), Violation> {
+/// Returns a run in which only `holders` have the chain, and a client. No checkpoint precedes the anchor.
+fn recover_from_disks(holders: &[NodeIndex]) -> Result<(Simulation, usize), Violation> {
     let config = SimulationConfig { checkpoint_interval: 1_000_000, ..SimulationConfig::new(0) };
     let mut simulation = Simulation::start(config, None)?;
     commit_orders(&mut simulation, 20)?;
     simulation.run_for(SECOND)?;
     let backup = simulation.get_disk(0).copy_contents();
-    let client = simulation.recover_with_seats(backup, seats)?;
+    let client = simulation.recover_with_seats(backup, &OperatorId::ALL, holders)?;
     Ok((simulation, client))
 }
 
@@ -111,17 +111,26 @@ fn has_header_of_new_epoch(message: &PeerMessage) -> bool {
 
 #[test]
 fn group_resumes_after_the_nodes_that_began_empty_crash_at_the_anchors_commit() -> TestResult {
-    let (mut simulation, client) = recover_from_one_disk(&OperatorId::ALL[..3])?;
+    let (mut simulation, client) = recover_from_disks(&[0, 3])?;
+    simulation.inject_fault(Fault::Kill(3), 1000 * SECOND);
     for node in [1, 2] {
         let (stage, extra_delay) = (StageKind::History, Duration::from_millis(500));
         simulation.inject_fault(Fault::SlowStage { node, stage, extra_delay }, 10 * SECOND);
     }
-    wait_for_anchor_commit(&mut simulation, |sender, recipient, _| sender != 3 && recipient != 3)?;
+    wait_for_anchor_commit(&mut simulation, |_, _, _| true)?;
     // The next votes make the anchor's commit durable.
     simulation.submit_order(client, OperatorSet::ALL);
     simulation.run_for(Duration::from_millis(100))?;
     simulation.inject_fault(Fault::LosePower(vec![1, 2]), Duration::from_millis(10));
-    simulation.set_message_filter(|_, _, _| true);
+    let submission = simulation.submit_order(client, OperatorSet::ALL);
+    simulation.wait_for_receipt(submission, 10 * SECOND)?;
+    simulation.wait_for_convergence()
+}
+
+#[test]
+fn group_resumes_without_the_only_holder_of_its_chain() -> TestResult {
+    let (mut simulation, client) = recover_from_disks(&[0])?;
+    simulation.inject_fault(Fault::Kill(0), 1000 * SECOND);
     let submission = simulation.submit_order(client, OperatorSet::ALL);
     simulation.wait_for_receipt(submission, 10 * SECOND)?;
     simulation.wait_for_convergence()
@@ -130,7 +139,7 @@ fn group_resumes_after_the_nodes_that_began_empty_crash_at_the_anchors_commit() 
 /// Node 3 needs the blocks of the retired committee, because the anchor's checkpoint has two signatures.
 #[test]
 fn late_participant_replaces_one_that_fails_between_its_vote_and_its_header() -> TestResult {
-    let (mut simulation, client) = recover_from_one_disk(&OperatorId::ALL)?;
+    let (mut simulation, client) = recover_from_disks(&[0, 2])?;
     wait_for_anchor_commit(&mut simulation, |sender, recipient, message| {
         sender != 3 && recipient != 3 && !(sender == 2 && has_header_of_new_epoch(message))
     })?;

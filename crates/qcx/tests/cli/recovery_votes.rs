@@ -5,6 +5,8 @@ use crate::harness::*;
 use crate::recovery_plans::*;
 use crate::shard_move::start_dedicated_nodes;
 use qcx_cluster::{Cluster, Node};
+use qcx_protocol::codec;
+use qcx_replica::ordering::CertifiedBlock;
 use serde_json::{Value, json};
 use std::fs;
 
@@ -213,9 +215,43 @@ fn outdated_entry_of_an_absent_operator_hides_no_loss() {
     assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", "group 0 has 1 live logs");
     run_step(&workspace, &cluster.nodes[..3], "join plan.json --lost-group 0");
     assert_refusal(&workspace, &cluster.nodes[3], "approve plan.json", "this node holds height");
-    let result = run_step(&workspace, &cluster.nodes[..3], "approve plan.json");
+    assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", "Let operator 3 join again");
+    let result = run_step(&workspace, &cluster.nodes[..1], "join plan.json");
     assert_eq!(result["groups"][0]["may_lose_receipts"], true);
-    assert_refusal(&workspace, &cluster.nodes[0], "apply plan.json", "Let operator 3 approve");
+}
+
+#[test]
+fn surviving_height_outlasts_its_only_holder() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.start().unwrap();
+    let sequence =
+        workspace.run_command(&format!("{ORDER} --receipt last.json"))["sequence"].take();
+    cluster.stop().unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[..2], &["older"]);
+    cluster.nodes[2].wipe().unwrap();
+    run_step(&workspace, &cluster.nodes, "join plan.json --lost-group 0 --receipt last.json");
+    run_step(&workspace, &cluster.nodes, "approve plan.json");
+
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    let bytes = hex::decode(plan["blocks"]["0"].as_str().unwrap()).unwrap();
+    let mut blocks: Vec<CertifiedBlock> = codec::decode(&bytes).unwrap();
+    blocks[0].certificate.signatures.truncate(2);
+    plan["blocks"]["0"] = hex::encode(codec::encode(&blocks)).into();
+    workspace.write_file("altered.json", plan.to_string());
+    assert_refusal(
+        &workspace,
+        &cluster.nodes[2],
+        "apply altered.json",
+        "the plan lacks the blocks",
+    );
+
+    let nodes = &mut cluster.nodes[..3];
+    run_step(&workspace, nodes, "apply plan.json");
+    nodes.iter_mut().try_for_each(Node::start).unwrap();
+    nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
+    workspace.assert_result(ORDER, json!({"is_resubmission": true, "sequence": sequence}));
 }
 
 #[test]
