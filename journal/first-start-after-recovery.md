@@ -22,8 +22,8 @@ The last two are implemented. Both apply only while the replica's block tree hol
 
 ## Safety argument
 
-Waiting longer before the first vote removes behaviors and adds none. It cannot deadlock: such a replica commits only by QCs that every participant fetches, and replicas sign headers without voting, so three participants
-certify and store the same blocks. The blocks above those enter the log with the first vote, together with their QCs, and a QC in the log is not checked again. A dedicated group before its move executes nothing, and already logs its committed blocks.
+Waiting longer before the first vote removes behaviors and adds none. It cannot deadlock: above the stored height, every participant's log has only the QCs of the parent's path and the same highest commit, and replicas sign headers without voting, so three participants
+certify and store the same blocks. The first version assumed that equality, and 1 of 400 seeds deadlocked: two replicas committed by QCs in their logs that no heartbeat announced. The blocks above those enter the log with the first vote, together with their QCs, and a QC in the log is not checked again. A dedicated group before its move executes nothing, and already logs its committed blocks.
 
 Of two current peers, one is honest, and serves only QCs that it has verified or stored. The replica still verifies the signatures, and still refuses an earlier epoch's QC at or above the anchor's view. So it accepts no QC that an honest replica has not accepted.
 

@@ -5,7 +5,7 @@ use crate::ReplicaError;
 use crate::ordering::CertifiedBlock;
 use crate::wal_writer::{VotingState, WalRecord};
 use qcx_consensus::{
-    Block, Certificates, QuorumCertificate, SafetyState, TimeoutCertificate, TimeoutShare,
+    Block, BlockId, Certificates, QuorumCertificate, SafetyState, TimeoutCertificate, TimeoutShare,
     TimeoutStatement, View, VoteStatement, select_leader,
 };
 use qcx_protocol::committee::OperatorSignature;
@@ -13,6 +13,7 @@ use qcx_protocol::{Epoch, codec};
 use qcx_sequencer::Segment;
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
 use qcx_storage::{Disk, WriteAheadLog};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// More views than a chain has between two recoveries: 34 years at 1,000 views per second.
@@ -69,6 +70,21 @@ impl ChainTip {
         create_anchor_statement(&self.certificate.statement, epoch)
     }
 
+    /// Returns which blocks of `records` a log keeps with their QCs. A QC of an abandoned chain would
+    /// commit a block that is no ancestor of this tip. Below the stored block, the tip names no
+    /// ancestors, but a log that has reached that block's epoch holds no abandoned chain.
+    fn select_kept_blocks(&self, records: &[WalRecord]) -> impl Fn(BlockId) -> bool + use<> {
+        let blocks = records.iter().flat_map(|record| &record.blocks);
+        let parents = BTreeMap::from_iter(blocks.map(|block| (block.compute_id(), block.parent)));
+        let VoteStatement { epoch, block: stored, .. } = self.stored_certificate.statement;
+        let ancestors = std::iter::successors(Some(stored), |id| parents.get(id).copied());
+        let path =
+            BTreeSet::from_iter(ancestors.chain(self.log_blocks.iter().map(|qc| qc.block())));
+        let is_current =
+            records.iter().flat_map(list_certificates).any(|qc| qc.statement.epoch >= epoch);
+        move |id| path.contains(&id) || (is_current && id.view < stored.view)
+    }
+
     /// Writes the log of a replica that has voted for the anchor and for nothing after it. Does
     /// nothing if the disk has reached the anchor's epoch. `added_blocks` are verified ancestors of
     /// the anchor that the disk lacks.
@@ -86,18 +102,20 @@ impl ChainTip {
         let view = anchor_qc.view();
         let safety = SafetyState::after_rejoin(view);
         let voting = VotingState { safety, max_proposal_view: view, last_skipped_view: 0 };
-        let commit_qc = match self.certificate.statement.get_committed_block() {
-            Some(_) => self.certificate.clone(),
-            None => QuorumCertificate::genesis(anchor_qc.statement.group),
-        };
+        // Each participant gets the same one, so that all sign the headers for which a voter waits.
+        let commit_qc =
+            self.iter_path().filter(|qc| qc.statement.get_committed_block().is_some()).last();
+        let commit_qc =
+            commit_qc.cloned().unwrap_or(QuorumCertificate::genesis(anchor_qc.statement.group));
         let certificates = Certificates { high_qc: anchor_qc, commit_qc, high_tc: Some(anchor_tc) };
-        let tip_view = self.certificate.view();
+        let is_kept = self.select_kept_blocks(&records);
         let mut merged = WalRecord::new(Some(voting), certificates);
-        let surviving =
-            records.iter().flat_map(list_certificates).filter(|qc| qc.view() <= tip_view);
+        let surviving = records.iter().flat_map(list_certificates).filter(|qc| is_kept(qc.block()));
         merged.parent_certificates = surviving.chain([&self.certificate]).cloned().collect();
         for record in records {
-            merged.blocks.extend(record.blocks.into_iter().filter(|block| block.view <= tip_view));
+            merged
+                .blocks
+                .extend(record.blocks.into_iter().filter(|block| is_kept(block.compute_id())));
             merged.requests.extend(record.requests);
             merged.evidence = record.evidence;
         }
