@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { PAIRS, placeAsk, stallShard, startCluster, startVenue } from "./cells.js";
 import { FixClient } from "./fix_client.js";
 import {
@@ -167,4 +168,26 @@ test("a repeated mass cancel executes in a later shard only if its end cannot be
     (await logOn(await venue.addGateway(context))).sendMessage("q", "11=all|530=7");
     await waitUntil(async () => (await getStatus(venue, "later", 1)) === "cancelled");
   });
+});
+
+test("a mass cancel is answered within its timeout if two shards stall in turn", async (context) => {
+  const [direct, timeoutMs] = [await startVenue(context), 12_000];
+  const settings = applySettings({ request_timeout_ms: timeoutMs });
+  const venue = await addProxiedGateway(context, direct, settings, [0, 1, 2, 3]);
+  for (const shard of [0, 1])
+    await waitUntil(async () => (await placeAsk(venue, `ask-${shard}`, shard)).order);
+  const client = await logOn(venue);
+  venue.proxy.setState("stalled");
+  const startTime = performance.now();
+  client.sendMessage("q", "11=all|530=7");
+  await waitUntil(async () => (await getStatus(venue, "ask-1", 1)) === "cancelled");
+  // The last part executes late, and only then does the gateway read shard 1 again.
+  await stallShard(direct, 1, async () => {
+    await sleep(startTime + 8000 - performance.now());
+    venue.proxy.setState("open");
+    await client.assertAnswers("35=j|380=4");
+    const elapsedMs = performance.now() - startTime;
+    assert(elapsedMs < timeoutMs + 7000, `the first answer took ${elapsedMs} ms`);
+  });
+  await client.assertAnswers("35=r|531=7|533=2");
 });

@@ -21,6 +21,7 @@ use futures_util::future::join_all;
 use qcx_protocol::ShardId;
 use qcx_protocol::outcome::RejectReason;
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -166,6 +167,7 @@ impl OrderEntry {
             Ok(requests) => requests,
             Err(error) => return reply(Err(error)),
         };
+        let answer_deadline = self.compute_answer_deadline(Instant::now());
         let (mut submissions, mut attempt_number) = (Vec::new(), 0);
         self.dispatch_calls(principal.account, |dispatcher| {
             dispatcher.state.queues.last_serial += 1;
@@ -201,7 +203,7 @@ impl OrderEntry {
                 }
                 attempt.steps.push(Step { shard, request, result });
             }
-            attempt.send_answers(late_results, reply).await;
+            attempt.send_answers(late_results, answer_deadline, reply).await;
         });
     }
 
@@ -253,6 +255,7 @@ impl MassCancel {
     async fn send_answers(
         &mut self,
         late_results: Vec<(usize, oneshot::Receiver<ApiResult<Completion>>)>,
+        answer_deadline: Instant,
         reply: impl Fn(ApiResult<u64>),
     ) {
         let (account, entry) = (self.principal.account, self.entry.clone());
@@ -269,7 +272,19 @@ impl MassCancel {
             self.steps[index].result = result;
         }
         while !(has_replied && self.has_repetition()) {
-            match self.record_outcome().await {
+            let timeout_error = self.describe_incomplete("no receipt arrived");
+            let result = {
+                let mut outcome = pin!(self.record_outcome());
+                tokio::select! {
+                    result = &mut outcome => result,
+                    () = tokio::time::sleep_until(answer_deadline.into()), if !has_replied => {
+                        has_replied = true;
+                        reply(Err(timeout_error));
+                        outcome.await
+                    }
+                }
+            };
+            match result {
                 Err(error) if error.code == ErrorCode::Unavailable => {
                     if !std::mem::replace(&mut has_replied, true) {
                         reply(Err(self.describe_incomplete(&error.message)));
