@@ -1,0 +1,155 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code
+of its time and keeps [the names of its time](names-and-types.md). [The manual](../README.md) describes today's product.
+
+A superseded entry says in its first line what replaced it.
+
+## Bugs
+
+[`bugs/`](bugs) has one file for each bug that was found or fixed for 0.3.0. A name starts with the bug's area or number.
+
+- [What the fixes cost](cost-of-the-fixes.md)
+- [Verified backups](verified-backups.md)
+- [The gateway's request queues](gateway-request-queues.md)
+- [The changes that CI refused](refused-changes.md), with [their open failures](open-liveness-failures.md) and [first refund design](transfer-refunds.md)
+
+## Ordering and consensus
+
+- [What a vote vouches for, and what the sequencer remembers](arrival-logs.md)
+- [The intake watermark across frontend threads](intake-watermark.md)
+- [Fairness by the clients' send times](fairness-by-send-times.md)
+- [The commit path](commit-path.md)
+- [Latency between distant operators](wide-area-latency.md)
+- [The ordering stage's CPU time](ordering-cost.md)
+- [Where a receipt waits when CPU is short](ordering-under-load.md)
+- [Leader reputation](leader-reputation.md)
+- [What the adversaries broke](byzantine-defences.md) (partly superseded)
+- [Verifying signatures during consensus](deferred-verification.md)
+- [Forgeries in a peer's log](relayed-forgeries.md)
+- [The ordering stage's components](ordering-components.md)
+- [Which ordering mechanisms stay](ordering-mechanisms.md)
+- [Requests that outlive a stall](request-expiry.md)
+- [Following a suspend and a step of the wall clock](wall-clock.md)
+
+## Execution and matching
+
+- [The engine's memory layout](engine-memory-layout.md)
+- [The deduplication window](engine-deduplication.md) (partly superseded)
+- [Zones of event numbers](event-number-zones.md)
+- [Changing the execution rules of a running venue](rules-versions.md)
+- [Executing one group on several threads](parallel-execution.md) (superseded)
+- [The cost of execution and the stalls around checkpoints](execution-cost.md) (partly superseded)
+- [Execution as a pipeline per shard](execution-pipeline.md)
+- [Memory stalls in execution](execution-memory-stalls.md)
+- [Collecting header signatures](header-certification.md)
+- [One matching rule for execution and for its checks](one-matching-rule.md)
+- [A trade's time is when it matched](match-time.md)
+- [Snapshots have their own types](snapshot-records.md)
+- [A request format that only execution decodes](request-format.md)
+
+## Admission and isolation
+
+- [Shedding the same requests on four replicas](admission-control.md) (partly superseded)
+- [Work metering and isolation](work-metering.md) (partly superseded)
+- [One request for several shards](request-parts.md)
+- [The cost of a request from the socket to ordering](request-intake.md)
+- [Review of message costs](message-cost-review.md)
+
+## Nodes, groups and scaling
+
+- [One consensus instance for a group of shards](consensus-groups.md) (partly superseded)
+- [Many groups in one node](cheap-groups.md)
+- [Moving one shard out of its group](shard-move.md)
+- [Connections and threads of a node](node-connections.md) (partly superseded)
+- [Pinning threads](thread-placement.md) (superseded)
+- [Removing pinning, idle polling and the heap reserve](unpinned-threads.md)
+- [The heap reserve returns](page-faults.md)
+- [Running on separate machines](separate-machines.md)
+- [Scaling of release 0.1.0](scaling-of-0.1.0.md)
+- [One state per replica decides readiness, and what a node admits](replica-states.md)
+
+## Storage and recovery
+
+- [Write-ahead log: a ring of self-describing pages](write-ahead-log.md)
+- [History: LZ4 records and a separate merge index](history-index.md) (partly superseded)
+- [Checkpoint transfer and the archive](checkpoints-and-archive.md)
+- [Exports, and audits from a checkpoint](reports.md)
+- [Removing files beside the write-ahead log](file-removal.md) (partly superseded)
+- [Restarting within the liveness bound](restart-time.md)
+- [When to repeat a fetch](fetch-retransmission.md)
+- [Feeds after an outage](feed-catch-up.md)
+- [Recovering from outages within the 2 s bound](recovery-after-outages.md)
+- [Restarting a venue from backups](disaster-recovery.md) (partly superseded)
+- [History: records that a lookup reads in parts](history-lookups.md)
+- [The cost of history, lookups and checkpoint writes](history-cost.md)
+- [Each operator votes for the anchor from its own disk](anchor-votes.md)
+- [A crash during the first start after a recovery](first-start-after-recovery.md)
+- [Salvaging the only disk, and backups that must not end silently](salvage.md)
+- [What earlier releases stored: open it, or refuse it with a remedy](old-stored-data.md)
+
+## Committee changes
+
+- [Committee changes](committee-changes.md)
+- [Retired keys, approvals and the fill limit](retired-keys.md)
+- [State that outlived a key, and messages that outlived their sender](retired-key-state.md)
+
+## Clients
+
+- [When the client retries, and what it may conclude](client-retries.md)
+- [CPU time per event in the client](client-event-cost.md)
+- [The load generator's share of the machine](load-generator-cost.md)
+- [The cost of a request's signature](signature-cost.md)
+- [Venue controls](venue-controls.md)
+- [Command line: retries, approvals and local processes](command-line.md)
+- [A Python client that shares no code with the SDK](python-client.md) (superseded)
+- [The Python package binds the Rust client](python-binding.md)
+- [Workload reader](workload-reader.md)
+- [Compact results](compact-results.md)
+- [Thousands of clients](many-clients.md)
+- [Shard 0 registers accounts, and a deposit names its owner](account-registry.md)
+- [A pair's name selects the shard that decides it](pair-name-shards.md)
+
+## Gateway
+
+- [String client order IDs that survive a kill](gateway-order-ids.md) (superseded)
+- [Recovering the gateway's store](gateway-store-recovery.md) (superseded)
+- [Client order IDs in the replicated history](replicated-order-ids.md) (partly superseded)
+- [The FIX engine](gateway-fix-engine.md) (superseded)
+- [The FIX session layer](gateway-fix-session.md)
+- [The gateway's latency](gateway-latency.md) (partly superseded)
+- [Sharing the gateway among clients and accounts](gateway-quotas.md)
+- [One ID for each trade](trade-ids.md)
+- [Trades and candles after a gateway restart](market-history.md)
+- [History, public data and 10,000 accounts in the gateway](gateway-broker-scale.md)
+- [Order confirmation and receipt details in the console](console-order-confirmation.md)
+- [Client order IDs per account and shard](order-ids-per-shard.md)
+- [A FIX refusal covers one attempt](fix-refusals.md)
+- [A history page ends at a time that all shards have passed](history-cut.md)
+- [Totals have 256 bits](wide-amounts.md)
+- [The console resolves an unknown request by its deadline](console-deadlines.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [Performance of 0.1.0](performance-of-0.1.0.md) (partly superseded)
+- [The benchmark harness and its checker](benchmark-harness.md) (partly superseded)
+- [Market traffic and isolation cases](market-traffic.md)
+- [The latency at peak](peak-latency.md) (partly superseded)
+- [Operations other than bulk trading](other-operations.md)
+- [What the removal of the wrong answers cost](cost-of-the-redesigns.md)
+
+## Tests and reviews
+
+- [Simulator design](simulator-design.md)
+- [Bugs that the simulator found](simulator-findings.md)
+- [Fresh seeds and planted bugs before 0.2.0](checks-before-0.2.0.md)
+- [One suite for all interfaces](conformance-suite.md)
+- [Safety review](safety-review.md)
+- [Long runs, and the commits behind published figures](long-runs.md)
+- [Names, and the types of views and heights](names-and-types.md)
+- [A safety review of consensus, the shared log and the execution pipeline](safety-review-of-version-2.md)
+- [A review of the controls and reports](review-of-controls-and-reports.md)
+- [A safety review of recovery, lookups, the SDK and public access](review-of-lookups-and-public-access.md)
+- [Tests that survive a redesign](tests-that-survive-a-redesign.md)
+- [A review of recovery, the request format and the replaced tests](review-of-recovery-and-formats.md)
