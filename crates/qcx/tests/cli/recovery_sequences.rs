@@ -229,11 +229,12 @@ impl Scenario {
         for location in ["backups", "archive"] {
             let command = format!("restore {location} {}", options.as_deref().unwrap_or_default());
             let Err(message) = self.try_node_command(index, &command) else { return };
-            if let Some(height) = find_number(&message, "Otherwise pass --below-height ") {
+            if let Some(height) = find_number(&message, "use --group and pass --below-height ") {
                 println!("{message}");
                 let (group, requested_height) = limit.unwrap();
                 assert!(height < requested_height, "node {index}: {message}");
-                self.assert_batch_is_absent(index, location, group, height);
+                let missing_height = find_number(&message, "the batch at height ").unwrap();
+                self.assert_batch_is_absent(index, location, group, missing_height);
                 return self.restore_node(index, Some((group, height)));
             }
             assert!(index >= 4 && message.contains("holds no backup"), "node {index}: {message}");
