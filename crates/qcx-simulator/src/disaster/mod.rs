@@ -206,11 +206,17 @@ impl Disaster {
     }
 
     /// Makes the faulty operator present old snapshots as its live disks, and so vote for too little.
+    /// `join` would refuse a snapshot from before a recovery by its files, which no simulated disk has.
     fn roll_back_disks(&mut self, seat: OperatorId) {
-        let nodes = self.simulation.nodes.iter_mut().zip(&self.snapshots);
-        for (node, snapshot) in nodes.filter(|(node, _)| node.context.operator == seat) {
-            if read_tip(node, snapshot).is_some() {
-                node.disk = snapshot.copy_contents();
+        let Self { simulation, operators, snapshots, .. } = self;
+        for (index, snapshot) in snapshots.iter().enumerate() {
+            let node = &simulation.nodes[index];
+            if node.context.operator == seat && read_tip(node, snapshot).is_some() {
+                let abandoned_height = operators.find_abandoned_height(simulation, index, snapshot);
+                tracing::info!("node {index}: rollback; abandoned from {abandoned_height:?}");
+                if abandoned_height.is_none() {
+                    simulation.nodes[index].disk = snapshot.copy_contents();
+                }
             }
         }
     }

@@ -63,6 +63,17 @@ impl Operators {
         nodes.filter(|&node| seats.contains(&simulation.nodes[node].context.operator)).collect()
     }
 
+    /// Returns the first height of `backup` that `node` knows to be abandoned.
+    pub fn find_abandoned_height(
+        &self,
+        simulation: &Simulation,
+        node: NodeIndex,
+        backup: &MemoryDisk,
+    ) -> Option<Height> {
+        let (recoveries, node) = (&self.files[node].borrow().recoveries, &simulation.nodes[node]);
+        find_abandoned_height(recoveries, node.context.group, read_tip(node, backup)?.get_rank().0)
+    }
+
     /// Restores `backup` on `node`, without the heights that the node knows to be abandoned.
     pub fn restore_backup(
         &self,
@@ -71,11 +82,8 @@ impl Operators {
         backup: &MemoryDisk,
         end_height: Option<Height>,
     ) {
-        let (recoveries, node) =
-            (&self.files[node].borrow().recoveries, &mut simulation.nodes[node]);
-        let abandoned_height = read_tip(node, backup).and_then(|tip| {
-            find_abandoned_height(recoveries, node.context.group, tip.get_rank().0)
-        });
+        let abandoned_height = self.find_abandoned_height(simulation, node, backup);
+        let node = &mut simulation.nodes[node];
         let disk = restore_disk(backup, true, end_height.into_iter().chain(abandoned_height).min());
         node.disk = if read_tip(node, backup).and(read_tip(node, &disk)).is_some() {
             disk
