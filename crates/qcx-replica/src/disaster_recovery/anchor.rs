@@ -73,8 +73,14 @@ impl ChainTip {
     /// Returns which blocks of `records` a log keeps with their QCs. A QC of an abandoned chain would
     /// commit a block that is no ancestor of this tip. Below the stored block, the tip names no
     /// ancestors, but a log that has reached that block's epoch holds no abandoned chain.
-    fn select_kept_blocks(&self, records: &[WalRecord]) -> impl Fn(BlockId) -> bool + use<> {
+    fn select_kept_blocks(
+        &self,
+        records: &[WalRecord],
+        added_blocks: &[Arc<CertifiedBlock>],
+    ) -> impl Fn(BlockId) -> bool + use<> {
+        // `added_blocks` link the stored block to its ancestors in `records`, which they omit.
         let blocks = records.iter().flat_map(|record| &record.blocks);
+        let blocks = blocks.chain(added_blocks.iter().map(|certified| &certified.block));
         let parents = BTreeMap::from_iter(blocks.map(|block| (block.compute_id(), block.parent)));
         let VoteStatement { epoch, block: stored, .. } = self.stored_certificate.statement;
         let ancestors = std::iter::successors(Some(stored), |id| parents.get(id).copied());
@@ -108,7 +114,7 @@ impl ChainTip {
         let commit_qc =
             commit_qc.cloned().unwrap_or(QuorumCertificate::genesis(anchor_qc.statement.group));
         let certificates = Certificates { high_qc: anchor_qc, commit_qc, high_tc: Some(anchor_tc) };
-        let is_kept = self.select_kept_blocks(&records);
+        let is_kept = self.select_kept_blocks(&records, added_blocks);
         let mut merged = WalRecord::new(Some(voting), certificates);
         let surviving = records.iter().flat_map(list_certificates).filter(|qc| is_kept(qc.block()));
         merged.parent_certificates = surviving.chain([&self.certificate]).cloned().collect();

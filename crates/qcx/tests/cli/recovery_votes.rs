@@ -220,6 +220,31 @@ fn outdated_entry_of_an_absent_operator_hides_no_loss() {
     assert_eq!(result["groups"][0]["may_lose_receipts"], true);
 }
 
+/// The restored logs have an earlier epoch than the holder's history, but hold one of its blocks.
+#[test]
+fn surviving_height_outlasts_its_only_holder_after_a_key_rotation() {
+    let (mut workspace, mut cluster) = create_uncommitted_tip();
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.start().unwrap();
+    workspace.cluster = Some(cluster);
+    crate::committee::rotate_keys(&mut workspace, "successor", 3);
+    let mut cluster = workspace.cluster.take().unwrap();
+    let deposit = "deposit 1 BTC -a 1 --id 9";
+    workspace.run_command(deposit);
+    for _ in 0..3 {
+        workspace.run_command("deposit 1 BTC -a 1");
+    }
+    cluster.stop().unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[..3], &["older"]);
+    run_step(&workspace, &cluster.nodes, "join plan.json --lost-group 0");
+    run_step(&workspace, &cluster.nodes, "approve plan.json");
+    let nodes = &mut cluster.nodes[..3];
+    run_step(&workspace, nodes, "apply plan.json");
+    nodes.iter_mut().try_for_each(Node::start).unwrap();
+    nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
+    workspace.assert_result(deposit, json!({"is_resubmission": true}));
+}
+
 #[test]
 fn surviving_height_outlasts_its_only_holder() {
     let mut workspace = Workspace::start_funded_cluster();
