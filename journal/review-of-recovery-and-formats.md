@@ -1,8 +1,8 @@
 # A review of recovery, the request format and the replaced tests
 
-The review was model-run, by a reader that wrote none of the code. It covers the changes since 0.3.0. Its method was reading: it ran only the tests that it added, and no model check or sweep of seeds.
+The review was model-run, by a reader that wrote none of the code. It covers the changes since 0.3.0. Its method was reading: it ran only the tests that it added and some of recovery, and no model check or sweep of seeds.
 
-## One defect in the core
+## Two defects in the core
 
 **A leader could forge an anchor and keep a restarted replica from voting.** [The wait before the first vote](first-start-after-recovery.md) applied while the block tree held a block in the form of an anchor.
 A proposal enters the tree before its segments are checked, so a faulty leader could start that wait in a venue that never had a recovery:
@@ -13,6 +13,11 @@ A proposal enters the tree before its segments are checked, so a faulty leader c
 
 A block now counts as an anchor only with its QC, and no honest replica votes for one while it runs. `proposal_in_the_form_of_an_anchor_counts_as_one_only_with_a_qc` failed before that.
 It tests the predicate; the halt itself follows from the code and was not reproduced. The safety argument had assumed that only a recovery puts an anchor in the tree, and had not asked who else writes there.
+
+**After a key rotation, the surviving height again depended on one disk.** `apply` stores the plan's blocks above those in the node's own log, and keeps only the log's blocks that are the parent's ancestors.
+Each rule was right alone. But the search for ancestors read only the node's own log, and its fallback needs a log of the stored block's epoch. A backup from before a rotation therefore lost its own last block, which the plan's blocks did not replace.
+With the only holder down, three such nodes never started. The search now passes through the plan's blocks. `surviving_height_outlasts_its_only_holder_after_a_key_rotation` failed before that, on real processes.
+A first version of that test passed without the fix, until its backups had an uncommitted block.
 
 ## What else was checked
 
