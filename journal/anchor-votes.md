@@ -64,7 +64,7 @@ reported, a parent that `recoveries.toml` has abandoned, and no check of credits
 - **Two plans on one parent had one anchor.** The block did not name its epoch. With three plans, the commit of the first anchor counted for the second one, and the output denied a loss. Two replicas could also have executed
   that block in different epochs. Nobody had suspected this, and two plans do not show it. The anchor's segments now carry the epoch. A view that depends on the epoch was rejected: QCs of the lost chain below the anchor's view are still accepted, and two of them commit a block.
 - **A remedy looped.** `qcx-lab simulate --disaster` runs the real steps, with crashes, a faulty operator and transfers. In 2 of 200 seeds, a refusal named a holder that had the parent only in its log, together with a height limit, which omits the log.
-- **A log kept an abandoned block.** `apply` kept all blocks and QCs up to the parent's view. If the parent was an earlier anchor, those included the former chain's next block and the QC that commits it, and a replica executed it after a restart (1 of 400 seeds). It now keeps only the parent's ancestors.
+- **A log kept an abandoned block.** `apply` kept all blocks and QCs up to the parent's view. If the parent was an earlier anchor, those included the former chain's next block and the QC that commits it, and a replica executed it after a restart (1 of 400 seeds, on a disk that had been rolled back to that chain). It now keeps only the parent's ancestors.
 - **A gap in history went unmentioned.** On real processes, the only recent disk was that of a replica which had installed a checkpoint and not yet fetched the older batches. The group traded, but never became ready. No plan can fill such a gap, so the output now names it.
 - **A first guess for the anchor's proof was wrong.** It was to accept an anchor whose parent is at or below the heights of `recoveries.toml`. A sibling has the same height.
 

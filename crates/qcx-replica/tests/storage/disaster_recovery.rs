@@ -1,6 +1,6 @@
 use crate::chain::{CONTEXTS, Chain, GROUP, create_order, sign_by_quorum};
 use crate::checkpoints::open_checkpoints;
-use qcx_consensus::QuorumCertificate;
+use qcx_consensus::{Certificates, QuorumCertificate};
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleProof;
@@ -9,8 +9,13 @@ use qcx_protocol::request::Request;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use qcx_replica::checkpoints::CheckpointInput;
-use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit};
-use qcx_storage::MemoryDisk;
+use qcx_replica::disaster_recovery::{
+    ChainTip, StoredChain, UnbackedCredit, create_anchor_statement, create_anchor_tc,
+};
+use qcx_replica::wal_writer::{VotingState, WalRecord};
+use qcx_storage::wal::WAL_FILE_NAME;
+use qcx_storage::{MemoryDisk, WriteAheadLog};
+use std::sync::Arc;
 
 fn create_credit(header: Header) -> Action {
     Action::TransferIn(Box::new(TransferProof {
@@ -161,4 +166,36 @@ fn credit_in_a_missing_recent_batch_does_not_pass_the_check() {
 fn approval_does_not_need_the_last_seconds_of_a_lost_archive() {
     let stored = read_without_archived_batches(Chain::new(3));
     assert_eq!(find_credit_without_debit(&stored).unwrap(), None);
+}
+
+/// The first plan continued from view 1. The log's later blocks are below the view of its anchor.
+#[test]
+fn anchor_on_an_earlier_anchor_removes_the_abandoned_blocks_from_the_log() {
+    let batches = Chain::new(3).batches;
+    let blocks = Vec::from_iter(batches.iter().map(|batch| &batch.block));
+    let mut record = WalRecord::new(Some(VotingState::default()), Certificates::genesis(GROUP));
+    record.blocks.extend(blocks.iter().map(|certified| certified.block.clone()));
+    record.parent_certificates.extend(blocks.iter().map(|certified| certified.certificate.clone()));
+    let disk = Arc::new(MemoryDisk::new());
+    WriteAheadLog::reset(disk.clone())
+        .unwrap()
+        .write_group(&[(0, &codec::encode(&record))])
+        .unwrap();
+
+    let certify_anchor = |parent: &QuorumCertificate, epoch| QuorumCertificate {
+        statement: create_anchor_statement(&parent.statement, epoch),
+        signatures: Vec::new(),
+    };
+    let (kept, certificate) = (&blocks[0].certificate, certify_anchor(&blocks[0].certificate, 3));
+    let (anchor_qc, log_blocks) =
+        (certify_anchor(&certificate, 6), vec![kept.clone(), certificate.clone()]);
+    let anchor_tc = create_anchor_tc(&anchor_qc.statement, &[]);
+    let parent = ChainTip { height: 2, certificate, log_blocks, ..ChainTip::genesis(GROUP) };
+    parent.install_anchor(disk.clone(), anchor_qc.clone(), anchor_tc, &[]).unwrap();
+
+    let (_, bytes) = WriteAheadLog::read_records(&*disk, WAL_FILE_NAME).unwrap().pop().unwrap();
+    let record: WalRecord = codec::decode(&bytes).unwrap();
+    let ids = Vec::from_iter(record.blocks.iter().map(|block| block.compute_id()));
+    assert_eq!(ids, [kept.block(), anchor_qc.block()]);
+    assert!(blocks[1..].iter().all(|lost| !record.parent_certificates.contains(&lost.certificate)));
 }
