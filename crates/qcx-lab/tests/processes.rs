@@ -230,7 +230,10 @@ fn rolling_restart_refuses_no_order() {
 #[ignore = "needs QCX_NEXT_EXECUTABLE"]
 fn rolling_upgrade_with_a_rollback_refuses_no_order() {
     let next_executable = std::env::var("QCX_NEXT_EXECUTABLE").unwrap();
-    run_procedure(&format!("rolling-upgrade --next-executable {next_executable}"));
+    // With this interval, the node that rolls back loads a checkpoint of the next release.
+    run_procedure(&format!(
+        "rolling-upgrade --next-executable {next_executable} --checkpoint-interval 1000"
+    ));
 }
 
 #[test]
