@@ -71,5 +71,8 @@ reported, a parent that `recoveries.toml` has abandoned, and no check of credits
 - **The surviving height depended on one disk.** A test on real processes stopped the only holder of the parent after all four had approved. The group never started, and the next plan lost receipts below the promised height.
   The first version required only that a holder had approved, but that one may be the faulty operator. Requiring two holders would force a copy of a backup in most recoveries. Instead, unless two voters hold the parent, each voter verifies the plan's
   blocks from its own disk to the parent, and `apply` writes them to its log. Either way an honest operator has them. The model check cannot find this, because it has no requests.
+- **The output denied a loss that its own `--receipt` proved.** With snapshots in place of intact disks, it said "no receipt is lost". With a `topology.toml` from before a move, it never named the dedicated group.
+  Both break the procedure's conditions, and a receipt is the only evidence of that. `approve` now refuses unless the plan keeps each of the command's receipts or its group is lost. This only withholds votes, so the safety argument is unchanged.
+  The plan's receipts cause no refusal, because a faulty operator could add one of an abandoned chain and so block every lossless plan.
 
 An approver's entry must still match its disk. Safety does not need that, but the count of holders does.

@@ -5,6 +5,7 @@ use super::catch_up::Proposals;
 use super::debit_report::list_reported_debits;
 use super::plan::{EncodedBlocks, list_group_headers};
 use super::{DiskSummary, Recovery, RecoveryError, summarize_disk};
+use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::{GroupId, QUORUM, WEAK_QUORUM, codec};
 use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit, compute_rank};
 use qcx_replica::ordering::CertifiedBlock;
@@ -165,6 +166,20 @@ impl Recovery<'_> {
             {
                 let holders = self.plan.list_holders(parent);
                 return Err(RecoveryError::AbandonedParent { group, height, epoch, holders });
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a plan that omits a receipt of the operator outside the lost groups. The plan's own
+    /// receipts do not count, because a faulty operator could add one that an earlier plan has lost.
+    pub(super) fn check_own_receipts(&self, proposals: &Proposals) -> Result<(), RecoveryError> {
+        for SignedHeader { header, .. } in &self.options.receipt_headers {
+            let Header { group, height, .. } = *header;
+            if !self.options.lost_groups.contains(&group)
+                && !proposals.get(&group).is_some_and(|other| other.parent.includes_header(header))
+            {
+                return Err(RecoveryError::UndeclaredLoss { group, height });
             }
         }
         Ok(())

@@ -105,6 +105,12 @@ pub enum RecoveryError {
     )]
     TooFewLiveLogs { group: GroupId, count: usize },
     #[error(
+        "the plan lacks the block of this command's receipt at height {height} of group {group}. Let that \
+         group's intact disks join; a snapshot is not intact. If there are none, join and approve with \
+         --lost-group {group}. Omit a receipt that an earlier recovery has lost"
+    )]
+    UndeclaredLoss { group: GroupId, height: Height },
+    #[error(
         "the live logs of group {group} name a certified block that no participant can execute. Start the \
          nodes, let that group catch up, and join again. If it cannot, join and approve with --lost-group {group}"
     )]

@@ -153,6 +153,7 @@ impl<'a> Recovery<'a> {
         self.record_own_gaps(&chains)?;
         let proposals = self.select_proposals()?;
         self.check_own_chains(&chains, &proposals)?;
+        self.check_own_receipts(&proposals)?;
         self.check_own_archive(&proposals)?;
         self.check_dependencies(&chains, &proposals)?;
         self.check_new_epoch()?;

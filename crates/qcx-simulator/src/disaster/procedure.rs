@@ -263,6 +263,11 @@ impl Operators {
                 self.lost_groups.insert(group);
                 "groups without live logs"
             }
+            RecoveryError::UndeclaredLoss { group, .. } => {
+                // The group still counts as intact, so only an earlier plan can justify the loss.
+                self.receipt_headers.retain(|signed| signed.header.group != group);
+                "receipts of abandoned chains"
+            }
             RecoveryError::UnexecutableBlock { group } => {
                 self.lost_groups.insert(group);
                 "live logs above every tip"

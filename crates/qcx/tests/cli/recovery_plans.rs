@@ -79,6 +79,58 @@ pub fn restore_groups(workspace: &Workspace, nodes: &mut [Node], locations: &[&s
     }
 }
 
+/// Checks that only an operator who declares `group` lost can give up the receipt in `last.json`.
+fn assert_receipt_needs_lost_group(
+    workspace: &Workspace,
+    nodes: &[Node],
+    group: u64,
+    options: &str,
+) {
+    let height = workspace.read_file("last.json").parse::<Value>().unwrap()["certificate"]["header"]["height"].take();
+    let join = format!("join plan.json --receipt last.json{options}");
+    let result = run_step(workspace, nodes, &join);
+    let expected = format!("receipt at height {height} of group {group}");
+    assert_refusal(workspace, &nodes[0], "approve plan.json --receipt last.json", &expected);
+    assert_includes(&result["groups"][0], json!({"may_lose_receipts": true}));
+    run_step(workspace, nodes, &format!("{join} --lost-group {group}"));
+    let result = run_step(workspace, nodes, "approve plan.json --receipt last.json");
+    assert_eq!(result["lost_receipts"], json!([{"group": group, "height": height}]));
+}
+
+#[test]
+fn receipt_above_snapshots_with_live_logs_needs_a_lost_group() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.stop().unwrap();
+    let get_snapshot_path = |node: &Node| node.data_directory().with_extension("snapshot");
+    for node in &cluster.nodes {
+        let paths = [node.data_directory(), get_snapshot_path(node)];
+        assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    }
+    cluster.start().unwrap();
+    workspace.run_command(&format!("{ORDER} --receipt last.json"));
+    cluster.stop().unwrap();
+    for node in &cluster.nodes {
+        std::fs::remove_dir_all(node.data_directory()).unwrap();
+        std::fs::rename(get_snapshot_path(node), node.data_directory()).unwrap();
+    }
+    assert_receipt_needs_lost_group(&workspace, &cluster.nodes, 0, "");
+}
+
+#[test]
+fn receipt_of_a_dedicated_group_that_no_plan_lists_needs_a_lost_group() {
+    let (workspace, mut cluster) = start_two_groups();
+    let topology = workspace.read_file("qcx-local/topology.toml");
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+    workspace.run_command("order buy 1 BTC-USD -p 1 -a 1 --receipt last.json");
+    cluster.stop().unwrap();
+    workspace.write_file("qcx-local/topology.toml", topology);
+    let nodes = &mut cluster.nodes[..4];
+    restore_groups(&workspace, nodes, &["older", "older"]);
+    assert_receipt_needs_lost_group(&workspace, nodes, 10_000, " --lost-group 0,1");
+}
+
 #[test]
 fn credit_from_a_dedicated_group_that_no_plan_lists_is_refused() {
     let (workspace, mut cluster) = start_two_groups();

@@ -4,8 +4,7 @@ use crate::commands::committee::append_round;
 use crate::describe::format_time;
 use crate::report::{Report, join_values};
 use qcx_operations::recovery::{AnchorProposal, Plan};
-use qcx_protocol::header::Header;
-use qcx_protocol::{Genesis, GroupId, QUORUM};
+use qcx_protocol::{Genesis, GroupId, Height, QUORUM};
 use serde_json::json;
 use std::ops::RangeInclusive;
 
@@ -13,14 +12,25 @@ use std::ops::RangeInclusive;
 pub fn describe_plan(plan: &Plan, genesis: &Genesis, omitted_groups: &[GroupId]) -> Report {
     let (mut rows, mut lines, mut lost_receipts) = (Vec::new(), Vec::new(), Vec::new());
     for group in genesis.list_possible_groups() {
-        let Some(proposal) = plan.propose_anchor(group) else { continue };
+        let proposal = plan.propose_anchor(group);
+        let lost_heights = list_lost_receipt_heights(plan, group, proposal.as_ref());
+        lost_receipts
+            .extend(lost_heights.iter().map(|height| json!({"group": group, "height": height})));
+        let Some(proposal) = proposal else {
+            if !lost_heights.is_empty() {
+                lines.push(format!(
+                    "Group {group}: no node has joined, so all its receipts are lost."
+                ));
+            }
+            continue;
+        };
         let can_be_approved = plan.check_expected_votes(group, &proposal).is_ok();
         let missing_heights = plan.find_missing_heights(group);
         rows.push(json!({
             "group": group,
             "is_lost": plan.lost_groups.contains(&group),
             "surviving_height": proposal.surviving_height,
-            "may_lose_receipts": proposal.may_lose_receipts || !can_be_approved,
+            "may_lose_receipts": proposal.may_lose_receipts || !can_be_approved || !lost_heights.is_empty(),
             "last_header_time": format_time(proposal.parent.get_time()),
             "missing_heights": missing_heights,
             "live_logs": plan.count_live_logs(group),
@@ -33,14 +43,10 @@ pub fn describe_plan(plan: &Plan, genesis: &Genesis, omitted_groups: &[GroupId])
                  lookups of the missing ones fail, and /ready fails, until `qcx salvage --from` adds a copy."
             ));
         }
-        let headers = plan.receipt_headers.iter().map(|signed| signed.header);
-        for Header { height, .. } in headers
-            .filter(|header| header.group == group && !proposal.parent.includes_header(header))
-        {
+        for height in lost_heights {
             lines.push(format!(
                 "  No participant can execute the block of the receipt at height {height}."
             ));
-            lost_receipts.push(json!({"group": group, "height": height}));
         }
     }
     if !omitted_groups.is_empty() {
@@ -63,6 +69,20 @@ pub fn describe_plan(plan: &Plan, genesis: &Genesis, omitted_groups: &[GroupId])
     append_round(report, &plan.round)
 }
 
+/// Returns the heights of the plan's receipts of `group` whose blocks `proposal` does not keep.
+fn list_lost_receipt_heights(
+    plan: &Plan,
+    group: GroupId,
+    proposal: Option<&AnchorProposal>,
+) -> Vec<Height> {
+    let headers = plan.receipt_headers.iter().map(|signed| signed.header);
+    headers
+        .filter(|header| header.group == group)
+        .filter(|header| !proposal.is_some_and(|proposal| proposal.parent.includes_header(header)))
+        .map(|header| header.height)
+        .collect()
+}
+
 fn describe_loss(plan: &Plan, group: GroupId, proposal: &AnchorProposal) -> String {
     let loss = format!("receipts above height {} may be lost", proposal.surviving_height);
     if let Err(error) = plan.check_expected_votes(group, proposal) {
@@ -71,7 +91,9 @@ fn describe_loss(plan: &Plan, group: GroupId, proposal: &AnchorProposal) -> Stri
         format!(
             "{loss}. It has {QUORUM} live logs, so a plan without --lost-group {group} may lose none"
         )
-    } else if plan.lost_groups.contains(&group) {
+    } else if plan.lost_groups.contains(&group)
+        || !list_lost_receipt_heights(plan, group, Some(proposal)).is_empty()
+    {
         loss
     } else if proposal.may_lose_receipts {
         format!("{loss} if an earlier plan, whose anchor follows that height, said so")
