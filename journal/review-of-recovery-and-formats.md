@@ -27,6 +27,7 @@ A first version of that test passed without the fix, until its backups had an un
 | [Anchor votes](anchor-votes.md) | Does a vote depend on another operator's claim? | No. The voter's ranks come from its disk, and every certificate and height of the plan is verified. `--lost-group` is the operator's own option, and is signed with the vote. |
 | | Can an approver vote again in the former chain? | No. The approval is durable before the plan has its vote. An abandoned plan and a new data directory do not lift it. |
 | | Can a plan supply false blocks for `apply` to store? | No. Their digests lead from the disk to the verified parent, their requests must equal the sequenced keys, and the log stores no verdict on a signature. |
+| | Is the refusal of a plan that omits the operator's receipt safe? | Yes. It only adds a refusal, from the operator's own options. The review had missed that defect, which a test on real processes found. |
 | [Request format 2](request-format.md) | Can a client's bytes cause a panic? | None was found. Offsets are checked against the size, no event type is recursive, and each `events[0]` follows a check that excludes a part without events. |
 | | Can replicas diverge? | No case was found. A payload's verdict depends only on its bytes and the rules version, and an unknown variant encodes to the bytes that it had. |
 | | Can a false header pass admission? | It gains nothing. The cost counts bytes and declared events, and a shard skips an event above the declared class. A false `lowers_risk` is charged to the same bucket as a true one. |
@@ -60,6 +61,6 @@ Of the engine's, the protocol's and the export's tests it read most, but not the
 Two checkers outside this repository record a venue under faults. Each of their adaptations follows from a changed promise or command, and four accept more than before:
 
 - An `unknown_order` without `pair` is exempt from the bound of 2 s, because it now comes at the timeout.
-- A certified `unknown_order` may follow its target if the two calls overlap. That is valid for concurrent REST calls, but as reviewed it also accepted two calls on one connection.
+- A certified `unknown_order` may follow its target if the two calls overlap. That is valid for concurrent REST calls, and the checker now accepts it only for those.
 - A recovery that reports missing batches ends its run before that round's receipts are compared. Such a run is no evidence about receipts.
 - A group whose live logs still name an unexecutable block after a restart is declared lost. With additional faults, nothing then requires three intact disks to lose no receipt.
