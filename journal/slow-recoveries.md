@@ -22,7 +22,7 @@ The three changes were measured only together:
 | after | 15,000 from 21000000 | 0 | |
 
 In both remaining seeds, a restarted replica asked the node that had just died for blocks, and waited about 400 ms for the reply.
-One of the earlier seeds was slow because of the SDK's backoff after `DiskFull`, which is unchanged.
+One of the earlier seeds was slow because of the SDK's backoff after `DiskFull`, which was [limited later](replica-states.md).
 
 Without any rule for outages, the first view after each outage had the longest timeout. Beside an operator that withholds its votes,
 the slowest of 24 scripted recoveries then rose from 660 to 801 ms, so the rule stayed. A limit of 400 ms was not tried,

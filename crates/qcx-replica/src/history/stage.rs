@@ -27,8 +27,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A peer's `HistoryMessage::DiskFull` counts for this long.
-const DISK_REPORT_LIFETIME: Duration = Duration::from_millis(1500);
+/// Replaces `SPACE_CHECK_INTERVAL` while the replica refuses orders.
+const REFUSING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A peer's `HistoryMessage::DiskFull` counts for this long. Orders are refused for as long after
+/// the peers have space again, so this must stay well below the 2 s in which an order commits.
+const DISK_REPORT_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct HistoryStage {
     context: ReplicaContext,
@@ -429,6 +432,9 @@ impl HistoryStage {
         if is_refusing != was_refusing {
             let notice = FrontendNotice::DiskFull(is_refusing);
             outbox.push(Effect::NotifyFrontends(self.context.group, notice));
+        }
+        if is_refusing {
+            self.space_check_at = self.space_check_at.min(now + REFUSING_CHECK_INTERVAL);
         }
         Ok(is_refusing.then_some(self.space_check_at))
     }

@@ -350,14 +350,14 @@ fn replica_with_free_space_refuses_orders_while_two_peers_are_full() {
     full_disk.set_capacity(Some(1 << 19));
     for (sender_count, expected) in [(1, &[][..]), (2, &[true]), (2, &[]), (1, &[false])] {
         let mut notices = Vec::new();
-        for _ in 0..3 {
-            for effect in full_history.advance_time(SECOND) {
+        for _ in 0..30 {
+            for effect in full_history.advance_time(SECOND / 10) {
                 let Effect::Broadcast(_, PeerMessage::History(message)) = effect else { continue };
                 for &peer in &OperatorId::ALL[1..=sender_count] {
                     history.send_input(HistoryInput::Peer(peer, message.clone()));
                 }
             }
-            notices.extend(list_disk_notices(&mut history, SECOND));
+            notices.extend(list_disk_notices(&mut history, SECOND / 10));
         }
         assert_eq!(notices, expected);
     }

@@ -6,6 +6,7 @@ mod clocks;
 mod delays;
 mod disaster_recovery;
 mod fair_order;
+mod full_disks;
 mod horizon;
 mod messages;
 mod operations;

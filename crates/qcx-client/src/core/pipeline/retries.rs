@@ -2,8 +2,9 @@
 
 use super::*;
 
-/// While a group is unavailable, the backoff stops at twice `min_backoff` for each this many
-/// requests in flight. The client thus notices the recovery soon, and signs at a bounded rate.
+/// While a group is unavailable or its disks are full, the backoff stops at twice `min_backoff` for
+/// each this many requests in flight. The client thus notices the recovery soon, and signs at a
+/// bounded rate.
 const REQUESTS_PER_UNAVAILABLE_BACKOFF: usize = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,7 +85,7 @@ impl Pipeline {
             if cause == RefusalCause::Overloaded {
                 request.was_shed = true;
                 self.window.record_shedding(self.requests.len());
-            } else if cause == RefusalCause::Unavailable {
+            } else if matches!(cause, RefusalCause::Unavailable | RefusalCause::DiskFull) {
                 let max_factor = 2 * (1 + in_flight_count / REQUESTS_PER_UNAVAILABLE_BACKOFF);
                 self.retry_count = self.retry_count.min(max_factor.ilog2());
             }
