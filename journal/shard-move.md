@@ -52,3 +52,17 @@ the state's size; it is not built.
 
 At the full `listing` rate, one run completed the move and the old resubmissions, and was stopped during its audits,
 before its report. A smaller run found that the audit panicked on a lagging shard, with or without a move.
+
+## Two later effects of differing clocks
+
+Five of 10,000 seeds from 5000000 failed. Three had [the full-disk refusal that ended late](replica-states.md).
+
+**A backoff from the source group** (seed 5008810, `Liveness`). Clock steps in the source group had expired an order again and again, so its backoff was at the limit of 1 s. The first request to the dedicated group expired too,
+because the client's clock samples predated the move, and the order waited for that backoff. Release 0.3.0 has the same retry rule. The SDK now resets a shard's backoffs when it moves.
+In `backoff_from_the_source_group_does_not_delay_an_order_after_the_move`, the longest wait fell from 1,264 to 625 ms, and the seed needs 1,203 ms. Waiting for new clock samples instead would add a round trip to every move's pause, and was not built.
+
+**A block before the shard's time** (seed 5001876, `Matching`). The check was wrong. Two replicas of the dedicated group lacked the final state, and the group's first blocks had a time 8 s before the move's. The engine and the reference matcher
+both keep the higher time, but the check required an update's `time` to equal its block's. It now requires the highest time of the shard's blocks so far, which is the same without a move.
+Lowering the shard's time instead would revive expired requests. `shard_time_does_not_follow_a_dedicated_group_whose_clocks_are_behind` scripts the case.
+
+Seed 5009001 still needs 1,230 ms, and was not traced.

@@ -55,7 +55,8 @@ impl CertifiedUpdate {
         self.certificate.header()
     }
 
-    /// The consensus time of the update's events and trades. The header's can be up to 1 s later.
+    /// The consensus time of the update's events and trades. The header's can be up to 1 s later,
+    /// or earlier just after a shard move.
     pub fn time(&self) -> Timestamp {
         self.update.get_time(self.header())
     }

@@ -19,6 +19,7 @@ impl ClientCore {
         }
         // The deduplication state has moved too, so no event executes twice.
         self.submissions.retry_group(&self.context, shard.to_dedicated_group());
+        self.submissions.reset_backoffs(shard);
         self.reads.restart_reads(shard);
         self.feeds.on_shard_moved(&mut self.context, &mut self.lookups, shard);
         self.context.sessions.resample_clocks(self.context.now);

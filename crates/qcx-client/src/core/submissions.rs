@@ -302,6 +302,12 @@ impl Submissions {
         }
     }
 
+    /// The failures in a shard's former group say nothing about the load of its new one.
+    pub fn reset_backoffs(&mut self, shard: ShardId) {
+        let pipelines = self.pipelines.iter_mut().filter(|(space, _)| space.shard == shard);
+        pipelines.for_each(|(_, pipeline)| pipeline.reset_backoff());
+    }
+
     /// The pipelines of the groups of `node` whose number of open sessions is in `session_counts`.
     fn list_hosted_spaces(
         &self,

@@ -22,6 +22,8 @@ pub(crate) struct Replay<'a> {
     statistics: &'a mut Statistics,
     shards: Vec<ReferenceShard>,
     lag_models: Vec<LagModel>,
+    /// The highest time of each shard's blocks. After a move, the new group's first can be lower.
+    shard_times: Vec<Timestamp>,
     /// The longest time from a block to the header that covers one of its leaves.
     pub max_lag: Duration,
     /// The only group that may change each shard.
@@ -46,6 +48,7 @@ impl<'a> Replay<'a> {
         Self {
             genesis,
             statistics,
+            shard_times: vec![Timestamp::ZERO; genesis.shard_groups.len()],
             shards,
             lag_models,
             max_lag: Duration::ZERO,
@@ -119,15 +122,16 @@ impl<'a> Replay<'a> {
                 batch.time
             );
             self.register_requests(&batch.requests);
+            let shard_time = self.shard_times[shard_index].max(batch.time);
+            self.shard_times[shard_index] = shard_time;
             let mut batch_records = Vec::new();
             for leaf in leaves.by_ref().take(leaf_count) {
                 let (Leaf::Account(AccountUpdate { time, .. })
                 | Leaf::Market(MarketUpdate { time, .. })) = leaf;
                 require!(
-                    time.is_none_or(|time| time == batch.time),
+                    time.is_none_or(|time| time == shard_time),
                     Matching,
-                    "shard {shard} executed {leaf:?} at {:?}",
-                    batch.time
+                    "shard {shard} executed {leaf:?} at {shard_time:?}"
                 );
                 if let Leaf::Account(AccountUpdate { account, records, .. }) = leaf {
                     batch_records.extend(records.into_iter().map(|record| (account, record)));

@@ -8,10 +8,12 @@ use std::sync::Arc;
 const SHARD: ShardId = ShardId(0);
 const LONG_DOWNTIME: Duration = Duration::from_secs(1000);
 
+fn create_config() -> SimulationConfig {
+    SimulationConfig { shard_count: 2, moved_shard: Some(SHARD), ..SimulationConfig::new(1) }
+}
+
 fn start_with_dedicated_group() -> Result<Simulation, Violation> {
-    let config =
-        SimulationConfig { shard_count: 2, moved_shard: Some(SHARD), ..SimulationConfig::new(1) };
-    Simulation::start(config, None)
+    Simulation::start(create_config(), None)
 }
 
 /// Commits orders until one has a receipt of the dedicated group.
@@ -123,4 +125,58 @@ fn moves_with_seeded_faults_violate_nothing() {
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         assert_eq!(statistics.get_count("shard moves"), 1);
     }
+}
+
+fn advance_source_clocks(simulation: &mut Simulation, step: Duration) {
+    (0..4)
+        .for_each(|node| simulation.inject_fault(Fault::AdvanceClock(node, step), Duration::ZERO));
+}
+
+/// Nodes 5 and 6 lack the final state, and node 7 alone cannot raise their clocks to its time.
+#[test]
+fn shard_time_does_not_follow_a_dedicated_group_whose_clocks_are_behind() -> TestResult {
+    let mut simulation = start_with_dedicated_group()?;
+    advance_source_clocks(&mut simulation, 2 * SECOND);
+    let original = commit_orders(&mut simulation, 1)?[0];
+    let source_time = simulation.wait_for_receipt(original, SECOND)?.update().header().time;
+    for node in [5, 6] {
+        let (stage, extra_delay) = (StageKind::Execution, SECOND);
+        simulation.inject_fault(Fault::SlowStage { node, stage, extra_delay }, SECOND);
+    }
+    simulation.start_shard_move();
+    simulation.run_for(SECOND / 10)?;
+    simulation.inject_fault(Fault::Kill(4), SECOND);
+    let order = simulation.submit_order(0, OperatorSet::ALL);
+    let execution = simulation.wait_for_receipt(order, LIVENESS_LIMIT)?;
+    assert!(execution.update().header().time < source_time, "no block precedes the shard's time");
+    assert!(execution.update().time() >= source_time);
+    simulation.finish().map(drop)
+}
+
+/// The first request to the dedicated group expires, because the client's clock samples predate
+/// the move. Each step of the source group's clocks has expired an earlier request.
+#[test]
+fn backoff_from_the_source_group_does_not_delay_an_order_after_the_move() -> TestResult {
+    for step_count in 12..20 {
+        let mut config = create_config();
+        config.network.min_delay = Duration::from_millis(15);
+        let mut simulation = Simulation::start(config, None)?;
+        advance_source_clocks(&mut simulation, 60 * SECOND);
+        commit_orders(&mut simulation, 1)?;
+        let stall = step_count * SECOND / 2;
+        for node in 4..8 {
+            let (stage, extra_delay) = (StageKind::Execution, stall);
+            simulation.inject_fault(Fault::SlowStage { node, stage, extra_delay }, stall);
+        }
+        simulation.start_shard_move();
+        simulation.run_for(SECOND / 2)?;
+        let order = simulation.submit_order(0, OperatorSet::ALL);
+        let has_moved = |simulation: &Simulation| get_status(simulation, 4).execution.is_ready;
+        while !simulation.run_until(SECOND / 2, has_moved)? {
+            advance_source_clocks(&mut simulation, 5 * SECOND);
+        }
+        simulation.wait_for_receipt(order, SECOND)?;
+        simulation.finish()?;
+    }
+    Ok(())
 }

@@ -122,6 +122,10 @@ impl Pipeline {
         }
     }
 
+    pub fn reset_backoff(&mut self) {
+        self.retry_count = 0;
+    }
+
     /// Signs the refused, skipped and expired requests again, once the backoff has passed.
     /// Returns whether it has throttled a request instead.
     pub fn retry_requests(
