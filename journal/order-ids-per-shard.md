@@ -52,11 +52,21 @@ A test that stalls the parts in a proxy found no part there. All steps now enter
 One case remains. A shard that the account joins after the report has no marker. If a gateway with an empty cache cannot read any earlier shard, the repetition
 equals a new request there and executes. Waiting for those shards would keep a mass cancel from working during a stall, when it matters most.
 
-## Receipt IDs of reservations
+## Receipt IDs of updates with only tags
 
-An update with only a reservation has no sequence number from which to derive its recovery epoch, so the tag states it. Release 0.3.0 read the epoch once for each process, both to
-write tags and to cap what it read. A gateway that ran through a recovery thus named an update differently from a restarted one. The sender now reads the epoch for each reservation,
-and the cap is the epoch of the update's own header, so the ID is a function of the feed. Deriving the epoch from the header alone does not work, because a key rotation raises it too.
+Such an update has no sequence number from which to derive its recovery epoch. Release 0.3.0 wrote the epoch into each reservation, and read it once for each process,
+so a gateway that ran through a recovery named an update differently from a restarted one.
+
+| option | result |
+| --- | --- |
+| Read the epoch for each reservation, and cap it by the header's | The first fix. Another program's tag, and a tag that a large record splits off, state no epoch. As the first update after a recovery, each got the ID of a lost receipt. |
+| Read the shard's epoch when the update arrives | After two recoveries, the read shows only the second, so a new gateway would disagree with an old one. |
+| Find recoveries in the committee changes | A recovery is three or four ordinary key rotations. |
+| The header's epoch for every such update | It renames all of them after any key rotation. |
+| The header's epoch if it exceeds the previous update's, and otherwise that update's epoch | **Chosen.** It depends on the feed alone, and tags state no epoch. |
+
+A recovery's epoch exceeds that of every lost header, so no ID repeats. After a mere rotation, the next sequence number lowers the suffix again. The header's epoch therefore
+refuses only cursors at those updates, and none that is ahead of the gateway. The cost is that a bare `feed_index` there gets `expired` also after a rotation.
 
 ## Stored data
 

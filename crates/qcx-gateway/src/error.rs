@@ -57,8 +57,8 @@ pub enum StoreError {
     #[error("the gateway has pruned the updates of shard {} up to feed_index {}", .0.shard, .0.feed_index)]
     Pruned(ReceiptId),
     #[error(
-        "a disaster recovery has replaced the updates of shard {} from feed_index {} on; pass a \
-         current receipt_id as `after`, or 0", .0.shard, .0.feed_index
+        "a disaster recovery may have replaced the updates of shard {} from feed_index {} on; pass \
+         a current receipt_id as `after`, or 0", .0.shard, .0.feed_index
     )]
     Recovered(ReceiptId),
 }

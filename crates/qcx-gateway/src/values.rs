@@ -66,10 +66,10 @@ impl ReceiptId {
         Self { shard, feed_index, recovery_epoch: 0 }
     }
 
-    /// Returns `None` if `update` is not part of the feed.
+    /// Returns `None` if `update` is not part of the feed, or has no sequence number.
     pub fn from_update(update: &AccountUpdate) -> Option<Self> {
-        let sequence = update.records.iter().rev().find_map(Record::get_sequence);
-        let recovery_epoch = compute_recovery_epoch(sequence.unwrap_or_default());
+        let sequence = update.records.iter().rev().find_map(Record::get_sequence)?;
+        let recovery_epoch = compute_recovery_epoch(sequence);
         Some(Self { shard: update.shard, feed_index: update.feed_index?, recovery_epoch })
     }
 

@@ -103,30 +103,56 @@ test("a disaster recovery reuses no ExecID, receipt ID or stream cursor", async 
   }
 });
 
-test("an update that holds only a tag has the recovery epoch in its cursor", async (context) => {
-  const venue = await Venue.start(context);
-  backUpNodes(venue);
-  await recoverVenue(venue);
-  // The taker's `executed` record exceeds 64 KiB, so its `tagged` record gets a separate update.
+/** Places an order whose `executed` record exceeds 64 KiB, so its tag gets a separate update. */
+async function placeLargeTaker(venue) {
   const fillCount = 20_000;
   const seller = await venue.openStream(SELLER);
   const placeAsk = (_, index) =>
     seller.sendCall("place_order", createOrder(`${index}`, "sell", `${100 + index}`, "0.001"));
   await waitForAnswers(seller, Array.from({ length: fillCount }, placeAsk));
-  const resumeStream = async (cursor) => {
-    const stream = await venue.openStream(BUYER);
-    const params = { channel: "account", after: { 0: cursor } };
-    assert.equal((await stream.callMethod("subscribe", params)).error, undefined);
-    return waitUntil(() => stream.listMessages("account")[0]);
-  };
+  return venue.placeOrder("taker", "buy", "21000", `${fillCount / 1000}`);
+}
+
+async function readUpdateAfter(venue, cursor) {
+  const stream = await venue.openStream(BUYER);
+  const params = { channel: "account", after: { 0: cursor } };
+  assert.equal((await stream.callMethod("subscribe", params)).error, undefined);
+  return waitUntil(() => stream.listMessages("account")[0]);
+}
+
+test("an update that holds only a tag has the recovery epoch in its cursor", async (context) => {
+  const venue = await Venue.start(context);
+  backUpNodes(venue);
+  await recoverVenue(venue);
   const firstId = (await venue.placeOrder("first", "buy", "1", "1")).receipt_id;
   const [, index, suffix] = firstId.match(/^0-(\d+)(-R\d+)$/);
   const [tagId, orderId] = [1, 2].map((offset) => `0-${Number(index) + offset}${suffix}`);
-  assertIncludes(await venue.placeOrder("taker", "buy", "21000", `${fillCount / 1000}`), {
-    receipt_id: orderId,
-  });
-  assertIncludes(await resumeStream(firstId), { receipt_id: tagId, reports: [] });
-  assertIncludes(await resumeStream(tagId), { receipt_id: orderId });
+  assertIncludes(await placeLargeTaker(venue), { receipt_id: orderId });
+  assertIncludes(await readUpdateAfter(venue, firstId), { receipt_id: tagId, reports: [] });
+  assertIncludes(await readUpdateAfter(venue, tagId), { receipt_id: orderId });
+});
+
+test("a tag that is the first update after a recovery reuses no receipt ID", async (context) => {
+  const venue = await Venue.start(context);
+  backUpNodes(venue);
+  const lostId = (await venue.placeOrder("lost", "buy", "1", "1")).receipt_id;
+  const lostIndex = Number(lostId.split("-")[1]);
+  await recoverVenue(venue);
+  const orderId = (await placeLargeTaker(venue)).receipt_id;
+  const tagId = lostId + orderId.match(/-R\d+$/)[0];
+  for (const gateway of [venue, await venue.addGateway(context)]) {
+    const update = await readUpdateAfter(gateway, lostIndex - 1);
+    assertIncludes(update, { receipt_id: tagId, reports: [] });
+    assertIncludes(await readUpdateAfter(gateway, tagId), { receipt_id: orderId });
+    await gateway.verifyReceipt(BUYER, tagId);
+    const answer = await gateway.sendRequest(BUYER, "GET", `receipts/${lostId}`);
+    assertIncludes(answer, { httpStatus: 404 });
+    for (const cursor of [lostId, lostIndex]) {
+      const stream = await gateway.openStream(BUYER);
+      const params = { channel: "account", after: { 0: cursor } };
+      assertIncludes(await stream.callMethod("subscribe", params), { error: { code: "expired" } });
+    }
+  }
 });
 
 function withdrawOutsideShard0(venue) {

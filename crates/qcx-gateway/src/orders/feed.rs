@@ -3,7 +3,6 @@
 use super::entry::OrderEntry;
 use super::keys::Key;
 use super::label::CARRIER_ACTION;
-use super::receipts::identify_update;
 use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
 use super::state::find_terms;
 use super::tracker::Tracker;
@@ -97,9 +96,8 @@ impl OrderEntry {
             if records.any(|record| needs_listings(record, shard, &directory, read_sequence)) {
                 read_sequence = Some(self.sdk.get_markets(shard).await?.sequence);
             }
-            let receipt_id = identify_update(&certified.update, certified.header())
-                .ok_or(ClientError::UnexpectedAnswer)?;
-            self.apply_update(id, receipt_id, certified)?;
+            let feed_index = certified.update.feed_index.ok_or(ClientError::UnexpectedAnswer)?;
+            self.apply_update(id, feed_index, certified)?;
             // The SDK's queue does not yield to other tasks while it has updates.
             tokio::task::coop::consume_budget().await;
         }
@@ -108,10 +106,10 @@ impl OrderEntry {
     fn apply_update(
         self: &Arc<Self>,
         account: AccountId,
-        mut id: ReceiptId,
+        feed_index: u64,
         certified: Arc<CertifiedUpdate>,
     ) -> Result<(), StoreError> {
-        let feed = self.get_feed(account, id.shard);
+        let feed = self.get_feed(account, certified.update.shard);
         let mut receipts = feed.recent_receipts.lock();
         receipts.push_front(certified.clone());
         receipts.truncate(MAX_RECENT_RECEIPTS);
@@ -119,7 +117,7 @@ impl OrderEntry {
 
         let (directory, time) = (self.sdk.get_directory(), Time(certified.time()));
         let mut state = self.lock_state(account);
-        state.inherit_recovery_epoch(&mut id, &certified.update)?;
+        let id = state.identify_update(&certified.update, feed_index, certified.header().epoch)?;
         let mut tracker = Tracker::new(&mut state, &directory, id, time);
         let result = tracker.apply_records(&certified.update.records);
         let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);
@@ -262,15 +260,16 @@ impl ReportStream {
         };
         self.resume_after(shard, id.feed_index, skip_pruned)?;
         self.cursors.insert(shard, id);
-        Ok(self.entry.lock_state(self.account).check_not_lost(id)?)
+        Ok(self.check_cursors()?)
     }
 
     /// A cursor can be ahead of this gateway, so each new update can invalidate it.
     fn check_cursors(&mut self) -> Result<(), StoreError> {
         for id in self.cursors.values().copied().collect::<Vec<_>>() {
             let mut state = self.entry.lock_state(self.account);
-            state.check_not_lost(id)?;
-            if self.entry.get_feed(self.account, id.shard).get_index() >= id.feed_index {
+            let applied_index = self.entry.get_feed(self.account, id.shard).get_index();
+            state.check_not_lost(id, applied_index)?;
+            if applied_index >= id.feed_index {
                 self.cursors.remove(&id.shard);
             }
         }

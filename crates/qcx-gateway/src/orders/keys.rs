@@ -57,8 +57,8 @@ pub enum Key<'a> {
     FeedIndex(AccountId, ShardId),
     /// The last `ShardFeed::start_index` that was ahead of an applied update.
     CatchUpIndex(AccountId, ShardId),
-    /// `Vec<ReceiptId>`: the feed's first update after each disaster recovery.
-    Recoveries(AccountId, ShardId),
+    /// `Vec<(u64, Epochs)>`: each feed index at which the epochs change.
+    EpochChanges(AccountId, ShardId),
     /// The index of the last update pruned.
     PrunedFeedIndex(AccountId, ShardId),
     /// The index of the last update reported to a client's FIX session.
@@ -108,7 +108,7 @@ impl<'a> Key<'a> {
             Self::IdRecords(account, id) => (0x00, account, no_shard, 0, id),
             Self::MassCancelOutcome(account, id) => (0x01, account, no_shard, 0, id),
             Self::HasEarlierIds(account) => (0x02, account, no_shard, 0, ""),
-            Self::Recoveries(account, shard) => (0x05, account, shard, 0, ""),
+            Self::EpochChanges(account, shard) => (0x05, account, shard, 0, ""),
             Self::ImportedOrder(account, id) => (0x06, account, id.shard, id.number.0, ""),
             Self::ReturnedTransfer(account, shard, debit) => (0x0a, account, shard, debit, ""),
             Self::CatchUpIndex(account, shard) => (0x0b, account, shard, 0, ""),

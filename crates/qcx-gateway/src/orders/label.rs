@@ -54,8 +54,8 @@ pub enum Purpose {
     /// The carrier ends a mass cancel of all pairs.
     MassCancelEnd(MassCancelOutcome),
     /// The standalone tag reserves its ID for `shard`, or for nothing in the refusal records of
-    /// release 0.3.0. Its update can lack a sequence number, so it states the recovery epoch.
-    Reservation { shard: Option<ShardId>, recovery_epoch: u64 },
+    /// release 0.3.0.
+    Reservation { shard: Option<ShardId> },
     /// The label describes an earlier, untagged event of release 0.1.0.
     Import(ImportedEvent),
 }
@@ -142,8 +142,8 @@ mod tests {
                 r#"{"mass_cancel_end":{"cancelled_count":2,"rejection":null}}"#,
             ),
             (
-                Some(Purpose::Reservation { shard: Some(ShardId(2)), recovery_epoch: 3 }),
-                r#"{"reservation":{"shard":2,"recovery_epoch":3}}"#,
+                Some(Purpose::Reservation { shard: Some(ShardId(2)) }),
+                r#"{"reservation":{"shard":2}}"#,
             ),
             (
                 Some(Purpose::Import(ImportedEvent { number: None, order: None, feed_index: 4 })),

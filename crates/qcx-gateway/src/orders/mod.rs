@@ -19,6 +19,7 @@ mod database;
 mod discovery;
 mod dispatch;
 mod entry;
+mod epochs;
 mod feed;
 mod history;
 mod ids;

@@ -1,14 +1,10 @@
 //! Serves receipts: recent ones from memory, and older ones from the venue's history.
 
 use super::entry::OrderEntry;
-use super::label::{Label, Purpose};
-use super::state::State;
-use crate::error::{ApiResult, ErrorCode, StoreError};
+use crate::error::{ApiResult, ErrorCode};
 use crate::values::ReceiptId;
 use qcx_client::{CertifiedUpdate, Client, ClientConfig};
 use qcx_protocol::AccountId;
-use qcx_protocol::header::Header;
-use qcx_protocol::outcome::{AccountUpdate, Record};
 use qcx_protocol::receipt::Receipt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,56 +51,19 @@ impl Receipts {
     }
 }
 
-fn has_only_tags(update: &AccountUpdate) -> bool {
-    update.records.iter().all(|record| record.get_sequence().is_none())
-}
-
-/// Like `ReceiptId::from_update`, but an update without a sequence number has the epoch that its
-/// reservations state. The result depends on nothing else, so it is the same on every gateway.
-pub fn identify_update(update: &AccountUpdate, header: &Header) -> Option<ReceiptId> {
-    let mut id = ReceiptId::from_update(update)?;
-    if has_only_tags(update) {
-        let epochs = update.records.iter().filter_map(|record| match record {
-            Record::Tagged { event_tag, .. } => match Label::from_tag(event_tag)?.purpose? {
-                Purpose::Reservation { recovery_epoch, .. } => Some(recovery_epoch),
-                _ => None,
-            },
-            _ => None,
-        });
-        // The shard does not check a tag's metadata. Each recovery raises the committee's epoch.
-        id.recovery_epoch = epochs.max().unwrap_or(0).min(header.epoch.into());
-    }
-    Some(id)
-}
-
-impl State {
-    /// Raises the epoch of an update without a sequence number to that of its predecessor.
-    pub fn inherit_recovery_epoch(
-        &mut self,
-        id: &mut ReceiptId,
-        update: &AccountUpdate,
-    ) -> Result<(), StoreError> {
-        if has_only_tags(update) {
-            let recoveries = self.list_recoveries(id.shard)?;
-            if let Some(first) = recoveries.iter().rfind(|first| first.feed_index <= id.feed_index)
-            {
-                id.recovery_epoch = id.recovery_epoch.max(first.recovery_epoch);
-            }
-        }
-        Ok(())
-    }
-}
-
 impl OrderEntry {
     /// Like `get_receipt`, for an ID that a client may have kept from before a disaster recovery.
     pub async fn get_exact_receipt(&self, account: AccountId, id: ReceiptId) -> ApiResult<Receipt> {
         let receipt = self.get_receipt(account, id).await?;
-        let mut actual =
-            identify_update(&receipt.update, &receipt.certificate.header).unwrap_or(id);
-        self.lock_state(account).inherit_recovery_epoch(&mut actual, &receipt.update)?;
+        let header_epoch = receipt.certificate.header.epoch;
+        let actual = self.lock_state(account).identify_update(
+            &receipt.update,
+            id.feed_index,
+            header_epoch,
+        )?;
         if actual != id {
             return Err(ErrorCode::NotFound.with_message(format!(
-                "receipt {id} does not exist; since a disaster recovery, {actual} has its feed_index"
+                "receipt {id} does not exist; {actual} has its feed_index, which a disaster recovery may have reused"
             )));
         }
         Ok(receipt)

@@ -14,7 +14,7 @@ use super::submission::{RequestOptions, check_permissions};
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use qcx_protocol::event::{Action, Authorizer, Event};
-use qcx_protocol::{AccountId, ShardId, compute_recovery_epoch};
+use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -118,14 +118,14 @@ impl OrderEntry {
         deadline: Instant,
     ) -> ApiResult<()> {
         let sender = self.create_sender(account, deadline);
-        let recovery_epoch =
-            compute_recovery_epoch(sender.get_summary(ShardId::REGISTRY).await?.sequence);
+        // A key that may not read shard 0 must fail before it reserves `id`.
+        sender.get_summary(ShardId::REGISTRY).await?;
         let action = {
             let mut state = self.lock_state(account);
             if state.has_reservation(id, shard)? {
                 return Ok(());
             }
-            let purpose = Purpose::Reservation { shard: Some(shard), recovery_epoch };
+            let purpose = Purpose::Reservation { shard: Some(shard) };
             let label = Label::from_id(id.into(), Some(purpose));
             state.add_tag(ShardId::REGISTRY, label, Action::NoOperation)?
         };

@@ -165,31 +165,6 @@ impl State {
         })
     }
 
-    pub fn list_recoveries(&mut self, shard: ShardId) -> Result<Vec<ReceiptId>, StoreError> {
-        Ok(self.store.get(Key::Recoveries(self.account, shard))?.unwrap_or_default())
-    }
-
-    /// Stores `id` if its update is the first after a disaster recovery.
-    pub fn record_recovery(&mut self, id: ReceiptId) -> Result<(), StoreError> {
-        if id.recovery_epoch > 0
-            && let mut recoveries = self.list_recoveries(id.shard)?
-            && recoveries.last().is_none_or(|last| last.recovery_epoch < id.recovery_epoch)
-        {
-            recoveries.push(id);
-            self.store.insert(Key::Recoveries(self.account, id.shard), &recoveries);
-        }
-        Ok(())
-    }
-
-    /// Fails if an applied update proves that a disaster recovery has lost the update `id`.
-    pub fn check_not_lost(&mut self, id: ReceiptId) -> Result<(), StoreError> {
-        let mut recoveries = self.list_recoveries(id.shard)?.into_iter();
-        match recoveries.find(|first| first.recovery_epoch > id.recovery_epoch) {
-            Some(first) if first.feed_index <= id.feed_index => Err(StoreError::Recovered(first)),
-            _ => Ok(()),
-        }
-    }
-
     pub fn find_order(&mut self, id: OrderId) -> Result<Option<OrderState>, StoreError> {
         match self.open_orders.get(&id) {
             Some(order) => Ok(Some(OrderState::clone(order))),

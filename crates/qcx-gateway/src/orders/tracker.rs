@@ -70,7 +70,6 @@ impl<'a> Tracker<'a> {
 
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
         self.update.recovery_epoch = self.update.receipt_id.recovery_epoch.try_into().ok();
-        self.state.record_recovery(self.update.receipt_id)?;
         self.update.reports.reserve(records.len());
         records.iter().try_for_each(|record| self.apply_record(record))?;
         let account = self.state.account;
@@ -148,7 +147,7 @@ impl<'a> Tracker<'a> {
     ) -> Result<(), StoreError> {
         self.known_tag_count = Some(tag_count);
         let Some(label) = label else { return Ok(()) };
-        if let Some(Purpose::Reservation { shard, .. }) = label.purpose {
+        if let Some(Purpose::Reservation { shard }) = label.purpose {
             let usage = shard.map(IdUsage::ReservedFor);
             return usage.map_or(Ok(()), |usage| self.record_first_use(&label, usage));
         }
@@ -422,11 +421,7 @@ mod tests {
         };
         let records = [
             create_tag("claim", r#"[null,1,null,{"number":0,"order":null,"feed_index":0}] "#, 1),
-            create_tag(
-                "new",
-                r#"[null,null,null,{"reservation":{"shard":1,"recovery_epoch":0}}]"#,
-                2,
-            ),
+            create_tag("new", r#"[null,null,null,{"reservation":{"shard":1}}]"#, 2),
             create_tag(
                 "refusal",
                 r#"[["a","fix"],7,null,{"number":0,"order":null,"feed_index":0}]"#,

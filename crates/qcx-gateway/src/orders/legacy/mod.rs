@@ -25,9 +25,8 @@ const MAX_BATCH_BYTES: usize = 16 << 20;
 
 /// Decodes the tags of releases 0.2.0 and 0.3.0 that describe no request of their own.
 ///
-/// Release 0.3.0 wrote a standalone tag as an import from feed index 0, with the recovery epoch as
-/// its number. Without a source, it reserves its ID for the shard that the fingerprint holds. With
-/// a source, it records a refusal.
+/// Release 0.3.0 wrote a standalone tag as an import from feed index 0. Without a source, it
+/// reserves its ID for the shard that the fingerprint holds. With a source, it records a refusal.
 pub fn decode_metadata(text: &str) -> Option<Metadata> {
     let (source, fingerprint, target, imported): Metadata<ImportedEvent> =
         serde_json::from_str(text).ok()?;
@@ -36,13 +35,7 @@ pub fn decode_metadata(text: &str) -> Option<Metadata> {
         return Some((source, fingerprint, target, Some(Purpose::Import(imported))));
     }
     let shard = fingerprint.filter(|_| source.is_none()).and_then(|shard| shard.try_into().ok());
-    let recovery_epoch = imported.number.map_or(0, |number| number.0);
-    Some((
-        None,
-        None,
-        None,
-        Some(Purpose::Reservation { shard: shard.map(ShardId), recovery_epoch }),
-    ))
+    Some((None, None, None, Some(Purpose::Reservation { shard: shard.map(ShardId) })))
 }
 
 /// Copies the FIX sessions from the cache of format version 2 at `path`. The feeds supply the rest.
