@@ -57,6 +57,30 @@ test("trades continue without a gap across a change of the tick size", async (co
   assert.deepEqual(listIds(trades).reverse(), expected.slice(-1000));
 });
 
+test("fills and updates have the header_time of their receipt", async (context) => {
+  const venue = await Venue.start(context);
+  const stream = await venue.openStream(BUYER);
+  await stream.callMethod("subscribe", { channel: "account" });
+  await stream.callMethod("subscribe", { channel: "trades", pair: "BTC-USD" });
+  await waitUntil(() => stream.listMessages("trades").length);
+  await venue.placeOrder("ask", "sell", "100", "1");
+  const { fills, receipt_id } = await venue.placeOrder("bid", "buy", "100", "1");
+  const { update, certificate } = await venue.verifyReceipt(BUYER, receipt_id);
+  const history = await venue.sendRequest(BUYER, "GET", "fills");
+  const accountUpdate = await waitUntil(() => stream.listMessages("account")[0]);
+  const marketUpdate = await waitUntil(() => stream.listMessages("trades")[1]);
+  // `Date` has only milliseconds.
+  const parseNanoseconds = (text) => {
+    const [seconds, fraction = ""] = text.slice(0, -1).split(".");
+    return BigInt(Date.parse(`${seconds}Z`)) * 1_000_000n + BigInt(fraction.padEnd(9, "0"));
+  };
+  for (const { time, header_time } of [fills[0], history.fills[0], accountUpdate, marketUpdate])
+    assert.deepEqual(
+      [time, header_time].map((text) => Number(parseNanoseconds(text))),
+      [update.time, certificate.header.time].map(Number),
+    );
+});
+
 test("a book's sequence does not decrease from one gateway to another", async (context) => {
   const venue = await Venue.start(context);
   const readSequence = async (target) =>

@@ -54,7 +54,7 @@ struct MarketMessage<'a, T> {
 #[serde(tag = "type", rename_all = "snake_case")]
 enum MessageKind {
     Snapshot,
-    Update { previous_sequence: u64, time: Time },
+    Update { previous_sequence: u64, time: Time, header_time: Time },
 }
 
 #[derive(Default, PartialEq, Serialize)]
@@ -236,7 +236,8 @@ impl MarketCursor {
     }
 
     fn encode_update(&self, update: &BookUpdate, previous_sequence: u64) -> String {
-        let kind = MessageKind::Update { previous_sequence, time: update.time };
+        let BookUpdate { time, header_time, .. } = *update;
+        let kind = MessageKind::Update { previous_sequence, time, header_time };
         match self.channel {
             Channel::Depth => {
                 self.encode_message(kind, ["bids", "asks"].into_iter().zip(&update.levels))

@@ -27,6 +27,7 @@ pub struct OrderChange {
 pub struct BookUpdate {
     pub sequence: u64,
     pub time: Time,
+    pub header_time: Time,
     pub changes: Vec<OrderChange>,
     /// The new totals of the levels that changed.
     pub levels: [Vec<Level>; 2],
@@ -88,11 +89,13 @@ impl Book {
         &mut self,
         update: &MarketUpdate,
         time: Time,
+        header_time: Time,
         directory: &MarketDirectory,
     ) -> Result<Option<BookUpdate>, ClientError> {
         let (changes, levels, best_levels, trades) = Default::default();
         let sequence = update.feed_index;
-        let mut result = BookUpdate { sequence, time, changes, levels, best_levels, trades };
+        let mut result =
+            BookUpdate { sequence, time, header_time, changes, levels, best_levels, trades };
         self.apply_listing_changes(update, &mut result)?;
         // A change of the tick size removes all orders, and continues with an empty listing.
         for change in &update.changes {

@@ -90,7 +90,8 @@ impl Market {
                 directory = reader.sdk.get_directory();
             }
             let mut book = self.lock_book();
-            if let Some(update) = book.apply_update(&update, Time(feed.time()), &directory)? {
+            let (time, header_time) = (Time(feed.time()), Time(feed.header_time()));
+            if let Some(update) = book.apply_update(&update, time, header_time, &directory)? {
                 let _ = self.updates.send(Some(Arc::new(update)));
             }
         }

@@ -118,7 +118,8 @@ impl OrderEntry {
         let (directory, time) = (self.sdk.get_directory(), Time(certified.time()));
         let mut state = self.lock_state(account);
         let id = state.identify_update(&certified.update, feed_index, certified.header().epoch)?;
-        let mut tracker = Tracker::new(&mut state, &directory, id, time);
+        let header_time = Time(certified.header().time);
+        let mut tracker = Tracker::new(&mut state, &directory, id, time, header_time);
         let result = tracker.apply_records(&certified.update.records);
         let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);
         state.is_poisoned |= result.is_err();

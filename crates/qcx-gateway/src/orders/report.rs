@@ -169,6 +169,7 @@ pub enum Liquidity {
 pub struct Fill {
     pub trade_id: TradeId,
     pub time: Time,
+    pub header_time: Time,
     pub price: WideAmount,
     pub quantity: WideAmount,
     pub value: WideAmount,
@@ -179,7 +180,7 @@ pub struct Fill {
 impl Fill {
     pub fn new(
         (trade_id, fill): (TradeId, outcome::Fill),
-        time: Time,
+        (time, header_time): (Time, Time),
         pair: &Pair,
         liquidity: Liquidity,
     ) -> Self {
@@ -187,6 +188,7 @@ impl Fill {
         Self {
             trade_id,
             time,
+            header_time,
             price: WideAmount::from_steps(pair.tick_size, fill.price.0),
             quantity: WideAmount::from_steps(pair.lot_size, fill.quantity.0),
             value: WideAmount::from_steps(
@@ -302,7 +304,10 @@ pub struct RequestInfo {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FeedUpdate {
     pub receipt_id: ReceiptId,
+    /// When the shard executed the events and matched the trades.
     pub time: Time,
+    /// The time of the certifying header, which is up to 1 s after `time`.
+    pub header_time: Time,
     pub reports: Vec<Report>,
     /// See `ReceiptId::recovery_epoch`.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]

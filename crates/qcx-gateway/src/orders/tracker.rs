@@ -36,8 +36,10 @@ impl<'a> Tracker<'a> {
         directory: &'a MarketDirectory,
         receipt_id: ReceiptId,
         time: Time,
+        header_time: Time,
     ) -> Self {
-        let update = FeedUpdate { receipt_id, time, reports: Vec::new(), recovery_epoch: None };
+        let update =
+            FeedUpdate { receipt_id, time, header_time, reports: Vec::new(), recovery_epoch: None };
         Self {
             state,
             directory,
@@ -63,9 +65,9 @@ impl<'a> Tracker<'a> {
         pair: PairId,
         liquidity: Liquidity,
     ) -> impl Iterator<Item = Fill> + use<'a, 'r> {
-        let (pair, time) = (self.find_pair(pair), self.update.time);
+        let (pair, times) = (self.find_pair(pair), (self.update.time, self.update.header_time));
         let fills = record.iter_fills(self.update.receipt_id.shard);
-        fills.filter_map(move |fill| Some(Fill::new(fill, time, pair?, liquidity)))
+        fills.filter_map(move |fill| Some(Fill::new(fill, times, pair?, liquidity)))
     }
 
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
@@ -437,7 +439,8 @@ mod tests {
             let mut state = State::open_committed(&database, account);
             for (records, feed_index) in records.chunks(records_per_update).zip(1..) {
                 let id = ReceiptId::new(shard, feed_index);
-                let mut tracker = Tracker::new(&mut state, &directory, id, Time::default());
+                let mut tracker =
+                    Tracker::new(&mut state, &directory, id, Time::default(), Time::default());
                 tracker.apply_records(records).unwrap();
                 assert!(tracker.update.reports.is_empty());
             }
