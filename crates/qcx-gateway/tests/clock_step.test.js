@@ -4,8 +4,9 @@ import fs from "node:fs";
 import path from "node:path";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createSteppedClockWrapper } from "./clock.js";
+import { createClockWrapper, createSteppedClockWrapper } from "./clock.js";
 import { BUYER, EXECUTABLE, FREE_PORTS, SELLER, Venue, waitUntil } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 
 test("consensus time follows a forward step of the wall clock", async (context) => {
   const venue = new Venue();
@@ -37,3 +38,22 @@ test("consensus time follows a forward step of the wall clock", async (context) 
   const { time } = venue.runCommand(`order sell 1 BTC-USD --price 200 -a ${SELLER}`);
   assert.ok(Math.abs(Date.now() - Date.parse(time)) < 60_000, time);
 });
+
+testKnownIssue(
+  "consensus time returns to the corrected clocks",
+  /consensus time is \d+ h ahead/,
+  async (context) => {
+    const venue = Venue.create(context);
+    const placeAsk = () => venue.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
+    venue.runCommand("cluster up");
+    venue.runCommand(`deposit 2 BTC -a ${SELLER}`);
+    venue.runCommand("cluster down");
+    const [executable, ...args] = [...createClockWrapper("+24h"), EXECUTABLE, "cluster", "up"];
+    execFileSync(executable, args, { cwd: venue.directory });
+    placeAsk();
+    venue.runCommand("cluster down");
+    venue.runCommand("cluster up");
+    const leadHours = Math.round((Date.parse(placeAsk().time) - Date.now()) / 3_600_000);
+    assert.equal(leadHours, 0, `consensus time is ${leadHours} h ahead`);
+  },
+);
