@@ -8,4 +8,4 @@ Found by a model-run test of FIX. A request that reused a ClOrdID with other ter
 
 **Cost.** One copy of each FIX command.
 
-**Test.** "a reply that waited for a Logon has the order's current state" in `fix_delivery.test.js`.
+**Test.** "a reply that waited for a Logon has the order's current state" in `fix_status.test.js`.

@@ -6,4 +6,4 @@ Found by a model-run test of FIX. A gateway that had not read the target cancell
 
 **Fix.** The call carries the OrderID, which is checked whenever its event is built.
 
-**Test.** `refusals.test.js`.
+**Test.** `absent_orders.test.js`.

@@ -10,4 +10,4 @@ just after the change was even refused without a check for an earlier execution.
 
 **Cost.** One event for each such refusal. The client needs a new ClOrdID.
 
-**Test.** "an order that a reload refused does not execute when it is repeated" in `fix_delivery.test.js`.
+**Test.** "an order that a reload refused does not execute when it is repeated" in `fix_expiry.test.js`.

@@ -9,4 +9,4 @@ Pending New with a new ExecID, so that report was the last one that the client d
 
 **Cost.** None.
 
-**Test.** "a reply that waited for a Logon has the order's current state" in `fix_delivery.test.js`.
+**Test.** "a reply that waited for a Logon has the order's current state" in `fix_status.test.js`.

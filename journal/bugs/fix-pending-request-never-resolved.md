@@ -11,4 +11,4 @@ The tests are "every FIX order of a burst gets a final report" and the known iss
 
 **Cost.** None beyond that record.
 
-**Test.** `fix_delivery.test.js`.
+**Test.** `fix_expiry.test.js`.

@@ -8,4 +8,4 @@
 
 **Cost.** Refusals take longer while the shard throttles the account. Records for another shard of the same nodes do not pause, because a stalled shard would then delay the refusals of all others.
 
-**Test.** "the records of rejected FIX orders starve no batch of cancellations" in `stalled_calls.test.js`.
+**Test.** "the records of rejected FIX orders starve no batch of cancellations" in `throttled_calls.test.js`.

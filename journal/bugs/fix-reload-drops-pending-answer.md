@@ -7,4 +7,4 @@ changed. No message about it ever arrived.
 
 **Fix.** The new `Application` takes over that channel, unless the client now has another account.
 
-**Test.** "a request that expired gets its final answer, also after a reload" in `fix_delivery.test.js`.
+**Test.** "a request that expired gets its final answer, also after a reload" in `fix_expiry.test.js`.

@@ -9,4 +9,4 @@ The client's last report was Pending Cancel.
 
 **Cost.** None.
 
-**Test.** "another gateway's attempt resolves a Pending request after a reload" in `fix_delivery.test.js`.
+**Test.** "another gateway's attempt resolves a Pending request after a reload" in `fix_expiry.test.js`.

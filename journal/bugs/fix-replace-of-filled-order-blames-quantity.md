@@ -6,4 +6,4 @@ Found by a model-run test of FIX. The reject had reason 99 and named a quantity 
 
 **Fix.** The replace goes to the shard, which rejects it as too late.
 
-**Test.** `refusals.test.js`.
+**Test.** `absent_orders.test.js`.

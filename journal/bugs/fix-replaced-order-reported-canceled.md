@@ -7,4 +7,4 @@ Logon, Replaced was followed by a Canceled status with the new ClOrdID.
 
 **Fix.** If the replace has produced an order when its answer is built, the answer is that order's status.
 
-**Test.** "a replace that executes after its timeout leaves an open order" in `fix_delivery.test.js`.
+**Test.** "a replace that executes after its timeout leaves an open order" in `fix_status.test.js`.

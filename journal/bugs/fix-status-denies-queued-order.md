@@ -8,4 +8,4 @@ Found by a model-run test of FIX. After a restart, the status was Rejected and t
 
 **Cost.** None.
 
-**Test.** "a queued order is not reported as absent after a restart" in `refusals.test.js` fails on 0.2.0. The test without a restart covers the new queues.
+**Test.** "a queued order is not reported as absent after a restart" in `absent_orders.test.js` fails on 0.2.0. The test without a restart covers the new queues.

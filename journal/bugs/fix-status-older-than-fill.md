@@ -9,4 +9,4 @@ it meanwhile.
 **Fix.** A reply that describes an order waits only for that order's shard, so it follows exactly the updates that it
 reflects.
 
-**Test.** "a status is no older than the reports before it" in `fix_delivery.test.js`.
+**Test.** "a status is no older than the reports before it" in `fix_status.test.js`.

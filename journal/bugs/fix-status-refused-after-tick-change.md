@@ -7,4 +7,4 @@ Symbol did not match.
 
 **Fix.** It compares the pairs' names.
 
-**Test.** "an order of an earlier tick size keeps its status" in `fix_delivery.test.js`.
+**Test.** "an order of an earlier tick size keeps its status" in `fix_status.test.js`.

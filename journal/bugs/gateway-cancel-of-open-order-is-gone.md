@@ -8,4 +8,4 @@ Found by a model-run test of the gateway. A cancellation got 410 for an order wi
 
 **Cost.** One round trip before that answer.
 
-**Test.** `refusals.test.js`.
+**Test.** `absent_orders.test.js`.

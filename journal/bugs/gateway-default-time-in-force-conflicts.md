@@ -6,4 +6,4 @@ Found by a model's reading of the code.
 
 **Fix.** The history holds fingerprints of both forms, so a repetition is compared in both.
 
-**Test.** `refusals.test.js`.
+**Test.** `request_checks.test.js`.

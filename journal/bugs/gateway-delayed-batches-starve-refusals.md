@@ -11,4 +11,4 @@ Only 32 records leave whenever all batches are younger. The others expire unsent
 
 **Not fixed.** No attempt was made, because too little time remained to test one. The pause stays, because valid cancellations expired without it, which is worse.
 
-**Test.** "known issue: a series of orders on full disks has no unknown outcome" in `stalled_calls.test.js`.
+**Test.** "known issue: a series of orders on full disks has no unknown outcome" in `full_disks.test.js`.

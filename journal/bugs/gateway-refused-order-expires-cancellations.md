@@ -14,4 +14,4 @@ Letting the cancellation pass, as the SDK does, was not tried: a refused order c
 
 **Cost.** The cancellation waits for one or two batches, 3 or 6 s by default, so it can still expire with a `request_timeout_ms` of 7 s or less. An order that outlasts a batch in a stall takes two more round trips.
 
-**Tests.** "a request that full disks refuse lets the later cancellations execute" and "one full disk and a stall refuse no order" in `stalled_calls.test.js`.
+**Tests.** "a request that full disks refuse lets the later cancellations execute" and "one full disk and a stall refuse no order" in `full_disks.test.js`.

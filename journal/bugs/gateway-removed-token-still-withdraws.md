@@ -6,4 +6,4 @@ Found by a model-run test of the gateway. A request whose body arrived a minute 
 
 **Fix.** Revocation is checked when a request is queued, and again before each batch.
 
-**Test.** `refusals.test.js`.
+**Test.** `request_checks.test.js`.

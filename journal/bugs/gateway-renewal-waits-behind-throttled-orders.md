@@ -20,4 +20,4 @@ A complete fix needs an event that the shard applies only if the switch has not 
 
 **Cost.** A second event for a delayed renewal. The answer still waits, so a client must renew on a timer. A connection with 8,192 unanswered calls is still not read.
 
-**Test.** "a dead-man renewal takes effect before the throttled orders end" and "known issue: a renewal is answered before its switch fires" in `stalled_calls.test.js`.
+**Test.** "a dead-man renewal takes effect before the throttled orders end" and "known issue: a renewal is answered before its switch fires" in `throttled_calls.test.js`.

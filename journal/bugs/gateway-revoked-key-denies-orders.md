@@ -8,4 +8,4 @@ Found by a model-run test of the gateway. With an empty cache, lists were empty,
 limited to some of the account's shards gets 403 for reads that cover the others. A first attempt inferred registrations from claims and from a suffix of tags. A
 model-run test broke it with a shard that had neither.
 
-**Test.** `refusals.test.js`.
+**Test.** `absent_orders.test.js`.

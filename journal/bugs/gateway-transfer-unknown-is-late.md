@@ -6,4 +6,4 @@ Found by a model-run test of the gateway. During a stall it took 20 s instead of
 
 **Fix.** All share the request's deadline. The credit continues in the background.
 
-**Test.** `refusals.test.js`.
+**Test.** `request_checks.test.js`.
