@@ -111,3 +111,13 @@ All runs shared a 32-vCPU machine with builds and other tests.
 | `tools/planted-bugs.py` | `8c1ee2d` | all 36 caught; the scripted rejoin no longer catches `empty-disk-votes-at-once`, but five other scenarios do |
 
 A sweep of 10,000 seeds with `--adversary all` needs about 80 CPU-hours, and was stopped after 100 had passed. Some of its processes had grown to 10 GB.
+
+## Seeds 5000000 to 5009999
+
+| code | run | failures | recoveries over 1 s |
+| --- | --- | --- | --- |
+| `9eec8245` | plain | 3, from [a full-disk refusal that ended late](replica-states.md) | 11 |
+| `9eec8245` | `--twins` | 0 | 1, of 1,204 ms |
+| `9eec8245` | `--move-shard` | 5: three of that cause, and [two from the groups' clocks](shard-move.md) | 7 |
+| `f1dd3403` with the change of `c87b7221` | plain | 0 | 0 |
+| `8e16b2c2` | `--move-shard` | 0 | 2, of 1,203 and 1,230 ms |
