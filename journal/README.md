@@ -47,6 +47,7 @@ A superseded entry says in its first line what replaced it.
 - [A trade's time is when it matched](match-time.md)
 - [Snapshots have their own types](snapshot-records.md)
 - [A request format that only execution decodes](request-format.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Admission and isolation
 
