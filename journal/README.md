@@ -154,3 +154,4 @@ A superseded entry says in its first line what replaced it.
 - [A safety review of recovery, lookups, the SDK and public access](review-of-lookups-and-public-access.md)
 - [Tests that survive a redesign](tests-that-survive-a-redesign.md)
 - [A review of recovery, the request format and the replaced tests](review-of-recovery-and-formats.md)
+- [Record checks after the redesigns](record-checks-after-the-redesigns.md)

@@ -65,19 +65,26 @@ test("fills and updates have the header_time of their receipt", async (context) 
   await waitUntil(() => stream.listMessages("trades").length);
   await venue.placeOrder("ask", "sell", "100", "1");
   const { fills, receipt_id } = await venue.placeOrder("bid", "buy", "100", "1");
-  const { update, certificate } = await venue.verifyReceipt(BUYER, receipt_id);
+  await venue.verifyReceipt(BUYER, receipt_id);
+  // `JSON.parse` rounds 64-bit integers, so the times are read as strings.
+  const receiptText = await (
+    await venue.fetchResponse(BUYER, "GET", `receipts/${receipt_id}`)
+  ).text();
+  const { update, certificate } = JSON.parse(
+    receiptText.replace(/"time":\s*(\d+)/g, '"time":"$1"'),
+  );
   const history = await venue.sendRequest(BUYER, "GET", "fills");
   const accountUpdate = await waitUntil(() => stream.listMessages("account")[0]);
   const marketUpdate = await waitUntil(() => stream.listMessages("trades")[1]);
-  // `Date` has only milliseconds.
-  const parseNanoseconds = (text) => {
+  // The gateway's times have microseconds, a receipt's have nanoseconds, and `Date` has neither.
+  const parseMicroseconds = (text) => {
     const [seconds, fraction = ""] = text.slice(0, -1).split(".");
-    return BigInt(Date.parse(`${seconds}Z`)) * 1_000_000n + BigInt(fraction.padEnd(9, "0"));
+    return BigInt(Date.parse(`${seconds}Z`)) * 1000n + BigInt(fraction.padEnd(6, "0"));
   };
   for (const { time, header_time } of [fills[0], history.fills[0], accountUpdate, marketUpdate])
     assert.deepEqual(
-      [time, header_time].map((text) => Number(parseNanoseconds(text))),
-      [update.time, certificate.header.time].map(Number),
+      [time, header_time].map(parseMicroseconds),
+      [update.time, certificate.header.time].map((text) => BigInt(text) / 1000n),
     );
 });
 
