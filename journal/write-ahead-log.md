@@ -34,4 +34,29 @@ comparison has not been made on an idle machine.
 - The header has its own checksum, so a page with a damaged payload still proves that its group began.
 - Opening the log syncs it, because a killed process can leave a complete group that is not durable.
 
-Damage confined to the last group is still taken for a torn write. Excluding that needs a second fsync per vote.
+## Damage to the last group
+
+Nothing in one write can show whether its own fsync completed, so a damaged last group looks like a torn one.
+Release 0.3.0 synced an end marker after each group and before each vote. That second fsync was half of the log's time, four times per block.
+
+| option | result |
+| --- | --- |
+| A synced marker before each vote | Detects any damage that spares the marker's page. It doubles the fsyncs. |
+| No marker | One damaged page after a power loss erases a vote silently. |
+| Two copies under one fsync | Survives one page, but doubles the bytes. Not built. |
+| One XOR parity page per group, and a marker after 10 ms without a record (chosen) | Repairs one page in every group, for 4 KiB. Under load, the next group is the marker. |
+
+**Safety.** A statement is sent only after all n + 1 pages of its group are durable. If one is damaged later, the other n give it.
+Recovery drops only a last group that lacks two pages and has no successor or marker, so with one damaged page that group was never synced.
+A torn group that lacks only one page is completed, which is safe: a replica may always have recorded more than it sent.
+Opening the log writes each rebuilt page to a free slot and syncs it, before any statement, so the argument holds again after a repair.
+
+Both designs need two damaged pages to lose a vote silently: before, the marker and one of the group; now, two of the group, and a crash within
+10 ms of its write. One damaged page used to cost a rejoin, and now costs nothing.
+
+The exhaustive test found a case that we had not planned for. A page of a torn write had an unreadable header during one start, and was
+intact at the next. By then its group number had been used again, and parity would have combined the two writes. So every
+slot with an unreadable header is now overwritten at start. Overwriting uses end markers, because zeros would erase the proof that the preceding group was synced.
+
+A group of format 1 reads as a group without its parity page, so the same repair upgrades it.
+In the simulator, fsyncs per event fell from at most 1.55 to 0.68 with steady single orders.

@@ -1,3 +1,5 @@
+Superseded by [the parity page](../write-ahead-log.md#damage-to-the-last-group).
+
 # Damage to the log's last write erased a vote
 
 Found by a model-run review of the log. Recovery dropped the damaged group, and the replica went on as if it had not voted.

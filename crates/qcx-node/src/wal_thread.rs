@@ -5,6 +5,7 @@ use crate::mailbox::Inbox;
 use crate::peers::Lane;
 use crate::router::Router;
 use crate::shared::{GroupIndex, Shared};
+use qcx_protocol::Timestamp;
 use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{Outbox, Stage};
 use std::time::Duration;
@@ -22,14 +23,16 @@ pub(crate) fn run_wal_thread(
         for (group_index, input) in inbox.drain() {
             writers[group_index].handle(input, now, &mut outbox);
         }
-        // The first writer with a record syncs the records of all.
-        for writer in &mut writers {
-            writer.poll(now, &mut outbox);
-        }
+        // The first writer with a record syncs the records of all. The writers share one log,
+        // so only the latest of them has its end to mark.
+        let deadline = writers.iter_mut().filter_map(|writer| writer.poll(now, &mut outbox)).max();
         let mut router = Router::new(shared, Lane::Consensus);
         outbox.drain(..).try_for_each(|effect| router.route_effect(effect))?;
         drop(router);
-        inbox.wait_for_items(Duration::MAX);
+        inbox.wait_for_items(deadline.map_or(Duration::MAX, |deadline| deadline - now));
+    }
+    for writer in &mut writers {
+        writer.poll(Timestamp::MAX, &mut outbox);
     }
     Ok(())
 }

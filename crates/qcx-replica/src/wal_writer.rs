@@ -9,9 +9,13 @@ use qcx_storage::Disk;
 use qcx_storage::wal::RecordLog;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Exceeds the usual size of a record without its requests and log entries.
 const FIXED_RECORD_BYTES: usize = 4096;
+/// The log's end is marked after this long without a record. Under load, the next record proves what
+/// the marker would, and a marker's fsync would delay it.
+const END_MARKER_DELAY: Duration = Duration::from_millis(10);
 
 /// The latest record's `voting`, `certificates` and `evidence` replace those of earlier records.
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,6 +82,7 @@ pub struct WalWriter {
     stored_epoch: Epoch,
     /// Of the latest record, until it is synced.
     queued_sequence: Option<u64>,
+    end_marker_time: Option<Timestamp>,
     has_halted: bool,
 }
 
@@ -96,6 +101,7 @@ impl WalWriter {
             committees,
             stored_epoch,
             queued_sequence: None,
+            end_marker_time: None,
             has_halted: false,
         }
     }
@@ -106,7 +112,7 @@ impl WalWriter {
     }
 
     fn halt_node(&mut self, error: impl std::error::Error, outbox: &mut Outbox) {
-        (self.has_halted, self.queued_sequence) = (true, None);
+        (self.has_halted, self.queued_sequence, self.end_marker_time) = (true, None, None);
         outbox.push(Effect::Halt(format!("write-ahead log of group {}: {error}", self.group)));
     }
 }
@@ -130,15 +136,21 @@ impl Stage for WalWriter {
         }
     }
 
-    fn poll(&mut self, _: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
-        let sequence = SyncedSequence(self.queued_sequence.take()?);
-        match self.log.sync_records() {
-            Ok(()) => {
+    fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        let result = if let Some(sequence) = self.queued_sequence.take().map(SyncedSequence) {
+            self.end_marker_time = Some(now + END_MARKER_DELAY);
+            self.log.sync_records().map(|()| {
                 let input = ReplicaInput::Ordering(OrderingInput::Durable { sequence });
                 outbox.push(Effect::Deliver(self.group, input));
-            }
-            Err(error) => self.halt_node(error, outbox),
+            })
+        } else if self.end_marker_time.take_if(|time| *time <= now).is_some() {
+            self.log.mark_end()
+        } else {
+            Ok(())
+        };
+        if let Err(error) = result {
+            self.halt_node(error, outbox);
         }
-        None
+        self.end_marker_time
     }
 }

@@ -3,6 +3,7 @@
 use crate::scheduler::Task;
 use crate::{LinkFailure, NetworkConditions, NodeIndex, Simulation, StageKind};
 use qcx_storage::MemoryDisk;
+use qcx_storage::disk::PAGE_SIZE;
 use qcx_storage::wal::WAL_FILE_NAME;
 use rand::RngExt;
 use std::time::Duration;
@@ -148,11 +149,17 @@ impl Simulation {
                 node.disk = MemoryDisk::new();
                 false
             }
-            // Damage to the log's last group looks like a torn write, and so is a rollback.
+            // The log repairs one page, so half of its damage also hits the preceding page. In the
+            // last group, that can look like a torn write, and so is a rollback.
             DiskDamage::CorruptByte => {
                 let position = node.disk.corrupt_random_byte(self.rng.random());
                 tracing::info!("corrupted {position:?}");
-                position.is_some_and(|(file_name, _)| file_name == WAL_FILE_NAME)
+                let second_offset = position
+                    .filter(|(file_name, offset)| file_name == WAL_FILE_NAME && offset % 2 == 1)
+                    .and_then(|(_, offset)| offset.checked_sub(PAGE_SIZE as u64));
+                second_offset
+                    .inspect(|&offset| node.disk.corrupt_byte(WAL_FILE_NAME, offset))
+                    .is_some()
             }
             DiskDamage::Rollback => {
                 node.disk = node.backup.copy_contents();

@@ -152,7 +152,7 @@ fn isolated_orders_stay_within_their_costs() -> Result<(), Violation> {
 fn steady_single_orders_stay_within_their_costs() -> Result<(), Violation> {
     let load = Load { send_count: 5000, events_per_send: 1, interval: Duration::from_micros(200) };
     let limits = Costs {
-        fsyncs: 1.55,
+        fsyncs: 0.79,
         peer_messages: 12.4,
         peer_bytes: 3460.0,
         client_messages: 8.9,
@@ -167,7 +167,7 @@ fn steady_single_orders_stay_within_their_costs() -> Result<(), Violation> {
 fn batched_orders_stay_within_their_costs() -> Result<(), Violation> {
     let load = Load { send_count: 2000, events_per_send: 25, interval: Duration::from_micros(250) };
     let limits = Costs {
-        fsyncs: 0.08,
+        fsyncs: 0.041,
         peer_messages: 0.62,
         peer_bytes: 157.0,
         client_messages: 0.38,

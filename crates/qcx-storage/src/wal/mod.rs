@@ -1,8 +1,11 @@
-//! A write-ahead log of opaque records, with one fsync for each group of records and one for its end marker.
+//! A write-ahead log of opaque records, with one write and one fsync for each group of records.
 //!
 //! The log is one file of page-sized slots that are reused in ring order. Every page names its
 //! group, so no superblock is updated, and a group normally overwrites allocated blocks: its fsync
 //! writes no file system metadata. The file grows only when the ring is full.
+//!
+//! Each group ends with a parity page, from which recovery rebuilds any one of its pages. A last
+//! group that lacks more counts as torn, unless an end marker proves that it was synced.
 
 mod page;
 mod recovery;
@@ -12,7 +15,8 @@ pub use shared::{LogPartition, PartitionId, PartitionRecords, SharedLog};
 
 use crate::disk::{Disk, FileWriter, PAGE_SIZE, PageBuffer};
 use bytes::Bytes;
-use page::{FORMAT_VERSION, PAYLOAD_CAPACITY, PageHeader, RecordHeader};
+use page::{FORMAT_VERSION, PAYLOAD_CAPACITY, PageHeader, Parity, RecordHeader};
+use recovery::RebuiltPage;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -34,7 +38,9 @@ pub enum LogError {
     /// Durable records are lost. The caller may `WriteAheadLog::reset` and recover from its peers.
     #[error("the write-ahead log is corrupt: {0}")]
     Corrupt(String),
-    #[error("write-ahead log format version {0} is not supported; expected {FORMAT_VERSION}")]
+    #[error(
+        "write-ahead log format version {0} is not supported; expected at most {FORMAT_VERSION}"
+    )]
     UnsupportedVersion(u32),
     #[error("record sequence {sequence} is not above the previous sequence {previous}")]
     SequenceNotIncreasing { sequence: u64, previous: u64 },
@@ -51,6 +57,10 @@ pub trait RecordLog: Send {
 
     /// Makes the queued records durable. After an I/O error, every later call fails.
     fn sync_records(&mut self) -> Result<(), LogError>;
+
+    /// Records durably that the last `sync_records` has completed, unless a later group proves it.
+    /// Recovery then reports any damage to those records that it cannot repair.
+    fn mark_end(&mut self) -> Result<(), LogError>;
 
     /// Allows the log to drop the records below `end_sequence`, except the latest record.
     fn discard_records(&mut self, end_sequence: u64);
@@ -71,6 +81,7 @@ pub struct WriteAheadLog {
     /// How many of `groups` the next group will declare obsolete.
     discarded_group_count: usize,
     next_group_number: u64,
+    is_end_marked: bool,
     is_poisoned: bool,
     queued: Vec<(u64, Bytes)>,
 }
@@ -82,9 +93,22 @@ impl RecordLog for WriteAheadLog {
 
     fn sync_records(&mut self) -> Result<(), LogError> {
         let queued = std::mem::take(&mut self.queued);
-        self.write_group(&Vec::from_iter(
+        self.sync_group(&Vec::from_iter(
             queued.iter().map(|(sequence, record)| (*sequence, &record[..])),
         ))
+    }
+
+    /// The marker needs its own fsync: in the group's, it could become durable without the group.
+    /// The next group overwrites it.
+    fn mark_end(&mut self) -> Result<(), LogError> {
+        self.check_health()?;
+        if !self.is_end_marked {
+            self.is_poisoned = true;
+            self.write_end_markers(self.free_slots.front().copied().as_slice())?;
+            self.sync_file()?;
+            (self.is_poisoned, self.is_end_marked) = (false, true);
+        }
+        Ok(())
     }
 
     fn discard_records(&mut self, end_sequence: u64) {
@@ -96,7 +120,8 @@ impl WriteAheadLog {
     /// Returns the log and its records in sequence order, all of them durable. They may start with
     /// discarded records. A missing log is created and has no records.
     ///
-    /// A torn last group is removed. Damage to a retained group is `LogError::Corrupt`.
+    /// One damaged page in each group is repaired, and a torn last group is removed. Other damage to
+    /// a retained group is `LogError::Corrupt`.
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Vec<(u64, Bytes)>), LogError> {
         let file = disk.open_writer(WAL_FILE_NAME)?;
         let contents = disk.read_file(WAL_FILE_NAME)?;
@@ -114,13 +139,16 @@ impl WriteAheadLog {
             groups: recovery.groups,
             discarded_group_count: 0,
             next_group_number: recovery.next_group_number,
+            is_end_marked: false,
             is_poisoned: false,
             queued: Vec::new(),
         };
-        log.erase_slots(&recovery.torn_slots)?;
         // The previous process may have exited between its last write and the fsync.
         log.sync_file()?;
-        log.write_end_marker()?;
+        // Zeros would erase the proof that the torn pages give: that the preceding group was synced.
+        log.write_end_markers(&recovery.torn_slots)?;
+        log.write_rebuilt_pages(&recovery.rebuilt_pages)?;
+        log.mark_end()?;
         Ok((log, recovery.records))
     }
 
@@ -143,12 +171,14 @@ impl WriteAheadLog {
         Ok(Self::open(disk)?.0)
     }
 
-    /// Makes the `(sequence, record)` pairs durable, atomically. After an I/O error, every later
-    /// call fails, because a repeated fsync can report success for data that it lost.
+    /// Makes the `(sequence, record)` pairs durable, atomically, and marks the end of the log.
     pub fn write_group(&mut self, records: &[(u64, &[u8])]) -> Result<(), LogError> {
-        if self.is_poisoned {
-            return Err(LogError::Poisoned);
-        }
+        self.sync_group(records)?;
+        self.mark_end()
+    }
+
+    fn sync_group(&mut self, records: &[(u64, &[u8])]) -> Result<(), LogError> {
+        self.check_health()?;
         let Some(&(last_sequence, _)) = records.last() else { return Ok(()) };
         self.check_sequences(records)?;
         self.is_poisoned = true;
@@ -159,29 +189,42 @@ impl WriteAheadLog {
         self.free_slots.extend(obsolete_groups.flat_map(|group| group.slots));
         self.groups.push_back(Group { last_sequence, slots });
         self.next_group_number += 1;
-        self.write_end_marker()?;
-        self.is_poisoned = false;
+        (self.is_poisoned, self.is_end_marked) = (false, false);
         Ok(())
     }
 
-    /// Writes an incomplete next group, which that group overwrites. It proves that the last group was
-    /// synced, so recovery does not take its damage for a torn write. It needs its own fsync: in
-    /// the group's, it could become durable without the group.
-    fn write_end_marker(&mut self) -> io::Result<()> {
-        let header = PageHeader {
-            format_version: FORMAT_VERSION.into(),
-            group_number: self.next_group_number.into(),
-            ..PageHeader::default()
-        };
-        let slot = self.free_slots.front().copied();
-        self.write_slots(slot.as_slice(), |buffer| {
-            page::append_page(buffer, header, &mut &mut [][..])
-        })?;
-        self.sync_file()
+    /// After an I/O error, every later call fails, because a repeated fsync can report success for
+    /// data that it lost.
+    fn check_health(&self) -> Result<(), LogError> {
+        if self.is_poisoned { Err(LogError::Poisoned) } else { Ok(()) }
     }
 
     fn sync_file(&mut self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    /// An end marker is a page of the next group that holds nothing.
+    fn write_end_markers(&mut self, slots: &[Slot]) -> io::Result<()> {
+        let header =
+            PageHeader { group_number: self.next_group_number.into(), ..PageHeader::default() };
+        self.write_slots(slots, |buffer| {
+            page::append_page(buffer, header, &mut &mut [][..]);
+        })
+    }
+
+    /// Lets each group survive the loss of a page again. A torn write cannot harm the intact pages,
+    /// because the rebuilt ones go to free slots.
+    fn write_rebuilt_pages(&mut self, pages: &[(usize, RebuiltPage)]) -> io::Result<()> {
+        let slots = self.allocate_slots(pages.len())?;
+        for ((group_index, _), &slot) in pages.iter().zip(&slots) {
+            self.groups[*group_index].slots.push(slot);
+        }
+        let mut pages = pages.iter();
+        self.write_slots(&slots, |buffer| {
+            if let Some((_, RebuiltPage { header, payload })) = pages.next() {
+                page::append_page(buffer, *header, &mut &mut [&payload[..]][..]);
+            }
+        })
     }
 
     /// Allows later groups to overwrite the records below `sequence`, except the latest record.
@@ -219,17 +262,22 @@ impl WriteAheadLog {
         let page_count = payload_size.div_ceil(PAYLOAD_CAPACITY);
         let retained_count = (self.groups.len() - self.discarded_group_count) as u64;
         let mut header = PageHeader {
-            format_version: FORMAT_VERSION.into(),
             group_number: self.next_group_number.into(),
             first_retained_group: (self.next_group_number - retained_count).into(),
             page_count: (page_count as u32).into(),
             durable_slot_count: self.slot_count.into(),
             ..PageHeader::default()
         };
-        let slots = self.allocate_slots(page_count)?;
-        let mut source = &mut slices[..];
+        let slots = self.allocate_slots(page_count + 1)?;
+        let (mut source, mut parity) = (&mut slices[..], Parity::new());
         self.write_slots(&slots, |buffer| {
-            page::append_page(buffer, header, &mut source);
+            if header.page_index < header.page_count {
+                let offset = header.page_index.get() as usize * PAYLOAD_CAPACITY;
+                header.payload_size.set((payload_size - offset).min(PAYLOAD_CAPACITY) as u32);
+                parity.add_payload(page::append_page(buffer, header, &mut source));
+            } else {
+                page::append_page(buffer, header, &mut &mut [&parity.0[..]][..]);
+            }
             header.page_index += 1;
         })?;
         Ok(slots)

@@ -4,7 +4,9 @@ use crate::disk::{PAGE_SIZE, PageBuffer};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// A group of version 1 reads as a group that lacks its parity page.
+pub const MIN_FORMAT_VERSION: u32 = 1;
 const HEADER_SIZE: usize = size_of::<PageHeader>();
 pub const PAYLOAD_CAPACITY: usize = PAGE_SIZE - HEADER_SIZE;
 
@@ -17,11 +19,13 @@ pub struct PageHeader {
     pub group_number: U64,
     /// The oldest group that recovery needs if this group is the last.
     pub first_retained_group: U64,
-    /// Position of the page in its group.
+    /// The parity page has the index `page_count`.
     pub page_index: U32,
+    /// The number of data pages in the group. It is 0 in an end marker.
     pub page_count: U32,
     /// The size of the file before this group, in pages.
     pub durable_slot_count: U32,
+    /// The parity page, whose payload always fills it, repeats the size of the last data page.
     pub payload_size: U32,
     pub payload_checksum: U32,
 }
@@ -34,7 +38,30 @@ pub struct RecordHeader {
     pub size: U64,
 }
 
+/// The XOR of payloads, each padded with zeros. That of all other pages of a group is the payload of the remaining one.
+pub struct Parity(pub [u8; PAYLOAD_CAPACITY]);
+
+impl Parity {
+    pub fn new() -> Self {
+        Self([0; PAYLOAD_CAPACITY])
+    }
+
+    pub fn add_payload(&mut self, payload: &[u8]) {
+        self.0.iter_mut().zip(payload).for_each(|(parity, byte)| *parity ^= byte);
+    }
+}
+
 impl PageHeader {
+    pub fn is_end_marker(&self) -> bool {
+        self.page_count == 0
+    }
+
+    /// Returns how many bytes `payload_checksum` covers.
+    pub fn get_stored_size(&self) -> usize {
+        let is_parity = !self.is_end_marker() && self.page_index == self.page_count;
+        if is_parity { PAYLOAD_CAPACITY } else { self.payload_size.get() as usize }
+    }
+
     fn compute_checksum(&self) -> u32 {
         crc32fast::hash(&self.as_bytes()[size_of::<U32>()..])
     }
@@ -46,12 +73,16 @@ pub fn parse_page(page: &[u8]) -> Option<(PageHeader, Option<&[u8]>)> {
     if header.header_checksum != header.compute_checksum() {
         return None;
     }
-    let payload = remainder.get(..header.payload_size.get() as usize);
+    let payload = remainder.get(..header.get_stored_size());
     Some((header, payload.filter(|payload| header.payload_checksum == crc32fast::hash(payload))))
 }
 
-/// Appends one page to `buffer`, taking its payload from the front of `source`.
-pub fn append_page(buffer: &mut PageBuffer, mut header: PageHeader, source: &mut &mut [&[u8]]) {
+/// Appends one page to `buffer`, taking its payload from the front of `source`, and returns the payload.
+pub fn append_page<'a>(
+    buffer: &'a mut PageBuffer,
+    mut header: PageHeader,
+    source: &mut &mut [&[u8]],
+) -> &'a [u8] {
     let start = buffer.len();
     buffer.append_bytes(&[0; HEADER_SIZE]);
     while let Some(slice) = source.first_mut() {
@@ -63,10 +94,12 @@ pub fn append_page(buffer: &mut PageBuffer, mut header: PageHeader, source: &mut
         }
         source.split_off_first_mut();
     }
+    let end = buffer.len();
     let (header_bytes, payload) = buffer[start..].split_at_mut(HEADER_SIZE);
-    header.payload_size.set(payload.len() as u32);
+    header.format_version.set(FORMAT_VERSION);
     header.payload_checksum.set(crc32fast::hash(payload));
     header.header_checksum.set(header.compute_checksum());
     header_bytes.copy_from_slice(header.as_bytes());
     buffer.pad_to_page();
+    &buffer[start + HEADER_SIZE..end]
 }

@@ -1,6 +1,8 @@
-//! Finds the retained groups in the log file, and tells a torn tail from corruption.
+//! Finds the retained groups in the log file, rebuilds their missing pages, and tells a torn tail from corruption.
 
-use super::page::{self, FORMAT_VERSION, PageHeader, RecordHeader};
+use super::page::{
+    self, FORMAT_VERSION, MIN_FORMAT_VERSION, PAYLOAD_CAPACITY, PageHeader, Parity, RecordHeader,
+};
 use super::{Group, LogError, Slot};
 use crate::disk::PAGE_SIZE;
 use bytes::Bytes;
@@ -12,8 +14,23 @@ pub struct Recovery {
     pub groups: VecDeque<Group>,
     pub records: Vec<(u64, Bytes)>,
     pub next_group_number: u64,
-    /// Pages of the torn group, which must be erased before its number is used again.
+    /// Pages that may belong to the torn group, which must be overwritten before its number is used
+    /// again. A page with a damaged header is one, because the damage could be that of one read.
     pub torn_slots: Vec<Slot>,
+    /// The pages that the file lacks, each with the index of its group in `groups`.
+    pub rebuilt_pages: Vec<(usize, RebuiltPage)>,
+}
+
+pub struct RebuiltPage {
+    pub header: PageHeader,
+    pub payload: Vec<u8>,
+}
+
+struct AssembledGroup {
+    first_retained_group: u64,
+    payload: Bytes,
+    slots: Vec<Slot>,
+    rebuilt_page: Option<RebuiltPage>,
 }
 
 struct ScannedPage<'a> {
@@ -23,39 +40,50 @@ struct ScannedPage<'a> {
 }
 
 pub fn recover_log(file: &[u8]) -> Result<Recovery, LogError> {
-    let mut scanned_groups = scan_pages(file)?;
     let mut recovery = Recovery::default();
+    let scanned_groups = scan_pages(file, &mut recovery.torn_slots)?;
     let Some((&highest_number, pages)) = scanned_groups.last_key_value() else {
         return Ok(recovery);
     };
     // A group is written only after its predecessor is durable, so only the highest can be torn.
-    if is_group_complete(pages) {
+    if assemble_group(pages).is_some() {
         recovery.next_group_number = highest_number + 1;
     } else {
         recovery.next_group_number = highest_number;
-        recovery.torn_slots = pages.iter().map(|page| page.slot).collect();
+        recovery.torn_slots.extend(pages.iter().map(|page| page.slot));
     }
     let Some(last_number) = recovery.next_group_number.checked_sub(1) else {
         return Ok(recovery);
     };
-    let first_number = (scanned_groups.get(&last_number))
-        .map_or(last_number, |pages| pages[0].header.first_retained_group.get());
-    for number in first_number..=last_number {
-        let pages = scanned_groups.remove(&number).filter(|pages| is_group_complete(pages));
-        let group = pages.and_then(|pages| parse_group(&pages, &mut recovery.records));
-        recovery.groups.push_back(group.ok_or_else(|| {
-            LogError::Corrupt(format!("group {number} is damaged; the last is {highest_number}"))
-        })?);
+    let create_error = |number| {
+        LogError::Corrupt(format!("group {number} is damaged; the last is {highest_number}"))
+    };
+    let load_group = |number| {
+        let group = scanned_groups.get(&number).and_then(|pages| assemble_group(pages));
+        group.ok_or_else(|| create_error(number))
+    };
+    for number in load_group(last_number)?.first_retained_group..=last_number {
+        let AssembledGroup { payload, slots, rebuilt_page, .. } = load_group(number)?;
+        let last_sequence =
+            parse_records(&payload, &mut recovery.records).ok_or_else(|| create_error(number))?;
+        recovery.rebuilt_pages.extend(rebuilt_page.map(|page| (recovery.groups.len(), page)));
+        recovery.groups.push_back(Group { last_sequence, slots });
     }
     Ok(recovery)
 }
 
-/// Returns the pages with intact headers by group number, each group ordered by page index.
-fn scan_pages(file: &[u8]) -> Result<BTreeMap<u64, Vec<ScannedPage<'_>>>, LogError> {
+/// Returns the pages with intact headers by group number, and adds the other used slots to `damaged_slots`.
+fn scan_pages<'a>(
+    file: &'a [u8],
+    damaged_slots: &mut Vec<Slot>,
+) -> Result<BTreeMap<u64, Vec<ScannedPage<'a>>>, LogError> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (slot, page) in (0..).zip(file.chunks(PAGE_SIZE)) {
-        let Some((header, payload)) = page::parse_page(page) else { continue };
-        if header.format_version != FORMAT_VERSION {
+        let Some((header, payload)) = page::parse_page(page) else {
+            damaged_slots.extend(page.iter().any(|&byte| byte != 0).then_some(slot));
+            continue;
+        };
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&header.format_version.get()) {
             return Err(LogError::UnsupportedVersion(header.format_version.get()));
         }
         let (size, expected) = (file.len(), header.durable_slot_count.get() as usize * PAGE_SIZE);
@@ -67,23 +95,47 @@ fn scan_pages(file: &[u8]) -> Result<BTreeMap<u64, Vec<ScannedPage<'_>>>, LogErr
         let page = ScannedPage { slot, header, payload };
         groups.entry(header.group_number.get()).or_default().push(page);
     }
-    for pages in groups.values_mut() {
-        pages.sort_by_key(|page| page.header.page_index.get());
-    }
     Ok(groups)
 }
 
-fn is_group_complete(pages: &[ScannedPage<'_>]) -> bool {
-    (0..).zip(pages).all(|(index, ScannedPage { header, payload, .. })| {
-        payload.is_some()
-            && header.page_index.get() == index
-            && header.page_count == pages.len() as u32
+/// Returns `None` if more than one of the group's data and parity pages is missing or damaged.
+fn assemble_group(pages: &[ScannedPage<'_>]) -> Option<AssembledGroup> {
+    let intact_pages: BTreeMap<_, _> = (pages.iter().filter(|page| !page.header.is_end_marker()))
+        .filter_map(|page| Some((page.header.page_index.get(), (page, page.payload?))))
+        .collect();
+    // The last data page and the parity page both state the size of the former.
+    let mut header = intact_pages.last_key_value()?.1.0.header;
+    let page_count = header.page_count.get();
+    let mut missing_indexes = (0..=page_count).filter(|index| !intact_pages.contains_key(index));
+    let rebuilt_page = missing_indexes.next().map(|index| {
+        let mut parity = Parity::new();
+        intact_pages.values().for_each(|(_, payload)| parity.add_payload(payload));
+        header.page_index.set(index);
+        if index + 1 < page_count {
+            header.payload_size.set(PAYLOAD_CAPACITY as u32);
+        }
+        RebuiltPage {
+            header,
+            payload: parity.0.into_iter().take(header.get_stored_size()).collect(),
+        }
+    });
+    if missing_indexes.next().is_some() {
+        return None;
+    }
+    let payloads = (0..page_count).map(|index| match intact_pages.get(&index) {
+        Some(&(_, payload)) => Some(payload),
+        None => rebuilt_page.as_ref().map(|page| &page.payload[..]),
+    });
+    Some(AssembledGroup {
+        first_retained_group: header.first_retained_group.get(),
+        payload: payloads.collect::<Option<Vec<_>>>()?.concat().into(),
+        slots: intact_pages.values().map(|(page, _)| page.slot).collect(),
+        rebuilt_page,
     })
 }
 
-fn parse_group(pages: &[ScannedPage<'_>], records: &mut Vec<(u64, Bytes)>) -> Option<Group> {
-    let payloads: Vec<_> = pages.iter().filter_map(|page| page.payload).collect();
-    let payload = Bytes::from(payloads.concat());
+/// Appends the records of a group's `payload` to `records`, and returns the last sequence.
+fn parse_records(payload: &Bytes, records: &mut Vec<(u64, Bytes)>) -> Option<u64> {
     let mut remainder = &payload[..];
     while !remainder.is_empty() {
         let (header, body) = RecordHeader::read_from_prefix(remainder).ok()?;
@@ -91,6 +143,5 @@ fn parse_group(pages: &[ScannedPage<'_>], records: &mut Vec<(u64, Bytes)>) -> Op
         records.push((header.sequence.get(), payload.slice_ref(record)));
         remainder = tail;
     }
-    let slots = pages.iter().map(|page| page.slot).collect();
-    Some(Group { last_sequence: records.last()?.0, slots })
+    Some(records.last()?.0)
 }

@@ -39,6 +39,8 @@ pub struct SharedLog {
 pub struct LogPartition {
     id: PartitionId,
     state: Arc<Mutex<SharedState>>,
+    /// The log's next group number after this partition's last sync.
+    next_group_number: u64,
 }
 
 struct SharedState {
@@ -72,11 +74,12 @@ impl SharedLog {
         disk: &dyn Disk,
         records: &[(u64, Bytes)],
     ) -> Result<LogPartition, LogError> {
-        let mut partition = LogPartition { id, state: self.state.clone() };
+        let mut partition = LogPartition { id, state: self.state.clone(), next_group_number: 0 };
         for (sequence, record) in records {
             partition.queue_record(*sequence, record.to_vec());
         }
         partition.sync_records()?;
+        partition.mark_end()?;
         disk.open_writer(&self.marker_name)?;
         disk.remove_file(WAL_FILE_NAME)?;
         Ok(partition)
@@ -161,12 +164,22 @@ impl RecordLog for LogPartition {
 
     /// Also syncs the queued records of every other partition.
     fn sync_records(&mut self) -> Result<(), LogError> {
-        let state = &mut *self.lock_state();
+        let mut state = self.lock_state();
         if !state.log.queued.is_empty() {
             state.free_old_slots();
-            state.next_position += PAGE_SIZE as u64;
+            // This accounts for the padding and the parity page.
+            state.next_position += 2 * PAGE_SIZE as u64;
         }
-        state.log.sync_records()
+        state.log.sync_records()?;
+        let next_group_number = state.log.next_group_number;
+        drop(state);
+        self.next_group_number = next_group_number;
+        Ok(())
+    }
+
+    fn mark_end(&mut self) -> Result<(), LogError> {
+        let log = &mut self.lock_state().log;
+        if log.next_group_number == self.next_group_number { log.mark_end() } else { Ok(()) }
     }
 
     fn discard_records(&mut self, end_sequence: u64) {
