@@ -152,7 +152,7 @@ async fn flood_gateway(
         // The gateway inherits the limit, so its listener holds fewer connections than the case opens.
         set_open_file_limit(Some(connection_count * scale + RESERVED_FILE_COUNT))?;
     }
-    let gateway = Fixture::start(Some(directory), &[], &[SENDER, GATEWAY_PROBE.0], &[]).await?;
+    let gateway = Fixture::start(directory, &[SENDER, GATEWAY_PROBE.0], &[]).await?;
     let address = gateway.addresses.http_address;
     let sender = HttpClient::new(address, gateway.read_token(SENDER)?);
     let probe = HttpClient::new(address, gateway.read_token(GATEWAY_PROBE.0)?);

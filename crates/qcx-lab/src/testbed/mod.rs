@@ -112,6 +112,38 @@ fn find_executable() -> Result<PathBuf> {
         .or_else(|error| candidates.find(|path| path.is_file()).ok_or(error))?)
 }
 
+/// Gives each node its own topology, and returns that of the clients. A route has a proxy if
+/// `conditions` add delay or loss, or if `is_blockable` selects it.
+pub fn insert_proxies(
+    cluster: &Cluster,
+    conditions: LinkConditions,
+    is_blockable: impl Fn(Route) -> bool,
+) -> Result<(Topology, Vec<(Route, Proxy)>)> {
+    let mut proxies = Vec::new();
+    let mut create_topology = |source: Option<OperatorId>| -> Result<Topology> {
+        let mut topology = cluster.topology.clone();
+        for node in topology.nodes.iter_mut().filter(|node| Some(node.operator) != source) {
+            let route = Route { source, destination: node.operator };
+            if conditions != LinkConditions::default() || is_blockable(route) {
+                let address = match source {
+                    Some(_) => &mut node.peer_address,
+                    None => &mut node.client_address,
+                };
+                let proxy = Proxy::start(address.parse()?, conditions)?;
+                *address = proxy.address.to_string();
+                proxies.push((route, proxy));
+            }
+        }
+        Ok(topology)
+    };
+    for operator in OperatorId::ALL {
+        let topology = create_topology(Some(operator))?;
+        let mut nodes = cluster.nodes.iter().filter(|node| node.info.operator == operator);
+        nodes.try_for_each(|node| node.override_topology(&topology))?;
+    }
+    Ok((create_topology(None)?, proxies))
+}
+
 impl Testbed {
     /// Writes the cluster's files and starts no node. A route has a proxy if `options` adds delay or
     /// loss, or if `is_blockable` selects it.
@@ -139,29 +171,7 @@ impl Testbed {
                 std::process::exit(130);
             })?;
         }
-        let mut proxies = Vec::new();
-        let mut create_topology = |source: Option<OperatorId>| -> Result<Topology> {
-            let mut topology = cluster.topology.clone();
-            for node in topology.nodes.iter_mut().filter(|node| Some(node.operator) != source) {
-                let route = Route { source, destination: node.operator };
-                if conditions != LinkConditions::default() || is_blockable(route) {
-                    let address = match source {
-                        Some(_) => &mut node.peer_address,
-                        None => &mut node.client_address,
-                    };
-                    let proxy = Proxy::start(address.parse()?, conditions)?;
-                    *address = proxy.address.to_string();
-                    proxies.push((route, proxy));
-                }
-            }
-            Ok(topology)
-        };
-        for operator in OperatorId::ALL {
-            let topology = create_topology(Some(operator))?;
-            let mut nodes = cluster.nodes.iter().filter(|node| node.info.operator == operator);
-            nodes.try_for_each(|node| node.override_topology(&topology))?;
-        }
-        let client_topology = create_topology(None)?;
+        let (client_topology, proxies) = insert_proxies(&cluster, conditions, is_blockable)?;
         Ok(Self { cluster, client_topology, proxies, _directory: directory })
     }
 

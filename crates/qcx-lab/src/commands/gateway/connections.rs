@@ -1,18 +1,20 @@
 //! A minimal client for each interface. Any answer other than a certified outcome is an error.
 
-use super::fixture::{Fixture, PAIR_NAME};
-use super::load::{AnswerLog, EventQueue, Operation};
+use super::fixture::Fixture;
+use super::load::{AnswerLog, EventQueue, Operation, OperationKind};
+use super::venue::Venue;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use qcx_client::{Account, Client, Pair};
-use qcx_protocol::event::{Action, Event, Order, Side};
-use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity};
+use qcx_protocol::event::{Order, Side};
+use qcx_protocol::{AccountId, Amount, Price, Quantity};
 use serde_json::{Value, json};
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::process::Stdio;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::process::{Child, Command};
@@ -31,6 +33,7 @@ pub enum Interface {
 
 /// Returns a future that sends the queue's events until the queue closes.
 pub async fn open_connection(
+    venue: &Venue,
     fixture: &Fixture,
     sdk: &Client,
     interface: Interface,
@@ -38,20 +41,22 @@ pub async fn open_connection(
     queue: EventQueue,
 ) -> Result<BoxFuture<'static, Result<()>>> {
     let (addresses, read_token) = (&fixture.addresses, || fixture.read_token(account));
+    let pairs = venue.pairs.clone();
     Ok(match interface {
-        Interface::Sdk => {
-            let pair = sdk.find_pair(PAIR_NAME).await?;
-            send_by_sdk(fixture.open_account(sdk, account)?, pair, queue).boxed()
+        Interface::Sdk => send_by_sdk(venue.open_account(sdk, account)?, pairs, queue).boxed(),
+        Interface::Python => {
+            send_by_python(start_python(venue, account).await?, pairs, queue).boxed()
         }
-        Interface::Python => send_by_python(start_python(fixture, account).await?, queue).boxed(),
-        Interface::Rest => send_by_rest(addresses.http_address, read_token()?, queue).boxed(),
+        Interface::Rest => {
+            send_by_rest(addresses.http_address, read_token()?, pairs, queue).boxed()
+        }
         Interface::Websocket => {
-            send_by_websocket(connect_socket(addresses.http_address).await?, read_token()?, queue)
-                .boxed()
+            let socket = connect_socket(addresses.http_address).await?;
+            send_by_websocket(socket, read_token()?, pairs, queue).boxed()
         }
         Interface::Fix => {
-            send_by_fix(connect_socket(addresses.fix_address).await?, account, read_token()?, queue)
-                .boxed()
+            let socket = connect_socket(addresses.fix_address).await?;
+            send_by_fix(socket, account, read_token()?, pairs, queue).boxed()
         }
     })
 }
@@ -62,56 +67,65 @@ async fn connect_socket(address: SocketAddr) -> Result<TcpStream> {
     Ok(socket)
 }
 
-async fn send_by_sdk(account: Account, pair: Pair, mut queue: EventQueue) -> Result<()> {
-    let mut results = FuturesUnordered::new();
+/// The SDK allocates the numbers, so no event waits for the receipt of an earlier one.
+async fn send_by_sdk(account: Account, pairs: Vec<Pair>, mut queue: EventQueue) -> Result<()> {
+    let (mut results, mut numbers) = (FuturesUnordered::new(), HashMap::new());
     loop {
         tokio::select! {
-            Some((id, operation)) = queue.events.recv() => {
-                let event = Event::new(OrderNumber(id), create_action(&pair, operation)?);
-                results.push(account.submit_event(pair.shard, event));
+            Some(Operation { id, pair_index, side, kind }) = queue.events.recv() => {
+                let pair = &pairs[pair_index];
+                let pending = match kind {
+                    OperationKind::Place { price } => {
+                        account.place_order(pair, create_order(pair, side, price)?)
+                    }
+                    OperationKind::Cancel { target } => account.cancel_order(pair, numbers[&target]),
+                    OperationKind::Replace { target, price } => {
+                        let order = create_order(pair, side, price)?;
+                        account.replace_order(pair, numbers[&target], order)
+                    }
+                };
+                numbers.insert(id, pending.number());
+                results.push(pending.map(move |result| result.map(|_| id)));
             }
-            Some(result) = results.next() => queue.answers.record_answer(result?.event().number.0)?,
+            Some(result) = results.next() => queue.answers.record_answer(result?)?,
             else => return Ok(()),
         }
     }
 }
 
-fn create_action(pair: &Pair, operation: Operation) -> Result<Action> {
-    Ok(match operation {
-        Operation::Place { side, price } => Action::Place(Order {
-            pair: pair.pair,
-            side,
-            price: Some(Price(price * Amount::ONE.count_steps(pair.tick_size)?)),
-            quantity: Quantity(Amount::ONE.count_steps(pair.lot_size)?),
-            time_in_force: Default::default(),
-            self_trade: Default::default(),
-        }),
-        Operation::Cancel { target, .. } => {
-            Action::Cancel { pair: pair.pair, target: OrderNumber(target) }
-        }
+pub fn create_order(pair: &Pair, side: Side, price: u64) -> Result<Order> {
+    Ok(Order {
+        pair: pair.pair,
+        side,
+        price: Some(Price(price * Amount::ONE.count_steps(pair.tick_size)?)),
+        quantity: Quantity(Amount::ONE.count_steps(pair.lot_size)?),
+        time_in_force: Default::default(),
+        self_trade: Default::default(),
     })
 }
 
 /// Returns once the adapter has connected to the venue.
-async fn start_python(fixture: &Fixture, account: AccountId) -> Result<Child> {
+async fn start_python(venue: &Venue, account: AccountId) -> Result<Child> {
     let mut command = Command::new("python3");
-    command.args(["-c", PYTHON_ADAPTER, PAIR_NAME, &account.to_string()]);
-    command.arg(&fixture.cluster_directory).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.args(["-c", PYTHON_ADAPTER, &venue.pairs[0].name, &account.to_string()]);
+    command.arg(&venue.directory).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = command.kill_on_drop(true).spawn().context("cannot start python3")?;
     let output = child.stdout.as_mut().context("stdout is not a pipe")?;
     output.read_u8().await.context("the Python client has exited")?;
     Ok(child)
 }
 
-async fn send_by_python(mut child: Child, mut queue: EventQueue) -> Result<()> {
+async fn send_by_python(mut child: Child, pairs: Vec<Pair>, mut queue: EventQueue) -> Result<()> {
     let mut input = child.stdin.take().context("stdin is not a pipe")?;
     let mut lines = BufReader::new(child.stdout.take().context("stdout is not a pipe")?).lines();
     let write_events = async {
-        while let Some((id, operation)) = queue.events.recv().await {
-            let line = match operation {
-                Operation::Place { side, price } => format!("{id} {side:?} {price}\n"),
-                Operation::Cancel { target, .. } => format!("{id} Cancel {target}\n"),
+        while let Some(Operation { id, pair_index, side, kind }) = queue.events.recv().await {
+            let (target, price) = match kind {
+                OperationKind::Place { price } => (0, price),
+                OperationKind::Cancel { target } => (target, 0),
+                OperationKind::Replace { target, price } => (target, price),
             };
+            let line = format!("{id} {} {side:?} {target} {price}\n", pairs[pair_index].name);
             input.write_all(line.as_bytes()).await?;
         }
         Ok(())
@@ -125,26 +139,48 @@ async fn send_by_python(mut child: Child, mut queue: EventQueue) -> Result<()> {
     tokio::select! { result = write_events => result, result = read_answers => result }
 }
 
-fn describe_order(id: u64, side: Side, price: u64) -> Value {
-    let (id, price) = (id.to_string(), price.to_string());
-    json!({"client_order_id": id, "pair": PAIR_NAME, "side": side, "price": price, "quantity": "1"})
+/// Returns the REST body, which is also the `params` of a WebSocket call.
+fn encode_parameters(
+    Operation { id, pair_index, side, kind }: Operation,
+    pairs: &[Pair],
+) -> String {
+    let (pair, side) = (&pairs[pair_index].name, if side == Side::Buy { "buy" } else { "sell" });
+    let fields = format!(r#""client_order_id":"{id}","pair":"{pair}","quantity":"1""#);
+    match kind {
+        OperationKind::Place { price } => {
+            format!(r#"{{{fields},"price":"{price}","side":"{side}"}}"#)
+        }
+        OperationKind::Cancel { .. } => format!(r#"{{"pair":"{pair}"}}"#),
+        OperationKind::Replace { price, .. } => format!(r#"{{{fields},"price":"{price}"}}"#),
+    }
 }
 
 /// HTTP/1.1 has one request in flight per connection, so the pool grows with the latency.
-async fn send_by_rest(address: SocketAddr, token: String, mut queue: EventQueue) -> Result<()> {
+async fn send_by_rest(
+    address: SocketAddr,
+    token: String,
+    pairs: Vec<Pair>,
+    mut queue: EventQueue,
+) -> Result<()> {
     let headers = &format!("HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n");
-    let send_request = |idle_socket: Option<BufReader<TcpStream>>, id, operation| async move {
+    let pairs = &pairs;
+    let send_request = |idle_socket: Option<BufReader<TcpStream>>, operation: Operation| async move {
         let mut socket = match idle_socket {
             Some(socket) => socket,
             None => BufReader::new(connect_socket(address).await?),
         };
-        let request = match operation {
-            Operation::Place { side, price } => {
-                let body = describe_order(id, side, price).to_string();
-                format!("POST /v1/orders {headers}Content-Length: {}\r\n\r\n{body}", body.len())
+        let encode_post = |path: &str| {
+            let body = encode_parameters(operation, pairs);
+            format!("POST /v1/orders{path} {headers}Content-Length: {}\r\n\r\n{body}", body.len())
+        };
+        let request = match operation.kind {
+            OperationKind::Place { .. } => encode_post(""),
+            OperationKind::Cancel { target } => {
+                let pair = &pairs[operation.pair_index].name;
+                format!("DELETE /v1/orders/client:{target}?pair={pair} {headers}\r\n")
             }
-            Operation::Cancel { target, .. } => {
-                format!("DELETE /v1/orders/client:{target} {headers}\r\n")
+            OperationKind::Replace { target, .. } => {
+                encode_post(&format!("/client:{target}/replace"))
             }
         };
         socket.write_all(request.as_bytes()).await?;
@@ -155,13 +191,13 @@ async fn send_by_rest(address: SocketAddr, token: String, mut queue: EventQueue)
             ensure!(socket.read_line(&mut line).await? > 0, "the HTTP connection closed");
         }
         ensure!(line.contains("\"receipt_id\""), "unexpected answer {line}");
-        Ok((id, socket))
+        Ok((operation.id, socket))
     };
     let (mut idle_sockets, mut responses) = (Vec::new(), FuturesUnordered::new());
     loop {
         tokio::select! {
-            Some((id, operation)) = queue.events.recv() => {
-                responses.push(send_request(idle_sockets.pop(), id, operation));
+            Some(operation) = queue.events.recv() => {
+                responses.push(send_request(idle_sockets.pop(), operation));
             }
             Some(response) = responses.next() => {
                 let (id, socket) = response?;
@@ -179,24 +215,35 @@ struct WebsocketAnswer {
     error: Option<Value>,
 }
 
-async fn send_by_websocket(socket: TcpStream, token: String, mut queue: EventQueue) -> Result<()> {
+async fn send_by_websocket(
+    socket: TcpStream,
+    token: String,
+    pairs: Vec<Pair>,
+    mut queue: EventQueue,
+) -> Result<()> {
     let url = format!("ws://{}/v1/ws", socket.peer_addr()?);
     let (mut sink, mut source) = tokio_tungstenite::client_async(url, socket).await?.0.split();
     let write_calls = async {
-        let mut call = json!({"method": "authenticate", "params": {"token": token}});
-        loop {
-            sink.send(call.to_string().into()).await?;
-            call = match queue.events.recv().await {
-                Some((id, Operation::Place { side, price })) => {
-                    let params = describe_order(id, side, price);
-                    json!({"id": id, "method": "place_order", "params": params})
+        let call = json!({"method": "authenticate", "params": {"token": token}});
+        sink.send(call.to_string().into()).await?;
+        while let Some(operation) = queue.events.recv().await {
+            let method = match operation.kind {
+                OperationKind::Place { .. } => r#""place_order""#.to_owned(),
+                OperationKind::Cancel { target } => {
+                    format!(r#""cancel_order","order":"client:{target}""#)
                 }
-                Some((id, Operation::Cancel { target, .. })) => {
-                    json!({"id": id, "method": "cancel_order", "order": format!("client:{target}")})
+                OperationKind::Replace { target, .. } => {
+                    format!(r#""replace_order","order":"client:{target}""#)
                 }
-                None => return Ok(()),
             };
+            let (id, params) = (operation.id, encode_parameters(operation, &pairs));
+            sink.feed(format!(r#"{{"id":{id},"method":{method},"params":{params}}}"#).into())
+                .await?;
+            if queue.events.is_empty() {
+                sink.flush().await?;
+            }
         }
+        Ok(())
     };
     let read_answers = async {
         loop {
@@ -216,10 +263,11 @@ async fn send_by_fix(
     socket: TcpStream,
     account: AccountId,
     token: String,
+    pairs: Vec<Pair>,
     mut queue: EventQueue,
 ) -> Result<()> {
-    let (reader, mut writer) = socket.into_split();
-    let encode_side = |side| if side == Side::Buy { 1 } else { 2 };
+    let (reader, writer) = socket.into_split();
+    let mut writer = BufWriter::new(writer);
     let write_requests = async {
         let (mut message_type, mut fields) = ('A', format!("98=0|108=3600|141=Y|554={token}"));
         for sequence in 1u64.. {
@@ -228,15 +276,20 @@ async fn send_by_fix(
             writer
                 .write_all(encode_fix_message(&format!("{header}|56=QCX|{fields}|")).as_bytes())
                 .await?;
-            (message_type, fields) = match queue.events.recv().await {
-                Some((id, Operation::Place { side, price })) => {
-                    let side = encode_side(side);
-                    ('D', format!("11={id}|55={PAIR_NAME}|54={side}|40=2|44={price}|38=1"))
+            if queue.events.is_empty() {
+                writer.flush().await?;
+            }
+            let Some(Operation { id, pair_index, side, kind }) = queue.events.recv().await else {
+                break;
+            };
+            let (pair, side) = (&pairs[pair_index].name, if side == Side::Buy { 1 } else { 2 });
+            let order = format!("11={id}|55={pair}|54={side}");
+            (message_type, fields) = match kind {
+                OperationKind::Place { price } => ('D', format!("{order}|40=2|44={price}|38=1")),
+                OperationKind::Cancel { target } => ('F', format!("{order}|41={target}")),
+                OperationKind::Replace { target, price } => {
+                    ('G', format!("{order}|41={target}|40=2|44={price}|38=1"))
                 }
-                Some((id, Operation::Cancel { target, side })) => {
-                    ('F', format!("11={id}|41={target}|55={PAIR_NAME}|54={}", encode_side(side)))
-                }
-                None => break,
             };
         }
         Ok(())

@@ -10,29 +10,33 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-const MAX_IN_FLIGHT_COUNT: usize = 2048;
-const WARM_UP_DURATION: Duration = Duration::from_secs(1);
+pub const WARM_UP_DURATION: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 const MIDDLE_PRICE: u64 = 1000;
 const CANCEL_PROBABILITY: f64 = 0.45;
 const CROSSING_PROBABILITY: f64 = 0.1;
 
+/// An event on a limit order for a quantity of 1.
 #[derive(Clone, Copy)]
-pub enum Operation {
-    /// A limit order for a quantity of 1.
-    Place {
-        side: Side,
-        price: u64,
-    },
-    Cancel {
-        target: u64,
-        side: Side,
-    },
+pub struct Operation {
+    /// Also the client order ID.
+    pub id: u64,
+    pub pair_index: usize,
+    pub side: Side,
+    pub kind: OperationKind,
 }
 
-/// The events of one account. An event's ID is its order number or its client order ID.
+/// A `target` is the ID of an operation that has its answer.
+#[derive(Clone, Copy)]
+pub enum OperationKind {
+    Place { price: u64 },
+    Cancel { target: u64 },
+    Replace { target: u64, price: u64 },
+}
+
+/// The events of one account.
 pub struct EventQueue {
-    pub events: UnboundedReceiver<(u64, Operation)>,
+    pub events: UnboundedReceiver<Operation>,
     pub answers: AnswerLog,
 }
 
@@ -52,24 +56,30 @@ pub struct LoadSummary {
     pub latency: LatencySummary,
 }
 
+pub struct Schedule {
+    /// Events per second, or `None` to keep `max_in_flight_count` events in flight.
+    pub rate: Option<NonZeroU32>,
+    pub max_in_flight_count: usize,
+    pub duration: Duration,
+    pub pair_count: usize,
+}
+
 struct SentEvent {
     scheduled_at: Instant,
-    /// The index of the account's queue and the side, if the event is an order.
-    order: Option<(usize, Side)>,
+    queue_index: usize,
+    operation: Operation,
 }
 
 pub struct Load {
-    rate: Option<NonZeroU32>,
-    duration: Duration,
-    queues: Vec<UnboundedSender<(u64, Operation)>>,
+    queues: Vec<UnboundedSender<Operation>>,
     answer_log: AnswerLog,
     answers: mpsc::Receiver<(u64, Instant)>,
 }
 
 impl Load {
-    pub fn new(rate: Option<NonZeroU32>, duration: Duration) -> Self {
+    pub fn new() -> Self {
         let (sender, answers) = mpsc::channel();
-        Self { rate, duration, queues: Vec::new(), answer_log: AnswerLog(sender), answers }
+        Self { queues: Vec::new(), answer_log: AnswerLog(sender), answers }
     }
 
     pub fn add_queue(&mut self) -> EventQueue {
@@ -78,15 +88,18 @@ impl Load {
         EventQueue { events, answers: self.answer_log.clone() }
     }
 
-    pub async fn send_events(self) -> Result<LoadSummary> {
-        // The connections stay open until the caller has the summary.
-        let _queues = self.queues.clone();
-        tokio::task::spawn_blocking(|| self.run_schedule()).await?
+    pub fn send_operation(&self, queue_index: usize, operation: Operation) -> Result<()> {
+        self.queues[queue_index].send(operation).ok().context("a connection closed")
     }
 
-    fn run_schedule(self) -> Result<LoadSummary> {
-        let Self { rate, duration, queues, answer_log, answers } = self;
-        drop(answer_log);
+    /// Blocks until the next answer, and returns its operation's ID and its time.
+    pub fn receive_answer(&self) -> Result<(u64, Instant)> {
+        self.answers.recv_timeout(ANSWER_TIMEOUT).context("an event has no answer")
+    }
+
+    /// Blocks until every event has its answer.
+    pub fn run_schedule(&self, schedule: Schedule) -> Result<LoadSummary> {
+        let Schedule { rate, max_in_flight_count, duration, pair_count } = schedule;
         let (first_id, started_at) = (UNIX_EPOCH.elapsed()?.as_micros() as u64, Instant::now());
         let window = started_at + WARM_UP_DURATION..started_at + WARM_UP_DURATION + duration;
         let (mut sent, mut placed_orders) = (Vec::<SentEvent>::new(), VecDeque::new());
@@ -99,14 +112,16 @@ impl Load {
                 (scheduled_at >= window.end, sent.len() - answer_count);
             let answer = match in_flight_count {
                 0 if is_finished => break,
-                count if is_finished || count == MAX_IN_FLIGHT_COUNT => {
-                    Some(answers.recv_timeout(ANSWER_TIMEOUT).context("an event has no answer")?)
+                count if is_finished || count == max_in_flight_count => {
+                    Some(self.receive_answer()?)
                 }
-                _ => answers.try_recv().ok(),
+                _ => self.answers.try_recv().ok(),
             };
             if let Some((id, answered_at)) = answer {
                 let event = &sent[(id - first_id) as usize];
-                placed_orders.extend(event.order.map(|order| (order, id)));
+                if let OperationKind::Place { .. } = event.operation.kind {
+                    placed_orders.push_back((event.queue_index, event.operation));
+                }
                 answer_count += 1;
                 window_answer_count += u32::from(window.contains(&answered_at));
                 if window.contains(&event.scheduled_at) {
@@ -116,20 +131,16 @@ impl Load {
             }
             std::thread::sleep(scheduled_at - Instant::now());
             let cancelled = placed_orders.pop_front_if(|_| random_bool(CANCEL_PROBABILITY));
+            let id = first_id + sent.len() as u64;
             let (queue_index, operation) = match cancelled {
-                Some(((queue_index, side), target)) => {
-                    (queue_index, Operation::Cancel { target, side })
+                Some((queue_index, order)) => {
+                    let kind = OperationKind::Cancel { target: order.id };
+                    (queue_index, Operation { id, kind, ..order })
                 }
-                None => (random_range(0..queues.len()), generate_order()),
+                None => (random_range(0..self.queues.len()), generate_order(id, pair_count)),
             };
-            queues[queue_index].send((first_id + sent.len() as u64, operation))?;
-            sent.push(SentEvent {
-                scheduled_at,
-                order: match operation {
-                    Operation::Place { side, .. } => Some((queue_index, side)),
-                    Operation::Cancel { .. } => None,
-                },
-            });
+            self.send_operation(queue_index, operation)?;
+            sent.push(SentEvent { scheduled_at, queue_index, operation });
         }
         Ok(LoadSummary {
             event_count: sent.len() as u64,
@@ -139,10 +150,11 @@ impl Load {
     }
 }
 
-fn generate_order() -> Operation {
+fn generate_order(id: u64, pair_count: usize) -> Operation {
     let side = if rand::random() { Side::Buy } else { Side::Sell };
     let is_above_middle = (side == Side::Buy) == random_bool(CROSSING_PROBABILITY);
     let distance = random_range(1..=20);
     let price = if is_above_middle { MIDDLE_PRICE + distance } else { MIDDLE_PRICE - distance };
-    Operation::Place { side, price }
+    let kind = OperationKind::Place { price };
+    Operation { id, pair_index: random_range(0..pair_count), side, kind }
 }
