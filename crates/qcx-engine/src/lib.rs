@@ -25,6 +25,7 @@ mod settlement;
 mod snapshot;
 mod state;
 mod state_root;
+mod streams;
 mod tags;
 mod venue;
 mod waiting;

@@ -9,6 +9,7 @@ use crate::ledger::BalanceEntry;
 use crate::market::Catalog;
 use crate::metering::ScanState;
 use crate::state_root::RecordVec;
+use crate::streams::Streams;
 use crate::waiting::WaitingSlots;
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{Sequence, ShardId, Timestamp};
@@ -50,6 +51,7 @@ pub(crate) struct ShardState {
     /// index, that number is not reused after a disaster recovery.
     pub returned_debits: Arc<BTreeSet<(ShardId, Sequence)>>,
     pub waiting: WaitingSlots,
+    pub streams: Streams,
 }
 
 impl ShardState {

@@ -3,7 +3,7 @@
 use qcx_protocol::Timestamp;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::outcome::SkipCause;
-use qcx_protocol::tag::EventTag;
+use qcx_protocol::tag::{EventTag, MAX_TAG_ID_BYTES};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -18,8 +18,8 @@ const MIN_RETAINED_COUNT: usize = 4;
 
 type IdHash = [u8; 16];
 
-fn hash_id(tagged: &EventTag) -> IdHash {
-    ID_DOMAIN.hash_bytes(tagged.tag.id.as_bytes()).0.as_chunks().0[0]
+fn hash_id(id: &str) -> IdHash {
+    ID_DOMAIN.hash_bytes(id.as_bytes()).0.as_chunks().0[0]
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -45,11 +45,16 @@ impl RecentTags {
         self.first_index + self.entries.len() as u64
     }
 
-    pub fn find_skip_cause(&self, tagged: &EventTag) -> Option<SkipCause> {
+    pub fn find_skip_cause(&self, tagged: &EventTag, absent_id: Option<&str>) -> Option<SkipCause> {
         let known_count = tagged.known_tag_count;
-        if !tagged.tag.has_valid_size() || known_count > self.count_tags() {
+        let is_unread =
+            |id| self.indexes.get(&hash_id(id)).is_some_and(|&index| index >= known_count);
+        if !tagged.tag.has_valid_size()
+            || absent_id.is_some_and(|id| id.len() > MAX_TAG_ID_BYTES)
+            || known_count > self.count_tags()
+        {
             Some(SkipCause::InvalidTag)
-        } else if self.indexes.get(&hash_id(tagged)).is_some_and(|&index| index >= known_count) {
+        } else if is_unread(&tagged.tag.id) || absent_id.is_some_and(is_unread) {
             Some(SkipCause::DuplicateTag)
         } else {
             (known_count < self.first_index).then_some(SkipCause::StaleTagCount)
@@ -58,7 +63,7 @@ impl RecentTags {
 
     /// Returns the number of tags that the account has used, including this one.
     pub fn insert_tag(&mut self, tagged: &EventTag, time: Timestamp) -> u64 {
-        let hash = hash_id(tagged);
+        let hash = hash_id(&tagged.tag.id);
         self.indexes.insert(hash, self.count_tags());
         self.entries.push_back((hash, time));
         while let Some(&(hash, used_at)) = self.entries.front()

@@ -1,8 +1,9 @@
-//! Requests that wait for the event number named by their `after` field.
+//! Requests that wait for an event number, or for an index of their stream.
 
 use crate::collections::PagedVec;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::request::Request;
+use qcx_protocol::stream::StreamPosition;
 use qcx_protocol::{AccountId, Digest, OrderNumber, RequestPart, Signature, Timestamp, codec};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,11 +18,23 @@ const MAX_SHARD_BYTES: usize = 16 << 20;
 const GUARANTEED_ACCOUNT_BYTES: usize = 4 << 10;
 
 pub(crate) type NumberSpace = (AccountId, Authorizer);
-pub(crate) type Predecessor = (NumberSpace, OrderNumber);
+pub(crate) type Predecessor = (NumberSpace, Dependency);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Dependency {
+    Number(OrderNumber),
+    Stream { stream: u64, index: u64 },
+}
 
 pub(crate) fn get_predecessor(request: &Request) -> Option<Predecessor> {
-    let number = request.after?;
-    Some(((request.account, request.events.first()?.get_authorizer()), number))
+    let first_event = request.events.first()?;
+    let dependency = match first_event.envelope.stream {
+        Some(StreamPosition { stream, after: Some(index), .. }) => {
+            Dependency::Stream { stream, index }
+        }
+        _ => Dependency::Number(request.after?),
+    };
+    Some(((request.account, first_event.get_authorizer()), dependency))
 }
 
 /// The size that `request` would have with a signature of its own.
@@ -138,13 +151,17 @@ impl WaitingRequests {
         request
     }
 
-    /// Moves the requests that wait for `predecessor` to `ready`, in arrival order.
+    /// Moves the requests that `reached` releases to `ready`, by stream index and then by arrival.
     pub fn dequeue_successors(
         &mut self,
-        predecessor: Predecessor,
+        (space, reached): Predecessor,
         ready: &mut VecDeque<Arc<RequestPart>>,
     ) {
-        let successors = (predecessor, 0)..=(predecessor, u64::MAX);
+        let first = match reached {
+            Dependency::Number(_) => reached,
+            Dependency::Stream { stream, .. } => Dependency::Stream { stream, index: 0 },
+        };
+        let successors = ((space, first), 0)..=((space, reached), u64::MAX);
         while !self.by_predecessor.is_empty()
             && let Some((_, &slot)) = self.by_predecessor.range(successors.clone()).next()
         {

@@ -48,6 +48,8 @@ pub enum Capability {
     PairNameReservation,
     /// A deposit for another owner has `RejectReason::WrongOwner`, instead of `AlreadyRegistered`.
     WrongOwnerReason,
+    /// An event can have a `stream` and an `absent_tag_id`.
+    Streams,
 }
 
 impl Capability {
@@ -71,6 +73,7 @@ impl Capability {
             | Self::FlatSnapshot
             | Self::ExecutionTime
             | Self::WrongOwnerReason
+            | Self::Streams
             | Self::PairNameReservation => V5,
         }
     }
@@ -135,7 +138,10 @@ impl Event {
     /// The actions of version 2 count as supported under version 1, which rejects them.
     #[inline]
     pub fn is_supported(&self, rules: RulesVersion) -> bool {
-        self.envelope.extension.is_none()
+        let fields = &*self.envelope;
+        fields.extension.is_none()
+            && (rules.has_capability(Capability::Streams)
+                || (fields.stream.is_none() && fields.absent_tag_id.is_none()))
             && self.action.get_min_rules_version().is_some_and(|version| version <= rules.max(V2))
     }
 }

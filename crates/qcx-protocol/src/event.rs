@@ -209,7 +209,7 @@ pub enum Action {
     Unrecognized(UnrecognizedVariant),
 }
 
-impl_open_enum!(Action, first_prefixed_index: 38, reserved_indexes: FIELD_INDEXES);
+impl_open_enum!(Action, first_prefixed_index: 40, reserved_indexes: FIELD_INDEXES);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApiKey {

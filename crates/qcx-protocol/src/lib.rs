@@ -35,6 +35,7 @@ pub mod rules;
 pub mod shard_move;
 pub mod signature;
 pub mod signed_request;
+pub mod stream;
 pub mod tag;
 pub mod testing;
 pub mod time;

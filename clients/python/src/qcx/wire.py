@@ -657,6 +657,20 @@ class ActionExtended:
 
 
 @dataclass(frozen=True, slots=True)
+class ActionStreamed:
+    tag: ClassVar[str] = "streamed"
+    position: StreamPosition
+    action: Action
+
+
+@dataclass(frozen=True, slots=True)
+class ActionUnlessTagged:
+    tag: ClassVar[str] = "unless_tagged"
+    id: str
+    action: Action
+
+
+@dataclass(frozen=True, slots=True)
 class ActionUnrecognized:
     tag: ClassVar[str] = "unrecognized"
     index: U32
@@ -702,6 +716,8 @@ Action: TypeAlias = (
     | ActionTransferBack
     | ActionNoOperation
     | ActionExtended
+    | ActionStreamed
+    | ActionUnlessTagged
     | ActionUnrecognized
 )
 
@@ -732,6 +748,13 @@ class ConditionExistingAccount:
 Condition: TypeAlias = (
     ConditionOwnerKey | ConditionProposedAt | ConditionRecoveryEpoch | ConditionExistingAccount
 )
+
+
+@dataclass(frozen=True, slots=True)
+class StreamPosition:
+    stream: U64
+    index: U64
+    after: U64 | None
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,6 +29,7 @@ use crate::metering::{ScanState, WorkMeter, WorkUnits};
 use crate::output::BatchOutput;
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state::{ShardState, TransferChannel};
+use crate::streams::Streams;
 use crate::waiting::WaitingRequests;
 use crate::{KeyChange, LeafBuffer, ShardSnapshot, StateHasher, Venue};
 use qcx_protocol::capability::Capability;
@@ -68,6 +69,7 @@ pub struct ShardEngine {
     transfers: triomphe::Arc<BTreeMap<ShardId, TransferChannel>>,
     returned_debits: triomphe::Arc<BTreeSet<(ShardId, Sequence)>>,
     waiting: WaitingRequests,
+    streams: Streams,
     pub(crate) has_moved: bool,
     pub(crate) controls: ShardControlState,
     scans: ScanState,
@@ -122,6 +124,7 @@ impl ShardEngine {
             transfers: state.transfers,
             returned_debits: state.returned_debits,
             waiting: WaitingRequests::new(&state.waiting),
+            streams: state.streams,
             is_frozen: state.has_moved,
             is_in_dedicated_group: false,
             missing_rules: None,
@@ -162,6 +165,7 @@ impl ShardEngine {
             transfers: self.transfers.clone(),
             returned_debits: self.returned_debits.clone(),
             waiting: self.waiting.slots().clone(),
+            streams: self.streams.clone(),
         })
     }
 

@@ -6,12 +6,13 @@ use crate::approvals::{AuthorityVersion, is_approved, verify_approval_batch};
 use crate::book::NO_BOT;
 use crate::metering::{EVENT_WORK, SIGNATURE_WORK};
 use crate::output::Routing;
-use crate::waiting::{NumberSpace, get_predecessor};
+use crate::waiting::{Dependency, NumberSpace, get_predecessor};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, SkipCause};
 use qcx_protocol::request::Request;
+use qcx_protocol::stream::StreamPosition;
 use qcx_protocol::{
     AccountId, OPERATOR_COUNT, OrderNumber, Quantity, RequestClass, RequestPart, Timestamp,
 };
@@ -32,6 +33,8 @@ struct RequestContext<'a> {
 fn has_only_inapplicable_condition(event: &Event) -> bool {
     let fields = &event.envelope;
     fields.condition.is_some_and(|condition| !condition.applies_to(&event.action))
+        && fields.stream.is_none()
+        && fields.absent_tag_id.is_none()
         && fields.predecessor.is_none()
         && fields.tag.is_none()
         && fields.bot.is_none()
@@ -86,9 +89,8 @@ impl ShardEngine {
             return;
         }
         context.approval_verdicts.extend(approver.map(|version| (version, true)));
-        if let Some((space, number)) = get_predecessor(request)
-            && !self.is_used(&context, space.1, number)
-            && self.has_executable_event(&mut context)
+        if let Some((space, dependency)) = get_predecessor(request)
+            && self.must_wait(&mut context, space, dependency)
         {
             return self.defer_request(context, space);
         }
@@ -237,7 +239,9 @@ impl ShardEngine {
         event: &Event,
     ) -> Option<SkipCause> {
         let fields = &event.envelope;
-        if fields.predecessor.is_some() && fields.tag.is_none() && !event.can_be_tagged() {
+        if (fields.predecessor.is_some() && fields.tag.is_none() && !event.can_be_tagged())
+            || (fields.stream.is_some() && !event.can_join_stream())
+        {
             return Some(SkipCause::InvalidTag);
         }
         let has_invalid_bot = fields.bot.is_some_and(|bot| {
@@ -250,8 +254,21 @@ impl ShardEngine {
             .or(has_invalid_bot.then_some(SkipCause::InvalidBot))
     }
 
-    fn has_executable_event(&self, context: &mut RequestContext) -> bool {
-        context.request.events.iter().any(|event| self.find_skip_cause(context, event).is_none())
+    fn must_wait(
+        &self,
+        context: &mut RequestContext,
+        space: NumberSpace,
+        dependency: Dependency,
+    ) -> bool {
+        let mut events = context.request.events.iter();
+        match dependency {
+            Dependency::Number(number) => {
+                !self.is_used(context, space.1, number)
+                    && events.any(|event| self.find_skip_cause(context, event).is_none())
+            }
+            // A request of duplicates waits too, because its successor waits for its index.
+            Dependency::Stream { stream, index } => !self.streams.has_reached(space, stream, index),
+        }
     }
 
     fn defer_request(&mut self, mut context: RequestContext, space: NumberSpace) {
@@ -290,11 +307,8 @@ impl ShardEngine {
         let mut last_executed = None;
         for event in &request.events {
             let mut cause = self.find_skip_cause(&mut context, event);
-            if let Some(predecessor) = event.envelope.predecessor
-                && last_executed != Some(predecessor)
-                && !matches!(cause, Some(SkipCause::Unauthorized | SkipCause::Duplicate))
-            {
-                cause = Some(SkipCause::PredecessorSkipped);
+            if !event.envelope.is_empty() {
+                cause = self.apply_dependencies(request, event, cause, last_executed, ready);
             }
             if let Some(cause) = cause {
                 self.output.push_skipped(request, event, cause);
@@ -320,8 +334,48 @@ impl ShardEngine {
                 self.record_tag(account, event.number, tagged);
             }
             self.execute_event(request, account, event);
-            self.waiting.dequeue_successors(((request.account, authorizer), event.number), ready);
+            let used = ((request.account, authorizer), Dependency::Number(event.number));
+            self.waiting.dequeue_successors(used, ready);
         }
+    }
+
+    /// Returns the final skip cause of `event`, which has `cause` regardless of earlier events, and
+    /// advances its stream. `last_executed` is the last event of `request` that has executed.
+    fn apply_dependencies(
+        &mut self,
+        request: &Request,
+        event: &Event,
+        mut cause: Option<SkipCause>,
+        last_executed: Option<OrderNumber>,
+        ready: &mut VecDeque<Arc<RequestPart>>,
+    ) -> Option<SkipCause> {
+        use SkipCause::*;
+        let space = (request.account, event.get_authorizer());
+        let position = event.envelope.stream.filter(|_| event.can_join_stream());
+        let is_early = position.is_some_and(|StreamPosition { stream, after, .. }| {
+            after.is_some_and(|index| !self.streams.has_reached(space, stream, index))
+        });
+        let find_in_stream = || self.streams.get_last_executed(space, position?.stream);
+        match (cause, event.envelope.predecessor) {
+            (Some(Unauthorized | Duplicate), _) => {}
+            _ if is_early => cause = Some(PredecessorMissing),
+            (_, Some(expected)) if last_executed.or_else(find_in_stream) != Some(expected) => {
+                cause = Some(PredecessorSkipped);
+            }
+            _ => {}
+        }
+        // With approvals, a key without the event's scope can get `Duplicate`.
+        if let Some(position) = position
+            && !is_early
+            && !matches!(cause, Some(Unauthorized | TooManyFutureNumbers))
+            && request.approvals.is_empty()
+        {
+            let executed = cause.is_none().then_some(event.number);
+            self.streams.advance_stream(space, position, executed, self.time);
+            let StreamPosition { stream, index, .. } = position;
+            self.waiting.dequeue_successors((space, Dependency::Stream { stream, index }), ready);
+        }
+        cause
     }
 
     fn create_account(&mut self, id: AccountId) -> AccountIndex {

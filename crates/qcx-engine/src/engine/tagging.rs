@@ -16,7 +16,10 @@ impl ShardEngine {
         account: Option<AccountIndex>,
         event: &Event,
     ) -> Option<SkipCause> {
-        let tagged = event.envelope.tag.as_ref()?;
+        let absent_id = event.envelope.absent_tag_id.as_deref();
+        let Some(tagged) = &event.envelope.tag else {
+            return absent_id.map(|_| SkipCause::InvalidTag);
+        };
         if !self.has_capability(Capability::Tags) {
             return Some(SkipCause::UnsupportedTag);
         }
@@ -24,8 +27,8 @@ impl ShardEngine {
             return Some(SkipCause::InvalidTag);
         }
         match account.and_then(|index| self.accounts[index].settings.tags.as_ref()) {
-            Some(tags) => tags.find_skip_cause(tagged),
-            None => RecentTags::default().find_skip_cause(tagged),
+            Some(tags) => tags.find_skip_cause(tagged, absent_id),
+            None => RecentTags::default().find_skip_cause(tagged, absent_id),
         }
     }
 

@@ -39,6 +39,7 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     writer.write_value(TransfersV1::from_state(&state.transfers));
     writer.write_value(&state.returned_debits);
     writer.write_value(WaitingV1::from_state(&state.waiting));
+    writer.write_value(&state.streams);
 }
 
 /// Reads what follows the format version. The fields are evaluated in the order of `write_state`.
@@ -73,5 +74,6 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         transfers: TransfersV1::into_state(reader.read_value()?),
         returned_debits: reader.read_value()?,
         waiting: WaitingV1::into_state(reader.read_value()?),
+        streams: reader.read_value()?,
     })
 }

@@ -13,5 +13,6 @@ mod reference_transfers;
 mod released_envelopes;
 mod requests;
 mod state;
+mod streams;
 mod tags;
 mod venue_rules;

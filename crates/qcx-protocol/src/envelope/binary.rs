@@ -16,8 +16,17 @@ const BOT_INDEX: u32 = 31;
 const PREDECESSOR_INDEX: u32 = 32;
 const CONDITION_INDEX: u32 = 33;
 const EXTENSION_INDEX: u32 = 37;
-pub(crate) const FIELD_INDEXES: [u32; 5] =
-    [TAG_INDEX, BOT_INDEX, PREDECESSOR_INDEX, CONDITION_INDEX, EXTENSION_INDEX];
+const STREAM_INDEX: u32 = 38;
+const ABSENT_TAG_INDEX: u32 = 39;
+pub(crate) const FIELD_INDEXES: [u32; 7] = [
+    TAG_INDEX,
+    BOT_INDEX,
+    PREDECESSOR_INDEX,
+    CONDITION_INDEX,
+    EXTENSION_INDEX,
+    STREAM_INDEX,
+    ABSENT_TAG_INDEX,
+];
 /// The number, and an index and a value for each field and for the action. It is not encoded.
 const MAX_ELEMENT_COUNT: usize = 1 + 2 * (FIELD_INDEXES.len() + 1);
 
@@ -27,6 +36,8 @@ pub(super) fn serialize_event<S: Serializer>(event: &Event, sink: S) -> Result<S
     elements.serialize_element(&event.number)?;
     if let Some(fields) = &event.envelope.0 {
         write_field(&mut elements, EXTENSION_INDEX, &fields.extension)?;
+        write_field(&mut elements, STREAM_INDEX, &fields.stream)?;
+        write_field(&mut elements, ABSENT_TAG_INDEX, &fields.absent_tag_id)?;
         write_field(&mut elements, PREDECESSOR_INDEX, &fields.predecessor)?;
         write_field(&mut elements, TAG_INDEX, &fields.tag)?;
         write_field(&mut elements, BOT_INDEX, &fields.bot)?;
@@ -67,6 +78,8 @@ impl<'de> Visitor<'de> for EventVisitor {
         if FIELD_INDEXES.contains(&index) {
             let fields = &mut *envelope;
             fields.extension = read_field(elements, &mut index, EXTENSION_INDEX)?;
+            fields.stream = read_field(elements, &mut index, STREAM_INDEX)?;
+            fields.absent_tag_id = read_field(elements, &mut index, ABSENT_TAG_INDEX)?;
             fields.predecessor = read_field(elements, &mut index, PREDECESSOR_INDEX)?;
             fields.tag = read_field(elements, &mut index, TAG_INDEX)?;
             fields.bot = read_field(elements, &mut index, BOT_INDEX)?;

@@ -11,6 +11,7 @@ pub(crate) use binary::FIELD_INDEXES;
 use crate::OrderNumber;
 use crate::condition::Condition;
 use crate::event::{Action, Event};
+use crate::stream::StreamPosition;
 use crate::tag::EventTag;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -20,7 +21,13 @@ use std::num::NonZeroU8;
 pub struct EnvelopeFields {
     /// Fields that a later rules version defines. A shard of this release skips such an event.
     pub extension: Option<Bytes>,
-    /// The event executes only if the event that executed last in its request has this number.
+    /// Orders the event after its sender's earlier ones, also across requests.
+    pub stream: Option<StreamPosition>,
+    /// The event executes only if no tag after `EventTag::known_tag_count` has this ID. Together
+    /// with the tags that the sender has read, that proves the ID unused at the event's sequence.
+    pub absent_tag_id: Option<String>,
+    /// The event executes only if the event that executed last in its request has this number. If
+    /// none has, the last one that executed in its `stream` counts.
     pub predecessor: Option<OrderNumber>,
     /// The event executes only if the tag's ID is unused. The feed first gets a `Record::Tagged`.
     pub tag: Option<EventTag>,
@@ -35,8 +42,15 @@ pub struct EnvelopeFields {
 #[derive(Clone, Default)]
 pub struct Envelope(Option<Box<EnvelopeFields>>);
 
-static NO_FIELDS: EnvelopeFields =
-    EnvelopeFields { extension: None, predecessor: None, tag: None, bot: None, condition: None };
+static NO_FIELDS: EnvelopeFields = EnvelopeFields {
+    extension: None,
+    stream: None,
+    absent_tag_id: None,
+    predecessor: None,
+    tag: None,
+    bot: None,
+    condition: None,
+};
 
 impl Envelope {
     #[inline]
@@ -103,6 +117,20 @@ macro_rules! define_builders {
             pub fn with_predecessor(self, predecessor: OrderNumber) -> $output {
                 let mut result = <$output>::from(self);
                 result.envelope.predecessor = Some(predecessor);
+                result
+            }
+
+            #[must_use]
+            pub fn with_stream(self, position: StreamPosition) -> $output {
+                let mut result = <$output>::from(self);
+                result.envelope.stream = Some(position);
+                result
+            }
+
+            #[must_use]
+            pub fn with_absent_tag(self, id: String) -> $output {
+                let mut result = <$output>::from(self);
+                result.envelope.absent_tag_id = Some(id);
                 result
             }
 

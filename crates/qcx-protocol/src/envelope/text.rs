@@ -7,6 +7,7 @@ use super::Instruction;
 use crate::OrderNumber;
 use crate::condition::Condition;
 use crate::event::{Action, Event};
+use crate::stream::StreamPosition;
 use crate::tag::{EventTag, Tag};
 use bytes::Bytes;
 use serde::de::value::EnumAccessDeserializer;
@@ -25,13 +26,16 @@ struct EventText {
 #[serde(rename_all = "snake_case")]
 enum Field {
     Extended { extension: Bytes, action: Level },
+    Streamed { position: StreamPosition, action: Level },
+    UnlessTagged { id: String, action: Level },
     Dependent { predecessor: OrderNumber, action: Level },
     Tagged { tag: Tag, known_tag_count: u64, action: Level },
     Bot { bot: u8, action: Level },
     Conditional { condition: Condition, action: Level },
 }
 
-const FIELD_NAMES: [&str; 5] = ["extended", "dependent", "tagged", "bot", "conditional"];
+const FIELD_NAMES: [&str; 7] =
+    ["extended", "streamed", "unless_tagged", "dependent", "tagged", "bot", "conditional"];
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -63,19 +67,21 @@ impl Level {
                 instruction.envelope.extension = Some(extension);
                 instruction
             }
+            Field::Streamed { position, action } => read_inner(1, action)?.with_stream(position),
+            Field::UnlessTagged { id, action } => read_inner(2, action)?.with_absent_tag(id),
             Field::Dependent { predecessor, action } => {
-                read_inner(1, action)?.with_predecessor(predecessor)
+                read_inner(3, action)?.with_predecessor(predecessor)
             }
             Field::Tagged { tag, known_tag_count, action } => {
-                read_inner(2, action)?.with_tag(EventTag { tag, known_tag_count })
+                read_inner(4, action)?.with_tag(EventTag { tag, known_tag_count })
             }
             Field::Bot { bot, action } => {
-                let mut instruction = read_inner(3, action)?;
+                let mut instruction = read_inner(5, action)?;
                 instruction.envelope.bot = Some(bot);
                 instruction
             }
             Field::Conditional { condition, action } => {
-                read_inner(4, action)?.with_condition(condition)
+                read_inner(6, action)?.with_condition(condition)
             }
         })
     }
@@ -95,6 +101,8 @@ pub(super) fn serialize_event<S: Serializer>(event: &Event, sink: S) -> Result<S
             predecessor,
             action,
         })
+        .add_field(fields.absent_tag_id, |id, action| Field::UnlessTagged { id, action })
+        .add_field(fields.stream, |position, action| Field::Streamed { position, action })
         .add_field(fields.extension, |extension, action| Field::Extended { extension, action });
     EventText { number: event.number, action }.serialize(sink)
 }

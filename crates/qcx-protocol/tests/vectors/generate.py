@@ -103,7 +103,15 @@ def generate_value(kind):
         return {name: generate_value(field) for name, field in kind.items()}
     if isinstance(kind, list):
         # A tag inside a tag does not decode.
-        wrappers = ("tagged", "bot", "dependent", "conditional", "extended")
+        wrappers = (
+            "tagged",
+            "bot",
+            "dependent",
+            "conditional",
+            "extended",
+            "streamed",
+            "unless_tagged",
+        )
         variants = [entry for entry in kind if entry[0] not in wrappers]
         return generate_variant(*rng.choice(variants))
     if kind == "OperatorId":

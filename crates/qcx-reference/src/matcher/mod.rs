@@ -61,6 +61,8 @@ pub struct ReferenceShard {
     /// Unbounded, unlike the engine's window, so the reference has no deduplication floor.
     used_numbers: HashMap<(AccountId, Authorizer), BTreeSet<OrderNumber>>,
     tag_ids: HashMap<AccountId, Vec<String>>,
+    /// The index and the last executed number of each stream. Unlike the engine, it evicts none.
+    streams: HashMap<(AccountId, Authorizer, u64), (u64, Option<OrderNumber>)>,
     sent_transfer_counts: HashMap<ShardId, u64>,
     received_transfers: BTreeSet<(ShardId, u64)>,
     /// The source and sequence number of each debit that this shard has returned.
@@ -101,6 +103,7 @@ impl ReferenceShard {
             accounts: HashMap::default(),
             used_numbers: HashMap::default(),
             tag_ids: HashMap::default(),
+            streams: HashMap::default(),
             sent_transfer_counts: HashMap::default(),
             received_transfers: BTreeSet::new(),
             returned_debits: BTreeSet::new(),

@@ -22,7 +22,29 @@ impl ReferenceShard {
         }
         let (mut records, mut last_executed) = (Vec::new(), None);
         for event in &request.events {
-            match self.execute_request_event(request, event, last_executed) {
+            let position = event.envelope.stream.filter(|_| event.can_join_stream());
+            let key =
+                position.map(|position| (request.account, event.get_authorizer(), position.stream));
+            let (index, stream_number) =
+                key.and_then(|key| self.streams.get(&key).copied()).unzip();
+            let is_early = position.is_some_and(|position| position.after > index);
+            let previous = last_executed.or(stream_number.flatten());
+            let result = self.execute_request_event(request, event, previous, is_early);
+            if let Some((key, position)) = key.zip(position)
+                && !is_early
+                && request.approvals.is_empty()
+                && !matches!(
+                    result,
+                    Err(SkipCause::Unauthorized
+                        | SkipCause::UnsupportedEvent
+                        | SkipCause::WrongClass)
+                )
+            {
+                let number =
+                    if result.is_ok() { Some(event.number) } else { stream_number.flatten() };
+                self.streams.insert(key, (position.index.max(index.unwrap_or(0)), number));
+            }
+            match result {
                 Ok(event_records) => {
                     records.extend(event_records);
                     if event.get_standalone_tag().is_none() {
@@ -45,6 +67,7 @@ impl ReferenceShard {
         request: &RequestPart,
         event: &Event,
         last_executed: Option<OrderNumber>,
+        is_early: bool,
     ) -> Result<Records, SkipCause> {
         let (account, number) = (request.account, event.number);
         if !event.is_supported(self.rules_version) {
@@ -59,8 +82,13 @@ impl ReferenceShard {
         if self.get_order_status(account, event.get_authorizer(), number) != OrderStatus::Unused {
             return Err(SkipCause::Duplicate);
         }
-        let (action, EnvelopeFields { predecessor, tag, bot, condition, .. }) =
-            (&event.action, &*event.envelope);
+        if is_early {
+            return Err(SkipCause::PredecessorMissing);
+        }
+        let (
+            action,
+            EnvelopeFields { stream, absent_tag_id, predecessor, tag, bot, condition, .. },
+        ) = (&event.action, &*event.envelope);
         if predecessor.is_some() {
             if last_executed != *predecessor {
                 return Err(SkipCause::PredecessorSkipped);
@@ -69,8 +97,13 @@ impl ReferenceShard {
                 return Err(SkipCause::InvalidTag);
             }
         }
+        if (stream.is_some() && !event.can_join_stream())
+            || (absent_tag_id.is_some() && tag.is_none())
+        {
+            return Err(SkipCause::InvalidTag);
+        }
         if let Some(tagged) = tag {
-            self.check_tag(account, tagged, event.can_be_tagged())?;
+            self.check_tag(account, tagged, absent_tag_id.as_ref(), event.can_be_tagged())?;
         }
         let can_have_bot =
             action.can_have_bot() && condition.is_none() && self.rules_version != RulesVersion::V1;

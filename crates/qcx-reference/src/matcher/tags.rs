@@ -11,6 +11,7 @@ impl ReferenceShard {
         &self,
         account: AccountId,
         tagged: &EventTag,
+        absent_id: Option<&String>,
         can_be_tagged: bool,
     ) -> Result<(), SkipCause> {
         if self.rules_version == RulesVersion::V1 {
@@ -19,8 +20,10 @@ impl ReferenceShard {
         let ids = self.tag_ids.get(&account).map_or(&[][..], Vec::as_slice);
         let unknown_ids = ids
             .get(tagged.known_tag_count as usize..)
-            .filter(|_| can_be_tagged && tagged.tag.has_valid_size());
-        if unknown_ids.ok_or(SkipCause::InvalidTag)?.contains(&tagged.tag.id) {
+            .filter(|_| can_be_tagged && tagged.tag.has_valid_size())
+            .filter(|_| absent_id.is_none_or(|id| id.len() <= tag::MAX_TAG_ID_BYTES));
+        let mut unknown_ids = unknown_ids.ok_or(SkipCause::InvalidTag)?.iter();
+        if unknown_ids.any(|id| *id == tagged.tag.id || Some(id) == absent_id) {
             return Err(SkipCause::DuplicateTag);
         }
         Ok(())
