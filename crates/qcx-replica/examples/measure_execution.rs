@@ -2,11 +2,17 @@
 //! As in a node, each timed job starts with cold caches.
 //!
 //! `cargo run --release -p qcx-replica --example measure_execution -- GENESIS_FILE
-//! DATA_DIRECTORY/group-0 [TIMED_EVENTS]`
+//! DATA_DIRECTORY/group-0 [TIMED_EVENTS] [EVENTS_PER_BLOCK]`
+//!
+//! A run on a busy machine has larger blocks than one on a quiet machine. `EVENTS_PER_BLOCK` divides
+//! the timed requests into new blocks. Their headers differ from the stored ones, so compare the
+//! printed digest between builds instead.
 
+use qcx_protocol::header::Header;
 use qcx_protocol::{Committee, Genesis, GroupId};
 use qcx_replica::execution::{CertifiedBatch, GroupState};
 use qcx_replica::history::decode_batch;
+use qcx_replica::ordering::CertifiedBlock;
 use qcx_replica::verification::VerifiedBlock;
 use qcx_storage::{DirectoryDisk, HistoryStore};
 use rustix::time::{ClockId, clock_gettime};
@@ -39,26 +45,74 @@ fn evict_caches(buffer: &mut [u8]) {
     buffer.iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
 }
 
-/// Executes `batches` on this thread, and returns the CPU time of each job.
-fn measure_jobs(
+/// Each new block has the time of the block that held its first request.
+fn divide_into_blocks(batches: &[CertifiedBatch], min_event_count: usize) -> Vec<CertifiedBatch> {
+    let (mut divided, mut requests, mut event_count) = (Vec::new(), Vec::new(), 0);
+    let mut first_batch = None;
+    for batch in batches {
+        for (request, _) in to_verified_block(batch).iter_requests().filter(|entry| entry.1) {
+            let CertifiedBatch { certificate, block, .. } = *first_batch.get_or_insert(batch);
+            requests.push(request.clone());
+            event_count += request.event_count();
+            if event_count >= min_event_count {
+                let block = CertifiedBlock {
+                    block: block.block.clone(),
+                    certificate: block.certificate.clone(),
+                    requests: std::mem::take(&mut requests),
+                };
+                divided.push(CertifiedBatch {
+                    certificate: certificate.clone(),
+                    block: block.into(),
+                    leaves: Vec::new(),
+                    invalid_indexes: Vec::new(),
+                    derived: None,
+                });
+                (first_batch, event_count) = (None, 0);
+            }
+        }
+    }
+    divided
+}
+
+/// The CPU times of one block.
+struct BlockDurations {
+    jobs: Duration,
+    longest_job: Duration,
+    stage: Duration,
+    header: Header,
+}
+
+fn measure<T>(function: impl FnOnce() -> T) -> (T, Duration) {
+    let start = read_thread_cpu_time();
+    (function(), read_thread_cpu_time() - start)
+}
+
+/// Executes `batches` on this thread.
+fn measure_blocks(
     state: &mut GroupState,
     committees: &[Committee],
     batches: &[CertifiedBatch],
-) -> Vec<Duration> {
-    let (mut durations, mut eviction_buffer) = (Vec::new(), vec![0; EVICTION_BYTES]);
-    for batch in batches {
-        let expected = batch.certificate.header;
-        state.push_block(to_verified_block(batch), committees, expected.time, false);
-        for job in state.take_jobs(MIN_EVENTS_PER_JOB, |_| false) {
+) -> Vec<BlockDurations> {
+    let mut eviction_buffer = vec![0; EVICTION_BYTES];
+    let measure_block = |batch: &CertifiedBatch| {
+        let (block, time) = (to_verified_block(batch), batch.certificate.header.time);
+        let (jobs, routing) = measure(|| {
+            state.push_block(block, committees, time, false);
+            state.take_jobs(MIN_EVENTS_PER_JOB, |_| false)
+        });
+        let durations = Vec::from_iter(jobs.into_iter().map(|job| {
             evict_caches(std::hint::black_box(&mut eviction_buffer));
-            let start = read_thread_cpu_time();
-            let finished = job.run();
-            durations.push(read_thread_cpu_time() - start);
+            let (finished, duration) = measure(|| job.run());
             state.finish_job(finished);
-        }
-        assert_eq!(state.take_batch().map(|batch| batch.header), Some(expected));
-    }
-    durations
+            duration
+        }));
+        let (header, assembly) =
+            measure(|| state.take_batch().expect("every job has finished").header);
+        let longest_job = durations.iter().max().copied().unwrap_or_default();
+        let (jobs, stage) = (durations.into_iter().sum(), routing + assembly);
+        BlockDurations { jobs, longest_job, stage, header }
+    };
+    batches.iter().map(measure_block).collect()
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -89,20 +143,37 @@ fn main() -> Result<(), Box<dyn Error>> {
         assert_eq!(executed.header, expected);
     }
     println!("earlier events: {:.1?}", start.elapsed());
+    let divided = match parse_count(4, 0)? {
+        0 => None,
+        events_per_block => Some(divide_into_blocks(timed, events_per_block)),
+    };
     // The thread's name lets a profiler select the timed events.
     let thread = std::thread::Builder::new().name("timed".into());
-    let mut durations = std::thread::scope(|scope| {
-        let handle = thread.spawn_scoped(scope, || measure_jobs(&mut state, &committees, timed));
-        handle.map(|handle| handle.join().expect("every header is the expected one"))
+    let mut blocks = std::thread::scope(|scope| {
+        let batches = divided.as_deref().unwrap_or(timed);
+        let handle =
+            thread.spawn_scoped(scope, || measure_blocks(&mut state, &committees, batches));
+        handle.map(|handle| handle.join().expect("execution does not panic"))
     })?;
-    let event_nanos = durations.iter().sum::<Duration>().as_nanos() / event_count as u128;
-    durations.sort_unstable();
-    let [median, p99, max] =
-        [50, 99, 100].map(|rank| durations[(durations.len() - 1) * rank / 100]);
+    let last_header = blocks.last().ok_or("the history has no timed block")?.header;
+    if divided.is_none() {
+        // A header holds the digest of its parent, so this compares all of them.
+        assert_eq!(Some(last_header), timed.last().map(|batch| batch.certificate.header));
+    }
+    let compute_event_nanos = |select: fn(&BlockDurations) -> Duration| {
+        blocks.iter().map(select).sum::<Duration>().as_nanos() / event_count as u128
+    };
     println!(
-        "{event_count} events in {} blocks: {event_nanos} ns/event; \
-         job p50 {median:.1?}, p99 {p99:.1?}, max {max:.1?}",
-        timed.len()
+        "{event_count} events in {} blocks; ns/event: jobs {}, each block's longest job {}, stage {}",
+        blocks.len(),
+        compute_event_nanos(|block| block.jobs),
+        compute_event_nanos(|block| block.longest_job),
+        compute_event_nanos(|block| block.stage),
     );
+    blocks.sort_unstable_by_key(|block| block.longest_job);
+    let [median, p99, max] =
+        [50, 99, 100].map(|rank| blocks[(blocks.len() - 1) * rank / 100].longest_job);
+    let digest = last_header.compute_digest();
+    println!("longest job p50 {median:.1?}, p99 {p99:.1?}, max {max:.1?}; last header {digest:?}");
     Ok(())
 }
