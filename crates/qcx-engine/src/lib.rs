@@ -4,7 +4,8 @@
 //! For each committed block, a replica calls, in this order:
 //! 1. [`execute_requests`] with the released requests,
 //! 2. [`ShardEngine::finish_batch`] for each shard, which appends its leaves to a [`LeafBuffer`],
-//! 3. [`StateHasher::update_roots`] once for all shards.
+//! 3. [`StateChanges::collect_changes`] for each shard,
+//! 4. [`StateChanges::update_trees`] once for all shards, which can overlap with the next block.
 //!
 //! Between blocks it may answer queries and call [`ShardEngine::create_snapshot`].
 
@@ -34,10 +35,10 @@ pub use engine::{
     EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_requests,
     split_into_windows,
 };
-pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
+pub use metering::{AccountWork, EVENT_WORK, WorkProgress, WorkUnits};
 pub use output::{BatchOutput, EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
 pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};
-pub use state_root::StateHasher;
+pub use state_root::{StateChanges, StateTree};
 pub use venue::Venue;
 pub use waiting::WAIT_TIMEOUT;

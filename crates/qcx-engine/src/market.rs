@@ -9,6 +9,7 @@ use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::rules::{Listing, MarketRules};
 use qcx_protocol::{AssetId, Digest, PairId, ShardId};
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use triomphe::Arc;
 
 const CATALOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-markets");
@@ -136,8 +137,8 @@ pub(crate) struct Markets {
     /// In pair order.
     indexes: Vec<(PairId, MarketIndex)>,
     units: Vec<Units>,
-    /// `None` after a change of `catalog`.
-    digest: Option<Digest>,
+    /// It is empty after a change of `catalog`.
+    digest: OnceLock<Digest>,
 }
 
 impl Markets {
@@ -148,7 +149,7 @@ impl Markets {
         indexes.sort_unstable();
         let units =
             markets.map(|market| Units::new(market).expect("market was validated")).collect();
-        Self { catalog, indexes, units, digest: None }
+        Self { catalog, indexes, units, digest: OnceLock::new() }
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -156,14 +157,14 @@ impl Markets {
     }
 
     fn catalog_mut(&mut self) -> &mut Catalog {
-        self.digest = None;
+        self.digest.take();
         Arc::make_mut(&mut self.catalog)
     }
 
-    pub fn compute_digest(&mut self) -> Digest {
+    pub fn compute_digest(&self) -> Digest {
         let catalog = &self.catalog;
         let compute = || CATALOG_DOMAIN.hash_value(&(&catalog.added_assets, &catalog.listings));
-        *self.digest.get_or_insert_with(compute)
+        *self.digest.get_or_init(compute)
     }
 
     pub fn find_pair(&self, pair: PairId) -> Option<MarketIndex> {

@@ -70,11 +70,34 @@ pub(crate) struct ScanState {
     pub index_expiries: BTreeMap<BookSide, Sequence>,
 }
 
+/// The work of an engine's running batch, which other threads can read. It lags by less than
+/// `PROGRESS_INTERVAL` or one scan.
+#[derive(Default)]
+pub struct WorkProgress(AtomicU64);
+
+impl WorkProgress {
+    /// The other 24 bits identify the batch, because the engine can be ahead of the reader.
+    const WORK_BITS: u32 = 40;
+    const MAX_WORK: WorkUnits = (1 << Self::WORK_BITS) - 1;
+
+    fn publish_work(&self, batch_index: u64, work: WorkUnits) {
+        self.0.store(batch_index << Self::WORK_BITS | work.min(Self::MAX_WORK), Relaxed);
+    }
+
+    /// Returns a lower bound of the work of the batch at `batch_index`, which is fewer than 2^24
+    /// batches behind the engine.
+    pub fn get_min_work(&self, batch_index: u64) -> WorkUnits {
+        let work = self.0.load(Relaxed) ^ batch_index << Self::WORK_BITS;
+        if work <= Self::MAX_WORK { work } else { 0 }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct WorkMeter {
+    batch_count: u64,
     total: WorkUnits,
     by_account: BTreeMap<AccountId, AccountWork>,
-    progress: Arc<AtomicU64>,
+    progress: Arc<WorkProgress>,
     published_total: WorkUnits,
     last_batch_total: WorkUnits,
 }
@@ -88,7 +111,11 @@ impl WorkMeter {
         self.last_batch_total
     }
 
-    pub fn progress(&self) -> &Arc<AtomicU64> {
+    pub fn batch_count(&self) -> u64 {
+        self.batch_count
+    }
+
+    pub fn progress(&self) -> &Arc<WorkProgress> {
         &self.progress
     }
 
@@ -97,7 +124,7 @@ impl WorkMeter {
         self.total += work;
         if self.total - self.published_total >= PROGRESS_INTERVAL {
             self.published_total = self.total;
-            self.progress.store(self.total, Relaxed);
+            self.progress.publish_work(self.batch_count, self.total);
         }
     }
 
@@ -113,8 +140,12 @@ impl WorkMeter {
     }
 
     pub fn finish_batch(&mut self) -> BTreeMap<AccountId, AccountWork> {
+        // A stale value would otherwise match the batch index again after 2^24 small batches.
+        if self.last_batch_total >= PROGRESS_INTERVAL && self.published_total == 0 {
+            self.progress.publish_work(self.batch_count, 0);
+        }
         self.last_batch_total = std::mem::take(&mut self.total);
-        self.published_total = 0;
+        (self.batch_count, self.published_total) = (self.batch_count + 1, 0);
         std::mem::take(&mut self.by_account)
     }
 }

@@ -77,6 +77,17 @@ struct LeafRanges {
 }
 
 impl LeafBuffer {
+    /// Has room for the leaves of `event_count` usual events.
+    pub fn with_capacity(event_count: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(96 * event_count),
+            keys: Vec::with_capacity(event_count),
+            leaves: Vec::with_capacity(event_count),
+            outcomes: Vec::with_capacity(event_count),
+            ..Self::default()
+        }
+    }
+
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.keys.clear();

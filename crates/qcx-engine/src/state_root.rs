@@ -1,6 +1,9 @@
 //! The incremental state root. `docs/matching.md` defines the hashed bytes.
 //!
-//! A batch changes few records of each shard, so `StateHasher` hashes one tree level of all shards
+//! An engine only copies its changed records into `StateChanges`. Its `StateTree` is a separate
+//! value, so one thread can hash a batch while another executes the next one.
+//!
+//! A batch changes few records of each shard, so `StateChanges` hashes one tree level of all shards
 //! at a time, which fills the SIMD lanes.
 
 use crate::ShardEngine;
@@ -38,63 +41,10 @@ impl Default for Node {
     }
 }
 
-/// The nodes of one height.
-type TreeLevel = ChunkedVec<Node, 1024>;
-
-#[derive(Default)]
-struct Tree {
-    /// The digests at each height below the root, leaves first, grouped by parent.
-    levels: Vec<TreeLevel>,
-    /// Indexes of the digests to recompute. Between updates, these are leaves.
-    dirty_indexes: Vec<u32>,
-    /// During an update, the number of digests at the current height.
-    width: u32,
-    root: [u8; 32],
-}
-
-impl Tree {
-    /// Stores the `digests` of `dirty_indexes` at `height`, and marks their parents instead.
-    fn store_digests(&mut self, height: usize, digests: &[[u8; 32]]) {
-        if self.width == 1 {
-            self.root = digests[0];
-            self.dirty_indexes.clear();
-            return;
-        }
-        if height == self.levels.len() {
-            // The tree grows: its previous root becomes the first child of a new node.
-            let (mut level, mut node) = (TreeLevel::default(), Node::default());
-            node.0[..32].copy_from_slice(&self.root);
-            level.push(node);
-            self.levels.push(level);
-        }
-        let parents = &mut self.levels[height];
-        self.width = self.width.div_ceil(ARITY);
-        while parents.len() < self.width {
-            parents.push(Node::default());
-        }
-        // Deduplicates the parents without a branch, which would often be mispredicted.
-        let (indexes, mut parent_count, mut previous) = (&mut self.dirty_indexes[..], 0, u32::MAX);
-        for (position, digest) in digests.iter().enumerate() {
-            let (parent, child) = (indexes[position] / ARITY, indexes[position] % ARITY);
-            parents[parent].0.as_chunks_mut().0[child as usize] = *digest;
-            indexes[parent_count] = parent;
-            parent_count += usize::from(std::mem::replace(&mut previous, parent) != parent);
-        }
-        self.dirty_indexes.truncate(parent_count);
-    }
-
-    fn prefetch_parents(&self, height: usize, queue: &mut PrefetchQueue) {
-        if let Some(parents) = self.levels.get(height) {
-            let indexes = self.dirty_indexes.iter().take(MAX_PREFETCH_COUNT);
-            indexes.for_each(|index| parents.prefetch(index / ARITY, queue));
-        }
-    }
-}
-
-/// A vector of records that tracks which of them the state root does not cover yet.
+/// A vector of records that tracks which of them have changed since the last `collect_changes`.
 pub(crate) struct MerkleVec<T> {
     records: RecordVec<T>,
-    tree: Tree,
+    dirty_leaves: Vec<u32>,
 }
 
 impl<T> std::ops::Deref for MerkleVec<T> {
@@ -107,8 +57,7 @@ impl<T> std::ops::Deref for MerkleVec<T> {
 
 impl<T: MerkleRecord> MerkleVec<T> {
     pub fn new(records: RecordVec<T>) -> Self {
-        let dirty_indexes = (0..records.len().div_ceil(RECORDS_PER_LEAF)).collect();
-        Self { records, tree: Tree { dirty_indexes, ..Tree::default() } }
+        Self { records, dirty_leaves: Vec::new() }
     }
 
     pub fn push(&mut self, record: T) -> u32 {
@@ -124,7 +73,7 @@ impl<T: MerkleRecord> MerkleVec<T> {
 
     pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.records.prefetch_table(queue);
-        queue.push_end(&self.tree.dirty_indexes, 1);
+        queue.push_end(&self.dirty_leaves, 1);
     }
 
     /// Like `prefetch`, and also for the other record of the leaf, unless it is in another page.
@@ -145,121 +94,238 @@ impl<T: MerkleRecord> MerkleVec<T> {
     #[inline]
     fn mark_dirty(&mut self, index: u32) {
         let leaf = index / RECORDS_PER_LEAF;
-        if self.tree.dirty_indexes.last() != Some(&leaf) {
-            self.tree.dirty_indexes.push(leaf);
+        if self.dirty_leaves.last() != Some(&leaf) {
+            self.dirty_leaves.push(leaf);
         }
     }
 
-    fn collect_dirty_leaves(&mut self, inputs: &mut Vec<Node>) {
-        let Self { records, tree } = self;
-        tree.width = records.len().div_ceil(RECORDS_PER_LEAF);
-        tree.dirty_indexes.sort_unstable();
-        tree.dirty_indexes.dedup();
-        let list_indexes =
-            |leaf: &u32| leaf * RECORDS_PER_LEAF..records.len().min((leaf + 1) * RECORDS_PER_LEAF);
-        inputs.reserve(tree.dirty_indexes.len());
-        for leaves in tree.dirty_indexes.chunks(CACHED_RECORD_COUNT) {
-            if tree.dirty_indexes.len() > CACHED_RECORD_COUNT {
-                records.prefetch_elements(leaves.iter().flat_map(list_indexes));
+    fn copy_dirty_leaves(&mut self, changes: &mut StateChanges) -> TreeChange {
+        let start = changes.leaf_indexes.len();
+        self.dirty_leaves.sort_unstable();
+        self.dirty_leaves.dedup();
+        changes.leaf_indexes.append(&mut self.dirty_leaves);
+        self.copy_leaves(start, changes)
+    }
+
+    fn copy_all_leaves(&self, changes: &mut StateChanges) -> TreeChange {
+        let start = changes.leaf_indexes.len();
+        changes.leaf_indexes.extend(0..self.len().div_ceil(RECORDS_PER_LEAF));
+        self.copy_leaves(start, changes)
+    }
+
+    /// Copies the leaves of `changes.leaf_indexes[start..]`.
+    fn copy_leaves(&self, start: usize, changes: &mut StateChanges) -> TreeChange {
+        let (indexes, inputs) = (&changes.leaf_indexes[start..], &mut changes.leaves);
+        let list_records =
+            |leaf: &u32| leaf * RECORDS_PER_LEAF..self.len().min((leaf + 1) * RECORDS_PER_LEAF);
+        inputs.reserve(indexes.len());
+        for leaves in indexes.chunks(CACHED_RECORD_COUNT) {
+            if indexes.len() > CACHED_RECORD_COUNT {
+                self.prefetch_elements(leaves.iter().flat_map(list_records));
             }
             let start = inputs.len();
             inputs.resize(start + leaves.len(), Node::default());
             for (leaf, input) in leaves.iter().zip(&mut inputs[start..]) {
-                for (bytes, index) in input.0.as_chunks_mut().0.iter_mut().zip(list_indexes(leaf)) {
-                    records[index].write_record(bytes);
+                for (bytes, index) in input.0.as_chunks_mut().0.iter_mut().zip(list_records(leaf)) {
+                    self[index].write_record(bytes);
                 }
             }
         }
+        TreeChange { dirty_count: indexes.len(), width: self.len().div_ceil(RECORDS_PER_LEAF) }
     }
 }
 
-/// Reusable buffers for updating state roots. It holds no replicated state.
+/// The nodes of one height.
+type TreeLevel = ChunkedVec<Node, 1024>;
+
 #[derive(Default)]
-pub struct StateHasher {
-    inputs: Vec<Node>,
-    digests: Vec<[u8; 32]>,
+struct RecordTree {
+    /// The digests at each height below the root, leaves first, grouped by parent.
+    levels: Vec<TreeLevel>,
+    root: [u8; 32],
 }
 
-impl StateHasher {
-    /// Brings `ShardEngine::state_root` of every engine up to date. A root does not depend on how
-    /// often this is called, or on which engines share a call.
-    pub fn update_roots<'a>(&mut self, engines: impl IntoIterator<Item = &'a mut ShardEngine>) {
-        let mut engines = Vec::from_iter(engines);
-        engines.iter_mut().for_each(|engine| self.collect_changes(engine));
-        self.hash_changes(engines);
+/// The hashes of one shard's state.
+#[derive(Default)]
+pub struct StateTree {
+    /// Those of the orders and of the balances.
+    record_trees: [RecordTree; 2],
+    root: [u8; 32],
+}
+
+impl StateTree {
+    /// Hashes all records of `engine`.
+    pub fn new(engine: &ShardEngine) -> Self {
+        let (mut tree, mut changes) = (Self::default(), StateChanges::default());
+        let trees = [
+            engine.books.slots.copy_all_leaves(&mut changes),
+            engine.ledger.entries.copy_all_leaves(&mut changes),
+        ];
+        changes.shards.push(ShardChange { trees, root_input: encode_root_input(engine) });
+        changes.update_trees([&mut tree]);
+        tree
     }
 
-    /// The first half of `update_roots`: copies the changed records, which is fastest directly
-    /// after the engine's batch. The engine must not change until `hash_changes`.
+    pub fn root(&self) -> Digest {
+        Digest(self.root)
+    }
+}
+
+impl ShardEngine {
+    /// Takes time in proportion to the shard's size. A `StateTree` is incremental.
+    pub fn compute_state_root(&self) -> Digest {
+        StateTree::new(self).root()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct TreeChange {
+    dirty_count: usize,
+    /// The number of leaves in the tree.
+    width: u32,
+}
+
+struct ShardChange {
+    trees: [TreeChange; 2],
+    /// It lacks the roots of `trees`.
+    root_input: Node,
+}
+
+/// The records that one batch has changed in some shards.
+#[derive(Default)]
+pub struct StateChanges {
+    shards: Vec<ShardChange>,
+    /// For each tree of each of `shards`, in ascending order.
+    leaf_indexes: Vec<u32>,
+    /// One for each of `leaf_indexes`.
+    leaves: Vec<Node>,
+}
+
+impl StateChanges {
+    /// Has room for the changes of `event_count` usual events.
+    pub fn with_capacity(shard_count: usize, event_count: usize) -> Self {
+        Self {
+            shards: Vec::with_capacity(shard_count),
+            leaf_indexes: Vec::with_capacity(2 * event_count),
+            leaves: Vec::with_capacity(2 * event_count),
+        }
+    }
+
+    /// Copies the records that `engine` has changed since the last call for it. That is fastest
+    /// directly after its batch. A root does not depend on how often this is called.
     pub fn collect_changes(&mut self, engine: &mut ShardEngine) {
-        if engine.root.is_none() {
-            engine.books.slots.collect_dirty_leaves(&mut self.inputs);
-            engine.ledger.entries.collect_dirty_leaves(&mut self.inputs);
-        }
+        let trees = [
+            engine.books.slots.copy_dirty_leaves(self),
+            engine.ledger.entries.copy_dirty_leaves(self),
+        ];
+        self.shards.push(ShardChange { trees, root_input: encode_root_input(engine) });
     }
 
-    /// `engines` are the arguments of the preceding calls of `collect_changes`, in that order.
-    pub fn hash_changes<'a>(&mut self, engines: impl IntoIterator<Item = &'a mut ShardEngine>) {
-        let mut engines = Vec::from_iter(engines);
-        engines.retain(|engine| engine.root.is_none());
-        let mut trees = Vec::with_capacity(2 * engines.len());
-        for engine in &mut engines {
-            trees.extend([&mut engine.books.slots.tree, &mut engine.ledger.entries.tree]);
+    /// `trees` belong to the engines of the calls of `collect_changes`, in that order. Each has
+    /// received all earlier changes of its engine.
+    pub fn update_trees<'a>(mut self, trees: impl IntoIterator<Item = &'a mut StateTree>) {
+        let mut trees = Vec::from_iter(trees);
+        assert_eq!(trees.len(), self.shards.len(), "each collect_changes needs one tree");
+        let mut later_indexes = &mut self.leaf_indexes[..];
+        let record_trees = trees.iter_mut().flat_map(|tree| &mut tree.record_trees);
+        let changes = self.shards.iter().flat_map(|shard| shard.trees);
+        let mut updates = Vec::with_capacity(2 * self.shards.len());
+        for (tree, TreeChange { dirty_count, width }) in record_trees.zip(changes) {
+            let dirty_indexes = later_indexes.split_off_mut(..dirty_count);
+            let dirty_indexes = dirty_indexes.expect("leaf_indexes has those of every tree");
+            updates.push(TreeUpdate { tree, dirty_indexes, width });
         }
-        self.update_trees(trees);
+        let mut digests = Vec::with_capacity(self.leaves.len() + LANE_COUNT);
+        hash_record_trees(updates, &self.leaves, &mut digests);
 
-        self.inputs.extend(engines.iter_mut().map(|engine| encode_root_input(engine)));
-        self.hash_inputs(&ROOT_DOMAIN);
-        for (engine, &digest) in engines.into_iter().zip(&self.digests) {
-            engine.root = Some(Digest(digest));
+        for (shard, tree) in self.shards.iter_mut().zip(&trees) {
+            let roots = tree.record_trees.each_ref().map(|tree| tree.root);
+            shard.root_input.0[..64].copy_from_slice(roots.as_flattened());
         }
+        hash_nodes(&ROOT_DOMAIN, self.shards.iter().map(|shard| &shard.root_input), &mut digests);
+        trees.into_iter().zip(digests).for_each(|(tree, digest)| tree.root = digest);
+    }
+}
+
+/// The progress of an update from the leaves of a tree to its root.
+struct TreeUpdate<'a> {
+    tree: &'a mut RecordTree,
+    /// The indexes of the digests to recompute at the current height.
+    dirty_indexes: &'a mut [u32],
+    /// The number of digests at the current height.
+    width: u32,
+}
+
+impl TreeUpdate<'_> {
+    /// Stores the `digests` of `dirty_indexes` at `height`, and marks their parents instead.
+    fn store_digests(&mut self, height: usize, digests: &[[u8; 32]]) {
+        let (RecordTree { levels, root }, indexes) =
+            (&mut *self.tree, std::mem::take(&mut self.dirty_indexes));
+        if self.width == 1 {
+            *root = digests[0];
+            return;
+        }
+        if height == levels.len() {
+            // The tree grows: its previous root becomes the first child of a new node.
+            let (mut level, mut node) = (TreeLevel::default(), Node::default());
+            node.0[..32].copy_from_slice(root);
+            level.push(node);
+            levels.push(level);
+        }
+        let parents = &mut levels[height];
+        self.width = self.width.div_ceil(ARITY);
+        while parents.len() < self.width {
+            parents.push(Node::default());
+        }
+        // Deduplicates the parents without a branch, which would often be mispredicted.
+        let (mut parent_count, mut previous) = (0, u32::MAX);
+        for (position, digest) in digests.iter().enumerate() {
+            let (parent, child) = (indexes[position] / ARITY, indexes[position] % ARITY);
+            parents[parent].0.as_chunks_mut().0[child as usize] = *digest;
+            indexes[parent_count] = parent;
+            parent_count += usize::from(std::mem::replace(&mut previous, parent) != parent);
+        }
+        self.dirty_indexes = &mut indexes[..parent_count];
     }
 
-    /// `inputs` holds the dirty leaves of `trees`.
-    fn update_trees(&mut self, mut trees: Vec<&mut Tree>) {
-        let leaf_count: usize = trees.iter().map(|tree| tree.dirty_indexes.len()).sum();
-        assert_eq!(
-            leaf_count,
-            self.inputs.len(),
-            "the engines differ from those of collect_changes"
-        );
-        let queue = &mut PrefetchQueue::default();
-        for tree in &trees {
-            queue.push_prefix(&tree.levels);
-            queue.push_prefix(&tree.dirty_indexes);
+    fn prefetch_parents(&self, height: usize, queue: &mut PrefetchQueue) {
+        if let Some(parents) = self.tree.levels.get(height) {
+            let indexes = self.dirty_indexes.iter().take(MAX_PREFETCH_COUNT);
+            indexes.for_each(|index| parents.prefetch(index / ARITY, queue));
         }
+    }
+}
+
+/// `leaves` are the dirty leaves of `updates`, and `digests` is a buffer.
+fn hash_record_trees(mut updates: Vec<TreeUpdate>, leaves: &[Node], digests: &mut Vec<[u8; 32]>) {
+    let queue = &mut PrefetchQueue::default();
+    updates.iter().for_each(|update| queue.push_prefix(&update.tree.levels));
+    queue.flush();
+    let levels = updates.iter().flat_map(|update| &update.tree.levels);
+    levels.for_each(|level| level.prefetch_table(queue));
+    queue.flush();
+    for height in 0.. {
+        updates.retain(|update| !update.dirty_indexes.is_empty());
+        if updates.is_empty() {
+            return;
+        }
+        updates.iter().for_each(|update| update.prefetch_parents(height, queue));
         queue.flush();
-        trees.iter().flat_map(|tree| &tree.levels).for_each(|level| level.prefetch_table(queue));
-        queue.flush();
-        for height in 0.. {
-            trees.retain(|tree| !tree.dirty_indexes.is_empty());
-            if trees.is_empty() {
-                return;
-            }
-            trees.iter().for_each(|tree| tree.prefetch_parents(height, queue));
-            queue.flush();
-            if height == 0 {
-                self.hash_inputs(&LEAF_DOMAIN);
-            } else {
-                let nodes = trees.iter().flat_map(|tree| {
-                    let level = &tree.levels[height - 1];
-                    tree.dirty_indexes.iter().map(|&index| &level[index])
-                });
-                hash_nodes(&NODE_DOMAIN, nodes, &mut self.digests);
-            }
-            let mut remaining = &self.digests[..];
-            for tree in &mut trees {
-                let digests;
-                (digests, remaining) = remaining.split_at(tree.dirty_indexes.len());
-                tree.store_digests(height, digests);
-            }
+        if height == 0 {
+            hash_nodes(&LEAF_DOMAIN, leaves.iter(), digests);
+        } else {
+            let nodes = updates.iter().flat_map(|update| {
+                let level = &update.tree.levels[height - 1];
+                update.dirty_indexes.iter().map(|&index| &level[index])
+            });
+            hash_nodes(&NODE_DOMAIN, nodes, digests);
         }
-    }
-
-    /// Writes the hashes of `inputs` to the start of `digests`, and clears `inputs`.
-    fn hash_inputs(&mut self, domain: &HashDomain) {
-        hash_nodes(domain, self.inputs.iter(), &mut self.digests);
-        self.inputs.clear();
+        let mut later_digests = &digests[..];
+        for update in &mut updates {
+            let digests;
+            (digests, later_digests) = later_digests.split_at(update.dirty_indexes.len());
+            update.store_digests(height, digests);
+        }
     }
 }
 
@@ -290,11 +356,9 @@ fn hash_nodes<'a>(
     }
 }
 
-fn encode_root_input(engine: &mut ShardEngine) -> Node {
+fn encode_root_input(engine: &ShardEngine) -> Node {
     let (orders, balances) = (&engine.books.slots, &engine.ledger.entries);
     let mut bytes = [0; _];
-    bytes[..32].copy_from_slice(&orders.tree.root);
-    bytes[32..64].copy_from_slice(&balances.tree.root);
     bytes[64..96].copy_from_slice(&engine.markets.compute_digest().0);
     bytes[96..104].copy_from_slice(&engine.sequence().to_le_bytes());
     bytes[104..108].copy_from_slice(&orders.len().to_le_bytes());

@@ -10,7 +10,7 @@ use crate::router::{Delivery, Router};
 use crate::scheduling::Priority;
 use crate::shared::Shared;
 use qcx_protocol::{GroupId, Timestamp};
-use qcx_replica::{Job, Outbox, Stage};
+use qcx_replica::{Job, JobKind, Outbox, Stage};
 use qcx_transport::Clock;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::cell::Cell;
@@ -42,7 +42,9 @@ pub(crate) struct Pool {
 struct PoolState {
     /// A stage runs briefly and unblocks others, so stages precede jobs.
     stages: VecDeque<StageIndex>,
+    /// The first `urgent_count` are those of `JobKind::Urgent`.
     jobs: VecDeque<(GroupId, Job)>,
+    urgent_count: usize,
     /// The last one has the warmest cache.
     parked_threads: Vec<Thread>,
     /// Threads that were unparked and have not looked at the queues yet.
@@ -113,7 +115,13 @@ impl Pool {
     }
 
     pub fn spawn_job(&self, group: GroupId, job: Job) {
-        self.push_task(|state| state.jobs.push_back((group, job)));
+        self.push_task(|state| match job.kind() {
+            JobKind::Urgent => {
+                state.jobs.insert(state.urgent_count, (group, job));
+                state.urgent_count += 1;
+            }
+            JobKind::Normal | JobKind::Blocking => state.jobs.push_back((group, job)),
+        });
     }
 
     fn push_task(&self, push: impl FnOnce(&mut PoolState)) {
@@ -139,7 +147,14 @@ impl Pool {
             match self.take_task(is_timer_thread) {
                 Some(Task::Stage(index)) => stages[index].run_stage(shared, self, index)?,
                 Some(Task::Job(group, job)) => {
-                    Router::new(shared, Lane::Consensus).deliver_input(group, job.run(), None);
+                    let deliver_input = |input| {
+                        Router::new(shared, Lane::Consensus).deliver_input(group, input, None)
+                    };
+                    // This thread continues with the job, so another one must run the stage.
+                    deliver_input(job.run(|input| {
+                        deliver_input(input);
+                        wake_threads(self.lock_state());
+                    }));
                 }
                 None if is_timer_thread => self.wait_for_deadlines(stages)?,
                 None => {}
@@ -153,6 +168,7 @@ impl Pool {
         let mut state = self.lock_state();
         let task = state.stages.pop_front().map(Task::Stage).or_else(|| {
             let (group, job) = state.jobs.pop_front_if(|_| !is_timer_thread)?;
+            state.urgent_count = state.urgent_count.saturating_sub(1);
             Some(Task::Job(group, job))
         });
         if task.is_some() || is_timer_thread {

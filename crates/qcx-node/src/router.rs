@@ -42,7 +42,7 @@ impl<'a> Router<'a> {
     pub fn route_effect(&mut self, effect: Effect) -> Result<(), NodeError> {
         match effect {
             Effect::Deliver(group, input) => self.deliver_input(group, input, None),
-            Effect::Spawn(group, job) if job.is_blocking() => {
+            Effect::Spawn(group, job) if job.kind() == qcx_replica::JobKind::Blocking => {
                 self.shared.readers.spawn_job(group, job)
             }
             Effect::Spawn(group, job) => self.shared.workers.spawn_job(group, job),

@@ -102,8 +102,9 @@ fn measure_blocks(
         });
         let durations = Vec::from_iter(jobs.into_iter().map(|job| {
             evict_caches(std::hint::black_box(&mut eviction_buffer));
-            let (finished, duration) = measure(|| job.run());
-            state.finish_job(finished);
+            let (result, duration) =
+                measure(|| job.run(|_| unreachable!("one block is no backlog")));
+            state.apply_result(result);
             duration
         }));
         let (header, assembly) =

@@ -34,4 +34,6 @@ pub use committees::SharedCommittees;
 pub use context::ReplicaContext;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
 pub use reply_window::Acknowledgement;
-pub use stage::{ConnectionId, Effect, Job, Outbox, PeerMessage, ReplicaInput, Stage};
+pub use stage::{
+    ConnectionId, DeliverEarly, Effect, Job, JobKind, Outbox, PeerMessage, ReplicaInput, Stage,
+};

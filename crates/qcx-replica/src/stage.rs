@@ -67,26 +67,44 @@ pub type Outbox = Vec<Effect>;
 
 /// A computation that owns its data, so that its stage stays responsive while it runs.
 pub struct Job {
-    compute_input: Box<dyn FnOnce() -> ReplicaInput + Send>,
-    is_blocking: bool,
+    compute_input: Box<dyn FnOnce(DeliverEarly) -> ReplicaInput + Send>,
+    kind: JobKind,
+}
+
+/// Delivers an input while its job continues. All inputs of one job arrive in order.
+pub type DeliverEarly<'a> = &'a mut dyn FnMut(ReplicaInput);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobKind {
+    /// A committed block waits for it, so it precedes the queued `Normal` jobs.
+    Urgent,
+    Normal,
+    /// It waits for the disk, so it must not occupy a thread that orders depend on.
+    Blocking,
 }
 
 impl Job {
     pub fn new(compute_input: impl FnOnce() -> ReplicaInput + Send + 'static) -> Self {
-        Self { compute_input: Box::new(compute_input), is_blocking: false }
+        Self { compute_input: Box::new(|_| compute_input()), kind: JobKind::Normal }
     }
 
-    /// A job that waits for the disk, so it must not occupy a thread that orders depend on.
+    pub fn new_urgent(
+        compute_input: impl FnOnce(DeliverEarly) -> ReplicaInput + Send + 'static,
+    ) -> Self {
+        Self { compute_input: Box::new(compute_input), kind: JobKind::Urgent }
+    }
+
     pub fn new_blocking(compute_input: impl FnOnce() -> ReplicaInput + Send + 'static) -> Self {
-        Self { is_blocking: true, ..Self::new(compute_input) }
+        Self { kind: JobKind::Blocking, ..Self::new(compute_input) }
     }
 
-    pub fn is_blocking(&self) -> bool {
-        self.is_blocking
+    pub fn kind(&self) -> JobKind {
+        self.kind
     }
 
-    pub fn run(self) -> ReplicaInput {
-        (self.compute_input)()
+    /// Returns the job's last input.
+    pub fn run(self, mut deliver_early: impl FnMut(ReplicaInput)) -> ReplicaInput {
+        (self.compute_input)(&mut deliver_early)
     }
 }
 

@@ -153,7 +153,8 @@ impl Process {
         jobs.shuffle(rng);
         for input in jobs.split_off(rng.random_range(0..=jobs.len() / 2)) {
             let Input::Job(job) = input else { unreachable!("the queue holds only jobs") };
-            outbox.push(Effect::Deliver(crate::GROUP, job.run()));
+            let last = job.run(|input| outbox.push(Effect::Deliver(crate::GROUP, input)));
+            outbox.push(Effect::Deliver(crate::GROUP, last));
         }
         (!jobs.is_empty()).then_some(now)
     }

@@ -6,7 +6,7 @@
 
 mod workload;
 
-use qcx_engine::{LeafBuffer, ShardEngine, ShardSnapshot, StateHasher, Venue};
+use qcx_engine::{LeafBuffer, ShardEngine, ShardSnapshot, StateChanges, StateTree, Venue};
 use qcx_protocol::event::{Action, Side};
 use qcx_protocol::{Genesis, ShardId, SignedRequest, Timestamp};
 use std::sync::Arc;
@@ -19,11 +19,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const RESTING_ORDER_COUNT: usize = 2_000_000;
 const EVENTS_PER_BLOCK: usize = 250;
 
-#[derive(Default)]
 struct Replica {
     engines: Vec<ShardEngine>,
     leaves: LeafBuffer,
-    hasher: StateHasher,
+    trees: Vec<StateTree>,
     time: Timestamp,
 }
 
@@ -33,9 +32,16 @@ fn measure<T>(function: impl FnOnce() -> T) -> (T, Duration) {
 }
 
 impl Replica {
+    fn new(venue: &Arc<Venue>, shard_count: u16) -> Self {
+        let shards = (0..shard_count).map(ShardId);
+        let engines = Vec::from_iter(shards.map(|shard| ShardEngine::new(venue, shard)));
+        let trees = engines.iter().map(StateTree::new).collect();
+        Self { engines, leaves: LeafBuffer::default(), trees, time: Timestamp::ZERO }
+    }
+
     /// Returns the durations of execution, leaf encoding and root hashing.
     fn execute_block(&mut self, requests: &[SignedRequest]) -> [Duration; 3] {
-        let Self { engines, leaves, hasher, time } = self;
+        let Self { engines, leaves, trees, time } = self;
         *time = *time + Duration::from_millis(1);
         leaves.clear();
         let parts = Vec::from_iter(requests.iter().flat_map(SignedRequest::decode_parts));
@@ -43,7 +49,12 @@ impl Replica {
         [
             measure(|| qcx_engine::execute_requests(engines, requests, *time)).1,
             measure(|| engines.iter_mut().for_each(|engine| engine.finish_batch(*time, leaves))).1,
-            measure(|| hasher.update_roots(engines)).1,
+            measure(|| {
+                let mut changes = StateChanges::with_capacity(engines.len(), parts.len());
+                engines.iter_mut().for_each(|engine| changes.collect_changes(engine));
+                changes.update_trees(trees)
+            })
+            .1,
         ]
     }
 
@@ -86,15 +97,15 @@ fn prefault_heap() {
 fn measure_snapshot(venue: &Arc<Venue>, replica: &mut Replica, workload: &mut Workload) {
     let (snapshots, creation): (Vec<_>, _) =
         measure(|| replica.engines.iter().map(ShardEngine::create_snapshot).collect());
-    let roots: Vec<_> = replica.engines.iter().map(ShardEngine::state_root).collect();
+    let roots: Vec<_> = replica.trees.iter().map(StateTree::root).collect();
     replica.measure_blocks("zipf, snapshot held", 200, || workload.generate_request(false, false));
     let (encodings, encoding): (Vec<_>, _) =
         measure(|| snapshots.iter().map(ShardSnapshot::encode).collect());
     let decode = |bytes: &Vec<u8>| ShardSnapshot::decode(venue, bytes).unwrap();
     let (decoded, decoding): (Vec<_>, _) = measure(|| encodings.iter().map(decode).collect());
-    let restore = |snapshot| ShardEngine::restore(venue, snapshot);
+    let restore = |snapshot| ShardEngine::restore(venue, snapshot).compute_state_root();
     let (restored, restoring): (Vec<_>, _) = measure(|| decoded.into_iter().map(restore).collect());
-    assert!(restored.iter().map(ShardEngine::state_root).eq(roots));
+    assert_eq!(restored, roots);
     println!(
         "snapshot of {} MiB: create {creation:.1?}, encode {encoding:.1?}, decode {decoding:.1?}, \
          restore {restoring:.1?}",
@@ -103,8 +114,7 @@ fn measure_snapshot(venue: &Arc<Venue>, replica: &mut Replica, workload: &mut Wo
 }
 
 fn measure_large_events(venue: &Arc<Venue>, genesis: &Genesis) {
-    let mut replica =
-        Replica { engines: vec![ShardEngine::new(venue, ShardId(0))], ..Replica::default() };
+    let mut replica = Replica::new(venue, 1);
     let mut traders: Vec<_> = (0..2_000).map(|account| Trader::new(genesis, account, 0)).collect();
     let cluster_id = genesis.compute_cluster_id();
     for trader in &mut traders {
@@ -142,8 +152,7 @@ fn main() {
     let mut workload = Workload::new(&genesis, parse_argument(2, 1).into());
 
     let initial_bytes = read_resident_bytes();
-    let engines = (0..shard_count).map(|shard| ShardEngine::new(&venue, ShardId(shard)));
-    let mut replica = Replica { engines: engines.collect(), ..Replica::default() };
+    let mut replica = Replica::new(&venue, shard_count);
     for traders in workload.traders.chunks_mut(EVENTS_PER_BLOCK) {
         let requests = traders.iter_mut().map(|trader| trader.create_registration(&cluster_id));
         replica.execute_block(&requests.collect::<Vec<_>>());

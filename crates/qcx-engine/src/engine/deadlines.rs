@@ -36,7 +36,6 @@ impl ShardEngine {
         while let Some(deadline) =
             self.get_next_removal_time().filter(|&deadline| deadline <= self.time)
         {
-            self.root = None;
             let start_total = self.meter.total();
             let account = if let Some((expiry, slot)) = self.books.get_next_expiry()
                 && expiry == deadline
@@ -68,7 +67,6 @@ impl ShardEngine {
     /// predecessor, in either order, at a time past the deadlines of both.
     pub(super) fn skip_expired_requests(&mut self) {
         while let Some(request) = self.waiting.pop_expired(self.time) {
-            self.root = None;
             self.skip_expired_request(&request);
         }
     }

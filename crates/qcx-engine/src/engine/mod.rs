@@ -25,21 +25,20 @@ use crate::collections::SlotIndex;
 use crate::controls::ShardControlState;
 use crate::ledger::Ledger;
 use crate::market::Markets;
-use crate::metering::{ScanState, WorkMeter, WorkUnits};
+use crate::metering::{ScanState, WorkMeter, WorkProgress, WorkUnits};
 use crate::output::BatchOutput;
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state::{ShardState, TransferChannel};
 use crate::streams::Streams;
 use crate::waiting::WaitingRequests;
-use crate::{KeyChange, LeafBuffer, ShardSnapshot, StateHasher, Venue};
+use crate::{KeyChange, LeafBuffer, ShardSnapshot, Venue};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
-use qcx_protocol::{AccountId, Committee, Digest, Sequence, ShardId, Timestamp};
+use qcx_protocol::{AccountId, Committee, Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 /// An action that returns an error has changed nothing.
 type ActionResult = Result<Outcome, RejectReason>;
@@ -80,8 +79,6 @@ pub struct ShardEngine {
     is_frozen: bool,
     is_in_dedicated_group: bool,
     missing_rules: Option<RulesNumber>,
-    /// `None` from a change until the next `StateHasher::update_roots`.
-    pub(crate) root: Option<Digest>,
 }
 
 impl ShardEngine {
@@ -90,7 +87,7 @@ impl ShardEngine {
         Self::restore(venue, ShardSnapshot(ShardState::from_genesis(venue, shard)))
     }
 
-    /// Rebuilds the indexes and the state root from `snapshot`.
+    /// Rebuilds the indexes from `snapshot`.
     pub fn restore(venue: &Arc<Venue>, snapshot: ShardSnapshot) -> Self {
         let state = snapshot.0;
         let mut account_indexes = SlotIndex::default();
@@ -106,7 +103,7 @@ impl ShardEngine {
             || Books::new(state.order_slots, state.first_vacant, market_count, account_count),
             || Ledger::new(state.balances),
         );
-        let mut engine = Self {
+        Self {
             venue: venue.clone(),
             committees: Arc::new([venue.genesis_committee.clone()]),
             shard: state.shard,
@@ -134,10 +131,7 @@ impl ShardEngine {
             dead_man_deadlines,
             output: BatchOutput::default(),
             meter: WorkMeter::default(),
-            root: None,
-        };
-        StateHasher::default().update_roots([&mut engine]);
-        engine
+        }
     }
 
     /// Takes time in proportion to one 1,000th of the number of orders.
@@ -213,9 +207,12 @@ impl ShardEngine {
         self.meter.last_batch_total()
     }
 
-    /// A lower bound of the running batch's work, which other threads can read. It lags by less
-    /// than 1,024 units or one scan. Its reader resets it to 0 between two batches.
-    pub fn work_progress(&self) -> &Arc<AtomicU64> {
+    /// The number of `finish_batch` calls since `restore`, which is the index of the next batch.
+    pub fn batch_count(&self) -> u64 {
+        self.meter.batch_count()
+    }
+
+    pub fn work_progress(&self) -> &Arc<WorkProgress> {
         self.meter.progress()
     }
 
@@ -267,11 +264,5 @@ impl ShardEngine {
     /// The sequence number of the latest executed event, or 0.
     pub fn sequence(&self) -> Sequence {
         self.sequence
-    }
-
-    /// # Panics
-    /// If the state has changed since the last `StateHasher::update_roots`.
-    pub fn state_root(&self) -> Digest {
-        self.root.expect("state_root was called before StateHasher::update_roots")
     }
 }

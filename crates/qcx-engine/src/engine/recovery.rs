@@ -21,7 +21,7 @@ impl ShardEngine {
         }
         let last_lost = compute_recovered_sequence(self.sequence, epoch);
         self.lost_sequences.push(self.sequence + 1..=last_lost);
-        (self.sequence, self.root) = (last_lost, None);
+        self.sequence = last_lost;
     }
 
     /// Whether this chain has an event at `sequence`.

@@ -318,7 +318,6 @@ impl ShardEngine {
                 *context.account.get_or_insert_with(|| self.create_account(request.account));
             if let Some(tagged) = event.get_standalone_tag() {
                 self.record_tag(account, event.number, tagged);
-                self.root = None;
                 continue;
             }
             last_executed = Some(event.number);
@@ -411,7 +410,6 @@ impl ShardEngine {
             self.output.push_record(routing, &Record::Bot { number, bot });
         }
         self.sequence += 1;
-        self.root = None;
         let start_total = self.meter.total();
         let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
         self.meter.attribute_work(request.account, self.meter.total() - start_total);

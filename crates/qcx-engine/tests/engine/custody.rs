@@ -64,7 +64,7 @@ pub fn certify_update(
         requests_digest: Digest::ZERO,
         time: source.time,
         outcomes_root: tree.root(),
-        state_root: source.engine.state_root(),
+        state_root: source.engine.compute_state_root(),
     };
     let signatures = sign_as_test_committee(chain, &OperatorId::ALL[..3], &header);
     let receipt = Receipt {

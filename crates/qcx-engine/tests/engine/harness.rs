@@ -80,6 +80,7 @@ pub struct TestShard {
     pub venue: Arc<Venue>,
     pub cluster_id: Digest,
     pub engine: ShardEngine,
+    pub tree: StateTree,
     pub time: Timestamp,
     pub last_number: OrderNumber,
     /// The output of the latest block.
@@ -97,8 +98,10 @@ pub struct TestShard {
 impl TestShard {
     pub fn new(genesis: &Genesis, shard: u16) -> Self {
         let venue = Venue::new(genesis);
+        let engine = ShardEngine::new(&venue, ShardId(shard));
         Self {
-            engine: ShardEngine::new(&venue, ShardId(shard)),
+            tree: StateTree::new(&engine),
+            engine,
             venue,
             cluster_id: genesis.compute_cluster_id(),
             time: Timestamp(1_000_000_000),
@@ -235,11 +238,13 @@ impl TestShard {
         let engines = std::slice::from_mut(&mut self.engine);
         execute_requests(engines, requests.iter().map(|request| (0, request)), self.time);
         self.engine.finish_batch(self.time, &mut self.leaves);
-        StateHasher::default().update_roots([&mut self.engine, &mut restored]);
+        let mut changes = StateChanges::default();
+        changes.collect_changes(&mut self.engine);
+        changes.update_trees([&mut self.tree]);
 
         assert_eq!(self.leaves, restored_leaves);
-        assert_eq!(self.engine.state_root(), restored.state_root());
-        assert_eq!(self.engine.state_root(), self.restore_engine().state_root());
+        assert_eq!(self.tree.root(), restored.compute_state_root());
+        assert_eq!(self.tree.root(), self.restore_engine().compute_state_root());
         assert_eq!(self.engine.next_deadline(), restored.next_deadline());
         assert_eq!(self.engine.create_snapshot().encode(), restored.create_snapshot().encode());
         self.consume_leaves();

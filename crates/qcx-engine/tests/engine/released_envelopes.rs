@@ -98,10 +98,9 @@ fn compute_transcript(format_version: u32) -> Digest {
             shard.leaves.clear();
             shard.engine.execute_parts(requests.iter(), shard.time);
             shard.engine.finish_batch(shard.time, &mut shard.leaves);
-            StateHasher::default().update_roots([&mut shard.engine]);
             let (engine, leaves) = (&shard.engine, shard.leaves.as_bytes());
             let snapshot = engine.create_snapshot().encode();
-            let results = (leaves, engine.state_root(), engine.last_batch_work(), snapshot);
+            let results = (leaves, engine.compute_state_root(), engine.last_batch_work(), snapshot);
             codec::encode_into(&results, &mut transcript);
         }
     }

@@ -50,10 +50,7 @@ fn incremental_root_matches_its_documented_definition() {
             &[&roots, &markets_digest.0, &sequence.to_le_bytes(), &counts, &[0, 0, 4]],
             128,
         );
-        assert_eq!(
-            shard.engine.state_root(),
-            HashDomain::new("qcx/1/state-root").hash_bytes(&input)
-        );
+        assert_eq!(shard.tree.root(), HashDomain::new("qcx/1/state-root").hash_bytes(&input));
     }
 }
 
@@ -78,13 +75,13 @@ fn create_populated_shard(format_version: u32) -> TestShard {
 #[test]
 fn snapshot_is_isolated_from_later_blocks() {
     let mut shard = create_populated_shard(GENESIS.format_version);
-    let (snapshot, root) = (shard.engine.create_snapshot(), shard.engine.state_root());
+    let (snapshot, root) = (shard.engine.create_snapshot(), shard.engine.compute_state_root());
     let bytes = snapshot.encode();
     shard.place_order(B, create_buy(10, 200));
     shard.advance_time(Duration::from_secs(5));
-    assert_ne!(shard.engine.state_root(), root);
+    assert_ne!(shard.engine.compute_state_root(), root);
     assert_eq!(snapshot.encode(), bytes);
-    assert_eq!(ShardEngine::restore(&shard.venue, snapshot).state_root(), root);
+    assert_eq!(ShardEngine::restore(&shard.venue, snapshot).compute_state_root(), root);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::conservation::Supplies;
 use super::{AuditError, AuditReport, CertifiedHistory, Violation};
-use crate::execution::{CertifiedBatch, FinishedJob, GroupState};
+use crate::execution::{CertifiedBatch, GroupState, JobResult};
 use crate::history::BatchError;
 use crate::verification::VerifiedBlock;
 use parking_lot::Mutex;
@@ -205,14 +205,17 @@ impl Audit {
 fn spawn_jobs<'a>(
     scope: &rayon::Scope<'a>,
     state: &'a Mutex<&mut GroupState>,
-    finished: Option<FinishedJob>,
+    result: Option<JobResult>,
 ) {
     let jobs = {
         let mut state = state.lock();
-        finished.into_iter().for_each(|job| state.finish_job(job));
+        result.into_iter().for_each(|result| state.apply_result(result));
         state.take_jobs(MIN_EVENTS_PER_JOB, |_| false)
     };
     for job in jobs {
-        scope.spawn(move |scope| spawn_jobs(scope, state, Some(job.run())));
+        scope.spawn(move |scope| {
+            let apply_result = |result| spawn_jobs(scope, state, Some(result));
+            apply_result(job.run(apply_result))
+        });
     }
 }

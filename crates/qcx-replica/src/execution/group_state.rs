@@ -1,13 +1,13 @@
 //! The deterministic state machine of a group: blocks in, headers and leaves out.
 //!
 //! It is a pipeline. `push_block` queues a block, `take_jobs` hands out the shards that can advance,
-//! `finish_job` takes them back, and `take_batch` assembles the next header. No result depends on
+//! `apply_result` takes their results, and `take_batch` assembles the next header. No result depends on
 //! the order or the timing of these calls.
 
 use super::lane::Lane;
 use super::partial_snapshot::PartialSnapshot;
 use super::routing::{LaneIndex, RoutedBlock, ShardRouter};
-use super::shard_job::{FinishedJob, ShardJob};
+use super::shard_job::{JobResult, ShardJob, ShardTask, SharedExecution};
 use super::shard_output::ShardOutput;
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
@@ -129,64 +129,76 @@ impl GroupState {
         self.lanes[index].skip_idle_blocks(blocks.map(Arc::as_ref));
     }
 
-    /// Returns jobs for all shards that can execute a block, lowest block first. A shard for which
-    /// `has_reader` holds stays within one block of the header, so that it can be read at each.
+    /// Returns jobs for all shards that can advance: first those of the shards with a backlog, and
+    /// then lowest block first. A shard for which `has_reader` holds stays within one block of the
+    /// header, so that it can be read at each.
     pub fn take_jobs(
         &mut self,
         min_events_per_job: usize,
         has_reader: impl Fn(ShardId) -> bool,
     ) -> Vec<ShardJob> {
-        let (height, mut runnable, mut jobs) = (self.height(), Vec::new(), Vec::new());
+        let (height, mut runnable, mut tasks) = (self.height(), Vec::new(), Vec::new());
         for index in 0..self.lanes.len() {
             let block_index = self.get_block_index(self.lanes[index].executed_height + 1);
             let Some(block) = self.blocks.get(block_index) else { continue };
             let lane = &mut self.lanes[index];
-            jobs.extend(lane.take_blocked_job(block));
-            if lane.get_engine().is_some()
-                && (lane.executed_height <= height || !has_reader(lane.shard))
-            {
-                let event_count = block.routes.event_counts[index] as usize;
+            tasks.extend(lane.take_blocked_task(block));
+            if lane.get_engine().is_none() {
+                continue;
+            }
+            let max_height = if has_reader(lane.shard) { height + 1 } else { Height::MAX };
+            if block.height > max_height {
+                continue;
+            }
+            let mut later_blocks = (self.blocks.range(block_index + 1..))
+                .take_while(|block| block.height <= max_height)
+                .peekable();
+            let event_count = block.routes.event_counts[index] as usize;
+            // Small batches of shards that keep up with the header are faster in a shared job.
+            let has_backlog = (event_count >= min_events_per_job || block.height <= height)
+                && later_blocks.peek().is_some();
+            if has_backlog || !lane.is_hashed() {
+                tasks.push(lane.take_match_task(block, later_blocks));
+            } else {
                 runnable.push((block_index, Reverse(event_count), index));
             }
         }
+        tasks.extend(self.lanes.iter_mut().filter_map(Lane::take_hash_task));
         runnable.sort_unstable();
         for shards in runnable.chunk_by(|left, right| left.0 == right.0) {
             let block = &self.blocks[shards[0].0];
-            let event_count: usize = shards.iter().map(|&(_, Reverse(count), _)| count).sum();
-            let job_count = (event_count / min_events_per_job.max(1))
-                .clamp(1, MAX_JOBS_PER_BLOCK.min(shards.len()));
-            let mut selections = vec![(0, Vec::new()); job_count];
-            for &(_, Reverse(event_count), index) in shards {
-                let smallest = selections.iter_mut().min_by_key(|(load, _)| *load);
-                let (load, indexes) = smallest.expect("job_count is at least 1");
-                *load += event_count + 1;
-                indexes.push(index);
-            }
-            for (_, indexes) in selections {
-                let engines =
-                    indexes.iter().map(|&index| (index, self.lanes[index].take_engine(block)));
-                let job = ShardJob::new(self.generation, block.clone(), engines.collect());
-                if indexes.len() > 1 {
-                    indexes
-                        .iter()
-                        .for_each(|&index| self.lanes[index].shared_job = Some(job.clone()));
+            let event_counts = shards.iter().map(|&(_, Reverse(count), index)| (index, count));
+            for indexes in divide_lanes(event_counts, min_events_per_job) {
+                let shards =
+                    indexes.iter().map(|&index| self.lanes[index].take_engine_and_tree(block));
+                let execution = SharedExecution::new(block.clone(), shards.collect());
+                for &index in indexes.iter().filter(|_| indexes.len() > 1) {
+                    self.lanes[index].shared_execution = Some(execution.clone());
                 }
-                jobs.push(job);
+                tasks.push(ShardTask::Execute(execution));
             }
         }
-        jobs
+        tasks.into_iter().map(|task| ShardJob { generation: self.generation, task }).collect()
     }
 
-    pub fn finish_job(&mut self, FinishedJob { generation, engines, outputs }: FinishedJob) {
+    pub fn apply_result(&mut self, result: JobResult) {
+        let JobResult { generation, batches, mut unhashed, outputs, engines, trees } = result;
         if generation != self.generation {
             return;
         }
-        for ((index, engine), output) in engines.into_iter().zip(outputs) {
-            if let Some(version) = engine.missing_rules() {
-                let (shard, height) = (engine.shard(), output.summary.height);
+        for batch in batches {
+            let lane = &mut self.lanes[batch.lane];
+            if let Some(version) = batch.status.missing_rules {
+                let (shard, height) = (lane.shard, batch.timing.height);
                 self.missing_rules.get_or_insert(MissingRules { shard, height, version });
             }
-            self.lanes[index].return_engine(engine, output);
+            lane.add_batch(batch);
+            lane.unhashed_blocks.extend(unhashed.take().map(|matched| *matched));
+        }
+        outputs.into_iter().for_each(|(index, output)| self.lanes[index].add_output(output));
+        trees.into_iter().for_each(|(index, tree)| self.lanes[index].return_tree(tree));
+        for (index, engine) in engines {
+            self.lanes[index].return_engine(engine);
             self.skip_idle_blocks(index);
         }
     }
@@ -305,10 +317,8 @@ impl GroupState {
     ) -> ExecutedBatch {
         self.push_block(block, committees, time, false);
         let jobs = self.take_jobs(OFFLINE_EVENTS_PER_JOB, |_| false).into_par_iter();
-        jobs.map(ShardJob::run)
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|job| self.finish_job(job));
+        let results = jobs.map(|job| job.run(|_| unreachable!("one block is no backlog")));
+        results.collect::<Vec<_>>().into_iter().for_each(|result| self.apply_result(result));
         self.take_batch().expect("every shard has executed the block")
     }
 
@@ -377,7 +387,7 @@ impl GroupState {
     }
 
     pub fn count_records(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.record_count).sum()
+        self.lanes.iter().map(|lane| lane.status.record_count).sum()
     }
 
     /// Whether the latest header covers the shard's move out of this group.
@@ -426,6 +436,24 @@ impl GroupState {
             engines.collect::<Option<Vec<_>>>()?.into_iter().flat_map(ShardEngine::list_keys);
         Some(keys.collect())
     }
+}
+
+/// Divides lanes, which are listed with their event counts in descending order, into jobs of equal size.
+fn divide_lanes(
+    event_counts: impl ExactSizeIterator<Item = (LaneIndex, usize)> + Clone,
+    min_events_per_job: usize,
+) -> impl Iterator<Item = Vec<LaneIndex>> {
+    let total_count: usize = event_counts.clone().map(|(_, count)| count).sum();
+    let job_count = (total_count / min_events_per_job.max(1))
+        .clamp(1, MAX_JOBS_PER_BLOCK.min(event_counts.len()));
+    let mut selections = vec![(0, Vec::new()); job_count];
+    for (index, event_count) in event_counts {
+        let smallest = selections.iter_mut().min_by_key(|(load, _)| *load);
+        let (load, indexes) = smallest.expect("job_count is at least 1");
+        *load += event_count + 1;
+        indexes.push(index);
+    }
+    selections.into_iter().map(|(_, indexes)| indexes)
 }
 
 /// Shard roots are the tree's leaf hashes. Their hash domain differs from that of its nodes.

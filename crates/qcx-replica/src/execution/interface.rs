@@ -1,6 +1,6 @@
 //! What the execution stage exchanges with the other stages.
 
-use super::{ExecutionSnapshot, FinishedJob};
+use super::{ExecutionSnapshot, JobResult};
 use crate::ConnectionId;
 use crate::frontend::KeyChange;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
@@ -54,7 +54,7 @@ pub enum ExecutionInput {
     Verdicts(Verdicts),
     /// From this stage's job, for requests of the block at this height.
     LateVerdicts(Height, Verdicts),
-    JobFinished(FinishedJob),
+    JobResult(JobResult),
     Source(SourceInput),
     Dedicated(DedicatedInput),
 }

@@ -1,44 +1,46 @@
 //! One shard's progress through the group's blocks. Lanes advance independently of each other.
 
 use super::lag;
+use super::matched_block::{BatchTiming, EngineStatus, MatchedBatch, MatchedBlock};
 use super::routing::{LaneIndex, RoutedBlock};
-use super::shard_job::ShardJob;
+use super::shard_job::{LaneEngine, ShardTask, SharedExecution};
 use super::shard_output::{OutputSummary, ShardOutput, StoredOutput};
-use qcx_engine::{ShardEngine, ShardSnapshot};
+use qcx_engine::{ShardEngine, ShardSnapshot, StateTree, WorkProgress};
 use qcx_protocol::capability::Capability;
-use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{Digest, Height, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// After this nominal duration of one shard's batch, another thread takes the rest of its job.
 const JOB_HANDOVER_DURATION: Duration = Duration::from_millis(1);
+/// A job takes no further block of a backlog beyond this, because lookups wait for the engine.
+const MAX_EVENTS_PER_MATCH_JOB: u32 = 4096;
 
 pub struct Lane {
     pub shard: ShardId,
     index: LaneIndex,
     /// `None` while a job executes the block after `executed_height`.
     engine: Option<Box<ShardEngine>>,
-    /// That job, if it has other shards and has not been handed over.
-    pub shared_job: Option<ShardJob>,
-    /// A lower bound of the work of the block after `executed_height`.
-    work_progress: Arc<AtomicU64>,
+    /// `None` while a job hashes the batch after the last of `outputs`.
+    tree: Option<Box<StateTree>>,
+    /// The job that has the engine, if it has other shards and has not been handed over.
+    pub shared_execution: Option<Arc<SharedExecution>>,
+    work_progress: Arc<WorkProgress>,
     /// The engine's, at `executed_height`.
-    rules_version: RulesVersion,
-    /// The engine's, at `executed_height`.
-    next_deadline: Option<Timestamp>,
-    /// The engine's, at `executed_height`.
-    pub record_count: u64,
+    pub status: EngineStatus,
     /// How many committees the engine knows.
     committee_count: usize,
     pub executed_height: Height,
+    /// The batches that follow `outputs` and are not hashed yet, oldest first.
+    unhashed_timings: VecDeque<BatchTiming>,
+    /// The results of those of `unhashed_timings` that no job has taken.
+    pub unhashed_blocks: Vec<MatchedBlock>,
     /// Results that no header covers yet, oldest first.
     outputs: VecDeque<ShardOutput>,
     /// With its root, once the engine is frozen. It is available while a job owns the engine.
-    final_state: Option<Box<(Digest, ShardSnapshot)>>,
+    final_state: Option<(Digest, Box<ShardSnapshot>)>,
     /// The shard's state root in the latest header.
     pub published_root: Digest,
     /// The nominal end of the last published batch while the shard lags, and otherwise zero.
@@ -66,27 +68,26 @@ impl LaggingShard {
     }
 }
 
-fn capture_final_state(engine: &ShardEngine) -> Option<Box<(Digest, ShardSnapshot)>> {
-    engine.is_frozen().then(|| Box::new((engine.state_root(), engine.create_snapshot())))
-}
-
 impl Lane {
     pub fn new(index: LaneIndex, engine: ShardEngine, executed_height: Height) -> Self {
+        let tree = StateTree::new(&engine);
         Self {
             shard: engine.shard(),
             index,
-            shared_job: None,
+            shared_execution: None,
             work_progress: engine.work_progress().clone(),
-            rules_version: engine.rules_version(),
-            next_deadline: engine.next_deadline(),
-            record_count: engine.count_records(),
+            status: EngineStatus::new(&engine),
             committee_count: 1,
             executed_height,
+            unhashed_timings: VecDeque::new(),
+            unhashed_blocks: Vec::new(),
             outputs: VecDeque::new(),
-            published_root: engine.state_root(),
+            published_root: tree.root(),
             published_end: Timestamp::ZERO,
-            final_state: capture_final_state(&engine),
+            final_state: (engine.is_frozen())
+                .then(|| (tree.root(), Box::new(engine.create_snapshot()))),
             engine: Some(Box::new(engine)),
+            tree: Some(Box::new(tree)),
         }
     }
 
@@ -101,20 +102,28 @@ impl Lane {
         LaggingShard { published_root, published_end, outputs: Vec::new() }
     }
 
+    /// Lists the executed batches that no header covers, oldest first.
+    fn iter_unpublished(&self) -> impl Iterator<Item = BatchTiming> {
+        let hashed = self.outputs.iter().map(|output| {
+            let OutputSummary { height, time, duration, .. } = output.summary;
+            BatchTiming { height, time, duration }
+        });
+        hashed.chain(self.unhashed_timings.iter().copied())
+    }
+
     /// Whether the headers up to `height` lack any result of the blocks up to `height`.
     pub fn is_lagging(&self, height: Height) -> bool {
-        self.executed_height < height
-            || self.outputs.front().is_some_and(|output| output.summary.height <= height)
+        self.get_published_height() < height
     }
 
     /// The last executed block whose results are in a header.
     pub fn get_published_height(&self) -> Height {
-        self.outputs.front().map_or(self.executed_height, |output| output.summary.height - 1)
+        self.iter_unpublished().next().map_or(self.executed_height, |batch| batch.height - 1)
     }
 
     /// Returns the frozen state, if the latest header covers the move.
     pub fn get_published_final_state(&self) -> Option<&ShardSnapshot> {
-        let (root, snapshot) = self.final_state.as_deref()?;
+        let (root, snapshot) = self.final_state.as_ref()?;
         (*root == self.published_root).then_some(snapshot)
     }
 
@@ -125,15 +134,16 @@ impl Lane {
 
     /// Returns the engine if its state is the one in the header at `height`.
     pub fn get_published_engine(&self, height: Height) -> Option<&ShardEngine> {
-        self.get_engine().filter(|_| self.outputs.is_empty() && self.executed_height >= height)
+        let is_published = self.iter_unpublished().next().is_none();
+        self.get_engine().filter(|_| is_published && self.executed_height >= height)
     }
 
     /// Returns the consensus time at which the lane needs a block after the one at `height`.
     pub fn get_deadline(&self, height: Height) -> Option<Timestamp> {
         if !self.is_lagging(height) {
-            return self.next_deadline;
+            return self.status.next_deadline;
         }
-        let OutputSummary { time, duration, .. } = self.outputs.front()?.summary;
+        let BatchTiming { time, duration, .. } = self.iter_unpublished().next()?;
         Some(lag::compute_publication_time(lag::compute_end(self.published_end, time, duration)))
     }
 
@@ -144,46 +154,91 @@ impl Lane {
                 && block.routes.event_counts[self.index] == 0
                 && !block.is_checkpoint
                 && !block.skips_lost_sequences
-                && self.next_deadline.is_none_or(|deadline| deadline > block.time)
+                && self.status.next_deadline.is_none_or(|deadline| deadline > block.time)
         });
         self.executed_height += idle_blocks.count() as Height;
     }
 
-    pub fn take_engine(&mut self, block: &RoutedBlock) -> Box<ShardEngine> {
+    fn take_engine(&mut self, block: &RoutedBlock) -> LaneEngine {
         assert_eq!(block.height, self.executed_height + 1, "a lane executes blocks in order");
-        let mut engine = self.engine.take().expect("a lane has at most one job");
+        let mut engine = self.engine.take().expect("a lane has at most one engine job");
         if std::mem::replace(&mut self.committee_count, block.committees.len())
             != block.committees.len()
         {
             engine.set_committees(block.committees.clone());
         }
-        engine
+        (self.index, engine)
     }
 
-    pub fn return_engine(&mut self, engine: Box<ShardEngine>, output: ShardOutput) {
-        (self.executed_height, self.next_deadline) =
-            (output.summary.height, engine.next_deadline());
-        (self.rules_version, self.shared_job) = (engine.rules_version(), None);
-        self.record_count = engine.count_records();
-        self.work_progress.store(0, Relaxed);
-        self.final_state = self.final_state.take().or_else(|| capture_final_state(&engine));
-        self.engine = Some(engine);
+    /// Whether one job can both match and hash the next block.
+    pub fn is_hashed(&self) -> bool {
+        self.unhashed_timings.is_empty()
+    }
+
+    /// The lane has its engine, and `is_hashed` holds.
+    pub fn take_engine_and_tree(&mut self, block: &RoutedBlock) -> (LaneEngine, Box<StateTree>) {
+        (self.take_engine(block), self.tree.take().expect("a hashed lane has its tree"))
+    }
+
+    /// `first` follows `executed_height`. The task also has the first `later_blocks` with events.
+    pub fn take_match_task<'a>(
+        &mut self,
+        first: &'a Arc<RoutedBlock>,
+        later_blocks: impl Iterator<Item = &'a Arc<RoutedBlock>>,
+    ) -> ShardTask {
+        let mut total_count = first.routes.event_counts[self.index];
+        let later_blocks = later_blocks.take_while(|block| {
+            let event_count = block.routes.event_counts[self.index];
+            total_count += event_count;
+            event_count > 0
+                && total_count <= MAX_EVENTS_PER_MATCH_JOB
+                && block.committees.len() == first.committees.len()
+        });
+        let blocks = std::iter::once(first).chain(later_blocks).cloned().collect();
+        ShardTask::Match(self.take_engine(first), blocks)
+    }
+
+    pub fn take_hash_task(&mut self) -> Option<ShardTask> {
+        let tree = self.tree.take_if(|_| !self.unhashed_blocks.is_empty())?;
+        Some(ShardTask::Hash((self.index, tree), std::mem::take(&mut self.unhashed_blocks)))
+    }
+
+    pub fn add_batch(&mut self, MatchedBatch { timing, status, .. }: MatchedBatch) {
+        assert_eq!(timing.height, self.executed_height + 1, "a job reports its blocks in order");
+        (self.executed_height, self.status) = (timing.height, status);
+        self.unhashed_timings.push_back(timing);
+    }
+
+    pub fn add_output(&mut self, mut output: ShardOutput) {
+        let height = self.unhashed_timings.pop_front().map(|timing| timing.height);
+        assert_eq!(height, Some(output.summary.height), "a lane hashes its batches in order");
+        if let Some(snapshot) = output.final_state.take() {
+            self.final_state = Some((output.summary.state_root, snapshot));
+        }
         self.outputs.push_back(output);
+    }
+
+    pub fn return_engine(&mut self, engine: Box<ShardEngine>) {
+        (self.engine, self.shared_execution) = (Some(engine), None);
+    }
+
+    pub fn return_tree(&mut self, tree: Box<StateTree>) {
+        self.tree = Some(tree);
     }
 
     /// Returns a lower bound of the nominal duration of `block`, which follows `executed_height`.
     fn get_min_duration(&self, block: &RoutedBlock) -> Duration {
-        if !self.rules_version.has_capability(Capability::ShardLag) {
+        if !self.status.rules_version.has_capability(Capability::ShardLag) {
             return Duration::ZERO;
         }
-        block.compute_duration(self.index, self.work_progress.load(Relaxed))
+        block.compute_duration(self.index, self.work_progress.get_min_work(self.status.batch_count))
     }
 
-    /// Returns the job that executes `block`, once, if this shard holds up its other shards.
-    pub fn take_blocked_job(&mut self, block: &RoutedBlock) -> Option<ShardJob> {
-        self.shared_job.as_ref()?;
+    /// Returns the task that executes `block`, once, if this shard holds up its other shards.
+    pub fn take_blocked_task(&mut self, block: &RoutedBlock) -> Option<ShardTask> {
+        self.shared_execution.as_ref()?;
         let is_blocked = self.get_min_duration(block) > JOB_HANDOVER_DURATION;
-        self.shared_job.take_if(|_| is_blocked)
+        self.shared_execution.take_if(|_| is_blocked).map(ShardTask::Execute)
     }
 
     /// Returns how many outputs the header of `block` covers, or `None` if that is not known yet.
@@ -193,11 +248,14 @@ impl Lane {
         block: &RoutedBlock,
         next_block: Option<&RoutedBlock>,
     ) -> Option<usize> {
-        let executed = self.outputs.iter().map(|output| output.summary);
-        let executed = executed.map(|summary| (summary.height, summary.time, summary.duration));
-        let running = next_block.map(|next| (next.height, next.time, self.get_min_duration(next)));
+        let running = next_block.map(|next| BatchTiming {
+            height: next.height,
+            time: next.time,
+            duration: self.get_min_duration(next),
+        });
         let mut end = self.published_end;
-        let due = executed.chain(running).take_while(|&(height, time, duration)| {
+        let due = self.iter_unpublished().chain(running).take_while(|batch| {
+            let BatchTiming { height, time, duration } = *batch;
             end = lag::compute_end(end, time, duration);
             height <= block.height && lag::compute_publication_time(end) <= block.time
         });

@@ -1,130 +1,174 @@
-//! Executes one block in some shards, on any thread. No result depends on which shards share a job.
+//! The work that lanes hand to any thread. No result depends on how it is divided into jobs.
+//!
+//! Usually one job matches and hashes one block in several shards. A shard with a backlog uses two
+//! threads instead: one job matches block after block, and other jobs hash what it reports.
 
+use super::matched_block::{MatchedBatch, MatchedBlock, match_parts};
 use super::routing::{LaneIndex, RoutedBlock};
-use super::shard_output::{HashedLeaves, OutputSummary, ShardOutput};
-use bytes::Bytes;
-use qcx_engine::{BatchOutput, EVENTS_PER_WINDOW, LeafBuffer, ShardEngine, StateHasher};
-use qcx_protocol::capability::Capability;
-use qcx_protocol::{PartBuffer, Timestamp};
+use super::shard_output::ShardOutput;
+use qcx_engine::{BatchOutput, EVENTS_PER_WINDOW, ShardEngine, StateTree};
+use qcx_protocol::PartBuffer;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-/// Scratch buffers are freed after a job whose leaves exceed this size.
-const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
-
 thread_local! {
-    static SCRATCH: RefCell<MatchedShards> = RefCell::default();
     static BUFFERS: RefCell<(PartBuffer, BatchOutput)> = RefCell::default();
 }
 
 /// An engine has several kilobytes, so it moves in a box.
 pub(super) type LaneEngine = (LaneIndex, Box<ShardEngine>);
+pub(super) type LaneTree = (LaneIndex, Box<StateTree>);
 
-/// Owns the engines of its shards until `GroupState::finish_job` takes them back. A clone runs the
-/// shards that the original has not reached or not finished, while a long operation occupies it.
-#[derive(Clone)]
-pub struct ShardJob(Arc<SharedJob>);
-
-struct SharedJob {
-    generation: u64,
-    block: Arc<RoutedBlock>,
-    engines: Mutex<JobEngines>,
+/// Owns engines and state trees until `GroupState::apply_result` takes them back.
+pub struct ShardJob {
+    pub(super) generation: u64,
+    pub(super) task: ShardTask,
 }
 
-struct JobEngines {
-    unmatched: VecDeque<LaneEngine>,
+pub(super) enum ShardTask {
+    Execute(Arc<SharedExecution>),
+    /// The blocks are consecutive, and there is at least one.
+    Match(LaneEngine, Vec<Arc<RoutedBlock>>),
+    Hash(LaneTree, Vec<MatchedBlock>),
+}
+
+/// One block in some shards. A second job with the same value runs the shards that the first has
+/// not reached or not finished, while a long operation occupies it.
+pub(super) struct SharedExecution {
+    block: Arc<RoutedBlock>,
+    progress: Mutex<ExecutionProgress>,
+}
+
+struct ExecutionProgress {
+    unmatched: VecDeque<(LaneEngine, Box<StateTree>)>,
     matched: MatchedShards,
 }
 
-/// The shards that have finished their batch, with their results before hashing.
 #[derive(Default)]
 struct MatchedShards {
     engines: Vec<LaneEngine>,
-    /// For each of `engines`, its range in `leaves`.
-    leaf_ranges: Vec<Range<usize>>,
-    leaves: LeafBuffer,
-    hasher: StateHasher,
+    trees: Vec<LaneTree>,
+    results: MatchedBlock,
 }
 
-pub struct FinishedJob {
-    /// Identifies the state that the engines belong to, which a checkpoint may have replaced.
+#[derive(Default)]
+pub struct JobResult {
+    /// Identifies the state that the results belong to, which a checkpoint may have replaced.
     pub(super) generation: u64,
+    /// The batches that this result reports for the first time.
+    pub(super) batches: Vec<MatchedBatch>,
+    /// The results of the only one of `batches`, if another job must hash them.
+    pub(super) unhashed: Option<Box<MatchedBlock>>,
+    pub(super) outputs: Vec<(LaneIndex, ShardOutput)>,
     pub(super) engines: Vec<LaneEngine>,
-    /// One for each of `engines`.
-    pub(super) outputs: Vec<ShardOutput>,
+    pub(super) trees: Vec<LaneTree>,
 }
 
-impl std::fmt::Debug for FinishedJob {
+impl std::fmt::Debug for JobResult {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_list().entries(self.outputs.iter().map(|output| output.summary)).finish()
+        let summaries = self.outputs.iter().map(|(_, output)| output.summary);
+        formatter.debug_list().entries(&self.batches).entries(summaries).finish()
     }
 }
 
 impl ShardJob {
-    pub(super) fn new(generation: u64, block: Arc<RoutedBlock>, engines: Vec<LaneEngine>) -> Self {
-        let matched = MatchedShards::default();
-        let engines = JobEngines { unmatched: engines.into(), matched }.into();
-        Self(Arc::new(SharedJob { generation, block, engines }))
-    }
-
-    pub fn run(self) -> FinishedJob {
-        let mut matched =
-            BUFFERS.with_borrow_mut(|(parts, output)| self.match_requests(parts, output));
-        let outputs = matched.hash_results(&self.0.block);
-        let engines = matched.engines.drain(..).collect();
-        if matched.leaves.as_bytes().len() <= MAX_RETAINED_LEAF_BYTES {
-            matched.leaves.clear();
-            SCRATCH.set(matched);
-        }
-        FinishedJob { generation: self.0.generation, engines, outputs }
-    }
-
-    /// Holds only one engine outside the lock at a time.
-    fn match_requests(&self, parts: &mut PartBuffer, output: &mut BatchOutput) -> MatchedShards {
-        let (block, mut engines) = (&self.0.block, self.lock_engines());
-        if engines.matched.engines.is_empty() {
-            engines.matched = SCRATCH.take();
-        }
-        let mut window = Vec::new();
-        while let Some(&(lane, _)) = engines.unmatched.front() {
-            let find_range = |window: &[(LaneIndex, Range<usize>)]| {
-                window.iter().find(|entry| entry.0 == lane).map(|entry| entry.1.clone())
-            };
-            let part_range = find_range(&window).or_else(|| {
-                window = engines.prepare_window(block, parts);
-                find_range(&window)
-            });
-            let (_, mut engine) = engines.unmatched.pop_front().expect("the lock is held");
-            drop(engines);
-            engine.swap_output(output);
-            if block.skips_lost_sequences {
-                engine.skip_lost_sequences();
-            }
-            engine.advance_time(block.time);
-            if let Some(range) = part_range {
-                engine.execute_parts(parts[range].iter(), block.time);
-            } else {
-                let event_count = block.routes.event_counts[lane] as usize;
-                for indexes in qcx_engine::split_into_windows(block.list_parts(lane), event_count) {
-                    block.decode_parts(indexes.iter(), parts);
-                    qcx_engine::prefetch_requests(std::iter::once((&*engine, &parts[..])));
-                    engine.execute_parts(parts.iter(), block.time);
+    /// Returns the last result. `GroupState::apply_result` needs all results of one job in order.
+    pub fn run(self, mut report_early_result: impl FnMut(JobResult)) -> JobResult {
+        let Self { generation, task } = self;
+        let result = match task {
+            ShardTask::Execute(execution) => execution.execute_block(),
+            ShardTask::Match((lane, mut engine), blocks) => {
+                let (last_block, earlier_blocks) = blocks.split_last().expect("a job has a block");
+                for block in earlier_blocks {
+                    let result = match_block(block, lane, &mut engine);
+                    report_early_result(JobResult { generation, ..result });
                 }
+                let result = match_block(last_block, lane, &mut engine);
+                JobResult { engines: vec![(lane, engine)], ..result }
             }
-            engines = self.lock_engines();
-            engines.matched.finish_batch((lane, engine), block.time, output);
-        }
-        std::mem::take(&mut engines.matched)
-    }
-
-    fn lock_engines(&self) -> MutexGuard<'_, JobEngines> {
-        self.0.engines.lock().expect("a job that panicked has stopped the node")
+            ShardTask::Hash(tree, blocks) => {
+                let (mut trees, mut outputs) = (vec![tree], Vec::with_capacity(blocks.len()));
+                blocks.into_iter().for_each(|block| outputs.extend(block.hash_results(&mut trees)));
+                JobResult { outputs, trees, ..JobResult::default() }
+            }
+        };
+        JobResult { generation, ..result }
     }
 }
 
-impl JobEngines {
+fn match_block(block: &RoutedBlock, lane: LaneIndex, engine: &mut ShardEngine) -> JobResult {
+    let mut matched = MatchedBlock::with_capacity(1, block.routes.event_counts[lane] as usize);
+    BUFFERS.with_borrow_mut(|buffers| {
+        match_parts(block, (lane, engine), buffers, None);
+        matched.finish_batch(block, (lane, engine), &mut buffers.1);
+    });
+    let batches = matched.iter_batches().collect();
+    JobResult { batches, unhashed: Some(Box::new(matched)), ..JobResult::default() }
+}
+
+impl SharedExecution {
+    pub fn new(
+        block: Arc<RoutedBlock>,
+        unmatched: VecDeque<(LaneEngine, Box<StateTree>)>,
+    ) -> Arc<Self> {
+        let progress = ExecutionProgress { unmatched, matched: MatchedShards::default() }.into();
+        Arc::new(Self { block, progress })
+    }
+
+    fn execute_block(&self) -> JobResult {
+        let MatchedShards { engines, mut trees, results } =
+            BUFFERS.with_borrow_mut(|buffers| self.match_shards(buffers));
+        let batches = results.iter_batches().collect();
+        let outputs = results.hash_results(&mut trees).collect();
+        JobResult { batches, outputs, engines, trees, ..JobResult::default() }
+    }
+
+    /// Holds only one engine outside the lock at a time.
+    fn match_shards(&self, buffers: &mut (PartBuffer, BatchOutput)) -> MatchedShards {
+        let (block, mut progress) = (&self.block, self.lock_progress());
+        if progress.matched.engines.is_empty() {
+            progress.allocate_results(block);
+        }
+        let mut window = Vec::new();
+        while let Some(&((lane, _), _)) = progress.unmatched.front() {
+            let find_range = |window: &[(LaneIndex, Range<usize>)]| {
+                window.iter().find(|entry| entry.0 == lane).map(|entry| entry.1.clone())
+            };
+            let decoded_range = find_range(&window).or_else(|| {
+                window = progress.prepare_window(block, &mut buffers.0);
+                find_range(&window)
+            });
+            let ((_, mut engine), tree) = progress.unmatched.pop_front().expect("the lock is held");
+            drop(progress);
+            match_parts(block, (lane, &mut engine), buffers, decoded_range);
+            progress = self.lock_progress();
+            let MatchedShards { engines, trees, results } = &mut progress.matched;
+            results.finish_batch(block, (lane, &mut engine), &mut buffers.1);
+            engines.push((lane, engine));
+            trees.push((lane, tree));
+        }
+        std::mem::take(&mut progress.matched)
+    }
+
+    fn lock_progress(&self) -> MutexGuard<'_, ExecutionProgress> {
+        self.progress.lock().expect("a job that panicked has stopped the node")
+    }
+}
+
+impl ExecutionProgress {
+    fn allocate_results(&mut self, block: &RoutedBlock) {
+        let lanes = self.unmatched.iter().map(|&((lane, _), _)| lane);
+        let event_count = lanes.map(|lane| block.routes.event_counts[lane] as usize).sum();
+        let shard_count = self.unmatched.len();
+        self.matched = MatchedShards {
+            engines: Vec::with_capacity(shard_count),
+            trees: Vec::with_capacity(shard_count),
+            results: MatchedBlock::with_capacity(shard_count, event_count),
+        };
+    }
+
     /// Shards with few events share a prefetch window, so that their cache misses overlap.
     /// Decodes their parts, and returns each one's range in `parts`.
     fn prepare_window(
@@ -133,7 +177,7 @@ impl JobEngines {
         parts: &mut PartBuffer,
     ) -> Vec<(LaneIndex, Range<usize>)> {
         let (mut event_count, mut part_count) = (0, 0);
-        let ranges = Vec::from_iter(self.unmatched.iter().map_while(|&(lane, _)| {
+        let ranges = Vec::from_iter(self.unmatched.iter().map_while(|&((lane, _), _)| {
             event_count += block.routes.event_counts[lane] as usize;
             let start = part_count;
             part_count += block.list_parts(lane).len();
@@ -142,57 +186,8 @@ impl JobEngines {
         block.decode_parts(ranges.iter().flat_map(|&(lane, _)| block.list_parts(lane)), parts);
         let window = self.unmatched.iter().zip(&ranges);
         qcx_engine::prefetch_requests(
-            window.map(|((_, engine), (_, range))| (&**engine, &parts[range.clone()])),
+            window.map(|(((_, engine), _), (_, range))| (&**engine, &parts[range.clone()])),
         );
         ranges
-    }
-}
-
-impl MatchedShards {
-    /// Copies the results while the engine's changes are in the cache, and takes `output` back.
-    fn finish_batch(
-        &mut self,
-        (lane, mut engine): LaneEngine,
-        time: Timestamp,
-        output: &mut BatchOutput,
-    ) {
-        let start = self.leaves.len();
-        engine.finish_batch(time, &mut self.leaves);
-        engine.swap_output(output);
-        self.hasher.collect_changes(&mut engine);
-        self.leaf_ranges.push(start..self.leaves.len());
-        self.engines.push((lane, engine));
-    }
-
-    /// Hashes all engines together, which fills the SIMD lanes.
-    fn hash_results(&mut self, block: &RoutedBlock) -> Vec<ShardOutput> {
-        let Self { engines, leaf_ranges, leaves: buffer, hasher } = self;
-        hasher.hash_changes(engines.iter_mut().map(|(_, engine)| &mut **engine));
-        let entries = buffer.iter().map(|leaf| (leaf.bytes.len(), leaf.recipients));
-        let leaves = Arc::new(HashedLeaves::new(
-            Bytes::copy_from_slice(buffer.as_bytes()),
-            entries,
-            buffer.outcomes().into(),
-        ));
-        let outputs =
-            engines.iter().zip(leaf_ranges.drain(..)).map(|((lane, engine), leaf_range)| {
-                let can_lag = engine.has_capability(Capability::ShardLag);
-                let duration =
-                    can_lag.then(|| block.compute_duration(*lane, engine.last_batch_work()));
-                ShardOutput {
-                    summary: OutputSummary {
-                        height: block.height,
-                        time: block.time,
-                        duration: duration.unwrap_or_default(),
-                        state_root: engine.state_root(),
-                    },
-                    snapshot: block.is_checkpoint.then(|| Box::new(engine.create_snapshot())),
-                    key_changes: buffer.list_key_changes(engine.shard()).collect(),
-                    account_work: buffer.list_account_work(engine.shard()).collect(),
-                    leaves: leaves.clone(),
-                    leaf_range,
-                }
-            });
-        outputs.collect()
     }
 }

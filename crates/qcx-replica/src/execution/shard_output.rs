@@ -13,6 +13,8 @@ use std::time::Duration;
 pub struct ShardOutput {
     pub summary: OutputSummary,
     pub snapshot: Option<Box<ShardSnapshot>>,
+    /// The shard's state, if this batch has frozen it.
+    pub final_state: Option<Box<ShardSnapshot>>,
     pub key_changes: Vec<KeyChange>,
     pub account_work: Vec<(AccountId, AccountWork)>,
     /// Those of all shards of the job.
@@ -126,6 +128,7 @@ impl From<StoredOutput> for ShardOutput {
         Self {
             summary,
             snapshot: None,
+            final_state: None,
             key_changes: Vec::new(),
             account_work: Vec::new(),
             leaf_range: 0..leaves.len(),

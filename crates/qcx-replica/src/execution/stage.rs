@@ -215,8 +215,8 @@ impl Execution {
             ExecutionInput::LateVerdicts(height, verdicts) => {
                 self.queue.apply_late_verdicts(height, &verdicts);
             }
-            ExecutionInput::JobFinished(job) => {
-                self.state.finish_job(job);
+            ExecutionInput::JobResult(result) => {
+                self.state.apply_result(result);
                 self.state.check_rules()?;
             }
             ExecutionInput::SetReady(is_ready) => {
@@ -364,7 +364,10 @@ impl Execution {
         let needs_all_shards = self.needs_key_publication();
         let has_reader = |shard| needs_all_shards || self.reads.has_waiting_reads(shard);
         for job in self.state.take_jobs(self.config.min_events_per_thread, has_reader) {
-            let job = Job::new(|| ReplicaInput::Execution(ExecutionInput::JobFinished(job.run())));
+            let to_input = |result| ReplicaInput::Execution(ExecutionInput::JobResult(result));
+            let job = Job::new_urgent(move |deliver_early| {
+                to_input(job.run(|result| deliver_early(to_input(result))))
+            });
             outbox.push(Effect::Spawn(self.context.group, job));
         }
         Ok(())

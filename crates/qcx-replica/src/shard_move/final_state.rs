@@ -57,7 +57,8 @@ impl FinalState {
         let is_proven = genesis.get_group(shard) == Some(header.group)
             && engine.shard() == shard
             && engine.is_frozen()
-            && self.proof.compute_root_from_hash(engine.state_root()) == Some(header.state_root);
+            && self.proof.compute_root_from_hash(engine.compute_state_root())
+                == Some(header.state_root);
         is_proven.then_some(engine).ok_or(FinalStateError::Unproven(shard))
     }
 }

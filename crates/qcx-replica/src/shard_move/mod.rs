@@ -52,6 +52,6 @@ pub struct LoadedState {
 
 impl std::fmt::Debug for LoadedState {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_tuple("LoadedState").field(&self.engine.state_root()).finish()
+        formatter.debug_tuple("LoadedState").field(&self.engine.sequence()).finish()
     }
 }

@@ -15,6 +15,7 @@ use qcx_replica::verification::VerifiedBlock;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput, Stage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 const SHARD_COUNT: u16 = 12;
@@ -61,7 +62,7 @@ pub fn encode_parts(snapshot: &ExecutionSnapshot) -> Vec<Vec<u8>> {
     (0..snapshot.part_count()).map(|index| snapshot.encode_part(index)).collect()
 }
 
-/// Queues the blocks, finishes the jobs and takes the batches at random times.
+/// Queues the blocks, runs the jobs, applies their results and takes the batches at random times.
 pub fn execute_in_random_order(
     venue: &TestVenue,
     state: &mut GroupState,
@@ -70,6 +71,7 @@ pub fn execute_in_random_order(
 ) -> Vec<ExecutedBatch> {
     let mut rng = ChaCha8Rng::seed_from_u64(min_events_per_job as u64);
     let (mut unqueued, mut jobs, mut batches) = (blocks.iter(), Vec::new(), Vec::new());
+    let mut result_queues = Vec::new();
     while batches.len() < blocks.len() {
         for block in unqueued.by_ref().take(rng.random_range(0..2)) {
             let verified = VerifiedBlock::from_verdicts(block.certified.clone(), Vec::new());
@@ -77,7 +79,16 @@ pub fn execute_in_random_order(
             state.push_block(verified, committees, block.time, block.snapshot.is_some());
         }
         jobs.extend(state.take_jobs(min_events_per_job, |_| false));
-        jobs.extract_if(.., |_| rng.random_bool(0.3)).for_each(|job| state.finish_job(job.run()));
+        for job in jobs.extract_if(.., |_| rng.random_bool(0.3)) {
+            let mut results = VecDeque::new();
+            let last = job.run(|result| results.push_back(result));
+            results.push_back(last);
+            result_queues.push(results);
+        }
+        for results in result_queues.iter_mut().filter(|_| rng.random_bool(0.7)) {
+            state.apply_result(results.pop_front().unwrap());
+        }
+        result_queues.retain(|results| !results.is_empty());
         batches.extend(state.take_batch());
     }
     batches

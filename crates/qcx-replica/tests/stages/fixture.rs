@@ -167,7 +167,8 @@ pub fn poll_until_idle<S: Stage>(
         }
         for effect in jobs {
             let Effect::Spawn(_, job) = effect else { unreachable!() };
-            stage.handle(unwrap_input(job.run()), now, outbox);
+            let last = job.run(|input| stage.handle(unwrap_input(input), now, outbox));
+            stage.handle(unwrap_input(last), now, outbox);
         }
     }
 }

@@ -90,11 +90,11 @@ fn header_does_not_wait_for_the_job_of_a_lagging_shard() {
     let Ok([long_job, short_job]) = <[_; 2]>::try_from(state.take_jobs(1, |_| false)) else {
         panic!("expected one job for each shard")
     };
-    state.finish_job(short_job.run());
+    state.apply_result(short_job.run(|_| unreachable!()));
     assert!(state.take_batch().is_none());
-    let long_job = long_job.run();
+    let long_job = long_job.run(|_| unreachable!());
     assert_eq!(state.take_batch().unwrap().header, expected[CANCEL_HEIGHT - 1].header);
-    state.finish_job(long_job);
+    state.apply_result(long_job);
     assert!(state.find_engine(ShardId(0)).is_none() && state.find_engine(ShardId(1)).is_some());
     assert!(state.get_next_deadline().unwrap() > block.time);
 }
@@ -170,4 +170,36 @@ fn trade_of_a_lagging_shard_has_the_time_at_which_it_matched() {
     }
     // The maker, the taker and the market feed, all under a header that follows the expiry.
     assert_eq!(times, [(compute_block_time(height), true); 3]);
+}
+
+#[test]
+fn backlog_is_matched_in_one_job_and_a_later_block_does_not_delay_an_earlier_one() {
+    let venue = TestVenue::new(2, 1);
+    let mut blocks = generate_blocks(&venue);
+    let request = create_request(0, 1, 1 << 40, [Action::Place(create_order(0, Side::Buy, 1))]);
+    let requests = vec![venue.sign_request(request, &derive_account_key(1))];
+    blocks[CANCEL_HEIGHT - 2] = create_block(CANCEL_HEIGHT as Height - 1, requests);
+    let (_, expected) = execute_serially(&venue, &blocks[..CANCEL_HEIGHT]);
+    let (mut state, _) = execute_serially(&venue, &blocks[..CANCEL_HEIGHT - 2]);
+    for block in &blocks[CANCEL_HEIGHT - 2..CANCEL_HEIGHT] {
+        let verified = VerifiedBlock::from_verdicts(block.certified.clone(), Vec::new());
+        state.push_block(verified, std::slice::from_ref(&venue.committee), block.time, false);
+    }
+    let [match_job, quiet_job] = state.take_jobs(1, |_| false).try_into().ok().unwrap();
+    state.apply_result(quiet_job.run(|_| unreachable!()));
+    let mut early_results = Vec::new();
+    let last_result = match_job.run(|result| early_results.push(result));
+    // The engine has metered the mass cancel, but the lane still waits for the block before it.
+    assert!(state.take_batch().is_none());
+    let [early_result] = early_results.try_into().unwrap();
+    state.apply_result(early_result);
+    assert!(state.take_batch().is_none());
+    let [hash_job] = state.take_jobs(1, |_| false).try_into().ok().unwrap();
+    state.apply_result(hash_job.run(|_| unreachable!()));
+    for expected in &expected[CANCEL_HEIGHT - 2..] {
+        assert_eq!(state.take_batch().unwrap().header, expected.header);
+    }
+    assert!(state.find_latest_engine(ShardId(0)).is_none());
+    state.apply_result(last_result);
+    assert!(state.find_latest_engine(ShardId(0)).is_some());
 }

@@ -174,11 +174,12 @@ fn slow_shard_sheds_only_the_orders_for_that_shard() {
             Vec::new(),
         );
         state.push_block(block, std::slice::from_ref(&harness.venue.committee), harness.now, false);
-        let mut jobs = state.take_jobs(1, |_| false);
-        state.finish_job(jobs.pop().unwrap().run());
+        // A reader limits each job to one block.
+        let mut jobs = state.take_jobs(1, |shard| shard.0 == 0);
+        state.apply_result(jobs.pop().unwrap().run(|_| unreachable!()));
         slow_jobs.append(&mut jobs);
         if height % 2 == 0 {
-            state.finish_job(slow_jobs.pop().unwrap().run());
+            state.apply_result(slow_jobs.pop().unwrap().run(|_| unreachable!()));
             let batch = state.take_batch().unwrap();
             let signature = OperatorSignature {
                 operator: context.operator,

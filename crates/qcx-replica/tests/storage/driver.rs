@@ -35,7 +35,9 @@ impl<S: Stage<Input: 'static>> Driver<S> {
             assert!(deadline >= self.now);
             self.now = deadline;
             for job in std::mem::take(&mut self.jobs) {
-                let ReplicaInput::Lookup(input) = job.run() else { panic!("unexpected job") };
+                let ReplicaInput::Lookup(input) = job.run(|_| unreachable!()) else {
+                    panic!("unexpected job")
+                };
                 let input: Box<dyn Any> = Box::new(StorageInput::Lookup(input));
                 self.send_input(*input.downcast::<S::Input>().unwrap());
             }
