@@ -53,6 +53,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A connection to operator {{ $labels.peer }} is down.
+      - alert: QcxClockSkew
+        expr: max by (job, instance, operator) (abs(qcx_operator_clock_skew_seconds)) >= 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The wall clock of operator {{ $labels.operator }} is {{ $value }} s from the others'.
+      - alert: QcxConsensusTimeAhead
+        expr: qcx_log_clock_lead_seconds > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The timestamps of group {{ $labels.group }} are {{ $value }} s ahead of the wall clocks.
       - alert: QcxOperatorExcluded
         expr: qcx_operator_excluded == 1
         for: 1m

@@ -5,8 +5,15 @@ import path from "node:path";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createClockWrapper, createSteppedClockWrapper } from "./clock.js";
-import { BUYER, EXECUTABLE, FREE_PORTS, SELLER, Venue, waitUntil } from "./harness.js";
-import { testKnownIssue } from "./known_issues.js";
+import {
+  BUYER,
+  ChildProcess,
+  EXECUTABLE,
+  FREE_PORTS,
+  SELLER,
+  Venue,
+  waitUntil,
+} from "./harness.js";
 
 test("consensus time follows a forward step of the wall clock", async (context) => {
   const venue = new Venue();
@@ -39,21 +46,29 @@ test("consensus time follows a forward step of the wall clock", async (context) 
   assert.ok(Math.abs(Date.now() - Date.parse(time)) < 60_000, time);
 });
 
-testKnownIssue(
-  "consensus time returns to the corrected clocks",
-  /consensus time is \d+ h ahead/,
-  async (context) => {
-    const venue = Venue.create(context);
-    const placeAsk = () => venue.runCommand(`order sell 1 BTC-USD --price 100 -a ${SELLER}`);
-    venue.runCommand("cluster up");
-    venue.runCommand(`deposit 2 BTC -a ${SELLER}`);
-    venue.runCommand("cluster down");
-    const [executable, ...args] = [...createClockWrapper("+24h"), EXECUTABLE, "cluster", "up"];
-    execFileSync(executable, args, { cwd: venue.directory });
-    placeAsk();
-    venue.runCommand("cluster down");
-    venue.runCommand("cluster up");
-    const leadHours = Math.round((Date.parse(placeAsk().time) - Date.now()) / 3_600_000);
-    assert.equal(leadHours, 0, `consensus time is ${leadHours} h ahead`);
-  },
-);
+test("two wrong clocks are reported, and do not move consensus time", async (context) => {
+  const nodes = [];
+  context.after(() => Promise.all(nodes.map((node) => node.sendSignal("SIGKILL"))));
+  const venue = Venue.create(context);
+  venue.runCommand("cluster up");
+  venue.runCommand(`deposit 1 BTC -a ${SELLER}`);
+  venue.runCommand("cluster down");
+  const configPaths = [0, 1, 2, 3].map((index) => venue.getPath(`nodes/node-${index}/node.toml`));
+  for (const [index, configPath] of configPaths.entries()) {
+    const wrapper = createClockWrapper(index < 2 ? "+0" : "+24h");
+    const [executable, ...args] = [...wrapper, "QCX_LOG=error", EXECUTABLE];
+    nodes.push(new ChildProcess(executable, [...args, "node", "--config", configPath]));
+  }
+  for (const [index, configPath] of configPaths.entries()) {
+    const [, address] = fs.readFileSync(configPath, "utf8").match(/status_listen_address = "(.+)"/);
+    const skewHours = index < 2 ? 0 : 24;
+    await waitUntil(async () => {
+      const response = await fetch(`http://${address}/metrics`).catch(() => {});
+      const metrics = (await response?.text()) ?? "";
+      const skewSeconds = metrics.match(/^qcx_clock_skew_seconds\S* (\S+)/m)?.[1];
+      return /^qcx_ready 1/m.test(metrics) && Math.round(skewSeconds / 3600) === skewHours;
+    });
+  }
+  const { time } = venue.runCommand(`order sell 1 BTC-USD --price 100 --good-till 1h -a ${SELLER}`);
+  assert.ok(Math.abs(Date.now() - Date.parse(time)) < 60_000, time);
+});

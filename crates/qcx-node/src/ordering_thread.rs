@@ -8,7 +8,7 @@ use crate::router::{Delivery, Router};
 use crate::shared::{GroupHandle, Shared};
 use qcx_protocol::{Timestamp, codec};
 use qcx_replica::ordering::OrderingInput;
-use qcx_replica::{Effect, Outbox, PeerMessage, Stage};
+use qcx_replica::{ClockOffset, Effect, Outbox, PeerMessage, Stage};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const ACTIVITY_WINDOW: Duration = Duration::from_millis(20);
 /// The output of one stage waits at most this long for the stages that are polled after it.
 const MAX_OUTPUT_DELAY: Duration = Duration::from_micros(250);
 
-/// A log clock follows a larger step of the wall clock.
+/// The stages are told of a larger step of the wall clock.
 const MAX_WALL_CLOCK_LAG: Duration = Duration::from_millis(1);
 
 pub(crate) type OrderingStage = Box<dyn Stage<Input = OrderingInput>>;
@@ -47,8 +47,8 @@ struct OrderingThread<'a> {
     outbox: Outbox,
     payload: Vec<u8>,
     watermark: Timestamp,
-    /// The lead of the wall clock that the stages' log clocks have followed.
-    wall_clock_lead: Duration,
+    /// The latest `OrderingInput::WallClockOffset`.
+    wall_clock_offset: ClockOffset,
 }
 
 pub(crate) fn run_ordering_thread(
@@ -66,7 +66,7 @@ pub(crate) fn run_ordering_thread(
         outbox: Outbox::new(),
         payload: Vec::new(),
         watermark: Timestamp::ZERO,
-        wall_clock_lead: Duration::ZERO,
+        wall_clock_offset: ClockOffset::ZERO,
     };
     while !shared.lifecycle.is_stopped() {
         thread.follow_wall_clock();
@@ -100,17 +100,25 @@ impl ScheduledStage {
 
 impl OrderingThread<'_> {
     /// Time synchronization steps the wall clock after a virtual machine's pause or a start with a
-    /// wrong time. The log clocks must follow before they stamp a request, or expired orders would
+    /// wrong time. The log clocks must follow once the peers confirm it, or expired orders would
     /// trade. Timers do not follow, so a step closes no connection.
     fn follow_wall_clock(&mut self) {
-        let lead = self.shared.clock.measure_wall_clock_lead();
-        if lead > self.wall_clock_lead + MAX_WALL_CLOCK_LAG {
-            tracing::warn!(step = ?lead - self.wall_clock_lead, "the wall clock has stepped forward");
-            self.wall_clock_lead = lead;
-            for stage in &mut self.stages {
-                let input = OrderingInput::NodeClockOffset(lead);
-                stage.handle_input(input, self.shared.clock.now(), &mut self.outbox);
-            }
+        let (clock, known_offset) = (self.shared.clock, self.wall_clock_offset);
+        let measure_step = || {
+            let (wall_time, now) = clock.read_with_wall_time();
+            let offset = ClockOffset::between(wall_time, now);
+            ((offset - known_offset).get_magnitude() > MAX_WALL_CLOCK_LAG).then_some(offset)
+        };
+        // A preemption between the two readings looks like a backward step, but does not repeat.
+        let Some(offset) = measure_step().and_then(|_| measure_step()) else { return };
+        tracing::warn!(step_ms = (offset - known_offset).as_millis(), "the wall clock has stepped");
+        self.wall_clock_offset = offset;
+        for stage in &mut self.stages {
+            stage.handle_input(
+                OrderingInput::WallClockOffset(offset),
+                clock.now(),
+                &mut self.outbox,
+            );
         }
     }
 

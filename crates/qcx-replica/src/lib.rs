@@ -14,6 +14,7 @@
 pub mod audit;
 pub mod channel;
 pub mod checkpoints;
+mod clock_offset;
 mod committees;
 pub mod context;
 pub mod disaster_recovery;
@@ -30,6 +31,7 @@ mod transfer;
 pub mod verification;
 pub mod wal_writer;
 
+pub use clock_offset::ClockOffset;
 pub use committees::SharedCommittees;
 pub use context::ReplicaContext;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};

@@ -26,7 +26,9 @@ impl Simulation {
         }
         tracing::info!("starting node {index}");
         node.expire_disk_limit(now);
-        node.clock_origin = START_TIME + self.config.max_clock_skew.mul_f64(self.rng.random());
+        node.initial_wall_clock_lead = node.wall_clock_lead;
+        let skew = self.config.max_clock_skew.mul_f64(self.rng.random());
+        node.clock_origin = START_TIME + node.wall_clock_lead + skew;
         node.context.committees =
             SharedCommittees::new(node.configured_committees.clone(), node.context.operator);
         let mut config = self.config.replica.clone();

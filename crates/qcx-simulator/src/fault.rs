@@ -1,7 +1,10 @@
 //! The faults that a run can inject.
 
+use crate::node::Input;
 use crate::scheduler::Task;
 use crate::{LinkFailure, NetworkConditions, NodeIndex, Simulation, StageKind};
+use qcx_replica::ordering::OrderingInput;
+use qcx_replica::{ClockOffset, ReplicaInput};
 use qcx_storage::MemoryDisk;
 use qcx_storage::disk::PAGE_SIZE;
 use qcx_storage::wal::WAL_FILE_NAME;
@@ -39,6 +42,8 @@ pub enum Fault {
     },
     /// Lasts until the node restarts.
     AdvanceClock(NodeIndex, Duration),
+    /// Steps the wall clock to this far ahead of true time. That lasts through restarts.
+    SetWallClockLead(NodeIndex, Duration),
     /// Ends the process. Its unsynced writes stay in the page cache.
     Kill(NodeIndex),
     LosePower(Vec<NodeIndex>),
@@ -85,6 +90,13 @@ impl Simulation {
             }
             Fault::AdvanceClock(node, step) => {
                 self.nodes[node].clock_origin = self.nodes[node].clock_origin + step
+            }
+            Fault::SetWallClockLead(index, lead) => {
+                let node = &mut self.nodes[index];
+                node.wall_clock_lead = lead;
+                let offset = ClockOffset::from(lead) - node.initial_wall_clock_lead.into();
+                let input = ReplicaInput::Ordering(OrderingInput::WallClockOffset(offset));
+                self.enqueue_input(index, Input::Replica(input));
             }
             Fault::Kill(node) => self.stop_node(node, duration),
             Fault::LosePower(nodes) => {

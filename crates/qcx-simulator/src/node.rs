@@ -202,6 +202,9 @@ pub(crate) struct Node {
     pub disk_full_until: Option<Duration>,
     /// The local clock's value at simulated time zero.
     pub clock_origin: Timestamp,
+    /// Of the latest `Fault::SetWallClockLead`, and of the latest one before the process started.
+    pub wall_clock_lead: Duration,
+    pub initial_wall_clock_lead: Duration,
     pub stopped_until: Duration,
     pub process: Option<Process>,
 }
@@ -220,6 +223,8 @@ impl Node {
             has_disk_fault: false,
             disk_full_until: None,
             clock_origin: START_TIME,
+            wall_clock_lead: Duration::ZERO,
+            initial_wall_clock_lead: Duration::ZERO,
             stopped_until: Duration::ZERO,
             process: None,
         }

@@ -77,6 +77,7 @@ fn shift_to_dedicated_group(mut fault: Fault) -> Fault {
         | Fault::Pause { node, .. }
         | Fault::SlowStage { node, .. }
         | Fault::AdvanceClock(node, _)
+        | Fault::SetWallClockLead(node, _)
         | Fault::Kill(node)
         | Fault::FailSync { node, .. }
         | Fault::FillDisk { node, .. }

@@ -44,10 +44,10 @@ impl Clock {
         self.start_time + (boot_time - self.start_boot_time) - (current_wall_time - wall_time)
     }
 
-    /// Returns how far steps have moved the wall clock ahead of this one. A preemption between the
-    /// two readings only lowers the result.
-    pub fn measure_wall_clock_lead(&self) -> Duration {
-        read_wall_time() - self.now()
+    /// Reads the wall clock, and then this one. Their difference is the sum of the wall clock's
+    /// steps, less any preemption between the two readings.
+    pub fn read_with_wall_time(&self) -> (Timestamp, Timestamp) {
+        (read_wall_time(), self.now())
     }
 
     pub fn now(&self) -> Timestamp {

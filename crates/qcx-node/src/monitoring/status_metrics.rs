@@ -20,6 +20,11 @@ fn add_samples(scope: &MetricScope, samples: &[Sample]) {
     }
 }
 
+/// An unknown difference of two clocks counts as 0, so that the series always exists.
+fn add_lead(scope: &MetricScope, name: &str, help: &str, lead_ms: Option<i64>) {
+    scope.add_gauge::<AtomicF64>(name, help).set(lead_ms.unwrap_or(0) as f64 / 1e3);
+}
+
 pub(super) fn convert_status(status: &NodeStatus, committee: &Committee) -> Metrics {
     let metrics = Metrics::default();
     add_process_metrics(&metrics, status);
@@ -27,6 +32,11 @@ pub(super) fn convert_status(status: &NodeStatus, committee: &Committee) -> Metr
         let scope = metrics.create_scope(&[("group", group.group.to_string())]);
         add_samples(&scope, &list_commit_samples(group));
         add_samples(&scope, &list_storage_samples(group));
+        let clock = &group.ordering.clock;
+        let help = "How far this machine's wall clock is ahead of the median wall clock.";
+        add_lead(&scope, "clock_skew_seconds", help, clock.skews_ms[status.operator.index()]);
+        let help = "How far the replica's timestamps are ahead of the median wall clock.";
+        add_lead(&scope, "log_clock_lead_seconds", help, clock.log_clock_lead_ms);
         for operator in OperatorId::ALL {
             add_operator_metrics(&metrics, group, committee, operator);
         }
@@ -137,6 +147,13 @@ fn add_operator_metrics(
         ("operator_invalid_headers_total", "Its conflicting or forged headers.", invalid_count),
     ];
     add_samples(&scope, &samples);
+    let help = "How far its wall clock is ahead of the median wall clock.";
+    add_lead(
+        &scope,
+        "operator_clock_skew_seconds",
+        help,
+        ordering.clock.skews_ms[operator.index()],
+    );
     let help = "Smoothed duration of the views that it leads.";
     let leader_delay = scope.add_gauge::<AtomicF64>("operator_leader_delay_seconds", help);
     leader_delay.set(status.leader_delay_us as f64 / 1e6);

@@ -224,9 +224,11 @@ impl Admission {
         }
     }
 
-    /// Returns the most advanced arrival-log clock of the node's groups.
+    /// Returns the most advanced arrival-log clock of the node's groups, preferably a synchronized one.
     pub fn get_log_time(&self, now: Timestamp) -> Timestamp {
-        now + self.groups.values().map(|state| state.load.clock_offset).max().unwrap_or_default()
+        let loads = self.groups.values().map(|state| &state.load);
+        let clocks = loads.map(|load| (load.is_clock_synchronized, load.clock_offset));
+        now + clocks.max().unwrap_or_default().1
     }
 
     pub fn find_group(&self, shard: ShardId) -> Result<GroupId, RefusalCause> {

@@ -2,14 +2,13 @@
 
 use crate::execution::ExecutedBatch;
 use crate::verification::Verdicts;
-use crate::{ConnectionId, SharedCommittees};
+use crate::{ClockOffset, ConnectionId, SharedCommittees};
 use qcx_engine::KeyChange;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// The identity of the node that a frontend belongs to.
 #[derive(Clone, Debug)]
@@ -65,7 +64,9 @@ pub struct OrderingLoad {
     /// How many times the limits on the backlog are halved, because the replica has just restarted.
     pub limit_halving_count: u32,
     /// The arrival-log clock minus the local clock.
-    pub clock_offset: Duration,
+    pub clock_offset: ClockOffset,
+    /// Until this is set, `clock_offset` follows a wall clock that no peer has confirmed.
+    pub is_clock_synchronized: bool,
     /// Committed consensus time. A request that expires before it can never execute.
     pub horizon: Timestamp,
 }

@@ -18,7 +18,7 @@ use crate::shard_move::SourceInput;
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::verification::Verdicts;
-use crate::{ConnectionId, Effect, Outbox, ReplicaInput, Stage};
+use crate::{ClockOffset, ConnectionId, Effect, Outbox, ReplicaInput, Stage};
 use qcx_protocol::message::{
     ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause, get_min_protocol_version,
 };
@@ -48,7 +48,7 @@ pub struct Frontend {
     /// The earliest client protocol that can read the results of all of the node's shards.
     min_protocol_version: u32,
     /// The log clock offset that every group has been sent.
-    shared_clock_offset: Duration,
+    shared_clock_offset: Option<ClockOffset>,
     queued_logins: Vec<(ConnectionId, PublicKey, Signature)>,
     queued_messages: Vec<(ConnectionId, ClientMessage, Timestamp)>,
     /// Their sessions stay open until their queued messages are processed.
@@ -77,7 +77,7 @@ impl Frontend {
             sessions: Sessions::default(),
             announced_epoch: context.committees.get_epoch(),
             min_protocol_version: get_min_protocol_version(context.genesis.get_initial_rules()),
-            shared_clock_offset: Duration::ZERO,
+            shared_clock_offset: None,
             admission: Admission::new(&context, config.clone()),
             challenge_rng: ChaCha20Rng::from_rng(&mut rng),
             verifier: Verifier {
@@ -147,9 +147,12 @@ impl Frontend {
     }
 
     /// A client samples one clock for each node, so all groups follow the most advanced one.
-    fn share_clock_offset(&mut self, source: GroupId, offset: Duration, outbox: &mut Outbox) {
-        if offset > self.shared_clock_offset + MAX_GROUP_CLOCK_SKEW {
-            self.shared_clock_offset = offset;
+    fn share_clock_offset(&mut self, source: GroupId, offset: ClockOffset, outbox: &mut Outbox) {
+        if self
+            .shared_clock_offset
+            .is_none_or(|shared| offset - shared > MAX_GROUP_CLOCK_SKEW.into())
+        {
+            self.shared_clock_offset = Some(offset);
             for &group in self.context.groups.iter().filter(|&&group| group != source) {
                 let input = ReplicaInput::Ordering(OrderingInput::NodeClockOffset(offset));
                 outbox.push(Effect::Deliver(group, input));
@@ -167,7 +170,9 @@ impl Frontend {
         match notice {
             FrontendNotice::Load(load) => {
                 self.admission.set_load(group, load);
-                self.share_clock_offset(group, load.clock_offset, outbox);
+                if load.is_clock_synchronized {
+                    self.share_clock_offset(group, load.clock_offset, outbox);
+                }
             }
             FrontendNotice::CommitteeChanged => self.announce_committee(outbox),
             FrontendNotice::DiskFull(is_full) => self.admission.set_disk_full(group, is_full),

@@ -92,6 +92,7 @@ pub fn create_heartbeat() -> Heartbeat {
         can_lead: true,
         height: 0,
         log_clock: START_TIME,
+        wall_clock: WallClockReport { time: START_TIME, is_log_clock_synchronized: true },
         log_tip: LogTip::EMPTY,
         nonce: 1,
         recipient_nonce: Some(0),

@@ -66,6 +66,7 @@ impl Heartbeats {
             can_lead: safety.is_voting() && !recovery.is_leadership_delayed(),
             height: chain.height(),
             log_clock: env.now + logs.clock_offset(),
+            wall_clock: logs.clock().create_report(env.now),
             log_tip: logs.own_log().tip(),
             nonce: safety.nonce(),
             recipient_nonce: safety.get_peer_nonce(recipient),

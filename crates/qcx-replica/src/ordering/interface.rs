@@ -1,6 +1,7 @@
 //! What the ordering stage exchanges with the other stages.
 
-use super::OrderingMessage;
+use super::{ClockStatus, OrderingMessage};
+use crate::ClockOffset;
 use crate::verification::RelayedRequest;
 use crate::wal_writer::SyncedSequence;
 use qcx_consensus::{Block, BlockId, Evidence, QuorumCertificate, View};
@@ -23,7 +24,9 @@ pub enum OrderingInput {
     /// From execution: seal a segment, so that even an idle group commits a block.
     RequestSegment,
     /// From a frontend: the log clock of another group of this node, minus the local clock.
-    NodeClockOffset(std::time::Duration),
+    NodeClockOffset(ClockOffset),
+    /// From the driver, after a step of the wall clock: that clock minus the local clock.
+    WallClockOffset(ClockOffset),
     /// From verification: fetched requests, each with whether its signature is valid.
     Verified(Vec<(RelayedRequest, bool)>),
     Peer(OperatorId, OrderingMessage),
@@ -124,6 +127,8 @@ pub struct OrderingStatus {
     /// The operator that is out of the leader rotation.
     pub excluded: Option<OperatorId>,
     pub operators: [OperatorStatus; OPERATOR_COUNT],
+    #[serde(default)]
+    pub clock: ClockStatus,
     /// The first proof of each kind of equivocation by each operator. It survives restarts.
     pub evidence: Vec<Evidence>,
 }

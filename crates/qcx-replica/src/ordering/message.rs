@@ -1,7 +1,7 @@
 //! Messages between the ordering stages of a group's replicas.
 
 use super::compaction::HeldCounts;
-use super::{CertifiedBlock, CompactProposal, HedgedMessage};
+use super::{CertifiedBlock, CompactProposal, HedgedMessage, WallClockReport};
 use crate::stage::Lane;
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
@@ -114,6 +114,7 @@ pub struct Heartbeat {
     pub can_lead: bool,
     pub height: Height,
     pub log_clock: Timestamp,
+    pub wall_clock: WallClockReport,
     /// The end of the segments that the sender has broadcast.
     pub log_tip: LogTip,
     /// Random for each start of the sender.

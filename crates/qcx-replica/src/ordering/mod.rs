@@ -40,6 +40,7 @@ mod safety_rules;
 mod stage;
 mod validation;
 
+pub use arrival_logs::{ClockStatus, MAX_CLOCK_SKEW_MS, WallClockReport};
 pub(crate) use committed_chain::compute_replay_cost;
 pub use compaction::{CompactProposal, ProposalCompactor};
 pub use config::{Defence, OrderingConfig};

@@ -80,6 +80,7 @@ impl Recovery {
                 && consensus.has_uncommitted_anchor()
         };
         let is_caught_up = has_replayed_history
+            && dependencies.logs.clock().is_synchronized()
             && !may_lose_former_blocks()
             && consensus.get_view_lag() <= CAUGHT_UP_VIEW_LAG
             && consensus.tree().find_path(high_block).is_some()

@@ -137,6 +137,7 @@ impl Reporter {
             relayed_event_count: (backlog_event_count as f64 * self.relayed_share) as u64,
             limit_halving_count: self.update_limit_halving_count(chain.height(), env.now),
             clock_offset: logs.clock_offset(),
+            is_clock_synchronized: logs.clock().is_synchronized(),
             horizon: chain.sequencer().horizon(),
         };
         let has_changed = load != self.load || self.has_admitted;
@@ -146,12 +147,14 @@ impl Reporter {
         }
     }
 
+    #[expect(clippy::too_many_arguments, reason = "the status covers every component")]
     pub fn poll_status(
         &mut self,
         env: &mut Environment,
         health: &PeerHealth,
         chain: &CommittedChain,
         store: &RequestStore,
+        logs: &ArrivalLogs,
         consensus: &Consensus,
         fetcher: &RequestFetcher,
     ) {
@@ -184,6 +187,7 @@ impl Reporter {
             relayed_request_count: fetcher.relayed_count(),
             excluded: consensus.pacemaker().high_qc().statement.excluded,
             operators,
+            clock: logs.clock().get_status(),
             evidence: health.evidence().to_vec(),
         };
         if self.status.replace(status.clone()).as_ref() != Some(&status) {

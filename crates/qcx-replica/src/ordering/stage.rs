@@ -304,7 +304,7 @@ impl Ordering {
         self.heartbeats.record_peer_epoch(sender, heartbeat.epoch);
         let Self { env, health, consensus, .. } = self;
         consensus.process_heartbeat_certificates(env, health, sender, heartbeat)?;
-        self.route_peer_clock(sender, heartbeat.log_clock);
+        self.route_peer_clock(sender, heartbeat);
         if self.consensus.record_restart_answer(&self.env, sender, heartbeat) {
             self.recovery.revoke_readiness(&mut self.env);
             self.consensus.write_state(borrow_dependencies!(self));
@@ -320,9 +320,9 @@ impl Ordering {
         Ok(())
     }
 
-    fn route_peer_clock(&mut self, peer: OperatorId, clock: Timestamp) {
-        let (sequencer, now) = (self.chain.sequencer(), self.env.now);
-        self.logs.record_peer_clock(sequencer, peer, clock, now);
+    fn route_peer_clock(&mut self, peer: OperatorId, heartbeat: &Heartbeat) {
+        let (sequencer, clock, now) = (self.chain.sequencer(), heartbeat.log_clock, self.env.now);
+        self.logs.record_heartbeat_clocks(&self.env, sequencer, peer, heartbeat);
         if self.store.record_peer_clock(sequencer, peer, clock, now) && self.consensus.is_voting() {
             self.reopen_arrival_log();
         }
@@ -546,6 +546,10 @@ impl Stage for Ordering {
             OrderingInput::IntakeWatermark(watermark) => env.intake_watermark = watermark,
             OrderingInput::MoveTime(time) => self.logs.advance_clock(time, env.now),
             OrderingInput::NodeClockOffset(offset) => self.logs.advance_clock(now + offset, now),
+            OrderingInput::WallClockOffset(offset) => {
+                self.logs.record_wall_clock_step(env, offset);
+                self.heartbeats.schedule_round(now);
+            }
             OrderingInput::RequestSegment => {
                 self.logs.request_watermark(now + self.logs.clock_offset())
             }
@@ -619,7 +623,7 @@ impl Stage for Ordering {
         let Self { env, health, chain, store, logs, consensus, fetcher, reporter, .. } = self;
         health.poll_probes(env);
         reporter.poll_load(env, chain, store, logs, is_accepting);
-        reporter.poll_status(env, health, chain, store, consensus, fetcher);
+        reporter.poll_status(env, health, chain, store, logs, consensus, fetcher);
         env.flush_effects(outbox);
         Some(env.next_poll_at())
     }
@@ -628,7 +632,7 @@ impl Stage for Ordering {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ordering::fixture::{START_TIME, create_context};
+    use crate::ordering::fixture::{START_TIME, create_context, create_heartbeat};
 
     #[test]
     fn recovered_replica_stops_trusting_one_survivor_once_it_votes() {
@@ -642,16 +646,10 @@ mod tests {
         for (survivor, expected) in [(first, false), (second, true)] {
             let heartbeat = Heartbeat {
                 certificates: ordering.consensus.pacemaker().certificates().clone(),
-                epoch: 0,
-                committee_changes: Vec::new(),
-                can_lead: true,
-                height: 0,
-                log_clock: START_TIME,
                 log_tip: ordering.logs.own_log().tip(),
-                nonce: 1,
                 recipient_nonce: Some(ordering.consensus.safety().nonce()),
                 recipient_statements: ordering.consensus.get_latest_statements(survivor),
-                rejoin_view: None,
+                ..create_heartbeat()
             };
             let message = OrderingMessage::Heartbeat(Box::new(heartbeat));
             ordering.handle(OrderingInput::Peer(survivor, message), START_TIME, &mut outbox);

@@ -25,7 +25,10 @@ fn create_limited_harness() -> FrontendHarness {
 #[test]
 fn expires_at_is_bounded_by_the_horizon_and_the_log_clock() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
-    let (clock_offset, horizon) = (Duration::from_secs(100), START_TIME - Duration::from_secs(50));
+    let (clock_offset, horizon) = (
+        qcx_replica::ClockOffset::from(Duration::from_secs(100)),
+        START_TIME - Duration::from_secs(50),
+    );
     let load = OrderingLoad { is_accepting: true, clock_offset, horizon, ..Default::default() };
     harness.send_notice(0, FrontendNotice::Load(load));
     let connection = harness.connect_registered_account(1);

@@ -128,9 +128,15 @@ fn calls_are_rate_limited_per_connection() {
 #[test]
 fn pong_carries_the_log_clock_that_every_group_follows() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
-    let clock_offset = Duration::from_secs(60);
-    harness
-        .send_notice(0, FrontendNotice::Load(OrderingLoad { clock_offset, ..Default::default() }));
+    let clock_offset = qcx_replica::ClockOffset::from(Duration::from_secs(60));
+    harness.send_notice(
+        0,
+        FrontendNotice::Load(OrderingLoad {
+            clock_offset,
+            is_clock_synchronized: true,
+            ..Default::default()
+        }),
+    );
     assert!(matches!(
         harness.poll_effects()[..],
         [Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::NodeClockOffset(offset)))]

@@ -4,7 +4,7 @@ use crate::*;
 use qcx_protocol::event::{Action, Event, Order, Side, TimeInForce};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::query::Query;
-use qcx_protocol::{PairId, Price, Quantity, ShardId};
+use qcx_protocol::{PairId, Price, Quantity, ShardId, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage::{Hedged, Proposal, Segment, Vote};
 
@@ -171,6 +171,100 @@ fn restarted_logs_pass_the_time_of_a_block_without_a_known_qc() -> TestResult {
         });
         commit_orders(&mut simulation, 1)?;
         assert_reached(&simulation, RarePath::ClockRaisedToWrittenBlock);
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn set_wall_clocks(simulation: &mut Simulation, nodes: &[NodeIndex], lead: Duration) {
+    for &node in nodes {
+        simulation.inject_fault(Fault::SetWallClockLead(node, lead), Duration::ZERO);
+    }
+}
+
+/// Commits orders, and checks that each running node's log clock is `expected_days` ahead.
+#[track_caller]
+fn assert_time_lead(simulation: &mut Simulation, start: Timestamp, expected_days: u32) {
+    simulation.run_for(3 * SECOND).unwrap();
+    commit_orders(simulation, 3).unwrap();
+    let lead = simulation.estimate_shard_time(0, ShardId(0)) - start;
+    let error = lead.abs_diff(DAY * expected_days + simulation.now());
+    assert!(error < SECOND, "shard time is {lead:?} after the start");
+    for node in 0..4 {
+        let clock = simulation.get_status(node).map(|status| status.ordering.clock);
+        assert!(clock.is_none_or(|clock| clock.log_clock_lead_ms == Some(0)), "{node}: {clock:?}");
+    }
+}
+
+fn start_timed_simulation(seed: u64) -> Result<(Simulation, Timestamp), Violation> {
+    let mut simulation = start_simulation(seed)?;
+    commit_orders(&mut simulation, 1)?;
+    let start = simulation.estimate_shard_time(0, ShardId(0)) - simulation.now();
+    Ok((simulation, start))
+}
+
+#[test]
+fn two_wrong_wall_clocks_are_reported_and_do_not_move_consensus_time() -> TestResult {
+    let restarts = [vec![], vec![2], vec![2, 3], vec![1, 2, 3], vec![0, 1, 2, 3]];
+    let leads = [10 * SECOND, 100 * SECOND, DAY];
+    for (seed, restarted_nodes) in (0..).zip(restarts) {
+        for lead in leads {
+            let (mut simulation, start) = start_timed_simulation(seed)?;
+            set_wall_clocks(&mut simulation, &[2, 3], lead);
+            simulation.inject_fault(Fault::LosePower(restarted_nodes.clone()), SECOND);
+            assert_time_lead(&mut simulation, start, 0);
+            for node in 0..4 {
+                let clock = get_status(&simulation, node).ordering.clock;
+                let wrong = OperatorId::ALL.map(|id| clock.find_excessive_skew(id).is_some());
+                assert_eq!(wrong, [false, false, true, true]);
+            }
+            simulation.inject_fault(Fault::Kill(0), 5 * SECOND);
+            assert_time_lead(&mut simulation, start, 0);
+            simulation.heal_faults();
+            set_wall_clocks(&mut simulation, &[2, 3], Duration::ZERO);
+            assert_time_lead(&mut simulation, start, 0);
+            assert_eq!(get_status(&simulation, 2).ordering.clock.skews_ms, [Some(0); 4]);
+            simulation.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn three_wall_clocks_move_consensus_time_by_a_step_or_an_outage() -> TestResult {
+    for restarted_nodes in [vec![], vec![0, 1, 2, 3]] {
+        for is_fourth_stopped in [false, true] {
+            let (mut simulation, start) = start_timed_simulation(0)?;
+            set_wall_clocks(&mut simulation, &[0, 1, 2], 30 * DAY);
+            simulation.inject_fault(Fault::LosePower(restarted_nodes.clone()), SECOND);
+            if is_fourth_stopped {
+                simulation.inject_fault(Fault::Kill(3), 100 * SECOND);
+            }
+            assert_time_lead(&mut simulation, start, 30);
+            simulation.heal_faults();
+            simulation.finish()?;
+        }
+    }
+    Ok(())
+}
+
+/// The first three nodes cannot tell two clocks that are ahead from one that is behind.
+#[test]
+fn start_with_two_distant_times_waits_for_the_fourth_clock() -> TestResult {
+    for (nodes_ahead, expected_days) in [(&[1, 2][..], 0), (&[1, 2, 3], 1)] {
+        let (mut simulation, start) = start_timed_simulation(0)?;
+        simulation.inject_fault(Fault::LosePower(vec![0, 1, 2]), SECOND);
+        simulation.inject_fault(Fault::Kill(3), 100 * SECOND);
+        set_wall_clocks(&mut simulation, nodes_ahead, DAY);
+        simulation.run_for(5 * SECOND)?;
+        for node in [1, 2] {
+            let status = &get_status(&simulation, node).ordering;
+            assert!(!status.is_voting && !status.clock.is_synchronized);
+        }
+        simulation.heal_faults();
+        assert_time_lead(&mut simulation, start, expected_days);
         simulation.finish()?;
     }
     Ok(())

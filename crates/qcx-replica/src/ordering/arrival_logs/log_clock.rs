@@ -1,34 +1,233 @@
 //! The clock of this replica's arrival log.
+//!
+//! Consensus time never goes back, so a log clock follows its own wall clock only as far as two
+//! peers' wall clocks confirm it. `journal/wall-clock.md` has the argument.
 
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use crate::ClockOffset;
+use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, QUORUM, Timestamp};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-#[derive(Default)]
-pub(super) struct LogClock {
-    offset: Duration,
-    peer_offsets: [Duration; OPERATOR_COUNT],
+/// How far a confirmed wall clock can be ahead of the third highest. It includes the network delay.
+const MAX_CONFIRMED_LEAD: Duration = Duration::from_secs(5);
+/// How long a starting replica whose wall clock two peers do not confirm waits for the third.
+const THIRD_PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// After that timeout, it takes the median of three clocks unless the lowest is further behind.
+const MAX_MEDIAN_LEAD: Duration = Duration::from_secs(120);
+/// A wall clock that is this far from the group's is reported as wrong.
+pub const MAX_CLOCK_SKEW_MS: i64 = 1000;
+/// Reported differences are rounded towards zero to this, so that jitter causes no status report.
+const REPORT_RESOLUTION_MS: i64 = 100;
+
+/// What a heartbeat says about its sender's wall clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WallClockReport {
+    pub time: Timestamp,
+    /// Until this is set, the sender's log clock is provisional, and can still go back.
+    pub is_log_clock_synchronized: bool,
+}
+
+/// Each difference is from the *group's wall clock*: the median of the known wall clocks, or the
+/// lower of the two in the middle. It is `None` until two peers have reported theirs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockStatus {
+    /// Whether the log clock has been set since the start. The replica does not vote until then.
+    pub is_synchronized: bool,
+    /// By operator: how far its wall clock is ahead. A peer's value is lower by the network delay.
+    pub skews_ms: [Option<i64>; OPERATOR_COUNT],
+    /// How far the log clock is ahead.
+    pub log_clock_lead_ms: Option<i64>,
+}
+
+impl ClockStatus {
+    /// Returns the skew of `operator`'s wall clock if it reaches `MAX_CLOCK_SKEW_MS`.
+    pub fn find_excessive_skew(&self, operator: OperatorId) -> Option<i64> {
+        self.skews_ms[operator.index()].filter(|skew| skew.abs() >= MAX_CLOCK_SKEW_MS)
+    }
+}
+
+type Offsets = [Option<ClockOffset>; OPERATOR_COUNT];
+
+/// Returns the offset at `rank` in descending order, where the highest has rank 1.
+fn select_by_rank(mut offsets: Offsets, rank: usize) -> Option<ClockOffset> {
+    offsets.sort_unstable();
+    offsets[OPERATOR_COUNT - rank]
+}
+
+/// All offsets are from the local clock, which steps of the wall clock do not move.
+pub struct LogClock {
+    operator: OperatorId,
+    /// The highest offset that any rule has required.
+    floor: Option<ClockOffset>,
+    is_synchronized: bool,
+    /// By peer: its log clock, if that is synchronized.
+    log_offsets: Offsets,
+    /// By operator, including this one.
+    wall_offsets: Offsets,
+    /// When two peers first failed to confirm the wall clock of this starting replica.
+    unconfirmed_since: Option<Timestamp>,
+    has_logged_skew: bool,
 }
 
 impl LogClock {
-    /// The log clock minus the local clock. It never decreases.
-    pub fn offset(&self) -> Duration {
-        self.offset
+    pub fn new(operator: OperatorId) -> Self {
+        let mut wall_offsets = Offsets::default();
+        wall_offsets[operator.index()] = Some(ClockOffset::ZERO);
+        Self {
+            operator,
+            floor: None,
+            is_synchronized: false,
+            log_offsets: Offsets::default(),
+            wall_offsets,
+            unconfirmed_since: None,
+            has_logged_skew: false,
+        }
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.is_synchronized
+    }
+
+    /// The log clock minus the local clock. Once the clock is synchronized, it never decreases.
+    pub fn offset(&self) -> ClockOffset {
+        let provisional_offset = (!self.is_synchronized).then(|| self.get_wall_offset());
+        self.floor.max(provisional_offset).unwrap_or_default()
+    }
+
+    fn get_wall_offset(&self) -> ClockOffset {
+        self.wall_offsets[self.operator.index()].unwrap_or_default()
+    }
+
+    pub fn create_report(&self, now: Timestamp) -> WallClockReport {
+        let time = now + self.get_wall_offset();
+        WallClockReport { time, is_log_clock_synchronized: self.is_synchronized }
     }
 
     /// Moves forward to the second highest peer clock, which one Byzantine replica cannot set.
     pub fn record_peer_clock(&mut self, peer: OperatorId, clock: Timestamp, now: Timestamp) {
-        self.peer_offsets[peer.index()] = clock - now;
-        let mut offsets = self.peer_offsets;
-        offsets.sort_unstable();
-        self.offset = self.offset.max(offsets[OPERATOR_COUNT - 2]);
+        self.log_offsets[peer.index()] = Some(ClockOffset::between(clock, now));
+        self.floor = self.floor.max(select_by_rank(self.log_offsets, 2));
+    }
+
+    pub fn record_heartbeat(
+        &mut self,
+        peer: OperatorId,
+        log_clock: Timestamp,
+        report: WallClockReport,
+        now: Timestamp,
+    ) {
+        self.log_offsets[peer.index()] = None;
+        if report.is_log_clock_synchronized {
+            self.record_peer_clock(peer, log_clock, now);
+        }
+        self.record_wall_clock(peer, ClockOffset::between(report.time, now), now);
+    }
+
+    pub fn record_wall_clock(&mut self, operator: OperatorId, offset: ClockOffset, now: Timestamp) {
+        self.wall_offsets[operator.index()] = Some(offset);
+        if !self.is_synchronized {
+            let initial_offset = self.select_initial_offset(now);
+            self.is_synchronized = initial_offset.is_some();
+            self.floor = self.floor.max(initial_offset);
+        }
+        self.floor = self.floor.max(self.confirm_wall_offset(self.wall_offsets));
+    }
+
+    /// Returns this replica's wall offset if two other `offsets` are not far below it.
+    fn confirm_wall_offset(&self, offsets: Offsets) -> Option<ClockOffset> {
+        let (wall_offset, third) = (self.get_wall_offset(), select_by_rank(offsets, QUORUM)?);
+        (wall_offset - third <= MAX_CONFIRMED_LEAD.into()).then_some(wall_offset)
+    }
+
+    /// Returns `None` while either of two distant times could be the right one.
+    fn select_initial_offset(&mut self, now: Timestamp) -> Option<ClockOffset> {
+        // A running peer's log clock has been confirmed, whatever its wall clock says by now.
+        let offsets: Offsets =
+            std::array::from_fn(|index| self.log_offsets[index].or(self.wall_offsets[index]));
+        let (second, third) = (select_by_rank(offsets, 2)?, select_by_rank(offsets, QUORUM)?);
+        if let Some(wall_offset) = self.confirm_wall_offset(offsets) {
+            return Some(wall_offset);
+        }
+        if offsets.iter().all(Option::is_some) {
+            return Some(third);
+        }
+        let is_overdue = now >= *self.unconfirmed_since.get_or_insert(now) + THIRD_PEER_TIMEOUT;
+        (is_overdue && second - third <= MAX_MEDIAN_LEAD.into()).then_some(second)
     }
 
     /// After a restart with an earlier wall clock, new timestamps must exceed the sequenced ones.
     pub fn advance_to_horizon(&mut self, horizon: Timestamp, now: Timestamp) {
-        self.offset = self.offset.max(horizon - now);
+        self.floor = self.floor.max(Some(ClockOffset::between(horizon, now)));
     }
 
     pub fn reset_seat(&mut self, seat: OperatorId) {
-        self.peer_offsets[seat.index()] = Duration::ZERO;
+        if seat != self.operator {
+            (self.log_offsets[seat.index()], self.wall_offsets[seat.index()]) = (None, None);
+        }
+    }
+
+    pub fn get_status(&self) -> ClockStatus {
+        let known_count = self.wall_offsets.iter().flatten().count();
+        let group_offset = select_by_rank(self.wall_offsets, known_count / 2 + 1)
+            .filter(|_| known_count >= QUORUM);
+        let measure_lead = |offset: Option<ClockOffset>| {
+            let lead_ms = (offset? - group_offset?).as_millis();
+            Some(lead_ms - lead_ms % REPORT_RESOLUTION_MS)
+        };
+        ClockStatus {
+            is_synchronized: self.is_synchronized,
+            skews_ms: self.wall_offsets.map(measure_lead),
+            log_clock_lead_ms: measure_lead(self.is_synchronized.then(|| self.offset())),
+        }
+    }
+
+    /// Logs when this replica's wall clock becomes wrong, and when it is right again.
+    pub fn log_skew(&mut self, group: GroupId) {
+        let skew_ms = self.get_status().find_excessive_skew(self.operator);
+        match (std::mem::replace(&mut self.has_logged_skew, skew_ms.is_some()), skew_ms) {
+            (false, Some(skew_ms)) => {
+                tracing::warn!(%group, skew_ms, "the wall clock is far from the peers' clocks");
+            }
+            (true, None) => tracing::info!(%group, "the wall clock agrees with the peers' clocks"),
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ordering::fixture::{PEERS, SECOND, START_TIME};
+
+    /// Returns the offset after `reports`, each a peer's index, log clock and wall clock.
+    fn synchronize_clock(reports: &[(usize, Option<Timestamp>, Timestamp)]) -> Option<ClockOffset> {
+        let mut clock = LogClock::new(OperatorId::ALL[0]);
+        for elapsed in [Duration::ZERO, SECOND] {
+            for &(index, log_clock, time) in reports {
+                let is_log_clock_synchronized = log_clock.is_some();
+                let report = WallClockReport { time: time + elapsed, is_log_clock_synchronized };
+                let log_clock = log_clock.unwrap_or(time) + elapsed;
+                clock.record_heartbeat(PEERS[index], log_clock, report, START_TIME + elapsed);
+            }
+        }
+        clock.is_synchronized().then(|| clock.offset())
+    }
+
+    #[test]
+    fn one_lying_peer_neither_moves_nor_blocks_a_right_clock() {
+        let distances = [1, 4, 6, 100, 200, 86_400].map(|seconds| seconds * SECOND);
+        let lies = distances.into_iter().flat_map(|lead| [START_TIME - lead, START_TIME + lead]);
+        let lies = Vec::from_iter(lies.chain([Timestamp::ZERO, Timestamp::MAX]));
+        for &wall_clock in &lies {
+            for log_clock in lies.iter().copied().map(Some).chain([None]) {
+                for honest_log_clock in [None, Some(START_TIME)] {
+                    let [first, second] = [1, 2].map(|index| (index, honest_log_clock, START_TIME));
+                    let reports = [(0, log_clock, wall_clock), first, second];
+                    assert_eq!(synchronize_clock(&reports), Some(ClockOffset::ZERO));
+                    let offset = synchronize_clock(&reports[..2]);
+                    assert!(offset.is_none_or(|offset| offset == ClockOffset::ZERO), "{reports:?}");
+                }
+            }
+        }
     }
 }

@@ -10,7 +10,8 @@ use super::consensus::MAX_EXPIRY_AGE;
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
 use super::safety_rules::TipSigner;
-use super::{Defence, OrderingMessage};
+use super::{Defence, Heartbeat, OrderingMessage};
+use crate::ClockOffset;
 use foldhash::{HashMap, HashSet};
 use log_clock::LogClock;
 use log_quota::LogQuota;
@@ -18,6 +19,8 @@ use qcx_consensus::{Conflict, Signed};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, QUORUM, Timestamp};
 use qcx_sequencer::*;
 use std::time::Duration;
+
+pub use log_clock::{ClockStatus, MAX_CLOCK_SKEW_MS, WallClockReport};
 
 /// An uncommitted segment of this age indicates a stall.
 const STALL_AGE: Duration = Duration::from_millis(200);
@@ -57,7 +60,7 @@ impl ArrivalLogs {
             committed_cut,
             requested_watermark: Timestamp::ZERO,
             peer_requested_watermark: Timestamp::ZERO,
-            clock: LogClock::default(),
+            clock: LogClock::new(operator),
             quota: LogQuota::default(),
         }
     }
@@ -75,8 +78,38 @@ impl ArrivalLogs {
     }
 
     /// The log clock minus the local clock.
-    pub fn clock_offset(&self) -> Duration {
+    pub fn clock_offset(&self) -> ClockOffset {
         self.clock.offset()
+    }
+
+    pub fn clock(&self) -> &LogClock {
+        &self.clock
+    }
+
+    /// `offset` is this machine's wall clock minus the local clock.
+    pub fn record_wall_clock_step(&mut self, env: &Environment, offset: ClockOffset) {
+        self.clock.record_wall_clock(env.operator, offset, env.now);
+        self.finish_clock_update(env);
+    }
+
+    pub fn record_heartbeat_clocks(
+        &mut self,
+        env: &Environment,
+        sequencer: &Sequencer,
+        peer: OperatorId,
+        heartbeat: &Heartbeat,
+    ) {
+        self.clock.record_heartbeat(peer, heartbeat.log_clock, heartbeat.wall_clock, env.now);
+        self.clock.advance_to_horizon(sequencer.horizon(), env.now);
+        self.finish_clock_update(env);
+    }
+
+    /// The synchronization can set the clock back, below a watermark that was requested before it.
+    fn finish_clock_update(&mut self, env: &Environment) {
+        let log_time = env.now + self.clock.offset();
+        self.requested_watermark = self.requested_watermark.min(log_time);
+        self.peer_requested_watermark = self.peer_requested_watermark.min(log_time);
+        self.clock.log_skew(env.group);
     }
 
     pub fn record_peer_clock(

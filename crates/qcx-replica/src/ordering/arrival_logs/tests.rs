@@ -8,11 +8,11 @@ fn log_clock_follows_two_current_keys_and_never_goes_back() {
     let (Components { chain, mut logs, .. }, _) = Components::start();
     for (peer, expected) in PEERS.into_iter().zip([Duration::ZERO, Duration::ZERO, SECOND]) {
         logs.record_peer_clock(chain.sequencer(), peer, START_TIME + SECOND, START_TIME);
-        assert_eq!(logs.clock_offset(), expected);
+        assert_eq!(logs.clock_offset(), expected.into());
         logs.reset_seat(PEERS[0]);
     }
     logs.record_peer_clock(chain.sequencer(), PEERS[1], START_TIME, START_TIME);
-    assert_eq!(logs.clock_offset(), SECOND);
+    assert_eq!(logs.clock_offset(), SECOND.into());
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn two_segments_at_one_index_are_evidence() {
 fn log_clock_rises_to_the_horizon_of_a_committed_block() {
     let (Components { env, mut logs, .. }, _) = Components::start();
     assert!(!logs.commit_cut(&env, &[LogTip::EMPTY; OPERATOR_COUNT], START_TIME + SECOND, false));
-    assert!(logs.clock_offset() >= SECOND);
+    assert!(logs.clock_offset() >= SECOND.into());
 }
 
 #[test]
