@@ -134,6 +134,20 @@ fn each_replica_can_be_its_own_process() {
 }
 
 #[test]
+fn latency_budget_attributes_the_network_delay_to_the_hops_with_messages() {
+    let report = Lab::new().run_checked(
+        "bench --profile small --rate 200 --seconds 1 --seed 2 --clients 2 --rtt-ms 40",
+    );
+    let budget = &report["latency_budget"];
+    assert_eq!(budget["covered_percent"], 100.0);
+    for name in ["vote", "order_vote", "commit", "receipt"] {
+        let hop = budget["hops"].as_array().unwrap().iter().find(|hop| hop["name"] == name);
+        assert!(hop.unwrap()["fastest_99_percent_ms"].as_f64() > Some(10.0), "{name}: {budget}");
+    }
+    assert!(report["latency_from_send_ms"]["p50"].as_f64() <= report["latency_ms"]["p50"].as_f64());
+}
+
+#[test]
 fn each_account_can_have_its_own_client() {
     let report = Lab::new().run_checked(
         "bench --profile small --rate 200 --seconds 1 --seed 2 --client-per-account --threads 2",

@@ -49,6 +49,7 @@ pub use data_directory::{initialize, initialize_dedicated_groups};
 pub use error::NodeError;
 pub use heap::start_heap_reserve;
 pub use monitoring::status::{GroupStatus, NodeStatus, ReplicaState, ThreadStatus};
+pub use monitoring::timeline::BlockTimes;
 pub use node::{BoxedFrontend, Node, StageWrapper};
 pub use process::{load_config, run, run_with_wrapper};
 pub use scheduling::Priority;

@@ -99,6 +99,7 @@ impl Node {
             &shared.metrics,
         )?) {
             let context = shared.identity.create_replica_context(group);
+            let replica = shared.get_group(group).timeline.observe_replica(replica);
             let mut replica = wrapper.wrap_replica(&context, replica);
             let min_entry_count = shared.config.replica.ordering.min_compact_entry_count;
             replica.ordering =

@@ -8,6 +8,7 @@ use crate::lifecycle::Lifecycle;
 use crate::mailbox::{Inbox, Mailbox, WakeList};
 use crate::monitoring::metrics::{ClientMetrics, LinkMetrics, Metrics};
 use crate::monitoring::status::{GroupReports, Latest};
+use crate::monitoring::timeline::Timeline;
 use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand, QueueQuota};
 use crate::pool::Pool;
@@ -67,6 +68,7 @@ pub(crate) struct GroupHandle {
     pub lookups: Arc<Mailbox<Delivery<LookupInput>>>,
     pub checkpoints: Arc<Mailbox<Delivery<CheckpointInput>>>,
     pub reports: GroupReports,
+    pub timeline: Arc<Timeline>,
     pub committed_batch_age: Histogram,
     pub executed_batch_age: Histogram,
     /// Indexed by `Lane` and operator. This node's operator has none.
@@ -176,6 +178,7 @@ impl Shared {
             lookups: Mailbox::new(register_stage("lookup")),
             checkpoints: Mailbox::new(register_stage("checkpoint")),
             reports: GroupReports::default(),
+            timeline: Timeline::new(self.clock, self.identity.groups.len()),
             committed_batch_age: self.metrics.register_batch_age("ordering", group.0.into()),
             executed_batch_age: self.metrics.register_batch_age("execution", group.0.into()),
             accounting: Lane::ALL.map(|lane| {

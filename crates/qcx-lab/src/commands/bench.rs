@@ -6,6 +6,7 @@ use crate::report::Observations;
 use crate::testbed::Testbed;
 use crate::testbed::fault::{FaultInjector, FaultOptions};
 use crate::testbed::resources::ResourceMonitor;
+use crate::testbed::timelines::fetch_timelines;
 use anyhow::Result;
 use qcx_workload::Workload;
 use qcx_workload::driver::{LoadOptions, Phase};
@@ -79,6 +80,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         injector.on_progress(testbed, progress)
     })?;
 
-    let observations = Observations { resources, fault: injector.report, ..Default::default() };
+    // An ordered run has no schedule to measure from.
+    let timelines = if is_ordered { Default::default() } else { fetch_timelines(&testbed.cluster) };
+    let observations =
+        Observations { resources, fault: injector.report, timelines, ..Default::default() };
     common.finish_run(testbed, &workload, &result, observations)
 }

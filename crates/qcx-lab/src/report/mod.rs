@@ -1,5 +1,6 @@
 //! Checks a run's record, and writes its report and result files.
 
+mod hops;
 mod overload;
 mod performance;
 mod row_index;
@@ -15,7 +16,9 @@ use crate::options::WorkloadOptions;
 use crate::testbed::fault::FaultReport;
 use crate::testbed::nemesis::Episode;
 use crate::testbed::resources::ResourceReport;
+use crate::testbed::timelines::QuorumTimelines;
 use anyhow::{Context, Result, ensure};
+use hops::LatencyBudget;
 use overload::OverloadReport;
 use performance::Performance;
 use qcx_protocol::Genesis;
@@ -93,6 +96,8 @@ pub struct Observations {
     pub resources: Option<ResourceReport>,
     pub fault: Option<FaultReport>,
     pub chaos: Option<ChaosReport>,
+    #[serde(skip)]
+    pub timelines: QuorumTimelines,
     /// Why the run failed, apart from violations.
     pub failures: Vec<String>,
 }
@@ -129,6 +134,7 @@ struct Report {
     workload: WorkloadOptions,
     #[serde(flatten)]
     performance: Performance,
+    latency_budget: Option<LatencyBudget>,
     /// Present if an event was refused or the profile is `overload`.
     overload: Option<OverloadReport>,
     violations: u64,
@@ -153,9 +159,18 @@ impl Run<'_> {
         })?;
         write_file(&options.outcomes, |path| write_outcomes(path, &index, &check.events))?;
         observations.failures.extend(list_load_failures(self.result));
+        let performance = Performance::compute(self.workload, self.result, &index, &check.trades);
+        let (timelines, latency) = (&observations.timelines, performance.latency_with_retries_ms);
         let report = Report {
             workload: self.source.clone(),
-            performance: Performance::compute(self.workload, self.result, &index, &check.trades),
+            performance,
+            latency_budget: LatencyBudget::compute(
+                self.genesis,
+                self.result,
+                &index,
+                timelines,
+                latency,
+            ),
             overload: self.report_overload(&index),
             violations: check.count_violations(),
             checked: Coverage {

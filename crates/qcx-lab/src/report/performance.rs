@@ -19,6 +19,8 @@ pub struct Performance {
     pub seconds: f64,
     pub events_per_second: f64,
     pub latency_ms: LatencySummary,
+    /// Excludes the time before the SDK's last send.
+    pub latency_from_send_ms: LatencySummary,
     /// Counts a refused event at its receipt after the SDK's retries.
     pub latency_with_retries_ms: LatencySummary,
     pub worst_shard_p99_ms: f64,
@@ -114,6 +116,10 @@ impl Performance {
             seconds,
             events_per_second: result.compute_events_per_second(),
             latency_ms: result.summarize_latency(),
+            latency_from_send_ms: samples
+                .iter()
+                .map(EventSample::get_latency_from_send_us)
+                .collect(),
             latency_with_retries_ms: samples
                 .iter()
                 .map(|sample| sample.receipt_latency_us)

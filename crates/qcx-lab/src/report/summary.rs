@@ -25,6 +25,10 @@ impl Display for Report {
             "latency {}; worst shard p99 {:.2}",
             run.latency_ms, run.worst_shard_p99_ms
         )?;
+        writeln!(output, "from the send {}", run.latency_from_send_ms)?;
+        if let Some(budget) = &self.latency_budget {
+            writeln!(output, "{budget}")?;
+        }
         writeln!(output, "makers {}\nsend lag {}", run.maker_latency_ms, run.send_lag_ms)?;
         if run.traffic.resubmitted_percent > 0.0 {
             writeln!(output, "resubmissions {}", run.resubmission_latency_ms)?;

@@ -11,6 +11,7 @@ pub mod rolling_upgrade;
 mod shard_move;
 mod signature_flood;
 pub mod stages;
+pub mod timelines;
 
 use crate::proxy::{LinkConditions, Proxy};
 use anyhow::{Context, Result, ensure};

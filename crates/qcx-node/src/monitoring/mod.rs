@@ -5,3 +5,4 @@ pub(crate) mod metrics;
 pub(crate) mod server;
 pub(crate) mod status;
 mod status_metrics;
+pub(crate) mod timeline;

@@ -4,7 +4,7 @@ use super::status::{ReplicaState, collect_status, compute_node_state};
 use super::status_metrics::convert_status;
 use crate::NodeError;
 use crate::shared::Shared;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
@@ -13,6 +13,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use prometheus::{TEXT_FORMAT, TextEncoder};
+use qcx_protocol::{GroupId, Height};
 use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub(crate) fn run_status_server(
         .route("/ready", get(serve_readiness))
         .route("/status", get(serve_status))
         .route("/metrics", get(serve_metrics))
+        .route("/timeline/{group}/{first_height}", get(serve_timeline))
         .layer(Extension(ReportLock::default()))
         .with_state(shared.clone());
     let stop_signal = Arc::new(Notify::new());
@@ -104,6 +106,19 @@ async fn serve_metrics(
     Extension(lock): Extension<ReportLock>,
 ) -> impl IntoResponse {
     run_report(lock, move || encode_metrics(&shared).into_response()).await
+}
+
+async fn serve_timeline(
+    State(shared): State<Arc<Shared>>,
+    Extension(lock): Extension<ReportLock>,
+    Path((group, first_height)): Path<(GroupId, Height)>,
+) -> impl IntoResponse {
+    run_report(lock, move || match shared.find_group(group) {
+        Some(handle) => Json(handle.timeline.list_blocks(first_height)).into_response(),
+        None => (StatusCode::NOT_FOUND, format!("this node does not host group {group}\n"))
+            .into_response(),
+    })
+    .await
 }
 
 fn encode_metrics(shared: &Shared) -> impl IntoResponse {

@@ -83,6 +83,10 @@ impl Worker<'_> {
                         sample.receipt_latency_us = to_latency_us(now - scheduled_at);
                         sample.admitted_latency_us =
                             to_latency_us(now - execution.sent_at.unwrap_or(scheduled_at));
+                        if execution.sent_at.is_some() {
+                            sample.height =
+                                execution.update().header().height.try_into().unwrap_or(0);
+                        }
                         sample.is_rejected = matches!(execution.outcome(), Outcome::Rejected(_));
                         sample.is_resubmission = execution.is_resubmission;
                         // The SDK's congestion window outlasts the refusal that reduced it.

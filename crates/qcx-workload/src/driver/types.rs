@@ -122,6 +122,8 @@ pub struct EventSample {
     pub receipt_latency_us: u32,
     /// The part of `receipt_latency_us` after the SDK last sent the row.
     pub admitted_latency_us: u32,
+    /// The height of the receipt's batch. It is 0 without a receipt, and for one from history.
+    pub height: u32,
     /// At least two operators refused the row. The SDK retries it, so it may have a receipt too.
     pub is_refused: bool,
     /// Refusals by single operators, over all attempts. It saturates.
@@ -141,6 +143,7 @@ impl EventSample {
             send_lag_us: INFINITE_LATENCY_US,
             receipt_latency_us: INFINITE_LATENCY_US,
             admitted_latency_us: INFINITE_LATENCY_US,
+            height: 0,
             is_refused: false,
             refusal_count: 0,
             is_rejected: false,
@@ -156,6 +159,11 @@ impl EventSample {
     pub fn get_latency_us(&self) -> u32 {
         if self.is_refused { INFINITE_LATENCY_US } else { self.receipt_latency_us }
     }
+
+    /// Like `get_latency_us`, but from the time at which the SDK began to sign and send the row.
+    pub fn get_latency_from_send_us(&self) -> u32 {
+        if self.is_refused { INFINITE_LATENCY_US } else { self.admitted_latency_us }
+    }
 }
 
 /// All figures are of the timed phase.
@@ -163,6 +171,8 @@ impl EventSample {
 pub struct LoadResult {
     /// In no particular order.
     pub samples: Vec<EventSample>,
+    /// The start of the schedule.
+    pub started_at: Timestamp,
     /// From the start of the schedule to the last receipt.
     pub duration: Duration,
     pub client_count: u64,
@@ -191,6 +201,7 @@ impl LoadResult {
     /// Adds the result of another thread or process.
     pub fn merge(&mut self, other: Self) {
         self.samples.extend(other.samples);
+        self.started_at = self.started_at.max(other.started_at);
         self.duration = self.duration.max(other.duration);
         self.client_count += other.client_count;
         self.shares_verification_cache |= other.shares_verification_cache;

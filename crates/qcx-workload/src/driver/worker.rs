@@ -158,6 +158,7 @@ impl<'a> Worker<'a> {
         self.result.signature_count = counts.0 - initial_counts.0;
         self.result.signed_event_count = counts.1 - initial_counts.1;
         self.result.thread_cpu_times.push(measure_thread_cpu_time() - initial_cpu_time);
+        self.result.started_at = state.started_at;
         self.result.duration = self.last_completion_at - state.started_at;
         outcome
     }
