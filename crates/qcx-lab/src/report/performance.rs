@@ -23,6 +23,8 @@ pub struct Performance {
     pub latency_from_send_ms: LatencySummary,
     /// Counts a refused event at its receipt after the SDK's retries.
     pub latency_with_retries_ms: LatencySummary,
+    /// Of the events that neither were refused nor followed a refused event in their chain.
+    pub unrefused_latency_ms: LatencySummary,
     pub worst_shard_p99_ms: f64,
     pub maker_latency_ms: LatencySummary,
     /// Of the rows that repeat an earlier order ID.
@@ -123,6 +125,10 @@ impl Performance {
             latency_with_retries_ms: samples
                 .iter()
                 .map(|sample| sample.receipt_latency_us)
+                .collect(),
+            unrefused_latency_ms: (samples.iter())
+                .filter(|sample| !sample.is_refused && !sample.is_chain_refused)
+                .map(EventSample::get_latency_us)
                 .collect(),
             worst_shard_p99_ms: by_shard
                 .values()

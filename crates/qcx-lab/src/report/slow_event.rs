@@ -23,6 +23,7 @@ pub struct SlowEvent {
     /// The part of `latency_ms` before the SDK's last send: its queueing and its retries.
     last_send_delay_ms: f64,
     refusal_count: u8,
+    is_chain_refused: bool,
     is_resubmission: bool,
 }
 
@@ -41,6 +42,7 @@ impl SlowEvent {
             latency_ms,
             last_send_delay_ms: latency_ms - f64::from(sample.admitted_latency_us) / 1000.0,
             refusal_count: sample.refusal_count,
+            is_chain_refused: sample.is_chain_refused,
             is_resubmission: sample.is_resubmission,
         }
     }
@@ -70,8 +72,9 @@ impl fmt::Display for SlowEvent {
         write!(
             output,
             "row {row}, account {account}, shard {shard}, at {send_time_seconds:.3} s: \
-             {latency_ms:.0} ms, last sent after {:.0} ms, {refusal_count} refusals{}",
+             {latency_ms:.0} ms, last sent after {:.0} ms, {refusal_count} refusals{}{}",
             self.last_send_delay_ms,
+            if self.is_chain_refused { ", in a refused chain" } else { "" },
             if self.is_resubmission { ", resubmission" } else { "" },
         )
     }

@@ -39,6 +39,7 @@ impl Display for Report {
         writeln!(output, "traffic {}", run.traffic)?;
         if let Some(overload) = &self.overload {
             writeln!(output, "with retries {}", run.latency_with_retries_ms)?;
+            writeln!(output, "outside refused chains {}", run.unrefused_latency_ms)?;
             write!(output, "refusals {:?}\n{overload}", run.refusals)?;
         }
         writeln!(

@@ -1,7 +1,7 @@
 //! A load thread's handling of receipts, refusals, feed updates and read answers.
 
 use super::worker::{PendingRow, PendingSubmission, Worker};
-use super::{LoadError, to_latency_us};
+use super::{EventSample, LoadError, to_latency_us};
 use qcx_client::*;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::Outcome;
@@ -126,7 +126,7 @@ impl Worker<'_> {
             self.record_delay(sample.row_index);
         }
         if !is_preload {
-            self.result.samples.push(sample);
+            self.result.samples.push(EventSample { is_chain_refused: was_delayed, ..sample });
         } else if sample.is_rejected || !sample.is_certified() {
             self.result.failed_preload_count += 1;
         }

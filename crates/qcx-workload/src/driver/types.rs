@@ -126,6 +126,8 @@ pub struct EventSample {
     pub height: u32,
     /// At least two operators refused the row. The SDK retries it, so it may have a receipt too.
     pub is_refused: bool,
+    /// Another row of the account in that shard was refused, so this one may have waited for it.
+    pub is_chain_refused: bool,
     /// Refusals by single operators, over all attempts. It saturates.
     pub refusal_count: u8,
     pub is_rejected: bool,
@@ -145,6 +147,7 @@ impl EventSample {
             admitted_latency_us: INFINITE_LATENCY_US,
             height: 0,
             is_refused: false,
+            is_chain_refused: false,
             refusal_count: 0,
             is_rejected: false,
             is_resubmission: false,
