@@ -22,7 +22,7 @@ const RETENTION_PERIOD: Duration = Duration::from_secs(60);
 
 /// A position in `Accounts`. Accounts are never removed.
 pub(crate) type AccountIndex = u32;
-pub(crate) type Accounts = PagedVec<Account, 4>;
+pub(crate) type Accounts = PagedVec<Account, 15>;
 
 /// Equivalent to `accounts.iter`, with the cache misses of many accounts overlapped.
 pub(crate) fn iter_prefetched(accounts: &Accounts) -> impl ExactSizeIterator<Item = &Account> {
@@ -46,6 +46,7 @@ pub(crate) fn iter_prefetched(accounts: &Accounts) -> impl ExactSizeIterator<Ite
 }
 
 #[derive(Clone, Default)]
+#[repr(align(64))]
 pub(crate) struct Account {
     pub id: AccountId,
     /// `None` until registration. An approved event can use a number before that.
@@ -61,6 +62,8 @@ pub(crate) struct Account {
     pub is_frozen: bool,
     pub settings: Arc<Settings>,
 }
+
+const _: () = assert!(size_of::<Account>() == 128);
 
 /// The fields that an order does not use.
 #[derive(Clone, Default)]
@@ -135,11 +138,12 @@ impl Account {
         owner.into_iter().chain(self.api_keys().iter().copied())
     }
 
-    /// Prefetches the allocations that an order reads through the account's own pointers.
+    /// Prefetches the allocations that an order reads through the account's own pointers, and
+    /// returns whether there are any.
     #[inline]
-    pub fn prefetch_contents(&self, queue: &mut PrefetchQueue) {
-        self.order_numbers.prefetch_ranges(queue);
-        self.api_keys.as_deref().inspect(|&keys| queue.push_value(keys));
+    pub fn prefetch_contents(&self, queue: &mut PrefetchQueue) -> bool {
+        let keys = self.api_keys.as_deref().inspect(|&keys| queue.push_value(keys));
+        self.order_numbers.prefetch_ranges(queue) || keys.is_some()
     }
 
     /// Prefetches what the allocations of `prefetch_contents` point to.

@@ -4,7 +4,7 @@
 //! an amount between two fields, and the supply fits 128 bits, so no credit can overflow. A debit
 //! that exceeds its field is a broken invariant and stops the replica in every build profile.
 
-use crate::collections::SlotIndex;
+use crate::collections::{PrefetchQueue, Probe, SlotIndex};
 use crate::state_root::{MerkleRecord, MerkleVec, RecordBytes, RecordVec};
 use qcx_protocol::query::Balance;
 use qcx_protocol::{AccountId, Amount, AssetId};
@@ -36,10 +36,17 @@ impl MerkleRecord for BalanceEntry {
 
 pub(crate) struct Ledger {
     pub entries: MerkleVec<BalanceEntry>,
-    pub index: SlotIndex<(Owner, AssetId)>,
+    index: SlotIndex<u128>,
     /// The contents of `index` in key order, for queries.
     slots: BTreeMap<(Owner, AssetId), BalanceSlot>,
     supplies: BTreeMap<AssetId, u128>,
+}
+
+/// One integer takes one multiplication to hash.
+#[inline]
+fn pack_key(owner: Owner, asset: AssetId) -> u128 {
+    let high = u64::from(asset.0) << 1 | u64::from(owner.is_some());
+    u128::from(high) << 64 | u128::from(owner.unwrap_or_default().0)
 }
 
 fn debit_field(field: &mut u128, amount: u128) {
@@ -62,12 +69,28 @@ impl Ledger {
     fn index_entry(&mut self, slot: BalanceSlot) {
         let BalanceEntry { owner, asset, available, reserved } = self.entries[slot];
         self.slots.insert((owner, asset), slot);
-        self.index.insert((owner, asset), slot);
+        self.index.insert(pack_key(owner, asset), slot);
         *self.supplies.entry(asset).or_default() += available + reserved;
     }
 
+    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
+        self.index.prefetch_table(queue);
+        self.entries.prefetch_tables(queue);
+    }
+
+    #[inline]
+    pub fn start_probe(
+        &self,
+        owner: Owner,
+        asset: AssetId,
+        queue: &mut PrefetchQueue,
+    ) -> Probe<'_> {
+        self.index.start_probe(pack_key(owner, asset), queue)
+    }
+
+    #[inline]
     pub fn find_slot(&self, owner: Owner, asset: AssetId) -> Option<BalanceSlot> {
-        self.index.find((owner, asset), |slot| {
+        self.index.find(pack_key(owner, asset), |slot| {
             let entry = &self.entries[slot];
             (entry.owner, entry.asset) == (owner, asset)
         })

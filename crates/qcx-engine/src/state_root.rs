@@ -22,7 +22,7 @@ const ARITY: u32 = 4;
 const MAX_PREFETCH_COUNT: usize = 2048;
 const LANE_COUNT: usize = 16;
 
-pub(crate) type RecordVec<T> = PagedVec<T, 15>;
+pub(crate) type RecordVec<T> = PagedVec<T, 254>;
 pub(crate) type RecordBytes = [u8; 64];
 
 pub(crate) trait MerkleRecord: Clone + Default {
@@ -71,12 +71,16 @@ impl<T: MerkleRecord> MerkleVec<T> {
         &mut self.records[index]
     }
 
+    pub fn share_pages(&mut self) {
+        self.records.share_pages();
+    }
+
     pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.records.prefetch_table(queue);
         queue.push_end(&self.dirty_leaves, 1);
     }
 
-    /// Like `prefetch`, and also for the other record of the leaf, unless it is in another page.
+    /// Like `prefetch`, and also for the other record of the leaf, which is in the same page.
     #[inline]
     pub fn prefetch_leaf(&self, index: u32, queue: &mut PrefetchQueue) -> &T {
         let record = self.records.prefetch(index, queue);
@@ -136,7 +140,7 @@ impl<T: MerkleRecord> MerkleVec<T> {
 }
 
 /// The nodes of one height.
-type TreeLevel = ChunkedVec<Node, 1024>;
+type TreeLevel = ChunkedVec<Node, 64>;
 
 #[derive(Default)]
 struct RecordTree {
@@ -291,7 +295,8 @@ impl TreeUpdate<'_> {
     fn prefetch_parents(&self, height: usize, queue: &mut PrefetchQueue) {
         if let Some(parents) = self.tree.levels.get(height) {
             let indexes = self.dirty_indexes.iter().take(MAX_PREFETCH_COUNT);
-            indexes.for_each(|index| parents.prefetch(index / ARITY, queue));
+            let indexes = indexes.map(|index| index / ARITY).filter(|&index| index < parents.len());
+            indexes.for_each(|index| _ = parents.prefetch(index, queue));
         }
     }
 }

@@ -96,6 +96,10 @@ impl WaitingRequests {
         restored
     }
 
+    pub fn share_pages(&mut self) {
+        self.slots.0.share_pages();
+    }
+
     pub fn slots(&self) -> &WaitingSlots {
         &self.slots
     }

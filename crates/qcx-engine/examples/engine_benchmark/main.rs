@@ -96,7 +96,7 @@ fn prefault_heap() {
 
 fn measure_snapshot(venue: &Arc<Venue>, replica: &mut Replica, workload: &mut Workload) {
     let (snapshots, creation): (Vec<_>, _) =
-        measure(|| replica.engines.iter().map(ShardEngine::create_snapshot).collect());
+        measure(|| replica.engines.iter_mut().map(ShardEngine::share_snapshot).collect());
     let roots: Vec<_> = replica.trees.iter().map(StateTree::root).collect();
     replica.measure_blocks("zipf, snapshot held", 200, || workload.generate_request(false, false));
     let (encodings, encoding): (Vec<_>, _) =

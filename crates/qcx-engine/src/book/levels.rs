@@ -1,22 +1,30 @@
 //! The price levels of all pairs of a shard: a hash index by price, and a bitmap for price order.
 
 use super::{NO_SLOT, OrderSlot};
-use crate::collections::{ChunkedVec, Descent, PrefetchQueue, SlotIndex, SortedMap};
+use crate::collections::{
+    ChunkedVec, Descent, PrefetchQueue, Probe, SlotIndex, SortedMap, SortedMaps,
+};
 use crate::market::MarketIndex;
 use qcx_protocol::event::Side;
 
 /// A removal refills `vacant_slots`, so a batch rarely takes more old entries than this.
 const PREFETCHED_VACANT_SLOT_COUNT: usize = 3;
 
-pub(crate) type PriorityDescent<'a> = Descent<'a, u64, u64>;
+const PRIORITIES_PER_WORD: u64 = u32::BITS as u64;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LevelKey {
     pub(super) priority: u64,
     pub(super) side_index: u32,
 }
 
 impl LevelKey {
+    /// One integer takes one multiplication to hash.
+    #[inline]
+    fn to_integer(self) -> u128 {
+        u128::from(self.side_index) << 64 | u128::from(self.priority)
+    }
+
     pub fn new(market: MarketIndex, side: Side, price: u64) -> Self {
         Self { priority: to_priority(side, price), side_index: to_side_index(market, side) }
     }
@@ -36,6 +44,7 @@ fn to_side_index(market: MarketIndex, side: Side) -> u32 {
 
 /// The orders at one price, in time priority.
 #[derive(Clone, Default)]
+#[repr(align(64))]
 pub(crate) struct Level {
     key: LevelKey,
     pub first: OrderSlot,
@@ -47,39 +56,51 @@ pub(crate) struct Level {
 #[derive(Default)]
 #[repr(align(64))]
 struct PrioritySet {
-    /// Bit `priority % 64` of the word at `priority / 64`. No word is 0.
-    words: SortedMap<u64, u64>,
+    /// A bitmap, by `split_priority`. No word is 0.
+    words: SortedMap,
     best: Option<u64>,
     /// The sum over the levels.
     lot_count: u128,
 }
 
+/// Returns the index of the priority's word, and the mask of its bit.
+fn split_priority(priority: u64) -> (u64, u32) {
+    (priority / PRIORITIES_PER_WORD, 1 << (priority % PRIORITIES_PER_WORD))
+}
+
+fn get_lowest_priority(index: u64, word: u32) -> u64 {
+    PRIORITIES_PER_WORD * index + u64::from(word.trailing_zeros())
+}
+
 impl PrioritySet {
-    fn insert(&mut self, priority: u64) {
-        match self.words.get_mut(priority / 64) {
-            Some(word) => *word |= 1 << (priority % 64),
-            None => self.words.insert(priority / 64, 1 << (priority % 64)),
+    fn insert(&mut self, maps: &mut SortedMaps, priority: u64) {
+        let (index, mask) = split_priority(priority);
+        match maps.get_mut(self.words, index) {
+            Some(word) => *word |= mask,
+            None => maps.insert(&mut self.words, index, mask),
         }
         self.best = Some(self.best.map_or(priority, |best| best.min(priority)));
     }
 
-    fn remove(&mut self, priority: u64) {
-        let word = self.words.get_mut(priority / 64).expect("the priority is in the set");
-        *word &= !(1 << (priority % 64));
+    fn remove(&mut self, maps: &mut SortedMaps, priority: u64) {
+        let (index, mask) = split_priority(priority);
+        let word = maps.get_mut(self.words, index).expect("the priority is in the set");
+        *word &= !mask;
         if *word == 0 {
-            self.words.remove(priority / 64);
+            maps.remove(&mut self.words, index);
         }
         if self.best == Some(priority) {
-            let best = self.iter_from(priority).next();
-            self.best = best;
+            let first = maps.get_first(self.words);
+            self.best = first.map(|(index, word)| get_lowest_priority(index, word));
         }
     }
 
-    fn iter_from(&self, first: u64) -> impl Iterator<Item = u64> {
-        let priorities = self.words.iter_from(first / 64).flat_map(|(index, word)| {
-            let clear_lowest_bit = |&word: &u64| Some(word & (word - 1)).filter(|&word| word != 0);
+    fn iter_from(&self, maps: &SortedMaps, first: u64) -> impl Iterator<Item = u64> {
+        let words = maps.iter_from(self.words, split_priority(first).0);
+        let priorities = words.flat_map(|(index, word)| {
+            let clear_lowest_bit = |&word: &u32| Some(word & (word - 1)).filter(|&word| word != 0);
             std::iter::successors(Some(word), clear_lowest_bit)
-                .map(move |word| 64 * index + u64::from(word.trailing_zeros()))
+                .map(move |word| get_lowest_priority(index, word))
         });
         priorities.skip_while(move |&priority| priority < first)
     }
@@ -87,11 +108,13 @@ impl PrioritySet {
 
 #[derive(Default)]
 pub(crate) struct Levels {
-    pub slots: ChunkedVec<Level, 2048>,
-    pub index: SlotIndex<LevelKey>,
+    slots: ChunkedVec<Level, 256>,
+    index: SlotIndex<u128>,
     vacant_slots: Vec<u32>,
     /// By `LevelKey::side_index`.
     sides: Vec<PrioritySet>,
+    /// The nodes of `PrioritySet::words`.
+    maps: SortedMaps,
 }
 
 impl Levels {
@@ -106,11 +129,12 @@ impl Levels {
     pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.slots.prefetch_table(queue);
         self.index.prefetch_table(queue);
+        self.maps.prefetch_table(queue);
         queue.push_value(self.get_next_vacant_slots());
     }
 
     pub fn prefetch_vacant_slots(&self, queue: &mut PrefetchQueue) {
-        self.get_next_vacant_slots().iter().for_each(|&slot| self.slots.prefetch(slot, queue));
+        self.get_next_vacant_slots().iter().for_each(|&slot| _ = self.slots.prefetch(slot, queue));
     }
 
     fn get_next_vacant_slots(&self) -> &[u32] {
@@ -125,14 +149,20 @@ impl Levels {
 
     /// Starts the search that creating or removing the level makes.
     #[inline]
-    pub fn start_descent(
-        &self,
-        key: LevelKey,
-        queue: &mut PrefetchQueue,
-    ) -> Option<PriorityDescent<'_>> {
-        let words = &self.sides[key.side_index as usize].words;
-        words.prefetch_root(queue);
-        words.start_descent(key.priority / 64)
+    pub fn start_descent(&self, key: LevelKey, queue: &mut PrefetchQueue) -> Option<Descent<'_>> {
+        let words = self.sides[key.side_index as usize].words;
+        self.maps.start_descent(words, key.priority / PRIORITIES_PER_WORD, queue)
+    }
+
+    #[inline]
+    pub fn start_probe(&self, key: LevelKey, queue: &mut PrefetchQueue) -> Probe<'_> {
+        self.index.start_probe(key.to_integer(), queue)
+    }
+
+    /// Returns the level that `probe` probably finds, without reading it.
+    #[inline]
+    pub fn prefetch_candidate(&self, probe: Probe, queue: &mut PrefetchQueue) -> Option<&Level> {
+        probe.find_candidate().map(|slot| self.slots.prefetch(slot, queue))
     }
 
     pub fn get_best_price(&self, market: MarketIndex, side: Side) -> Option<u64> {
@@ -145,7 +175,7 @@ impl Levels {
 
     #[inline]
     fn find_slot(&self, key: LevelKey) -> Option<u32> {
-        self.index.find(key, |slot| self.slots[slot].key == key)
+        self.index.find(key.to_integer(), |slot| self.slots[slot].key == key)
     }
 
     /// The level must exist.
@@ -154,13 +184,19 @@ impl Levels {
         self.find_slot(key).expect("the price of a resting order has a level")
     }
 
+    /// The level must exist.
+    #[inline]
+    pub fn get_level(&self, key: LevelKey) -> &Level {
+        &self.slots[self.get_slot(key)]
+    }
+
     /// Creates the level if it does not exist.
     pub fn add_lots(&mut self, key: LevelKey, lot_count: u128) -> &mut Level {
         let slot = self.find_slot(key).unwrap_or_else(|| {
             let slot = self.vacant_slots.pop().unwrap_or_else(|| self.slots.push(Level::default()));
             self.slots[slot] = Level { key, first: NO_SLOT, last: NO_SLOT, lot_count: 0 };
-            self.index.insert(key, slot);
-            self.sides[key.side_index as usize].insert(key.priority);
+            self.index.insert(key.to_integer(), slot);
+            self.sides[key.side_index as usize].insert(&mut self.maps, key.priority);
             slot
         });
         self.sides[key.side_index as usize].lot_count += lot_count;
@@ -179,8 +215,8 @@ impl Levels {
 
     pub fn remove(&mut self, slot: u32) {
         let key = self.slots[slot].key;
-        self.index.remove(key, slot);
-        self.sides[key.side_index as usize].remove(key.priority);
+        self.index.remove(key.to_integer(), slot);
+        self.sides[key.side_index as usize].remove(&mut self.maps, key.priority);
         self.vacant_slots.push(slot);
     }
 
@@ -188,7 +224,7 @@ impl Levels {
     pub fn iter_keys(&self, market: MarketIndex, side: Side) -> impl Iterator<Item = LevelKey> {
         let side_index = to_side_index(market, side);
         self.get_side(market, side)
-            .iter_from(0)
+            .iter_from(&self.maps, 0)
             .map(move |priority| LevelKey { priority, side_index })
     }
 
@@ -200,9 +236,9 @@ impl Levels {
         first_price: Option<u64>,
     ) -> impl Iterator<Item = (u64, &Level)> {
         let first = first_price.map_or(0, |price| to_priority(side, price));
-        self.get_side(market, side).iter_from(first).map(move |priority| {
+        self.get_side(market, side).iter_from(&self.maps, first).map(move |priority| {
             let price = to_priority(side, priority);
-            (price, &self.slots[self.get_slot(LevelKey::new(market, side, price))])
+            (price, self.get_level(LevelKey::new(market, side, price)))
         })
     }
 }

@@ -1,68 +1,34 @@
 //! Resting orders, with their indexes by price, by account and by expiry.
 
+mod account_index;
 mod depth_index;
 mod levels;
 mod order;
 mod restore;
 mod seek_index;
 
+pub(crate) use account_index::AccountMaps;
 pub(crate) use depth_index::{BookSide, DepthIndex, FillState, IndexSettings, TakerLimits};
-pub(crate) use levels::{LevelKey, PriorityDescent};
+pub(crate) use levels::{Level, LevelKey};
 pub(crate) use order::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
 
 use crate::account::AccountIndex;
-use crate::collections::{ChunkedVec, Descent, PrefetchQueue, SortedMap};
+use crate::collections::{PrefetchQueue, prefetch};
 use crate::market::MarketIndex;
 use crate::state_root::MerkleVec;
+use account_index::AccountOrders;
 use levels::Levels;
 use order::QueueLinks;
 use qcx_protocol::event::Side;
 use qcx_protocol::{OrderNumber, Sequence, Timestamp};
 use seek_index::SeekIndex;
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
-
-/// Identifies an order within its account. Packed, so that a key and a slot take 16 bytes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-#[repr(Rust, packed(4))]
-pub(crate) struct OrderKey {
-    market: MarketIndex,
-    number: OrderNumber,
-}
-
-type AccountOrders = ChunkedVec<SortedMap<OrderKey, OrderSlot>, 2048>;
-pub(crate) type OrderDescent<'a> = Descent<'a, OrderKey, OrderSlot>;
-
-impl OrderKey {
-    /// `(market, number)` as one integer, whose comparison needs no branch.
-    #[inline]
-    fn to_integer(self) -> u128 {
-        u128::from(self.market) << 64 | u128::from(self.number.0)
-    }
-}
-
-impl Ord for OrderKey {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.to_integer().cmp(&other.to_integer())
-    }
-}
-
-impl PartialOrd for OrderKey {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-
-    #[inline]
-    fn lt(&self, other: &Self) -> bool {
-        self.to_integer() < other.to_integer()
-    }
-}
 
 pub(crate) struct Books {
     pub slots: MerkleVec<Slot>,
     first_vacant: OrderSlot,
     pub levels: Levels,
-    by_account: AccountOrders,
+    pub by_account: AccountOrders,
     by_expiry: BTreeMap<(Timestamp, Sequence), OrderSlot>,
     /// Only the orders that have a bot.
     by_bot: BTreeMap<(AccountIndex, u8, OrderNumber), OrderSlot>,
@@ -72,7 +38,7 @@ pub(crate) struct Books {
 
 impl Books {
     pub fn add_account(&mut self) {
-        self.by_account.push(SortedMap::default());
+        self.by_account.add_account();
     }
 
     pub fn first_vacant(&self) -> OrderSlot {
@@ -92,6 +58,10 @@ impl Books {
             let previous = std::mem::replace(self.slots.get_mut(slot), Slot::Occupied(order));
             let Slot::Vacant { next_vacant } = previous else { panic!("a free slot is occupied") };
             self.first_vacant = next_vacant;
+            // After a mass cancellation, the free list is long and not in the cache.
+            if next_vacant != NO_SLOT {
+                prefetch(&self.slots[next_vacant]);
+            }
         }
         self.index_order(slot);
     }
@@ -99,8 +69,7 @@ impl Books {
     /// Appends the order in `slot` to its price level and adds it to the other indexes.
     fn index_order(&mut self, slot: OrderSlot) {
         let order = self.slots.get_unhashed_mut(slot).as_order_mut();
-        self.by_account[order.account]
-            .insert(OrderKey { market: order.market, number: order.number }, slot);
+        self.by_account.insert_order(order.account, order.market, order.number, slot);
         if order.expires_at != Timestamp::ZERO {
             self.by_expiry.insert((order.expires_at, order.sequence), slot);
         }
@@ -134,8 +103,7 @@ impl Books {
             return;
         }
 
-        self.by_account[order.account]
-            .remove(OrderKey { market: order.market, number: order.number });
+        self.by_account.remove_order(order.account, order.market, order.number);
         if order.expires_at != Timestamp::ZERO {
             self.by_expiry.remove(&(order.expires_at, order.sequence));
         }
@@ -168,7 +136,7 @@ impl Books {
 
     /// Returns the oldest order of a level that exists.
     pub fn get_first_order(&self, key: LevelKey) -> OrderSlot {
-        self.levels.slots[self.levels.get_slot(key)].first
+        self.levels.get_level(key).first
     }
 
     /// Lists each level's price and lot count, best first.
@@ -210,11 +178,11 @@ impl Books {
         market: MarketIndex,
         number: OrderNumber,
     ) -> Option<OrderSlot> {
-        self.by_account[account].get(OrderKey { market, number })
+        self.by_account.find_order(account, market, number)
     }
 
     pub fn count_account_orders(&self, account: AccountIndex) -> usize {
-        self.by_account[account].len()
+        self.by_account.count_orders(account)
     }
 
     /// Lists the account's orders in `market` with a number of at least `first`, in number order.
@@ -224,10 +192,7 @@ impl Books {
         market: MarketIndex,
         first: OrderNumber,
     ) -> impl Iterator<Item = (OrderNumber, OrderSlot)> {
-        let orders = self.by_account[account].iter_from(OrderKey { market, number: first });
-        orders
-            .take_while(move |(key, _)| key.market == market)
-            .map(|(key, slot)| (key.number, slot))
+        self.by_account.list_orders(account, market, first)
     }
 
     /// Lists the orders of one bot in number order.
@@ -247,26 +212,6 @@ impl Books {
     pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.slots.prefetch_tables(queue);
         self.levels.prefetch_tables(queue);
-        self.by_account.prefetch_table(queue);
-    }
-
-    #[inline]
-    pub fn prefetch_account(&self, account: AccountIndex, queue: &mut PrefetchQueue) {
-        self.by_account.prefetch(account, queue);
-    }
-
-    #[inline]
-    pub fn prefetch_account_root(&self, account: AccountIndex, queue: &mut PrefetchQueue) {
-        self.by_account[account].prefetch_root(queue);
-    }
-
-    #[inline]
-    pub fn start_descent(
-        &self,
-        account: AccountIndex,
-        market: MarketIndex,
-        number: OrderNumber,
-    ) -> Option<OrderDescent<'_>> {
-        self.by_account[account].start_descent(OrderKey { market, number })
+        self.by_account.prefetch_tables(queue);
     }
 }

@@ -69,7 +69,7 @@ fn build_levels(slots: &RecordVec<Slot>, market_count: usize) -> (Levels, Vec<So
         prefetch_ahead(slots, &queues, index);
         if let Some(window) = find_prefetch_window(&queues, index) {
             let queue = &mut PrefetchQueue::default();
-            window.iter().for_each(|entry| _ = levels.index.start_probe(entry.level_key(), queue));
+            window.iter().for_each(|entry| _ = levels.start_probe(entry.level_key(), queue));
             queue.flush();
         }
         let key = queues[index].level_key();
@@ -102,13 +102,12 @@ fn link_queues(slots: &mut RecordVec<Slot>, queues: &[SortEntry]) -> SeekIndex {
 
 fn build_account_index(slots: &RecordVec<Slot>, account_count: u32) -> AccountOrders {
     let mut by_account = AccountOrders::default();
-    (0..account_count).for_each(|_| _ = by_account.push(SortedMap::default()));
+    (0..account_count).for_each(|_| by_account.add_account());
     let entries = sort_orders(slots, |order| (order.account, order.number.0));
     for (index, entry) in entries.iter().enumerate() {
         prefetch_ahead(slots, &entries, index);
         let order = entry.get_order(slots);
-        let key = OrderKey { market: order.market, number: order.number };
-        by_account[entry.owner()].insert(key, entry.slot());
+        by_account.insert_order(order.account, order.market, order.number, entry.slot());
     }
     by_account
 }

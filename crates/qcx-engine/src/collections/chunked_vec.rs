@@ -1,17 +1,16 @@
-//! A vector for derived state, which no snapshot shares. Growth copies at most one chunk.
+//! A vector for derived state, which no snapshot shares. Growth moves no element.
 
 use super::PrefetchQueue;
-use smallvec::SmallVec;
 use std::ops::{Index, IndexMut};
 
 #[derive(Default)]
 pub(crate) struct ChunkedVec<T, const CHUNK_LEN: usize> {
-    /// All but the last have `CHUNK_LEN` elements. A single chunk needs no table on the heap.
-    chunks: SmallVec<[Vec<T>; 1]>,
+    /// The elements from `len` on have their default value.
+    chunks: Vec<Box<[T; CHUNK_LEN]>>,
     len: u32,
 }
 
-impl<T, const CHUNK_LEN: usize> ChunkedVec<T, CHUNK_LEN> {
+impl<T: Default, const CHUNK_LEN: usize> ChunkedVec<T, CHUNK_LEN> {
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -20,39 +19,42 @@ impl<T, const CHUNK_LEN: usize> ChunkedVec<T, CHUNK_LEN> {
     pub fn push(&mut self, value: T) -> u32 {
         let index = self.len;
         self.len = index.checked_add(1).expect("a ChunkedVec has fewer than 2^32 elements");
-        self.chunks.resize_with((self.len as usize).div_ceil(CHUNK_LEN), Vec::new);
-        self.chunks[index as usize / CHUNK_LEN].push(value);
+        if (index as usize).is_multiple_of(CHUNK_LEN) {
+            let chunk = Box::from_iter(std::iter::repeat_with(T::default).take(CHUNK_LEN));
+            self.chunks.push(chunk.try_into().ok().expect("the chunk has CHUNK_LEN elements"));
+        }
+        self[index] = value;
         index
     }
 
-    /// Prefetches the chunk pointers that `prefetch` reads.
+    /// Prefetches the first chunk pointers.
     pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
-        if self.chunks.spilled() {
-            queue.push_prefix(&self.chunks);
-        }
+        queue.push_prefix(&self.chunks);
     }
 
-    /// Does nothing if `index` is out of bounds.
+    /// Returns the element without reading it.
     #[inline]
-    pub fn prefetch(&self, index: u32, queue: &mut PrefetchQueue) {
-        if index < self.len {
-            queue.push_value(&self[index]);
-        }
+    pub fn prefetch(&self, index: u32, queue: &mut PrefetchQueue) -> &T {
+        let element = &self[index];
+        queue.push_value(element);
+        element
     }
 }
 
 impl<T, const CHUNK_LEN: usize> Index<u32> for ChunkedVec<T, CHUNK_LEN> {
     type Output = T;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, index: u32) -> &T {
+        debug_assert!(index < self.len, "ChunkedVec index is out of bounds");
         &self.chunks[index as usize / CHUNK_LEN][index as usize % CHUNK_LEN]
     }
 }
 
 impl<T, const CHUNK_LEN: usize> IndexMut<u32> for ChunkedVec<T, CHUNK_LEN> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, index: u32) -> &mut T {
+        debug_assert!(index < self.len, "ChunkedVec index is out of bounds");
         &mut self.chunks[index as usize / CHUNK_LEN][index as usize % CHUNK_LEN]
     }
 }

@@ -47,12 +47,13 @@ impl NumberSet {
         self.lower.as_ref().map_or(0, |lower| lower.floor)
     }
 
+    /// Returns whether the set has ranges on the heap.
     #[inline]
-    pub fn prefetch_ranges(&self, queue: &mut PrefetchQueue) {
-        if let Some(lower) = &self.lower {
-            queue.push_line(lower.heap_ptr().cast());
-            queue.push_value(&**lower);
-        }
+    pub fn prefetch_ranges(&self, queue: &mut PrefetchQueue) -> bool {
+        let Some(lower) = &self.lower else { return false };
+        queue.push_line(lower.heap_ptr().cast());
+        queue.push_value(&**lower);
+        true
     }
 
     #[inline]

@@ -1,19 +1,47 @@
 //! A copy-on-write vector.
 
-use super::{PrefetchQueue, prefetch_line};
+use super::PrefetchQueue;
 use std::ops::{Index, IndexMut};
-use triomphe::Arc;
+use triomphe::{Arc, UniqueArc};
 
-const PAGES_PER_DIRECTORY: usize = 64;
+/// The variant tells a writer whether it may write, so that it reads no reference count.
+enum Page<T, const PAGE_LEN: usize> {
+    Unique(UniqueArc<[T; PAGE_LEN]>),
+    Shared(Arc<[T; PAGE_LEN]>),
+}
 
-type Page<T, const PAGE_LEN: usize> = Arc<[T; PAGE_LEN]>;
-type Directory<T, const PAGE_LEN: usize> = Arc<[Page<T, PAGE_LEN>; PAGES_PER_DIRECTORY]>;
+impl<T: Clone, const PAGE_LEN: usize> Page<T, PAGE_LEN> {
+    #[inline]
+    fn elements(&self) -> &[T; PAGE_LEN] {
+        match self {
+            Self::Unique(elements) => elements,
+            Self::Shared(elements) => elements,
+        }
+    }
 
-/// A clone shares all pages. The first write to a shared page copies that page and its directory.
+    fn into_shared(self) -> Arc<[T; PAGE_LEN]> {
+        match self {
+            Self::Unique(elements) => elements.shareable(),
+            Self::Shared(elements) => elements,
+        }
+    }
+}
+
+impl<T: Clone, const PAGE_LEN: usize> Clone for Page<T, PAGE_LEN> {
+    fn clone(&self) -> Self {
+        Self::Shared(match self {
+            Self::Unique(elements) => Arc::new((**elements).clone()),
+            Self::Shared(elements) => elements.clone(),
+        })
+    }
+}
+
+/// A clone copies the pages that were written since the last `share_pages`, and shares the others.
+/// The first write to a shared page copies it, unless its other owners have dropped it.
 /// Choose `PAGE_LEN` so that a page with its reference count just fits a power of two of bytes.
 #[derive(Clone, Default)]
 pub(crate) struct PagedVec<T, const PAGE_LEN: usize> {
-    directories: Vec<Directory<T, PAGE_LEN>>,
+    pages: Vec<Page<T, PAGE_LEN>>,
     len: u32,
 }
 
@@ -26,44 +54,50 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
     pub fn push(&mut self, value: T) -> u32 {
         let index = self.len;
         self.len = index.checked_add(1).expect("a PagedVec has fewer than 2^32 elements");
-        if self.split_index(index).0 == self.directories.len() {
-            let empty_page = Arc::new(std::array::from_fn(|_| T::default()));
-            self.directories.push(Arc::new(std::array::from_fn(|_| empty_page.clone())));
+        if self.split_index(index).0 == self.pages.len() {
+            self.add_page();
         }
         self[index] = value;
         index
     }
 
+    /// It is not inlined, which keeps a page-sized stack frame out of its caller.
+    #[cold]
+    #[inline(never)]
+    fn add_page(&mut self) {
+        self.pages.push(Page::Unique(UniqueArc::new(std::array::from_fn(|_| T::default()))));
+    }
+
+    /// Makes the next clone cheap.
+    pub fn share_pages(&mut self) {
+        let pages = std::mem::take(&mut self.pages).into_iter();
+        self.pages = pages.map(|page| Page::Shared(page.into_shared())).collect();
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn unshare_page(&mut self, index: usize) {
+        let mut elements = self.pages.swap_remove(index).into_shared();
+        Arc::make_mut(&mut elements);
+        let elements = Arc::try_unique(elements).ok().expect("make_mut leaves one owner");
+        let last = self.pages.len();
+        self.pages.push(Page::Unique(elements));
+        self.pages.swap(index, last);
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &T> {
-        (0..self.len).map(|index| {
-            if let (directory, 0, 0) = self.split_index(index) {
-                prefetch_pages(&self.directories[directory]);
-            }
-            &self[index]
-        })
+        (0..self.len).map(|index| &self[index])
     }
 
-    /// Prefetches the directory pointers that `prefetch_page_pointer` reads.
+    /// Prefetches the first page pointers.
     pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
-        queue.push_prefix(&self.directories);
+        queue.push_prefix(&self.pages);
     }
 
-    /// Prefetches the page pointer that `prefetch` reads.
-    #[inline]
-    pub fn prefetch_page_pointer(&self, index: u32, queue: &mut PrefetchQueue) {
-        let (directory, page, _) = self.split_index(index);
-        let directory = &self.directories[directory];
-        queue.push_line(directory.heap_ptr().cast());
-        queue.push_value(&directory[page]);
-    }
-
-    /// Prefetches what a write to `index` reads, and returns the element without reading it.
+    /// Returns the element without reading it.
     #[inline]
     pub fn prefetch(&self, index: u32, queue: &mut PrefetchQueue) -> &T {
-        let (directory, page, element) = self.split_index(index);
-        let page = &self.directories[directory][page];
-        let element = &page[element];
-        queue.push_line(page.heap_ptr().cast());
+        let element = &self[index];
         queue.push_value(element);
         element
     }
@@ -75,56 +109,32 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
         queue.flush();
     }
 
-    /// Returns the directory, the page in it, and the element in that.
+    /// Returns the page, and the element in it.
     #[inline]
-    fn split_index(&self, index: u32) -> (usize, usize, usize) {
+    fn split_index(&self, index: u32) -> (usize, usize) {
         assert!(index < self.len, "PagedVec index is out of bounds");
-        let page = index as usize / PAGE_LEN;
-        (page / PAGES_PER_DIRECTORY, page % PAGES_PER_DIRECTORY, index as usize % PAGE_LEN)
+        ((index / PAGE_LEN as u32) as usize, (index % PAGE_LEN as u32) as usize)
     }
 }
 
 impl<T: Clone + Default, const PAGE_LEN: usize> Index<u32> for PagedVec<T, PAGE_LEN> {
     type Output = T;
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, index: u32) -> &T {
-        let (directory, page, element) = self.split_index(index);
-        &self.directories[directory][page][element]
+        let (page, element) = self.split_index(index);
+        &self.pages[page].elements()[element]
     }
 }
 
 impl<T: Clone + Default, const PAGE_LEN: usize> IndexMut<u32> for PagedVec<T, PAGE_LEN> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, index: u32) -> &mut T {
-        let (directory, page, element) = self.split_index(index);
-        let directory = make_unique(&mut self.directories[directory], |pages| {
-            pages.iter().for_each(|page| prefetch_line(page.heap_ptr().cast()))
-        });
-        &mut make_unique(&mut directory[page], |_| {})[element]
-    }
-}
-
-#[inline(never)]
-fn prefetch_pages<T, const PAGE_LEN: usize>(directory: &Directory<T, PAGE_LEN>) {
-    let queue = &mut PrefetchQueue::default();
-    directory.iter().for_each(|page| queue.push_value(&**page));
-    queue.flush();
-}
-
-/// `Arc::make_mut` with the copy, and its page-sized stack frame, kept out of the caller.
-/// `prefetch_children` loads the reference counts that the copy increments.
-#[inline]
-fn make_unique<T: Clone>(pointer: &mut Arc<T>, prefetch_children: fn(&T)) -> &mut T {
-    #[cold]
-    #[inline(never)]
-    fn copy_shared<T: Clone>(pointer: &mut Arc<T>, prefetch_children: fn(&T)) -> &mut T {
-        prefetch_children(pointer);
-        Arc::make_mut(pointer)
-    }
-    if pointer.is_unique() {
-        Arc::get_mut(pointer).expect("the pointer is unique")
-    } else {
-        copy_shared(pointer, prefetch_children)
+        let (page, element) = self.split_index(index);
+        if let Page::Shared(_) = self.pages[page] {
+            self.unshare_page(page);
+        }
+        let Page::Unique(elements) = &mut self.pages[page] else { unreachable!() };
+        &mut elements[element]
     }
 }

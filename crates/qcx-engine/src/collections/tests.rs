@@ -36,24 +36,25 @@ proptest! {
     }
 
     #[test]
-    fn maps_match_btree_map(keys in vec(0..400u32, 0..3000), first in 0..400u32) {
-        let (mut sorted, mut index) = (SortedMap::default(), SlotIndex::default());
+    fn maps_match_btree_map(keys in vec(generate_number(), 0..3000), first in generate_number()) {
+        let (mut maps, mut sorted) = (SortedMaps::default(), SortedMap::default());
+        let mut index = SlotIndex::default();
         let mut expected = BTreeMap::new();
         for (slot, &key) in (0..).zip(&keys) {
             let previous = expected.remove(&key);
-            prop_assert_eq!(sorted.get(key), previous);
+            prop_assert_eq!(maps.get(sorted, key), previous);
             prop_assert_eq!(index.find(key, |slot| keys[slot as usize] == key), previous);
             if let Some(slot) = previous {
-                sorted.remove(key);
+                maps.remove(&mut sorted, key);
                 index.remove(key, slot);
             } else if slot < 1500 || key % 50 == 0 {
-                sorted.insert(key, slot);
+                maps.insert(&mut sorted, key, slot);
                 index.insert(key, slot);
                 expected.insert(key, slot);
             }
         }
-        prop_assert_eq!(sorted.len(), expected.len());
-        prop_assert!(sorted.iter_from(first).eq(expected.split_off(&first)));
+        prop_assert_eq!(maps.get_first(sorted), expected.clone().pop_first());
+        prop_assert!(maps.iter_from(sorted, first).eq(expected.split_off(&first)));
     }
 
     #[test]
@@ -65,6 +66,9 @@ proptest! {
             let index = value % (paged.push(value) + 1);
             paged[index] ^= 1;
             expected[index as usize] ^= 1;
+            if value % 3 == 0 {
+                paged.share_pages();
+            }
             clones.push((paged.clone(), expected.clone()));
         }
         prop_assert!(clones.iter().all(|(paged, expected)| paged.iter().eq(expected)));
@@ -95,6 +99,7 @@ fn slot_index_and_chunked_vec_retain_their_entries_when_they_split() {
 #[test]
 fn sorted_map_grows_and_shrinks_by_several_levels() {
     const KEY_COUNT: u64 = 10_000;
+    let mut maps = SortedMaps::default();
     let strides = [1, 7_919, KEY_COUNT - 1];
     for (insertion_stride, removal_stride) in itertools::iproduct!(strides, strides) {
         let (mut sorted, mut expected) = (SortedMap::default(), BTreeMap::new());
@@ -102,18 +107,18 @@ fn sorted_map_grows_and_shrinks_by_several_levels() {
             itertools::iproduct!([insertion_stride, removal_stride], 0..KEY_COUNT)
         {
             let key = index * stride % KEY_COUNT;
-            assert_eq!(sorted.get(key), expected.get(&key).copied());
+            assert_eq!(maps.get(sorted, key), expected.get(&key).copied());
             if expected.remove(&key).is_some() {
-                sorted.remove(key);
+                maps.remove(&mut sorted, key);
             } else {
-                sorted.insert(key, index);
-                expected.insert(key, index);
+                maps.insert(&mut sorted, key, index as u32);
+                expected.insert(key, index as u32);
             }
             if index % 500 == 0 {
                 let entries = expected.range(key / 2..).map(|(&key, &value)| (key, value));
-                assert!(sorted.iter_from(key / 2).eq(entries));
+                assert!(maps.iter_from(sorted, key / 2).eq(entries));
             }
         }
-        assert_eq!((sorted.len(), sorted.iter_from(0).next()), (0, None));
+        assert_eq!((sorted.is_empty(), maps.iter_from(sorted, 0).next()), (true, None));
     }
 }

@@ -41,7 +41,8 @@ impl ShardEngine {
             if prefetched_count == 0 && matcher.get_remaining_quantity() > 0 {
                 let (price, quantity) =
                     (taker.worst_price, Quantity(matcher.get_remaining_quantity()));
-                self.prefetch_fills(taker.market, &Order { price, quantity, ..*taker.order });
+                let order = Order { price, quantity, ..*taker.order };
+                self.prefetch_fills(taker.market, &order, fills.len());
                 prefetched_count = FILLS_PER_WINDOW;
             }
         }

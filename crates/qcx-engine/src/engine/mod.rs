@@ -134,7 +134,17 @@ impl ShardEngine {
         }
     }
 
-    /// Takes time in proportion to one 1,000th of the number of orders.
+    /// Equivalent to `create_snapshot`, in a time in proportion to one 100th of the number of orders.
+    /// The engine copies a page when it first changes it afterwards, unless the snapshot is dropped.
+    pub fn share_snapshot(&mut self) -> ShardSnapshot {
+        self.accounts.share_pages();
+        self.ledger.entries.share_pages();
+        self.books.slots.share_pages();
+        self.waiting.share_pages();
+        self.create_snapshot()
+    }
+
+    /// Copies the records that have changed since the last `share_snapshot`.
     ///
     /// # Panics
     /// If a request has produced output since the last `finish_batch`.

@@ -75,7 +75,7 @@ fn create_populated_shard(format_version: u32) -> TestShard {
 #[test]
 fn snapshot_is_isolated_from_later_blocks() {
     let mut shard = create_populated_shard(GENESIS.format_version);
-    let (snapshot, root) = (shard.engine.create_snapshot(), shard.engine.compute_state_root());
+    let (snapshot, root) = (shard.engine.share_snapshot(), shard.engine.compute_state_root());
     let bytes = snapshot.encode();
     shard.place_order(B, create_buy(10, 200));
     shard.advance_time(Duration::from_secs(5));

@@ -125,8 +125,8 @@ impl MatchedBlock {
             batch: MatchedBatch { lane, timing, status: EngineStatus::new(engine) },
             shard: engine.shard(),
             leaf_range: start..self.leaves.len(),
-            snapshot: block.is_checkpoint.then(|| Box::new(engine.create_snapshot())),
-            final_state: is_final.then(|| Box::new(engine.create_snapshot())),
+            snapshot: block.is_checkpoint.then(|| Box::new(engine.share_snapshot())),
+            final_state: is_final.then(|| Box::new(engine.share_snapshot())),
         });
     }
 

@@ -1,17 +1,16 @@
 //! Follows the chains of dependent loads of many events in rounds.
 //!
-//! An event has several chains of up to a dozen loads, and a cache miss costs 40 times as much
-//! alone as among independent ones. Each round advances every chain by one load, and reads only
-//! what an earlier round has prefetched.
+//! An event has several chains of up to ten loads, and a cache miss costs 40 times as much alone as
+//! among independent ones. Each round advances every chain by one load, and reads only what an
+//! earlier round has prefetched. Each kind of step has its own list, so that its loop is predictable.
 
+use super::sweep::Sweep;
 use super::{EVENTS_PER_WINDOW, FILLS_PER_TAKER};
 use crate::ShardEngine;
-use crate::account::{Account, AccountIndex};
-use crate::book::{
-    LevelKey, NO_SLOT, OrderDescent, OrderSlot, PriorityDescent, RestingOrder, Slot,
-};
-use crate::collections::{PrefetchQueue, Probe};
-use crate::ledger::{BalanceSlot, Owner};
+use crate::account::Account;
+use crate::book::{AccountMaps, Level, LevelKey, NO_SLOT, OrderSlot, RestingOrder, Slot};
+use crate::collections::{Descent, PrefetchQueue, Probe};
+use crate::ledger::Owner;
 use crate::market::MarketIndex;
 use qcx_protocol::action_properties::Operands;
 use qcx_protocol::event::{Action, Order, Side, TimeInForce};
@@ -19,213 +18,263 @@ use qcx_protocol::{AccountId, AssetId, OrderNumber, RequestPart};
 use smallvec::SmallVec;
 
 /// A cancellation refills the free list, so a batch rarely takes more old entries than this.
-const VACANT_SLOT_COUNT: u8 = 3;
+const VACANT_SLOT_COUNT: u8 = 4;
 
-/// The next step of a chain. The memory that a variant names is in the prefetch queue.
-#[derive(Clone, Copy)]
-enum Step<'a> {
-    AccountBucket(Probe<'a>, &'a RequestPart),
-    AccountPage(AccountIndex, &'a RequestPart),
-    Account(&'a Account),
-    AccountContents(&'a Account),
-    /// A node of an account's order index, above an order that will be removed.
-    TargetNode(OrderDescent<'a>),
-    OrderNode(OrderDescent<'a>),
-    TargetPage(OrderSlot),
-    Target(&'a Slot),
+type StepList<'a, T> = Vec<(&'a ShardEngine, T)>;
+
+/// The next steps of the chains. The memory that a step refers to is in the prefetch queue.
+struct Steps<'a> {
+    account_buckets: StepList<'a, (Probe<'a>, &'a RequestPart)>,
+    requests: StepList<'a, (&'a AccountMaps, &'a RequestPart)>,
+    accounts: Vec<&'a Account>,
+    account_contents: Vec<&'a Account>,
+    /// The orders that may cross the book.
+    takers: StepList<'a, (AccountId, MarketIndex, &'a Order)>,
+    makers: StepList<'a, (&'a Account, &'a AccountMaps, &'a RestingOrder)>,
+    /// Searches of an account's orders for one that will be removed.
+    target_searches: StepList<'a, Descent<'a>>,
+    /// Searches that end once their leaf is loaded.
+    branch_searches: Vec<Descent<'a>>,
+    targets: StepList<'a, &'a Slot>,
     /// With the number of further vacant slots to load.
-    VacantPage(OrderSlot, u8),
-    Vacant(&'a Slot, u8),
-    OrderPage(OrderSlot),
-    BalanceBucket(Probe<'a>),
-    BalancePage(BalanceSlot),
-    /// The bucket of a level to which an order will be appended.
-    TailBucket(Probe<'a>, MarketIndex, &'a Order),
-    TailLevel(u32),
-    /// The bucket of a level whose first order will be filled.
-    HeadBucket(Probe<'a>),
-    HeadLevel(u32),
-    LevelBucket(Probe<'a>),
-    PriorityNode(PriorityDescent<'a>),
-    BestPrice(AccountId, MarketIndex, &'a Order),
-    MakerAccountPage(&'a RestingOrder),
-    MakerAccount(&'a RestingOrder),
+    vacant_slots: StepList<'a, (&'a Slot, u8)>,
+    balance_buckets: StepList<'a, Probe<'a>>,
+    /// The buckets of the levels to which an order will be appended.
+    tail_buckets: StepList<'a, (Probe<'a>, LevelKey)>,
+    tail_levels: StepList<'a, &'a Level>,
+    level_buckets: StepList<'a, Probe<'a>>,
 }
 
-/// The estimated fills against one side of one pair.
-pub(super) struct Sweep<'a> {
-    engine: &'a ShardEngine,
-    market: MarketIndex,
-    maker_side: Side,
-    last_level: LevelKey,
-    lot_count: u64,
-    fill_count: usize,
-}
-
-impl<'a> Sweep<'a> {
-    pub fn new(
-        engine: &'a ShardEngine,
-        market: MarketIndex,
-        order: &Order,
-        fill_count: usize,
-    ) -> Self {
-        let maker_side = order.side.opposite();
-        let unlimited_price = if order.side == Side::Buy { u64::MAX } else { 0 };
-        let worst_price = order.price.map_or(unlimited_price, |price| price.0);
-        let last_level = LevelKey::new(market, maker_side, worst_price);
-        Self { engine, market, maker_side, last_level, lot_count: order.quantity.0, fill_count }
-    }
-
-    fn crosses_book(&self) -> bool {
-        let best = self.engine.books.levels.get_best_price(self.market, self.maker_side);
-        best.is_some_and(|price| {
-            LevelKey::new(self.market, self.maker_side, price) <= self.last_level
-        })
-    }
-
-    fn list_levels(&self) -> impl Iterator<Item = LevelKey> {
-        let keys = self.engine.books.levels.iter_keys(self.market, self.maker_side);
-        keys.take(self.fill_count).take_while(|&key| key <= self.last_level)
-    }
-
-    /// Reads no order after the last one, which would be a cache miss.
-    fn list_makers(&self) -> impl Iterator<Item = &'a RestingOrder> {
-        let books = &self.engine.books;
-        let mut orders =
-            self.list_levels().flat_map(|key| books.iter_queue(books.get_first_order(key)));
-        let mut lot_count = self.lot_count;
-        let makers = std::iter::from_fn(move || {
-            let maker = (lot_count > 0).then(|| orders.next())??;
-            lot_count = lot_count.saturating_sub(maker.quantity);
-            Some(maker)
-        });
-        makers.take(self.fill_count)
+impl Steps<'_> {
+    fn new() -> Self {
+        fn create_list<T>() -> Vec<T> {
+            Vec::with_capacity(EVENTS_PER_WINDOW + EVENTS_PER_WINDOW / 2)
+        }
+        Self {
+            account_buckets: create_list(),
+            requests: create_list(),
+            accounts: create_list(),
+            account_contents: create_list(),
+            takers: create_list(),
+            makers: create_list(),
+            target_searches: create_list(),
+            branch_searches: create_list(),
+            targets: create_list(),
+            vacant_slots: create_list(),
+            balance_buckets: create_list(),
+            tail_buckets: create_list(),
+            tail_levels: create_list(),
+            level_buckets: create_list(),
+        }
     }
 }
 
 pub(super) struct Prefetcher<'a, 'queue> {
     queue: &'queue mut PrefetchQueue,
-    /// Those of the next round.
-    steps: Vec<(&'a ShardEngine, Step<'a>)>,
-    /// The memory of the previous round's steps.
-    spare_steps: Vec<(&'a ShardEngine, Step<'a>)>,
+    steps: Steps<'a>,
     sweeps: SmallVec<[Sweep<'a>; 16]>,
+}
+
+/// Runs `$body` for each step of one list, to which `$body` does not add. Evaluates to their number.
+macro_rules! run_steps {
+    ($self:ident.$list:ident, |$step:pat_param| $body:expr) => {{
+        let step_count = $self.steps.$list.len();
+        for index in 0..step_count {
+            let $step = $self.steps.$list[index];
+            $body;
+        }
+        $self.steps.$list.clear();
+        step_count
+    }};
 }
 
 impl<'a, 'queue> Prefetcher<'a, 'queue> {
     pub fn new(queue: &'queue mut PrefetchQueue) -> Self {
-        let [steps, spare_steps] = [(); _].map(|()| Vec::with_capacity(8 * EVENTS_PER_WINDOW));
-        Self { queue, steps, spare_steps, sweeps: SmallVec::new() }
+        Self { queue, steps: Steps::new(), sweeps: SmallVec::new() }
     }
 
     /// Follows all chains to their ends.
     pub fn finish(mut self) {
         self.run_rounds();
         let sweeps = std::mem::take(&mut self.sweeps);
-        for sweep in &sweeps {
-            for key in sweep.list_levels() {
-                let probe = sweep.engine.books.levels.index.start_probe(key, self.queue);
-                self.steps.push((sweep.engine, Step::HeadBucket(probe)));
-            }
+        if sweeps.is_empty() {
+            return;
         }
-        self.run_rounds();
+        Sweep::prefetch_queues(&sweeps, self.queue);
         for sweep in &sweeps {
-            sweep.list_makers().for_each(|maker| self.load_maker(sweep.engine, maker));
+            sweep.visit_makers(|maker| self.load_maker(sweep.engine, maker));
         }
         self.run_rounds();
     }
 
     fn run_rounds(&mut self) {
-        let mut steps = std::mem::take(&mut self.spare_steps);
         self.queue.flush();
-        while !self.steps.is_empty() {
-            std::mem::swap(&mut steps, &mut self.steps);
-            steps.drain(..).for_each(|(engine, step)| self.run_step(engine, step));
+        while self.run_round() > 0 {
             self.queue.flush();
         }
-        self.spare_steps = steps;
+    }
+
+    /// Returns the number of steps. A list precedes those that add to it, so its new steps wait for
+    /// the next round.
+    fn run_round(&mut self) -> usize {
+        let mut count = self.advance_searches_and_vacancies();
+        count += run_steps!(self.level_buckets, |(engine, probe)| {
+            engine.books.levels.prefetch_candidate(probe, self.queue)
+        });
+        count += run_steps!(self.balance_buckets, |(engine, probe)| {
+            probe.find_candidate().map(|slot| engine.ledger.entries.prefetch_leaf(slot, self.queue))
+        });
+        count +=
+            run_steps!(self.tail_levels, |(engine, level)| self.load_order(engine, level.last));
+        count += run_steps!(self.tail_buckets, |(engine, (probe, key))| {
+            match engine.books.levels.prefetch_candidate(probe, self.queue) {
+                Some(level) => self.steps.tail_levels.push((engine, level)),
+                None => self.load_priority(engine, key),
+            }
+        });
+        count += run_steps!(self.targets, |(engine, contents)| {
+            contents.as_order().inspect(|order| self.load_removal(engine, order))
+        });
+        count += self.advance_target_searches();
+        count += run_steps!(self.makers, |(engine, (account, maps, maker))| {
+            self.load_order_leaf(engine, maps, maker.market, maker.number);
+            let units = engine.markets.get_units(maker.market);
+            let credited_asset = units.get_funding_asset(maker.side.opposite());
+            self.load_balance(engine, Some(account.id), credited_asset)
+        });
+        count += run_steps!(self.takers, |(engine, (account, market, order))| {
+            self.load_taker(engine, account, market, order)
+        });
+        count += run_steps!(self.account_contents, |account| {
+            account.prefetch_nested_contents(self.queue)
+        });
+        count += run_steps!(self.accounts, |account| {
+            if account.prefetch_contents(self.queue) {
+                self.steps.account_contents.push(account);
+            }
+        });
+        count += run_steps!(self.requests, |(engine, (maps, request))| {
+            self.load_events(engine, maps, request)
+        });
+        count += run_steps!(self.account_buckets, |(engine, (probe, request))| {
+            let Some(index) = probe.find_candidate() else { continue };
+            self.steps.accounts.push(engine.accounts.prefetch(index, self.queue));
+            let maps = engine.books.by_account.prefetch_account(index, self.queue);
+            self.steps.requests.push((engine, (maps, request)))
+        });
+        count
+    }
+
+    /// The steps of these lists add only to their own list.
+    fn advance_searches_and_vacancies(&mut self) -> usize {
+        let Steps { branch_searches, vacant_slots, .. } = &mut self.steps;
+        let step_count = branch_searches.len() + vacant_slots.len();
+        branch_searches.retain_mut(|descent| {
+            descent.prefetch_child(self.queue);
+            !descent.is_at_leaf()
+        });
+        vacant_slots.retain_mut(|(engine, (contents, count))| match **contents {
+            Slot::Vacant { next_vacant } if next_vacant != NO_SLOT => {
+                *contents = engine.books.slots.prefetch_leaf(next_vacant, self.queue);
+                *count -= 1;
+                *count > 0
+            }
+            _ => false,
+        });
+        step_count
+    }
+
+    fn advance_target_searches(&mut self) -> usize {
+        let Steps { target_searches, targets, .. } = &mut self.steps;
+        let step_count = target_searches.len();
+        target_searches.retain_mut(|(engine, descent)| {
+            if !descent.is_at_leaf() {
+                descent.prefetch_child(self.queue);
+                return true;
+            }
+            if let Some(slot) = descent.find_value() {
+                targets.push((engine, engine.books.slots.prefetch_leaf(slot, self.queue)));
+            }
+            false
+        });
+        step_count
     }
 
     pub fn load_request(&mut self, engine: &'a ShardEngine, request: &'a RequestPart) {
         let probe = engine.account_indexes.start_probe(request.account, self.queue);
-        self.steps.push((engine, Step::AccountBucket(probe, request)));
+        self.steps.account_buckets.push((engine, (probe, request)));
     }
 
     pub fn load_vacancies(&mut self, engine: &'a ShardEngine) {
-        engine.books.levels.prefetch_vacant_slots(self.queue);
-        self.load_vacant_slots(engine, engine.books.first_vacant(), VACANT_SLOT_COUNT);
+        let books = &engine.books;
+        books.levels.prefetch_vacant_slots(self.queue);
+        // Without a vacant slot, the next order follows the last one.
+        if let Some(last) = books.slots.len().checked_sub(1) {
+            let contents = books.slots.prefetch_leaf(books.first_vacant().min(last), self.queue);
+            self.steps.vacant_slots.push((engine, (contents, VACANT_SLOT_COUNT - 1)));
+        }
     }
 
     pub fn load_target(&mut self, engine: &'a ShardEngine, slot: OrderSlot) {
-        engine.books.slots.prefetch_page_pointer(slot, self.queue);
-        self.steps.push((engine, Step::TargetPage(slot)));
+        self.steps.targets.push((engine, engine.books.slots.prefetch_leaf(slot, self.queue)));
     }
 
     /// The sweeps of one engine must be added consecutively.
     pub fn add_sweep(&mut self, sweep: Sweep<'a>) {
-        let Sweep { engine, market, maker_side, .. } = sweep;
+        let engine = sweep.engine;
         let mut others =
             self.sweeps.iter_mut().rev().take_while(|other| std::ptr::eq(other.engine, engine));
-        if let Some(other) =
-            others.find(|other| (other.market, other.maker_side) == (market, maker_side))
+        if !others.any(|other| other.try_merge(&sweep))
+            && let Some(key) = sweep.get_best_level()
         {
-            other.last_level = other.last_level.max(sweep.last_level);
-            other.lot_count = other.lot_count.saturating_add(sweep.lot_count);
-            other.fill_count += sweep.fill_count;
-        } else if let Some(price) = engine.books.levels.get_best_price(market, maker_side) {
-            self.sweeps.push(sweep);
-            self.load_priority(engine, LevelKey::new(market, maker_side, price));
-            let quote = engine.markets.get_units(market).get_funding_asset(Side::Buy);
+            self.load_priority(engine, key);
+            let quote = engine.markets.get_units(sweep.market).get_funding_asset(Side::Buy);
             self.load_balance(engine, None, quote);
-        }
-    }
-
-    fn load_vacant_slots(&mut self, engine: &'a ShardEngine, first: OrderSlot, count: u8) {
-        let slots = &engine.books.slots;
-        if count > 0 && slots.len() > 0 {
-            // Without a vacant slot, the next order follows the last one.
-            let slot = first.min(slots.len() - 1);
-            slots.prefetch_page_pointer(slot, self.queue);
-            self.steps.push((engine, Step::VacantPage(slot, count - 1)));
+            self.sweeps.push(sweep);
         }
     }
 
     #[inline]
     fn load_order(&mut self, engine: &'a ShardEngine, slot: OrderSlot) {
         if slot != NO_SLOT {
-            engine.books.slots.prefetch_page_pointer(slot, self.queue);
-            self.steps.push((engine, Step::OrderPage(slot)));
+            engine.books.slots.prefetch(slot, self.queue);
         }
     }
 
     #[inline]
     fn load_balance(&mut self, engine: &'a ShardEngine, owner: Owner, asset: AssetId) {
-        let probe = engine.ledger.index.start_probe((owner, asset), self.queue);
-        self.steps.push((engine, Step::BalanceBucket(probe)));
-    }
-
-    #[inline]
-    fn load_balance_slot(&mut self, engine: &'a ShardEngine, slot: BalanceSlot) {
-        engine.ledger.entries.prefetch_page_pointer(slot, self.queue);
-        self.steps.push((engine, Step::BalancePage(slot)));
+        let probe = engine.ledger.start_probe(owner, asset, self.queue);
+        self.steps.balance_buckets.push((engine, probe));
     }
 
     #[inline]
     fn load_priority(&mut self, engine: &'a ShardEngine, key: LevelKey) {
-        if let Some(descent) = engine.books.levels.start_descent(key, self.queue) {
-            self.steps.push((engine, Step::PriorityNode(descent)));
-        }
+        let descent = engine.books.levels.start_descent(key, self.queue);
+        self.steps.branch_searches.extend(descent.filter(|descent| !descent.is_at_leaf()));
+    }
+
+    /// Loads the leaf of the account's index that holds or will hold `number`.
+    #[inline]
+    fn load_order_leaf(
+        &mut self,
+        engine: &'a ShardEngine,
+        maps: &AccountMaps,
+        market: MarketIndex,
+        number: OrderNumber,
+    ) {
+        let descent = engine.books.by_account.start_descent(maps, market, number, self.queue);
+        self.steps.branch_searches.extend(descent.filter(|descent| !descent.is_at_leaf()));
     }
 
     fn load_events(
         &mut self,
         engine: &'a ShardEngine,
-        account: AccountIndex,
+        maps: &AccountMaps,
         request: &'a RequestPart,
     ) {
         let ShardEngine { books, markets, .. } = engine;
-        books.prefetch_account_root(account, self.queue);
-        let mut previous_market = None;
+        // The orders of one request usually share their balances and their leaf of the account's index.
+        let (mut previous_market, mut loaded_sides) = (None, [false; 2]);
         for event in &request.events {
             let Some(Operands { pair, order, mut target }) = event.action.get_trading_operands()
             else {
@@ -238,147 +287,72 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
             if previous_market.replace(market) != Some(market) {
                 markets.prefetch_market(market, self.queue);
                 books.levels.prefetch_sides(market, self.queue);
+                loaded_sides = [false; 2];
             }
             if let Some(target) = target
-                && let Some(descent) = books.start_descent(account, market, target)
+                && let Some(descent) =
+                    books.by_account.start_descent(maps, market, target, self.queue)
             {
-                self.steps.push((engine, Step::TargetNode(descent)));
+                self.steps.target_searches.push((engine, descent));
             }
             let Some(order) = order else { continue };
-            let asset = markets.get_units(market).get_funding_asset(order.side);
-            self.load_balance(engine, Some(request.account), asset);
+            if loaded_sides == [false; 2] {
+                self.load_order_leaf(engine, maps, market, event.number);
+            }
+            // A replace usually spends the balance of its target.
+            if !std::mem::replace(&mut loaded_sides[order.side as usize], true) && target.is_none()
+            {
+                let asset = markets.get_units(market).get_funding_asset(order.side);
+                self.load_balance(engine, Some(request.account), asset);
+            }
             if order.time_in_force != TimeInForce::PostOnly {
-                self.steps.push((engine, Step::BestPrice(request.account, market, order)));
+                self.steps.takers.push((engine, (request.account, market, order)));
             }
-            let Some(price) = order.price else { continue };
-            let key = LevelKey::new(market, order.side, price.0);
-            let probe = books.levels.index.start_probe(key, self.queue);
-            self.steps.push((engine, Step::TailBucket(probe, market, order)));
-            if let Some(descent) = books.start_descent(account, market, event.number) {
-                self.steps.push((engine, Step::OrderNode(descent)));
+            if let Some(price) = order.price {
+                let key = LevelKey::new(market, order.side, price.0);
+                let probe = books.levels.start_probe(key, self.queue);
+                self.steps.tail_buckets.push((engine, (probe, key)));
             }
+        }
+    }
+
+    fn load_taker(
+        &mut self,
+        engine: &'a ShardEngine,
+        account: AccountId,
+        market: MarketIndex,
+        order: &Order,
+    ) {
+        let sweep = Sweep::new(engine, market, order, FILLS_PER_TAKER);
+        if sweep.get_best_level().is_some() {
+            let units = engine.markets.get_units(market);
+            self.load_balance(
+                engine,
+                Some(account),
+                units.get_funding_asset(order.side.opposite()),
+            );
+            self.add_sweep(sweep);
         }
     }
 
     /// Loads what the removal of `order` changes, apart from its account's order index.
     #[inline]
     fn load_removal(&mut self, engine: &'a ShardEngine, order: &RestingOrder) {
-        self.load_balance_slot(engine, order.funding_slot);
-        let probe = engine.books.levels.index.start_probe(order.level_key(), self.queue);
-        self.steps.push((engine, Step::LevelBucket(probe)));
+        engine.ledger.entries.prefetch_leaf(order.funding_slot, self.queue);
+        let probe = engine.books.levels.start_probe(order.level_key(), self.queue);
+        self.steps.level_buckets.push((engine, probe));
         match order.list_neighbours() {
             [NO_SLOT, NO_SLOT] => self.load_priority(engine, order.level_key()),
             neighbours => neighbours.into_iter().for_each(|slot| self.load_order(engine, slot)),
         }
     }
 
+    /// `Sweep::prefetch_queues` has loaded the maker's level.
     fn load_maker(&mut self, engine: &'a ShardEngine, maker: &'a RestingOrder) {
-        self.load_removal(engine, maker);
-        engine.accounts.prefetch_page_pointer(maker.account, self.queue);
-        engine.books.prefetch_account(maker.account, self.queue);
-        self.steps.push((engine, Step::MakerAccountPage(maker)));
-    }
-
-    #[inline]
-    fn run_step(&mut self, engine: &'a ShardEngine, step: Step<'a>) {
-        let ShardEngine { accounts, books, ledger, markets, .. } = engine;
-        match step {
-            Step::AccountBucket(probe, request) => {
-                let Some(account) = probe.find_candidate() else { return };
-                accounts.prefetch_page_pointer(account, self.queue);
-                books.prefetch_account(account, self.queue);
-                self.steps.push((engine, Step::AccountPage(account, request)));
-            }
-            Step::AccountPage(account, request) => {
-                self.steps.push((engine, Step::Account(accounts.prefetch(account, self.queue))));
-                self.load_events(engine, account, request);
-            }
-            Step::Account(account) => {
-                account.prefetch_contents(self.queue);
-                self.steps.push((engine, Step::AccountContents(account)));
-            }
-            Step::AccountContents(account) => account.prefetch_nested_contents(self.queue),
-            Step::TargetNode(mut descent) => {
-                if descent.prefetch_child(self.queue) {
-                    self.steps.push((engine, Step::TargetNode(descent)));
-                } else if let Some(slot) = descent.find_value() {
-                    self.load_target(engine, slot);
-                }
-            }
-            Step::OrderNode(mut descent) => {
-                if descent.prefetch_child(self.queue) && !descent.is_at_leaf() {
-                    self.steps.push((engine, Step::OrderNode(descent)));
-                }
-            }
-            Step::TargetPage(slot) => {
-                self.steps
-                    .push((engine, Step::Target(books.slots.prefetch_leaf(slot, self.queue))));
-            }
-            Step::Target(contents) => {
-                contents.as_order().inspect(|order| self.load_removal(engine, order));
-            }
-            Step::VacantPage(slot, count) => {
-                let contents = books.slots.prefetch_leaf(slot, self.queue);
-                self.steps.push((engine, Step::Vacant(contents, count)));
-            }
-            Step::Vacant(contents, count) => {
-                if let Slot::Vacant { next_vacant } = *contents {
-                    self.load_vacant_slots(engine, next_vacant, count);
-                }
-            }
-            Step::OrderPage(slot) => _ = books.slots.prefetch(slot, self.queue),
-            Step::BalanceBucket(probe) => {
-                probe.find_candidate().inspect(|&slot| self.load_balance_slot(engine, slot));
-            }
-            Step::BalancePage(slot) => _ = ledger.entries.prefetch_leaf(slot, self.queue),
-            Step::TailBucket(probe, market, order) => {
-                if let Some(slot) = probe.find_candidate() {
-                    books.levels.slots.prefetch(slot, self.queue);
-                    self.steps.push((engine, Step::TailLevel(slot)));
-                } else {
-                    let price = order.price.unwrap_or_default();
-                    self.load_priority(engine, LevelKey::new(market, order.side, price.0));
-                }
-            }
-            Step::TailLevel(slot) => self.load_order(engine, books.levels.slots[slot].last),
-            Step::HeadBucket(probe) => {
-                let Some(slot) = probe.find_candidate() else { return };
-                books.levels.slots.prefetch(slot, self.queue);
-                self.steps.push((engine, Step::HeadLevel(slot)));
-            }
-            Step::HeadLevel(slot) => self.load_order(engine, books.levels.slots[slot].first),
-            Step::LevelBucket(probe) => {
-                probe
-                    .find_candidate()
-                    .inspect(|&slot| books.levels.slots.prefetch(slot, self.queue));
-            }
-            Step::PriorityNode(mut descent) => {
-                if descent.prefetch_child(self.queue) && !descent.is_at_leaf() {
-                    self.steps.push((engine, Step::PriorityNode(descent)));
-                }
-            }
-            Step::BestPrice(account, market, order) => {
-                let sweep = Sweep::new(engine, market, order, FILLS_PER_TAKER);
-                if sweep.crosses_book() {
-                    let credited_asset =
-                        markets.get_units(market).get_funding_asset(sweep.maker_side);
-                    self.load_balance(engine, Some(account), credited_asset);
-                    self.add_sweep(sweep);
-                }
-            }
-            Step::MakerAccountPage(maker @ &RestingOrder { account, market, number, .. }) => {
-                accounts.prefetch(account, self.queue);
-                books.prefetch_account_root(account, self.queue);
-                self.steps.push((engine, Step::MakerAccount(maker)));
-                if let Some(descent) = books.start_descent(account, market, number) {
-                    self.steps.push((engine, Step::OrderNode(descent)));
-                }
-            }
-            Step::MakerAccount(maker) => {
-                let credited_asset =
-                    markets.get_units(maker.market).get_funding_asset(maker.side.opposite());
-                self.load_balance(engine, Some(accounts[maker.account].id), credited_asset);
-            }
-        }
+        engine.ledger.entries.prefetch_leaf(maker.funding_slot, self.queue);
+        self.load_order(engine, maker.list_neighbours()[1]);
+        let account = engine.accounts.prefetch(maker.account, self.queue);
+        let maps = engine.books.by_account.prefetch_account(maker.account, self.queue);
+        self.steps.makers.push((engine, (account, maps, maker)));
     }
 }

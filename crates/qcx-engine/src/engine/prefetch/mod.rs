@@ -2,15 +2,17 @@
 //! so it cannot change a result.
 
 mod chains;
+mod sweep;
 
 use super::ShardEngine;
 use crate::book::OrderSlot;
 use crate::collections::PrefetchQueue;
 use crate::market::MarketIndex;
-use chains::{Prefetcher, Sweep};
+use chains::Prefetcher;
 use qcx_protocol::event::Order;
 use qcx_protocol::{RequestPart, Timestamp};
 use std::borrow::BorrowMut;
+use sweep::Sweep;
 
 /// A window's cache lines must stay in the level 2 cache until it executes.
 pub const EVENTS_PER_WINDOW: usize = 64;
@@ -20,6 +22,10 @@ pub(crate) const CACHED_RECORD_COUNT: usize = 2 * EVENTS_PER_WINDOW;
 pub(super) const FILLS_PER_TAKER: usize = 4;
 /// An order with more fills prefetches this many at a time.
 pub(super) const FILLS_PER_WINDOW: usize = 32;
+/// After this many fills, an order also loads `DEEP_ORDER_COUNT` orders of `DEEP_LEVEL_COUNT` levels.
+const FILLS_PER_DEEP_PREFETCH: usize = 8 * FILLS_PER_WINDOW;
+const DEEP_LEVEL_COUNT: usize = 24;
+const DEEP_ORDER_COUNT: usize = 32;
 
 /// Equivalent to `engines[index].execute_request(request, time)` for each `(index, request)` in
 /// order, and faster when the state is larger than the processor's caches.
@@ -70,15 +76,18 @@ impl ShardEngine {
     fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.accounts.prefetch_table(queue);
         self.account_indexes.prefetch_table(queue);
-        self.ledger.index.prefetch_table(queue);
+        self.ledger.prefetch_tables(queue);
         self.markets.prefetch_tables(queue);
-        self.ledger.entries.prefetch_tables(queue);
         self.books.prefetch_tables(queue);
     }
 
-    /// Prefetches for the next `FILLS_PER_WINDOW` fills of `order`.
-    pub(super) fn prefetch_fills(&self, market: MarketIndex, order: &Order) {
+    /// Prefetches for the next `FILLS_PER_WINDOW` fills of `order`, which has had `fill_count`.
+    pub(super) fn prefetch_fills(&self, market: MarketIndex, order: &Order, fill_count: usize) {
         let queue = &mut PrefetchQueue::default();
+        if fill_count % FILLS_PER_DEEP_PREFETCH / FILLS_PER_WINDOW == 1 {
+            Sweep::new(self, market, order, DEEP_LEVEL_COUNT)
+                .prefetch_deep_queues(DEEP_ORDER_COUNT, queue);
+        }
         let mut prefetcher = Prefetcher::new(queue);
         prefetcher.add_sweep(Sweep::new(self, market, order, FILLS_PER_WINDOW));
         prefetcher.finish();
