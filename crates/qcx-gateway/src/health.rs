@@ -1,10 +1,14 @@
 //! Probes every shard with a verified read, which also keeps the list of pairs current.
+//!
+//! An ordinary read makes an idle group commit blocks, which its nodes store forever. A probe is
+//! therefore passive, unless a caller needs listings that are no older than its request.
 
 use crate::error::{ApiResult, GatewayError};
 use crate::listings::{ListedMarket, read_listings};
 use crate::metrics::METRICS;
 use crate::tasks::Tasks;
 use crate::values::{Time, iter_shards};
+use parking_lot::Mutex;
 use qcx_client::Client;
 use qcx_protocol::*;
 use serde::Serialize;
@@ -78,7 +82,7 @@ pub struct Probe {
     /// `None` unless the last probe has succeeded.
     pub listings: Option<Vec<ListedMarket>>,
     has_ended: bool,
-    /// When the last successful probe started.
+    /// When the last successful probe that was not passive started.
     listings_read_at: Option<Instant>,
 }
 
@@ -87,6 +91,8 @@ pub struct HealthMonitor {
     probes: Vec<watch::Sender<Probe>>,
     /// The shards whose last probe has failed.
     pub unavailable_shards: watch::Sender<BTreeSet<ShardId>>,
+    /// Probes are passive once `Probe::listings_read_at` is after this time.
+    min_read_time: Mutex<Option<Instant>>,
 }
 
 impl HealthMonitor {
@@ -106,6 +112,7 @@ impl HealthMonitor {
                 })
                 .collect(),
             unavailable_shards: Default::default(),
+            min_read_time: Mutex::default(),
         });
         for shard in iter_shards(sdk) {
             tasks.spawn(monitor.clone().probe_shard(shard));
@@ -115,6 +122,11 @@ impl HealthMonitor {
 
     pub fn get_probe(&self, shard: ShardId) -> &watch::Sender<Probe> {
         &self.probes[usize::from(shard.0)]
+    }
+
+    /// Makes each shard's next probe read its current listings, and returns the time of the request.
+    pub fn request_current_listings(&self) -> Instant {
+        *self.min_read_time.lock().insert(Instant::now())
     }
 
     /// Yields the shards that have answered no probe that started after `min_time`, or none at all.
@@ -133,9 +145,15 @@ impl HealthMonitor {
     }
 
     async fn probe_shard(self: Arc<Self>, shard: ShardId) -> Result<(), GatewayError> {
+        let passive_sdk = self.sdk.with_passive_reads();
         loop {
             let started_at = Instant::now();
-            let result = read_listings(&self.sdk, shard).await;
+            // Only a commit proves that an outage has ended.
+            let is_passive = self.get_probe(shard).borrow().listings_read_at
+                > *self.min_read_time.lock()
+                && !self.unavailable_shards.borrow().contains(&shard);
+            let result =
+                read_listings(if is_passive { &passive_sdk } else { &self.sdk }, shard).await;
             self.unavailable_shards.send_if_modified(|shards| match result {
                 Ok(_) => shards.remove(&shard),
                 Err(_) => shards.insert(shard),
@@ -147,7 +165,9 @@ impl HealthMonitor {
                     if let Ok(answer) = result {
                         (health.status, *listings) = (Status::Healthy, Some(answer.value));
                         (health.height, health.sequence) = (answer.height, answer.sequence);
-                        *listings_read_at = Some(started_at);
+                        if !is_passive {
+                            *listings_read_at = Some(started_at);
+                        }
                         health.time = Time(answer.time);
                         health.read_latency_us = started_at.elapsed().as_micros();
                     }

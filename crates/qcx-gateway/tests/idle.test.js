@@ -1,14 +1,14 @@
 /** What a gateway without trading clients costs the venue. */
 
 import assert from "node:assert/strict";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { SELLER, TIMEOUT_MS, Venue, waitUntil } from "./harness.js";
-import { testKnownIssue } from "./known_issues.js";
 
 /** Exceeds the number of blocks that the gateway's start and the deposits still commit. */
 const MAX_BLOCK_COUNT = 30;
 
-testKnownIssue("an idle gateway adds no blocks", /the idle group committed/, async (context) => {
+test("an idle gateway adds no blocks", async (context) => {
   const venue = await Venue.start(context);
   // The gateway answers from its last probe, so this request causes no read at the venue.
   const readHeight = async () =>

@@ -57,7 +57,7 @@ test("trades continue without a gap across a change of the tick size", async (co
   assert.deepEqual(listIds(trades).reverse(), expected.slice(-1000));
 });
 
-test("fills and updates have the header_time of their receipt", async (context) => {
+test("fills, trades and updates have the header_time of their receipt", async (context) => {
   const venue = await Venue.start(context);
   const stream = await venue.openStream(BUYER);
   await stream.callMethod("subscribe", { channel: "account" });
@@ -81,7 +81,19 @@ test("fills and updates have the header_time of their receipt", async (context) 
     const [seconds, fraction = ""] = text.slice(0, -1).split(".");
     return BigInt(Date.parse(`${seconds}Z`)) * 1000n + BigInt(fraction.padEnd(6, "0"));
   };
-  for (const { time, header_time } of [fills[0], history.fills[0], accountUpdate, marketUpdate])
+  const readTrade = async () =>
+    (await venue.sendRequest(BUYER, "GET", "markets/BTC-USD/trades")).trades[0];
+  const rows = [fills[0], history.fills[0], accountUpdate, marketUpdate, await readTrade()];
+  // The first restart stores the trade, which the second one loads.
+  for (let count = 0; count < 2; count++) {
+    const path = venue.getPath("gateway/data/trades/shard-0");
+    const initialSize = fs.statSync(path).size;
+    await venue.gateway.sendSignal("SIGKILL");
+    await venue.startGateway();
+    rows.push(await readTrade());
+    await waitUntil(() => count > 0 || fs.statSync(path).size > initialSize);
+  }
+  for (const { time, header_time } of [...rows, marketUpdate.trades[0]])
     assert.deepEqual(
       [time, header_time].map(parseMicroseconds),
       [update.time, certificate.header.time].map((text) => BigInt(text) / 1000n),

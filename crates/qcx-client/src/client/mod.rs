@@ -101,6 +101,7 @@ pub struct Client {
     timeout: Duration,
     /// Set if `timeout` counts from this time instead of from each call.
     started_at: Option<Instant>,
+    has_passive_reads: bool,
 }
 
 impl Client {
@@ -121,7 +122,12 @@ impl Client {
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
         };
-        Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT, started_at: None })
+        Ok(Self {
+            shared: Arc::new(shared),
+            timeout: DEFAULT_TIMEOUT,
+            started_at: None,
+            has_passive_reads: false,
+        })
     }
 
     /// Returns a handle whose reads and submissions have `timeout` instead of `DEFAULT_TIMEOUT`.
@@ -129,6 +135,14 @@ impl Client {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, started_at: None, ..self.clone() }
+    }
+
+    /// Returns a handle for monitoring, whose reads make no idle group commit a block. Three nodes
+    /// answer from the state that they have. It is no older than any result that this client has
+    /// returned, but it can lack an event that another client has just seen execute.
+    #[must_use]
+    pub fn with_passive_reads(&self) -> Self {
+        Self { has_passive_reads: true, ..self.clone() }
     }
 
     /// Returns a handle for a call with several steps, which share one timeout.
@@ -261,9 +275,10 @@ impl Client {
         shard: ShardId,
         query: Query,
     ) -> Result<Verified<QueryResult>, ClientError> {
-        let timeout = self.get_remaining_timeout();
-        let answer =
-            self.call_worker(move |worker, reply| worker.start_read(shard, query, timeout, reply));
+        let (timeout, is_passive) = (self.get_remaining_timeout(), self.has_passive_reads);
+        let answer = self.call_worker(move |worker, reply| {
+            worker.start_read(shard, query, timeout, is_passive, reply)
+        });
         let ReadAnswer { height, time, sequence, result, .. } = *answer.await?;
         Ok(Verified { value: result?, height, time, sequence })
     }

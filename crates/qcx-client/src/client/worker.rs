@@ -210,10 +210,13 @@ impl Worker {
         shard: ShardId,
         query: Query,
         timeout: Duration,
+        is_passive: bool,
         reply: Reply<Box<ReadAnswer>>,
     ) {
         let deadline = self.driver.now() + timeout;
-        match self.core_mut().start_read(shard, query, Some(deadline)) {
+        let start_read =
+            if is_passive { ClientCore::start_passive_read } else { ClientCore::start_read };
+        match start_read(self.core_mut(), shard, query, Some(deadline)) {
             Ok(id) => drop(self.reads.insert(id, reply)),
             Err(error) => send_reply(reply, Err(error)),
         }

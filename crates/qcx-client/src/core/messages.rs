@@ -323,7 +323,9 @@ impl ClientCore {
     pub(super) fn dispatch_read_results(&mut self) {
         while let Some((purpose, result)) = self.reads.results.pop_front() {
             match purpose {
-                ReadPurpose::Caller(id) | ReadPurpose::ChainCheck(id) => {
+                ReadPurpose::Caller(id)
+                | ReadPurpose::ChainCheck(id)
+                | ReadPurpose::Passive(id) => {
                     self.context.events.push_back(ClientEvent::ReadCompleted(id, result));
                 }
                 ReadPurpose::ExpiryCheck(id, submission) => {

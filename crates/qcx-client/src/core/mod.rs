@@ -290,6 +290,16 @@ impl ClientCore {
         self.queue_read(shard, query, deadline, ReadPurpose::Caller)
     }
 
+    /// Like `start_read`, but the state may be older than the current shard time.
+    pub(crate) fn start_passive_read(
+        &mut self,
+        shard: ShardId,
+        query: Query,
+        deadline: Option<Timestamp>,
+    ) -> Result<ReadId, InputError> {
+        self.queue_read(shard, query, deadline, ReadPurpose::Passive)
+    }
+
     /// Like `start_read` without a deadline, but also if the chain has lost a verified height.
     pub(crate) fn start_chain_read(
         &mut self,

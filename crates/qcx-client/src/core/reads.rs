@@ -24,6 +24,8 @@ pub(super) enum ReadPurpose {
     Caller(ReadId),
     /// Like `Caller`, but without a `min_height`, which a disaster recovery can have lost.
     ChainCheck(ReadId),
+    /// Like `Caller`, but it makes no idle group commit a block; see `Client::with_passive_reads`.
+    Passive(ReadId),
     ExpiryCheck(EventId, SubmissionId),
 }
 
@@ -49,6 +51,9 @@ pub(super) struct Reads {
     table: CallTable<PendingRead>,
     /// The sequence number of the latest answer that the caller received.
     sequences: HashMap<ShardId, Sequence>,
+    /// The `min_time` of the latest read that was not passive. A passive read waits for it too, and
+    /// thereby shows if the group cannot commit.
+    requested_times: HashMap<ShardId, Timestamp>,
     pub results: VecDeque<(ReadPurpose, ReadResult)>,
 }
 
@@ -112,7 +117,13 @@ impl Reads {
             let has_clock_stepped_back =
                 pending.read.min_time > pending.required_time.max(time + MAX_LEAD_TIME);
             if has_disagreement || has_clock_stepped_back || pending.attempt_count == 0 {
-                pending.read.min_time = pending.required_time.max(time + pending.lead_time);
+                let requested_time = self.requested_times.entry(shard).or_default();
+                if pending.is_passive() {
+                    pending.read.min_time = time.min(*requested_time);
+                } else {
+                    pending.read.min_time = pending.required_time.max(time + pending.lead_time);
+                    *requested_time = pending.read.min_time;
+                }
                 pending.read.min_height = match pending.purpose {
                     ReadPurpose::ChainCheck(_) => 0,
                     _ => sessions.get_verified_height(shard),
@@ -154,10 +165,11 @@ impl Reads {
             context.report_fault(node, NodeFault::InvalidSignature);
         } else if answer.height < answer.read.min_height || answer.time < answer.read.min_time {
             context.report_fault(node, NodeFault::InvalidAnswer);
-        } else if pending.answers.iter().any(|(_, other)| *other == answer) {
-            return self.accept_answer(context, call, answer);
         } else {
             pending.answers.push((operator, answer));
+            if let Some(answer) = pending.take_agreed_answer() {
+                return self.accept_answer(context, call, answer);
+            }
         }
         self.retry_after_quorum(context, call);
     }
@@ -213,6 +225,24 @@ impl Reads {
 }
 
 impl PendingRead {
+    /// After a disagreement or an attempt with only two answers, a passive read is an ordinary one.
+    fn is_passive(&self) -> bool {
+        matches!(self.purpose, ReadPurpose::Passive(_)) && self.lead_time.is_zero()
+    }
+
+    /// Removes one of two equal answers. Two nodes can answer a passive read although their group
+    /// has no quorum, so such a read needs a third answer.
+    fn take_agreed_answer(&mut self) -> Option<Box<ReadAnswer>> {
+        if self.is_passive() && self.answers.len() < QUORUM {
+            return None;
+        }
+        let answers = &self.answers;
+        let is_repeated =
+            |&index: &usize| answers[..index].iter().any(|(_, other)| *other == answers[index].1);
+        let index = (1..answers.len()).rev().find(is_repeated)?;
+        Some(self.answers.remove(index).1)
+    }
+
     /// Returns whether this is the first response of a node that received the latest attempt.
     fn add_responder(&mut self, context: &Context, node: NodeIndex) -> bool {
         let operator = context.sessions.get_operator(node);

@@ -140,8 +140,8 @@ impl Book {
             result.levels[side]
                 .extend(prices.iter().map(|price| self.to_level(*price, get_total(price))));
         }
-        let trades =
-            iter_trades(update, result.time.0).filter(|trade| trade.change.pair == self.pair.pair);
+        let trades = iter_trades(update, result.time.0, result.header_time.0)
+            .filter(|trade| trade.change.pair == self.pair.pair);
         result.trades.extend(trades.map(|trade| trade.to_trade(&self.pair)));
         Ok(())
     }

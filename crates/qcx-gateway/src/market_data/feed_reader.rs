@@ -68,7 +68,11 @@ impl FeedReader {
                 ErrorCode::Unavailable.with_message(message)
             })??;
             let create_history = || TradeHistory::new(indexes.start, feed.time());
-            history.get_or_insert_with(create_history).append_update(&update, feed.time());
+            history.get_or_insert_with(create_history).append_update(
+                &update,
+                feed.time(),
+                feed.header_time(),
+            );
         }
         drop((feed, sdk));
         if indexes.start > 1 {

@@ -70,7 +70,7 @@ impl ShardHistory {
             self.feed_index.send_replace(Some(feed.next_index() - 1));
             tokio::task::coop::consume_budget().await;
             let update = feed.next_update().await?;
-            self.trades.lock().append_update(&update, feed.time());
+            self.trades.lock().append_update(&update, feed.time(), feed.header_time());
         }
     }
 

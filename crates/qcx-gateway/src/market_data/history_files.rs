@@ -35,7 +35,10 @@ impl HistoryFiles {
         recovery_epoch: u64,
         history: &TradeHistory,
     ) -> io::Result<()> {
-        let (path, content) = (self.get_path(shard), codec::encode(&(history, recovery_epoch)));
+        let (path, content) = (
+            self.get_path(shard),
+            codec::encode(&(history, recovery_epoch, history.list_header_times())),
+        );
         let temporary_path = path.with_extension("tmp");
         fs::write(
             &temporary_path,
@@ -45,16 +48,23 @@ impl HistoryFiles {
         fs::rename(temporary_path, path)
     }
 
-    /// A file of release 0.2.0 has no recovery epoch, and counts as current.
+    /// A file of release 0.2.0 has no recovery epoch, and counts as current. One of 0.3.0 ends
+    /// before the header times.
     pub fn load_history(&self, shard: ShardId, recovery_epoch: u64) -> io::Result<TradeHistory> {
         match fs::read(self.get_path(shard))?.split_first_chunk() {
             Some((checksum, content)) if *checksum == self.compute_checksum(shard, content) => {
-                let (history, suffix) =
+                let (mut history, suffix): (TradeHistory, _) =
                     postcard::take_from_bytes(content).map_err(io::Error::other)?;
-                if !suffix.is_empty() && suffix != codec::encode(&recovery_epoch) {
-                    return Err(io::Error::other(
-                        "a disaster recovery may have lost the file's trades",
-                    ));
+                match suffix.strip_prefix(&codec::encode(&recovery_epoch)[..]) {
+                    None if !suffix.is_empty() => {
+                        return Err(io::Error::other(
+                            "a disaster recovery may have lost the file's trades",
+                        ));
+                    }
+                    None | Some([]) => {}
+                    Some(bytes) => history.restore_header_times(
+                        postcard::from_bytes(bytes).map_err(io::Error::other)?,
+                    ),
                 }
                 Ok(history)
             }

@@ -22,7 +22,7 @@ use qcx_client::Pair;
 use qcx_protocol::ShardId;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::runtime::Handle;
 
 /// Pairs that are followed from the start, so that their candles do not depend on the backfill.
@@ -102,7 +102,7 @@ impl MarketData {
         match (find_listing(), freshness) {
             (Ok(pair), _) => Ok(pair),
             (_, Freshness::Current) => {
-                let received_at = Instant::now();
+                let received_at = self.health.request_current_listings();
                 loop {
                     tokio::time::sleep(LISTING_POLL_INTERVAL).await;
                     let unread_shard = self.health.iter_unread_shards(Some(received_at)).next();

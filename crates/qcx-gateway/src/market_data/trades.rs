@@ -24,6 +24,7 @@ pub struct Trade {
     quantity: WideAmount,
     taker_side: Side,
     time: Time,
+    header_time: Time,
 }
 
 /// A trade in ticks and lots.
@@ -34,10 +35,17 @@ pub struct TradeRecord {
     feed_index: u64,
     change_index: usize,
     time: Timestamp,
+    /// Files store it apart. Those of 0.3.0 and earlier lack it, and their `time` is the header's.
+    #[serde(skip)]
+    header_time: Option<Timestamp>,
     pub change: BookChange,
 }
 
-pub fn iter_trades(update: &MarketUpdate, time: Timestamp) -> impl Iterator<Item = TradeRecord> {
+pub fn iter_trades(
+    update: &MarketUpdate,
+    time: Timestamp,
+    header_time: Timestamp,
+) -> impl Iterator<Item = TradeRecord> {
     let changes = update.iter_changes().enumerate();
     let trades = changes.filter(|(_, (change, _))| change.kind == BookChangeKind::Traded);
     let feed_index = update.feed_index;
@@ -46,6 +54,7 @@ pub fn iter_trades(update: &MarketUpdate, time: Timestamp) -> impl Iterator<Item
         feed_index,
         change_index,
         time,
+        header_time: Some(header_time),
         change,
     })
 }
@@ -58,6 +67,7 @@ impl TradeRecord {
             quantity: WideAmount::from_steps(pair.lot_size, self.change.quantity.0),
             taker_side: self.change.side.opposite(),
             time: Time(self.time),
+            header_time: Time(self.header_time.unwrap_or(self.time)),
         }
     }
 }
@@ -90,6 +100,9 @@ impl PairHistory {
     }
 }
 
+/// The `header_time` of each pair's trades, oldest first.
+pub type HeaderTimes = HashMap<PairId, Vec<Option<Timestamp>>>;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct TradeHistory {
     pub indexes: Range<u64>,
@@ -109,13 +122,31 @@ impl TradeHistory {
         }
     }
 
-    pub fn append_update(&mut self, update: &MarketUpdate, time: Timestamp) {
+    pub fn append_update(
+        &mut self,
+        update: &MarketUpdate,
+        time: Timestamp,
+        header_time: Timestamp,
+    ) {
         self.indexes.end = update.feed_index + 1;
-        for trade in iter_trades(update, time) {
+        for trade in iter_trades(update, time, header_time) {
             let history = self.pairs.entry(trade.change.pair).or_default();
             history.append_trade(trade);
             let candle = CandleRecord::from_trade(time, trade.change);
             history.series.iter_mut().for_each(|series| series.append_candle(candle));
+        }
+    }
+
+    pub fn list_header_times(&self) -> HeaderTimes {
+        let list_times =
+            |history: &PairHistory| history.trades.iter().map(|trade| trade.header_time).collect();
+        self.pairs.iter().map(|(&pair, history)| (pair, list_times(history))).collect()
+    }
+
+    pub fn restore_header_times(&mut self, mut header_times: HeaderTimes) {
+        for (pair, history) in &mut self.pairs {
+            let times = header_times.remove(pair).unwrap_or_default();
+            history.trades.iter_mut().zip(times).for_each(|(trade, time)| trade.header_time = time);
         }
     }
 
@@ -225,7 +256,7 @@ mod tests {
                 changes: vec![change],
                 ..Default::default()
             };
-            history.append_update(&update, get_time(feed_index));
+            history.append_update(&update, get_time(feed_index), get_time(feed_index + 1));
         }
         history
     }
