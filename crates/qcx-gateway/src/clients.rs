@@ -85,7 +85,7 @@ impl Protocol {
     pub const ALL: [Self; 3] = [Self::Rest, Self::WebSocket, Self::Fix];
 }
 
-/// A client that reads market data, or all readers of the public listener.
+/// A client that reads market data, or one address at the public listener.
 #[derive(Clone)]
 pub struct Reader {
     pub quota: Arc<Quota>,

@@ -1,6 +1,7 @@
 //! `gateway.toml` and token files.
 
 use crate::clients::Clients;
+use axum::http::HeaderName;
 use qcx_config::ConfigError;
 use qcx_protocol::AccountId;
 use serde::{Deserialize, Serialize};
@@ -45,8 +46,15 @@ pub struct FixSection {
 #[serde(default, deny_unknown_fields)]
 pub struct PublicSection {
     pub listen_address: SocketAddr,
-    /// For all anonymous readers together.
+    /// For each address.
     pub max_requests_per_second: NonZeroU32,
+    /// The default is a quarter of the hard limit on open files.
+    pub max_connections: Option<NonZeroU32>,
+    /// The default is 4,096, or half of `max_connections` if that is less.
+    pub max_connections_per_address: Option<NonZeroU32>,
+    /// The header to which a reverse proxy appends its client's address.
+    pub address_header: Option<String>,
+    pub thread_count: u16,
 }
 
 /// PEM files for all listeners.
@@ -130,7 +138,14 @@ impl Default for FixSection {
 impl Default for PublicSection {
     fn default() -> Self {
         let max_requests_per_second = const { NonZeroU32::new(500).unwrap() };
-        Self { listen_address: (Ipv4Addr::LOCALHOST, 8081).into(), max_requests_per_second }
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, 8081).into(),
+            max_requests_per_second,
+            max_connections: None,
+            max_connections_per_address: None,
+            address_header: None,
+            thread_count: 4,
+        }
     }
 }
 
@@ -188,8 +203,14 @@ impl GatewayConfig {
             let value = self.request_timeout_ms;
             return Err(format!("request_timeout_ms {value} is not from 100 to 600000"));
         }
-        if !(1..=256).contains(&self.thread_count) {
-            return Err(format!("thread_count {} is not from 1 to 256", self.thread_count));
+        check_thread_count("thread_count", self.thread_count)?;
+        if let Some(PublicSection { thread_count, address_header, .. }) = &self.public {
+            check_thread_count("public.thread_count", *thread_count)?;
+            if let Some(name) =
+                address_header.as_ref().filter(|name| HeaderName::try_from(*name).is_err())
+            {
+                return Err(format!("public.address_header {name:?} is not the name of a header"));
+            }
         }
         if self.history_retention_s == 0 {
             return Err("history_retention_s must be at least 1".to_owned());
@@ -224,6 +245,13 @@ fn check_name(field: &str, name: &str) -> Result<(), String> {
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
     let describe = || format!("{field} {name:?} is not 1 to 32 ASCII letters, digits, '-' or '_'");
     is_valid.then_some(()).ok_or_else(describe)
+}
+
+fn check_thread_count(field: &str, count: u16) -> Result<(), String> {
+    (1..=256)
+        .contains(&count)
+        .then_some(())
+        .ok_or_else(|| format!("{field} {count} is not from 1 to 256"))
 }
 
 fn check_path(field: &str, path: &Path) -> Result<(), String> {

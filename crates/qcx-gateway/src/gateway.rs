@@ -7,7 +7,6 @@ use crate::health::HealthMonitor;
 use crate::listener::{Listener, load_tls_acceptor, reserve_descriptors};
 use crate::market_data::{FeedReader, MarketData};
 use crate::orders::{OrderEntry, Receipts};
-use crate::quota::Quota;
 use crate::services::Services;
 use crate::shutdown::Shutdown;
 use crate::tasks::Tasks;
@@ -24,8 +23,6 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_rustls::TlsAcceptor;
 
-const MAX_PUBLIC_CONNECTIONS: usize = 4096;
-
 /// A running gateway. Dropping it closes all connections.
 pub struct Gateway {
     pub http_address: SocketAddr,
@@ -38,7 +35,9 @@ pub struct Gateway {
     runtime: Runtime,
     /// A batch's book changes arrive with its receipts, and would delay them on a shared thread.
     _market_runtime: Runtime,
-    /// Anonymous readers get one thread, whatever they send.
+    /// Subscribers select how many topics are sampled, which must not delay the books.
+    _sampling_runtime: Runtime,
+    /// Anonymous readers use no thread that serves orders, whatever they send.
     _public_runtime: Option<Runtime>,
 }
 
@@ -52,11 +51,12 @@ impl Gateway {
     ) -> Result<Self, GatewayError> {
         // fjall creates its files with the default mode.
         rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-        let capacity = reserve_descriptors()?;
+        let capacity = reserve_descriptors(config)?;
         let clients =
             ClientRegistry::new(Clients::default().load_successor(&config.clients, capacity)?);
         let runtime = create_runtime("gateway", config.thread_count)?;
         let market_runtime = create_runtime("market-data", 1)?;
+        let sampling_runtime = create_runtime("sampling", 2)?;
         let _runtime_guard = runtime.enter();
         let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
         let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
@@ -80,6 +80,7 @@ impl Gateway {
                 feed_reader,
                 health.clone(),
                 market_runtime.handle().clone(),
+                sampling_runtime.handle().clone(),
             ),
             health,
             sdk: sdk.clone(),
@@ -108,6 +109,7 @@ impl Gateway {
             signals,
             runtime,
             _market_runtime: market_runtime,
+            _sampling_runtime: sampling_runtime,
             _public_runtime: public_runtime,
         })
     }
@@ -162,12 +164,12 @@ fn start_public_listener(
     capacity: usize,
     tasks: &mut Tasks,
 ) -> Result<(SocketAddr, Runtime), GatewayError> {
-    let (runtime, capacity) = (create_runtime("public", 1)?, capacity.min(MAX_PUBLIC_CONNECTIONS));
+    let runtime = create_runtime("public", section.thread_count)?;
+    let capacity = section.max_connections.map_or(capacity, |count| count.get() as usize);
     let runtime_guard = runtime.enter();
     let listener = Listener::bind("public", section.listen_address, tls, capacity)?;
-    let (address, quota) =
-        (listener.address, Quota::new(capacity, section.max_requests_per_second));
-    tasks.spawn(http::serve_public_requests(services.clone(), listener, quota));
+    let address = listener.address;
+    tasks.spawn(http::serve_public_requests(services.clone(), listener, section.clone()));
     drop(runtime_guard);
     Ok((address, runtime))
 }

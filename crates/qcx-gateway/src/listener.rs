@@ -1,6 +1,6 @@
 //! Accepts a bounded number of TCP connections, with or without TLS.
 
-use crate::config::TlsSection;
+use crate::config::{GatewayConfig, TlsSection};
 use crate::error::GatewayError;
 use crate::metrics::METRICS;
 use prometheus::IntGauge;
@@ -118,18 +118,29 @@ pub fn load_tls_acceptor(section: &TlsSection) -> Result<TlsAcceptor, ConfigErro
 
 pub struct Listener {
     pub address: SocketAddr,
+    /// The most connections that it holds.
+    pub capacity: usize,
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     connection_permits: Arc<Semaphore>,
     connection_count: IntGauge,
 }
 
-/// Raises the open file limit to its hard limit, and returns one listener's share. The store must
-/// never lack a descriptor, so each of the three listeners gets a quarter of them.
-pub fn reserve_descriptors() -> io::Result<usize> {
+/// Raises the open file limit to its hard limit, and returns the capacity of the HTTP listener and
+/// of the FIX listener. The store must never lack a descriptor, so it has the same share. Each share
+/// is a quarter, unless `public.max_connections` is more.
+pub fn reserve_descriptors(config: &GatewayConfig) -> io::Result<usize> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok((maximum.unwrap_or(u64::MAX) / 4).min(MAX_CONNECTION_COUNT) as usize)
+    let public_count = config.public.as_ref().and_then(|public| public.max_connections);
+    let (total_count, public_count) =
+        (maximum.unwrap_or(u64::MAX), public_count.map_or(0, |count| count.get().into()));
+    if public_count > total_count / 4 * 3 {
+        return Err(io::Error::other(format!(
+            "public.max_connections {public_count} exceeds three quarters of the hard limit of {total_count} open files"
+        )));
+    }
+    Ok((total_count / 4).min((total_count - public_count) / 3).min(MAX_CONNECTION_COUNT) as usize)
 }
 
 impl Listener {
@@ -154,6 +165,7 @@ impl Listener {
         let connection_count = METRICS.connection_counts.with_label_values(&[name]);
         Ok(Self {
             address: listener.local_addr()?,
+            capacity,
             listener,
             tls,
             connection_permits,

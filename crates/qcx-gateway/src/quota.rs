@@ -2,15 +2,22 @@
 
 use crate::error::{ApiResult, ErrorCode};
 use crate::rate_limiter::RateLimiter;
+use futures_util::future::OptionFuture;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Instant;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore};
 
 const MAX_CONNECTION_COUNT: usize = 4096;
 const MAX_SUBSCRIPTION_COUNT: usize = 4096;
 /// The limit on encoded output that the client has not read.
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
+/// Enough for every public channel of 2,000 pairs.
+const MAX_VISITOR_SUBSCRIPTION_COUNT: usize = 16_384;
+const MAX_VISITOR_OUTPUT_BYTES: usize = 4 << 20;
+/// These two limits bound the memory of all visitors together.
+const MAX_SHARED_SUBSCRIPTION_COUNT: usize = 1 << 20;
+const MAX_SHARED_OUTPUT_BYTES: usize = 1 << 30;
 const BULK_THREAD_COUNT: usize = 2;
 
 /// Clients wait in arrival order, with one job each.
@@ -19,7 +26,38 @@ static BULK_THREADS: Semaphore = Semaphore::const_new(BULK_THREAD_COUNT);
 /// An encoded message that counts towards its client's limit until `permit` is dropped.
 pub struct Output {
     pub text: String,
-    pub permit: OwnedSemaphorePermit,
+    pub permit: QuotaPermit,
+}
+
+/// A part of a client's limit, and for a visitor also of the limit of all visitors.
+pub struct QuotaPermit {
+    _own: OwnedSemaphorePermit,
+    _shared: Option<OwnedSemaphorePermit>,
+}
+
+impl From<OwnedSemaphorePermit> for QuotaPermit {
+    fn from(permit: OwnedSemaphorePermit) -> Self {
+        Self { _own: permit, _shared: None }
+    }
+}
+
+/// What the visitors of the public listener can use together.
+#[derive(Debug)]
+pub struct SharedQuota {
+    subscriptions: Arc<Semaphore>,
+    output_bytes: Arc<Semaphore>,
+    /// Leaves the other bulk threads to the clients with a token.
+    bulk_job_lock: Mutex<()>,
+}
+
+impl Default for SharedQuota {
+    fn default() -> Self {
+        Self {
+            subscriptions: Semaphore::new(MAX_SHARED_SUBSCRIPTION_COUNT).into(),
+            output_bytes: Semaphore::new(MAX_SHARED_OUTPUT_BYTES).into(),
+            bulk_job_lock: Mutex::default(),
+        }
+    }
 }
 
 impl AsRef<[u8]> for Output {
@@ -31,7 +69,11 @@ impl AsRef<[u8]> for Output {
 #[derive(Debug)]
 pub struct Quota {
     request_limiter: RateLimiter,
+    /// Only a visitor has it.
+    shared: Option<Arc<SharedQuota>>,
     max_connection_count: usize,
+    max_subscription_count: usize,
+    max_output_bytes: usize,
     connections: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     output_bytes: Arc<Semaphore>,
@@ -43,12 +85,23 @@ pub struct Quota {
 
 fn take_permit(
     permits: &Arc<Semaphore>,
+    owner: &str,
     limit: usize,
     noun: &str,
 ) -> ApiResult<OwnedSemaphorePermit> {
     permits.clone().try_acquire_owned().map_err(|_| {
-        ErrorCode::Overloaded.with_message(format!("the token already has {limit} {noun}"))
+        ErrorCode::Overloaded.with_message(format!("the {owner} already has {limit} {noun}"))
     })
+}
+
+/// A message above `limit` takes all permits.
+async fn acquire_bytes(
+    permits: &Arc<Semaphore>,
+    byte_count: usize,
+    limit: usize,
+) -> OwnedSemaphorePermit {
+    let permit = permits.clone().acquire_many_owned(byte_count.min(limit) as u32).await;
+    permit.expect("the semaphore is never closed")
 }
 
 impl Quota {
@@ -57,7 +110,10 @@ impl Quota {
         let max_connection_count = listener_capacity.div_ceil(2).min(MAX_CONNECTION_COUNT);
         Self {
             request_limiter: RateLimiter::new(max_requests_per_second),
+            shared: None,
             max_connection_count,
+            max_subscription_count: MAX_SUBSCRIPTION_COUNT,
+            max_output_bytes: MAX_OUTPUT_BYTES,
             connections: Semaphore::new(max_connection_count).into(),
             subscriptions: Semaphore::new(MAX_SUBSCRIPTION_COUNT).into(),
             output_bytes: Semaphore::new(MAX_OUTPUT_BYTES).into(),
@@ -67,23 +123,70 @@ impl Quota {
         }
     }
 
+    /// Turns a new quota into that of one address of the public listener.
+    pub fn into_visitor(
+        self,
+        shared: Arc<SharedQuota>,
+        max_connection_count: Option<usize>,
+    ) -> Self {
+        let max_connection_count = max_connection_count.unwrap_or(self.max_connection_count);
+        Self {
+            shared: Some(shared),
+            max_connection_count,
+            max_subscription_count: MAX_VISITOR_SUBSCRIPTION_COUNT,
+            max_output_bytes: MAX_VISITOR_OUTPUT_BYTES,
+            connections: Semaphore::new(max_connection_count).into(),
+            subscriptions: Semaphore::new(MAX_VISITOR_SUBSCRIPTION_COUNT).into(),
+            output_bytes: Semaphore::new(MAX_VISITOR_OUTPUT_BYTES).into(),
+            ..self
+        }
+    }
+
+    fn describe_owner(&self) -> &'static str {
+        if self.shared.is_some() { "address" } else { "token" }
+    }
+
     pub fn admit_request(&self) -> ApiResult<()> {
         self.request_limiter.admit_request(Instant::now())
     }
 
     pub fn admit_connection(&self) -> ApiResult<OwnedSemaphorePermit> {
-        take_permit(&self.connections, self.max_connection_count, "connections")
+        take_permit(
+            &self.connections,
+            self.describe_owner(),
+            self.max_connection_count,
+            "connections",
+        )
     }
 
-    pub fn admit_subscription(&self) -> ApiResult<OwnedSemaphorePermit> {
-        take_permit(&self.subscriptions, MAX_SUBSCRIPTION_COUNT, "subscriptions")
+    pub fn admit_subscription(&self) -> ApiResult<QuotaPermit> {
+        let noun = "subscriptions";
+        let take_shared = |shared: &SharedQuota| {
+            take_permit(
+                &shared.subscriptions,
+                "public listener",
+                MAX_SHARED_SUBSCRIPTION_COUNT,
+                noun,
+            )
+        };
+        Ok(QuotaPermit {
+            _own: take_permit(
+                &self.subscriptions,
+                self.describe_owner(),
+                self.max_subscription_count,
+                noun,
+            )?,
+            _shared: self.shared.as_deref().map(take_shared).transpose()?,
+        })
     }
 
     /// Waits until the client has read enough of its earlier output.
     pub async fn reserve_output(&self, text: String) -> Output {
-        let byte_count = text.len().min(MAX_OUTPUT_BYTES) as u32;
-        let permit = self.output_bytes.clone().acquire_many_owned(byte_count).await;
-        Output { text, permit: permit.expect("the semaphore is never closed") }
+        Output { permit: self.reserve_own_bytes(text.len()).await.into(), text }
+    }
+
+    async fn reserve_own_bytes(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        acquire_bytes(&self.output_bytes, byte_count, self.max_output_bytes).await
     }
 
     pub fn try_reserve_output(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
@@ -97,20 +200,34 @@ impl Quota {
         job: impl FnOnce() -> (String, T) + Send + 'static,
     ) -> (Output, T) {
         let _guard = self.bulk_job_lock.lock().await;
+        let shared_guard =
+            OptionFuture::from(self.shared.as_ref().map(|shared| shared.bulk_job_lock.lock()))
+                .await;
         let thread_permit = BULK_THREADS.acquire().await;
         let result = tokio::task::spawn_blocking(move || {
             let _thread_permit = thread_permit;
             job()
         });
         let (text, value) = result.await.expect("a bulk job neither panics nor is aborted");
-        (self.reserve_output(text).await, value)
+        let reserve_shared = |shared| acquire_bytes(shared, text.len(), MAX_SHARED_OUTPUT_BYTES);
+        let shared_bytes = self.shared.as_ref().map(|shared| &shared.output_bytes);
+        let _shared = OptionFuture::from(shared_bytes.map(reserve_shared)).await;
+        // One visitor's unread output must not stop the jobs of the others.
+        drop(shared_guard);
+        let permit = QuotaPermit { _own: self.reserve_own_bytes(text.len()).await, _shared };
+        (Output { text, permit }, value)
     }
 
-    /// Encodes one update of a subscription. All of the client's subscriptions together are
-    /// scheduled like one task.
-    pub async fn encode_update(&self, encode: impl FnOnce() -> String) -> Output {
-        let _guard = self.update_lock.lock().await;
+    /// Schedules all of the client's subscriptions together like one task.
+    pub async fn wait_for_turn(&self) -> MutexGuard<'_, ()> {
+        let guard = self.update_lock.lock().await;
         tokio::task::yield_now().await;
+        guard
+    }
+
+    /// Encodes one update of a subscription, in the client's turn.
+    pub async fn encode_update(&self, encode: impl FnOnce() -> String) -> Output {
+        let _guard = self.wait_for_turn().await;
         self.reserve_output(encode()).await
     }
 }

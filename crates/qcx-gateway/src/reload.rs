@@ -40,7 +40,7 @@ pub async fn watch_clients(
 fn reload_clients(services: &Services, path: &Path) -> Result<GatewayConfig, GatewayError> {
     let config = GatewayConfig::load(path)?;
     let clients =
-        services.clients.borrow().load_successor(&config.clients, reserve_descriptors()?)?;
+        services.clients.borrow().load_successor(&config.clients, reserve_descriptors(&config)?)?;
     services.orders.set_account_keys(&clients.account_keys)?;
     services.clients.send_replace(clients).revoke_replaced(&services.clients.borrow());
     Ok(GatewayConfig { clients: Vec::new(), ..config })

@@ -12,7 +12,7 @@ pub struct Services {
     pub sdk: Client,
     pub clients: ClientRegistry,
     pub orders: Arc<OrderEntry>,
-    pub market_data: MarketData,
+    pub market_data: Arc<MarketData>,
     pub health: Arc<HealthMonitor>,
     pub shutdown: Shutdown,
 }

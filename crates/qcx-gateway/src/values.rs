@@ -138,6 +138,13 @@ impl fmt::Display for Time {
     }
 }
 
+pub fn encode_json(value: &impl Serialize) -> String {
+    const TYPICAL_RESPONSE_BYTES: usize = 1024;
+    let mut bytes = Vec::with_capacity(TYPICAL_RESPONSE_BYTES);
+    serde_json::to_writer(&mut bytes, value).expect("responses have only string keys");
+    String::from_utf8(bytes).expect("JSON is UTF-8")
+}
+
 /// Returns the JSON name of an enum variant without fields.
 pub fn format_variant(value: impl Serialize) -> String {
     serde_json::json!(value).as_str().unwrap_or_default().to_owned()

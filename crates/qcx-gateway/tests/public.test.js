@@ -55,6 +55,7 @@ test("the public listener and monitoring", async (context) => {
     for (const call of [
       ["authenticate", { token: venue.getToken(BUYER) }],
       ["subscribe", { channel: "account" }],
+      ["subscribe", { channel: "balances" }],
       ["subscribe", { channel: "orders", pair: "BTC-USD" }],
       ["place_order", createOrder("bid", "buy", "1", "1")],
     ]) {
@@ -87,7 +88,7 @@ test("the public listener and monitoring", async (context) => {
     socket.close();
   });
 
-  await context.test("anonymous readers share one limit that excludes tokens", async () => {
+  await context.test("the rate limit of an address does not apply to tokens", async () => {
     const readBook = () => readPublic("markets/BTC-USD/book");
     const answers = await Promise.all(Array.from({ length: 300 }, readBook));
     assert(answers.some(({ httpStatus }) => httpStatus === 429));

@@ -118,7 +118,7 @@ impl PairFilter {
     }
 
     pub fn matches_name(&self, name: &str) -> bool {
-        self.pair.as_ref().is_none_or(|pair| pair.eq_ignore_ascii_case(name))
+        crate::market_data::matches_pair(self.pair.as_deref(), name)
     }
 
     pub async fn read_summaries(
@@ -187,19 +187,27 @@ pub async fn list_orders(
     Ok(create_json_response(Bytes::from_owner(output)))
 }
 
+pub fn describe_balances(
+    services: &Services,
+    shard: ShardId,
+    summary: &AccountSummary,
+) -> Vec<Value> {
+    let directory = services.sdk.get_directory();
+    let describe_balance = |Balance { asset, available, reserved }: &Balance| {
+        let asset = directory.format_asset(shard, *asset);
+        json!({"shard": shard, "asset": asset, "available": available, "reserved": reserved})
+    };
+    summary.balances.iter().map(describe_balance).collect()
+}
+
 pub async fn list_balances(
     services: SharedServices,
     Authenticated(principal): Authenticated,
     Query(filter): Query<PairFilter>,
 ) -> ApiResult<Json<Value>> {
     let summaries = filter.read_summaries(&services, principal.account).await?;
-    let (directory, mut balances) = (services.sdk.get_directory(), Vec::new());
-    for (shard, summary) in summaries {
-        balances.extend(summary.balances.iter().map(|Balance { asset, available, reserved }| {
-            let asset = directory.format_asset(shard, *asset);
-            json!({"shard": shard, "asset": asset, "available": available, "reserved": reserved})
-        }));
-    }
+    let describe_shard = |(shard, summary): &_| describe_balances(&services, *shard, summary);
+    let balances: Vec<_> = summaries.iter().flat_map(describe_shard).collect();
     Ok(Json(json!({"account": principal.account.to_string(), "balances": balances})))
 }
 

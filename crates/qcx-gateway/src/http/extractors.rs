@@ -2,7 +2,9 @@
 
 use crate::clients::{Principal, Reader};
 use crate::error::{ApiError, ApiResult, ErrorCode};
+use crate::quota::Quota;
 use crate::services::Services;
+pub use crate::values::encode_json;
 use axum::body::Bytes;
 use axum::extract::{self, FromRequest, FromRequestParts};
 use axum::http::request::Parts;
@@ -15,15 +17,8 @@ use tokio::sync::OwnedSemaphorePermit;
 
 /// The limit on a request body and on a WebSocket message.
 pub const MAX_REQUEST_BYTES: usize = 64 * 1024;
-const TYPICAL_RESPONSE_BYTES: usize = 1024;
 
 pub type SharedServices = extract::State<Arc<Services>>;
-
-pub fn encode_json(value: &impl Serialize) -> String {
-    let mut bytes = Vec::with_capacity(TYPICAL_RESPONSE_BYTES);
-    serde_json::to_writer(&mut bytes, value).expect("responses have only string keys");
-    String::from_utf8(bytes).expect("JSON is UTF-8")
-}
 
 /// The error names the field that is wrong.
 pub fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
@@ -81,14 +76,17 @@ define_extractor!(Query);
 
 pub struct Authenticated(pub Arc<Principal>);
 
-/// Counts a connection towards the first token that it presents.
+/// Counts a connection towards the first token that it presents, or towards its visitor.
 #[derive(Clone, Default)]
 pub struct ConnectionQuota(Arc<OnceLock<ApiResult<OwnedSemaphorePermit>>>);
 
 impl ConnectionQuota {
+    pub fn admit_connection(&self, quota: &Quota) -> ApiResult<()> {
+        self.0.get_or_init(|| quota.admit_connection()).as_ref().map(drop).map_err(ApiError::clone)
+    }
+
     pub fn admit_client(&self, principal: Arc<Principal>) -> ApiResult<Arc<Principal>> {
-        let permit = self.0.get_or_init(|| principal.quota.admit_connection());
-        permit.as_ref().map(|_| principal).map_err(ApiError::clone)
+        self.admit_connection(&principal.quota).map(|()| principal)
     }
 
     pub fn is_exceeded(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use super::extractors::{MAX_REQUEST_BYTES, to_invalid_request};
 use crate::error::ApiResult;
-use crate::quota::Output;
+use crate::quota::{Output, QuotaPermit};
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
 use axum::http::header;
@@ -29,11 +29,26 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_UNFLUSHED_BYTES: usize = 64 * 1024;
 /// Limits the unread pongs. Messages need tungstenite's `write_buffer_size` and one fragment.
 const MAX_WRITE_BUFFER_BYTES: usize = 256 * 1024;
+/// tungstenite zeroes its read buffer each time that the connection's task wakes.
 const READ_BUFFER_BYTES: usize = 16 * 1024;
+const PUBLIC_READ_BUFFER_BYTES: usize = 512;
 /// The base64 form of 16 bytes has this many characters before its padding.
 const KEY_CHARACTER_COUNT: usize = 22;
 
 pub type WebSocket = WebSocketStream<TokioIo<Upgraded>>;
+
+/// JSON messages of one subscription. The permits are released when they have been written.
+pub struct Delivery {
+    pub texts: Vec<Bytes>,
+    pub _output_permit: Option<QuotaPermit>,
+    pub _slot_permit: Option<OwnedSemaphorePermit>,
+}
+
+impl From<Output> for Delivery {
+    fn from(Output { text, permit }: Output) -> Self {
+        Self { texts: vec![text.into()], _output_permit: Some(permit), _slot_permit: None }
+    }
+}
 
 /// Why a connection ends.
 #[derive(Clone, Copy)]
@@ -94,8 +109,9 @@ pub fn accept_handshake(request: &Request) -> ApiResult<Response> {
     Ok(response)
 }
 
-pub async fn open_socket(stream: Upgraded) -> WebSocket {
-    let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES))
+pub async fn open_socket(stream: Upgraded, is_public: bool) -> WebSocket {
+    let buffer_size = if is_public { PUBLIC_READ_BUFFER_BYTES } else { READ_BUFFER_BYTES };
+    let config = (WebSocketConfig::default().read_buffer_size(buffer_size))
         .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES)
         .max_frame_size(Some(MAX_REQUEST_BYTES))
         .max_message_size(Some(MAX_REQUEST_BYTES));
@@ -115,16 +131,19 @@ pub async fn close_socket(mut socket: WebSocket, cause: CloseCause) {
     let _ = timeout(CLOSE_TIMEOUT, close).await;
 }
 
-/// The socket's write buffer never shrinks, so it must not hold a whole snapshot.
-async fn send_fragments(
+/// The socket's write buffer never shrinks, so a large message is flushed in fragments.
+async fn feed_text(
     sink: &mut SplitSink<WebSocket, Message>,
     mut text: Bytes,
 ) -> tungstenite::Result<()> {
-    let mut kind = Data::Text;
+    let (mut kind, is_fragmented) = (Data::Text, text.len() > MAX_UNFLUSHED_BYTES);
     while !text.is_empty() {
         let fragment = text.split_to(text.len().min(MAX_UNFLUSHED_BYTES));
         let opcode = OpCode::Data(std::mem::replace(&mut kind, Data::Continue));
-        sink.send(Message::Frame(Frame::message(fragment, opcode, text.is_empty()))).await?;
+        sink.feed(Message::Frame(Frame::message(fragment, opcode, text.is_empty()))).await?;
+        if is_fragmented {
+            sink.flush().await?;
+        }
     }
     Ok(())
 }
@@ -133,33 +152,30 @@ async fn send_fragments(
 pub async fn write_messages(
     sink: &mut SplitSink<WebSocket, Message>,
     mut responses: mpsc::UnboundedReceiver<(Output, Option<OwnedSemaphorePermit>)>,
-    mut stream_queue: mpsc::Receiver<Output>,
+    mut stream_queue: mpsc::Receiver<Delivery>,
 ) -> Option<()> {
     let mut pings = tokio::time::interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
-        let (message, _permits) = tokio::select! {
+        let _permits = tokio::select! {
             biased;
-            response = responses.recv() => match response {
-                Some((Output { text, permit }, bytes)) => (Message::text(text), [Some(permit), bytes]),
-                None => return Some(()),
-            },
-            Some(Output { text, permit }) = stream_queue.recv() => {
-                (Message::text(text), [Some(permit), None])
-            },
-            _ = pings.tick() => (Message::Ping(Bytes::new()), [None, None]),
-        };
-        let write = async {
-            match message {
-                Message::Text(text) if text.len() > MAX_UNFLUSHED_BYTES => {
-                    send_fragments(sink, text.into()).await?
+            response = responses.recv() => {
+                let (Output { text, permit }, bytes) = response?;
+                feed_text(sink, text.into()).await.ok()?;
+                (Some(permit), bytes)
+            }
+            Some(Delivery { texts, _output_permit, _slot_permit }) = stream_queue.recv() => {
+                for text in texts {
+                    feed_text(sink, text).await.ok()?;
                 }
-                message => sink.feed(message).await?,
+                (_output_permit, _slot_permit)
             }
-            if responses.is_empty() && stream_queue.is_empty() {
-                sink.flush().await?;
+            _ = pings.tick() => {
+                sink.feed(Message::Ping(Bytes::new())).await.ok()?;
+                (None, None)
             }
-            Ok::<_, tungstenite::Error>(())
         };
-        write.await.ok()?;
+        if responses.is_empty() && stream_queue.is_empty() {
+            sink.flush().await.ok()?;
+        }
     }
 }

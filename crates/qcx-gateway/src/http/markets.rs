@@ -57,23 +57,11 @@ pub async fn list_tickers(
     reader: Reader,
     Query(filter): Query<PairFilter>,
 ) -> ApiResult<Response> {
-    let unread_shards = match filter.pair {
-        Some(_) => filter.list_shards(&services, Freshness::from(&reader)).await.map(|_| vec![])?,
-        None => services.health.list_unread_shards().await,
-    };
-    let (directory, market_data) = (services.sdk.get_directory(), &services.market_data);
-    let mut reads = Vec::new();
-    for pair in directory.iter_pairs().filter(|pair| filter.matches_name(&pair.name)) {
-        reads.push(async move {
-            let market = market_data.get_market(&pair.name, Freshness::Cached).await.ok();
-            if let Some(market) = &market {
-                market.history.wait_for_statistics().await;
-            }
-            (pair.shard, market)
-        });
-    }
-    let (markets, mut unavailable_shards) = partition_results(join_all(reads).await);
-    unavailable_shards.extend(unread_shards);
+    // An unknown pair is an error.
+    filter.list_shards(&services, Freshness::from(&reader)).await?;
+    services.market_data.load_tickers(filter.pair.as_deref()).await;
+    let (markets, unavailable_shards) =
+        services.market_data.list_current_markets(filter.pair.as_deref());
     let create_list = move || {
         let tickers: Vec<_> = markets.iter().map(|market| market.get_ticker()).collect();
         json!({"tickers": tickers, "unavailable_shards": unavailable_shards})
@@ -149,6 +137,7 @@ pub async fn list_candles(
         return Err(to_invalid_request(message));
     }
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
-    let candles = market.history.list_candles(&market.name, interval_seconds, limit).await;
+    market.history.wait_for_candles(&market.name, interval_seconds, limit).await;
+    let candles = market.history.list_candles(&market.name, interval_seconds, limit);
     encode_list(&reader.quota, move || json!(candles)).await
 }

@@ -1,25 +1,28 @@
 //! The HTTP server: routes, authentication, and JSON bodies with typed errors.
 
 mod account;
+mod balance_stream;
 mod bodies;
 mod console;
 mod extractors;
 mod framing;
 mod funds;
 mod history;
+mod market_streams;
 mod markets;
 mod monitoring;
 mod responder;
 mod streams;
+mod subscriptions;
+mod visitors;
 mod websocket;
 
-use crate::clients::Reader;
-use crate::error::{ApiError, ErrorCode, GatewayError};
+use crate::config::PublicSection;
+use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError};
 use crate::listener::Listener;
 use crate::orders::HistoryKind;
-use crate::quota::Quota;
 use crate::services::Services;
-use axum::extract::DefaultBodyLimit;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderValue, Method, Request, StatusCode, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -31,11 +34,15 @@ use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use visitors::Visitors;
 
 /// Also closes an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
+/// Applies instead to a connection above its visitor's limit, which must not occupy the listener.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const PREFLIGHT_MAX_AGE_S: &str = "86400";
 
 fn create_market_router() -> Router<Arc<Services>> {
@@ -49,15 +56,33 @@ fn create_market_router() -> Router<Arc<Services>> {
         .route("/v1/ws", get(websocket::accept_connection))
 }
 
-/// Serves market data without a token. All readers share `quota`.
+/// Serves market data without a token.
 pub async fn serve_public_requests(
     services: Arc<Services>,
     listener: Listener,
-    quota: Quota,
+    section: PublicSection,
 ) -> Result<(), GatewayError> {
-    let reader = Reader { quota: Arc::new(quota), is_anonymous: true };
-    let router = add_fallbacks(create_market_router()).layer(Extension(reader));
-    serve_router(router.layer(middleware::from_fn(allow_all_origins)), services, listener).await
+    let visitors = Arc::new(Visitors::new(&section, listener.capacity));
+    let router = add_fallbacks(create_market_router())
+        .layer(middleware::from_fn_with_state(visitors.clone(), identify_visitor))
+        .layer(middleware::from_fn(allow_all_origins));
+    serve_router(router, services, listener, Some(visitors)).await
+}
+
+async fn identify_visitor(
+    State(visitors): State<Arc<Visitors>>,
+    Extension(peer): Extension<SocketAddr>,
+    Extension(connection): Extension<ConnectionQuota>,
+    mut request: axum::extract::Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let reader = visitors.identify_reader(peer.ip(), request.headers())?;
+    // A proxy's connection serves many visitors, and counts for one only as a WebSocket.
+    if !visitors.has_proxy() {
+        connection.admit_connection(&reader.quota)?;
+    }
+    request.extensions_mut().insert(reader);
+    Ok(next.run(request).await)
 }
 
 /// Answers a CORS preflight, and lets a page of any origin read every response.
@@ -106,7 +131,7 @@ pub async fn serve_requests(
         .route("/v1/transfers", route_history(Transfers, "transfers").post(funds::transfer_escrow))
         .route("/v1/receipts/{receipt_id}", get(get_receipt))
         .merge(console::create_router());
-    serve_router(add_fallbacks(router), services, listener).await
+    serve_router(add_fallbacks(router), services, listener, None).await
 }
 
 fn add_fallbacks(router: Router<Arc<Services>>) -> Router<Arc<Services>> {
@@ -119,13 +144,21 @@ async fn serve_router(
     router: Router<Arc<Services>>,
     services: Arc<Services>,
     listener: Listener,
+    visitors: Option<Arc<Visitors>>,
 ) -> ! {
     let router = router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
     let service = TowerToHyperService::new(router.with_state(services.clone()));
-    let serve = |socket, address| async move {
+    let serve = |socket, address: SocketAddr| async move {
         let quota = ConnectionQuota::default();
+        // A visitor's quota lasts while its reader does.
+        let reader = visitors
+            .filter(|visitors| !visitors.has_proxy())
+            .map(|visitors| visitors.get_reader(address.ip()));
+        let is_refused =
+            reader.as_ref().is_some_and(|reader| quota.admit_connection(&reader.quota).is_err());
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(quota.clone());
+            request.extensions_mut().insert(address);
             let quota = quota.clone();
             service.call(request).map_ok(move |mut response| {
                 if quota.is_exceeded() {
@@ -137,7 +170,11 @@ async fn serve_router(
             })
         });
         let mut builder = hyper::server::conn::http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+        builder.timer(TokioTimer::new()).header_read_timeout(if is_refused {
+            REFUSAL_TIMEOUT
+        } else {
+            HEADER_TIMEOUT
+        });
         let connection = builder.serve_connection(TokioIo::new(socket), service).with_upgrades();
         let (mut connection, mut shutdown) =
             (std::pin::pin!(connection), services.shutdown.subscribe());

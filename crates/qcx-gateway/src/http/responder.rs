@@ -44,7 +44,7 @@ impl Responder {
             self.permit.merge(others);
         }
         // This fails only if the connection is closed.
-        let _ = self.queue.send((Output { text, permit: self.permit }, bytes.flatten()));
+        let _ = self.queue.send((Output { text, permit: self.permit.into() }, bytes.flatten()));
     }
 
     pub fn send_error(self, error: ApiError) {

@@ -4,27 +4,25 @@ use super::bodies::*;
 use super::extractors::*;
 use super::framing::*;
 use super::responder::{Responder, ResponseQueue};
-use super::streams::{Channel, Subscriber, stream_outages};
+use super::streams::{Subscriber, stream_outages};
+use super::subscriptions::{Subscription, SubscriptionKey, SubscriptionParams};
 use crate::clients::{Principal, Reader};
 use crate::error::{ApiResult, ErrorCode};
+use crate::market_data::BookChannel;
 use crate::orders::{OrderReference, Request};
-use crate::quota::Output;
 use crate::services::Services;
 use crate::shutdown::{SHUTDOWN_TIMEOUT, ShutdownSignal};
 use crate::switch_renewals::submit_websocket_request;
-use crate::values::FeedCursor;
 use axum::extract::{self, Extension};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use futures_util::stream::SplitStream;
-use qcx_client::ClientError;
-use qcx_protocol::event::MAX_TEXT_BYTES;
-use qcx_protocol::{AccountId, ShardId};
+use qcx_protocol::AccountId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -80,26 +78,12 @@ struct Credentials {
     token: String,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Subscription {
-    channel: Channel,
-    pair: Option<String>,
-    /// For the account channel: the last update that the client has, by shard.
-    #[serde(default)]
-    after: BTreeMap<ShardId, FeedCursor>,
-    /// Raises `after` past the pruned updates, instead of failing.
-    #[serde(default)]
-    skip_pruned: bool,
-}
-
 /// What remains to be done for a valid call.
 enum Step {
     Acknowledge,
     Submit(Arc<Principal>, Box<Request>),
-    SubscribeMarket(Subscriber, Channel, String),
-    SubscribeStatus(Subscriber, Option<AccountId>),
-    SubscribeAccount(Subscriber, AccountId, Subscription),
+    /// The account is that of the connection's token, if it has one.
+    Subscribe(Subscriber, SubscriptionKey, Subscription, ApiResult<AccountId>),
 }
 
 struct Connection {
@@ -108,10 +92,10 @@ struct Connection {
     /// Set on the public listener, which accepts no token.
     public_reader: Option<Reader>,
     responses: ResponseQueue,
-    stream_queue: mpsc::Sender<Output>,
+    stream_queue: mpsc::Sender<Delivery>,
     quota: ConnectionQuota,
     /// Dropping a `JoinSet` aborts the subscription's task.
-    subscriptions: HashMap<(Channel, Option<String>), JoinSet<Option<()>>>,
+    subscriptions: HashMap<SubscriptionKey, JoinSet<Option<()>>>,
 }
 
 pub async fn accept_connection(
@@ -121,6 +105,7 @@ pub async fn accept_connection(
     mut request: extract::Request,
 ) -> ApiResult<Response> {
     let public_reader = request.extensions().get::<Reader>().cloned();
+    public_reader.iter().try_for_each(|reader| quota.admit_connection(&reader.quota))?;
     // Browsers cannot set the header, so they call `authenticate` instead.
     let has_header = public_reader.is_none() && headers.contains_key(header::AUTHORIZATION);
     let principal = has_header
@@ -137,7 +122,7 @@ pub async fn accept_connection(
     let (upgrade, mut shutdown) = (hyper::upgrade::on(&mut request), services.shutdown.subscribe());
     tokio::spawn(async move {
         let Ok(stream) = upgrade.await else { return };
-        let (mut sink, mut source) = open_socket(stream).await.split();
+        let (mut sink, mut source) = open_socket(stream, public_reader.is_some()).await.split();
         let (responses, response_receiver) = mpsc::unbounded_channel();
         let (stream_queue, stream_receiver) = mpsc::channel(STREAM_QUEUE_CAPACITY);
         let (principal, subscriptions) = (watch::Sender::new(principal), HashMap::new());
@@ -235,33 +220,8 @@ impl Connection {
                     (&self.services.orders, |result| responder.send_result(result));
                 submit_websocket_request(orders, principal, *request, reply);
             }
-            Ok(Step::SubscribeStatus(subscriber, account)) => {
-                responder.send_result(Ok(()));
-                self.start_subscription(
-                    (Channel::Status, None),
-                    stream_outages(subscriber, account),
-                );
-            }
-            Ok(Step::SubscribeMarket(subscriber, channel, pair)) => {
-                // Failed subscriptions to unknown pairs would otherwise accumulate.
-                if self.subscriptions.len() == self.subscriptions.capacity() {
-                    self.subscriptions.retain(|_, task| task.try_join_next().is_none());
-                    self.subscriptions.reserve(self.subscriptions.len());
-                }
-                let key = (channel, Some(pair.clone()));
-                self.start_subscription(
-                    key,
-                    subscriber.stream_market(channel, pair, responder.into()),
-                );
-            }
-            Ok(Step::SubscribeAccount(
-                subscriber,
-                account,
-                Subscription { after, skip_pruned, .. },
-            )) => {
-                let stream =
-                    subscriber.stream_account(account, after, skip_pruned, responder.into());
-                self.start_subscription((Channel::Account, None), stream);
+            Ok(Step::Subscribe(subscriber, key, subscription, account)) => {
+                self.start_subscription(subscriber, key, subscription, account, responder);
             }
             Err(error) => responder.send_error(error),
         }
@@ -269,10 +229,46 @@ impl Connection {
 
     fn start_subscription(
         &mut self,
-        key: (Channel, Option<String>),
-        stream: impl Future<Output = Option<()>> + Send + 'static,
+        subscriber: Subscriber,
+        key: SubscriptionKey,
+        subscription: Subscription,
+        account: ApiResult<AccountId>,
+        responder: Responder,
     ) {
-        self.subscriptions.insert(key, JoinSet::from_iter([stream]));
+        let mut task = JoinSet::new();
+        match (subscription, account) {
+            // A snapshot of all orders holds the book's lock for too long to offer it to anyone.
+            (
+                Subscription::Book(BookChannel::Orders, _)
+                | Subscription::Account { .. }
+                | Subscription::Balances,
+                Err(error),
+            ) => {
+                return responder.send_error(error);
+            }
+            (Subscription::Book(channel, pair), _) => {
+                task.spawn(subscriber.stream_book(channel, pair, responder.into()))
+            }
+            (Subscription::Sampled(topic), _) => {
+                task.spawn(subscriber.stream_samples(topic, responder.into()))
+            }
+            (Subscription::Account { after, skip_pruned }, Ok(account)) => {
+                task.spawn(subscriber.stream_account(account, after, skip_pruned, responder.into()))
+            }
+            (Subscription::Balances, Ok(account)) => {
+                task.spawn(subscriber.stream_balances(account, responder.into()))
+            }
+            (Subscription::Status, account) => {
+                responder.send_result(Ok(()));
+                task.spawn(stream_outages(subscriber, account.ok()))
+            }
+        };
+        // Failed subscriptions to unknown pairs would otherwise accumulate.
+        if self.subscriptions.len() == self.subscriptions.capacity() {
+            self.subscriptions.retain(|_, task| task.try_join_next().is_none());
+            self.subscriptions.reserve(self.subscriptions.len());
+        }
+        self.subscriptions.insert(key, task);
     }
 
     fn admit_subscription(
@@ -285,21 +281,11 @@ impl Connection {
             None => Reader::from(&*principal.clone()?),
         };
         reader.quota.admit_request()?;
-        let _permit = reader.quota.admit_subscription()?;
-        let subscription = self.decode_subscription(call)?;
-        // A snapshot of all orders holds the book's lock for too long to offer it to anyone.
-        if subscription.channel == Channel::Orders {
-            principal.clone()?;
-        }
-        let (services, queue) = (self.services.clone(), self.stream_queue.clone());
-        let subscriber = Subscriber { services, reader, queue, _permit };
-        Ok(match subscription.pair {
-            Some(pair) => Step::SubscribeMarket(subscriber, subscription.channel, pair),
-            None if subscription.channel == Channel::Status => {
-                Step::SubscribeStatus(subscriber, principal.ok().map(|client| client.account))
-            }
-            None => Step::SubscribeAccount(subscriber, principal?.account, subscription),
-        })
+        let permit = reader.quota.admit_subscription()?;
+        let (key, subscription) = self.decode_subscription(call)?;
+        let subscriber =
+            Subscriber::new(self.services.clone(), reader, self.stream_queue.clone(), permit);
+        Ok(Step::Subscribe(subscriber, key, subscription, principal.map(|client| client.account)))
     }
 
     fn interpret_call(&mut self, call: &Call) -> ApiResult<Step> {
@@ -307,7 +293,9 @@ impl Connection {
             call.method.as_ref().ok_or_else(|| to_invalid_request("missing field `method`"))?;
         let principal = self.principal.borrow().clone().ok_or_else(|| {
             ErrorCode::Unauthenticated.with_message(match self.public_reader {
-                Some(_) => "the public listener serves only trades, bbo, depth and status",
+                Some(_) => {
+                    "the public listener serves only market data, without the channel orders"
+                }
                 None => "call the method `authenticate` first",
             })
         });
@@ -330,8 +318,7 @@ impl Connection {
                 if self.public_reader.is_none() {
                     principal?;
                 }
-                let Subscription { channel, pair, .. } = self.decode_subscription(call)?;
-                self.subscriptions.remove(&(channel, pair));
+                self.subscriptions.remove(&self.decode_subscription(call)?.0);
                 return Ok(Step::Acknowledge);
             }
             Operation::PlaceOrder => PlaceOrder::into_request(call.decode_params()?)?,
@@ -350,26 +337,7 @@ impl Connection {
         Ok(Step::Submit(principal?, Box::new(request)))
     }
 
-    fn decode_subscription(&self, call: &Call) -> ApiResult<Subscription> {
-        let (sdk, mut subscription) = (&self.services.sdk, call.decode_params::<Subscription>()?);
-        let is_account = subscription.channel == Channel::Account;
-        if (is_account || subscription.channel == Channel::Status) == subscription.pair.is_some()
-            || !(is_account || subscription.after.is_empty() && !subscription.skip_pruned)
-        {
-            let message = "the account channel takes only `after` and `skip_pruned`; \
-                           status takes nothing; all others require only `pair`";
-            return Err(to_invalid_request(message));
-        }
-        let mut shards = subscription.after.keys();
-        if let Some(shard) = shards.find(|&&shard| sdk.genesis().get_group(shard).is_none()) {
-            return Err(to_invalid_request(format!("after: shard {shard} does not exist")));
-        }
-        if let Some(name) = &mut subscription.pair {
-            if name.len() > MAX_TEXT_BYTES {
-                return Err(ClientError::UnknownPair(std::mem::take(name)).into());
-            }
-            name.make_ascii_uppercase();
-        }
-        Ok(subscription)
+    fn decode_subscription(&self, call: &Call) -> ApiResult<(SubscriptionKey, Subscription)> {
+        call.decode_params::<SubscriptionParams>()?.into_subscription(self.services.sdk.genesis())
     }
 }

@@ -31,7 +31,8 @@ pub struct BookUpdate {
     pub changes: Vec<OrderChange>,
     /// The new totals of the levels that changed.
     pub levels: [Vec<Level>; 2],
-    pub best_levels: [Option<Level>; 2],
+    /// `None` if they have not changed.
+    pub best_levels: Option<[Option<Level>; 2]>,
     pub trades: Vec<Trade>,
 }
 
@@ -42,6 +43,10 @@ pub struct Book {
     levels: [BTreeMap<Price, u128>; 2],
     /// The index that the book has reached in its shard's feed, which all gateways count alike.
     pub sequence: u64,
+    /// The `sequence` at which the book was read or last changed.
+    pub changed_sequence: u64,
+    /// `None` until the book changes.
+    pub changed_at: Option<Time>,
 }
 
 impl Book {
@@ -49,7 +54,8 @@ impl Book {
         let levels = SIDES.map(|side| {
             orders.iter_levels(side).map(|level| (level.price, level.lot_count)).collect()
         });
-        Self { pair, sequence: orders.feed_index(), orders, levels }
+        let sequence = orders.feed_index();
+        Self { pair, orders, levels, sequence, changed_sequence: sequence, changed_at: None }
     }
 
     fn to_level(&self, price: Price, lot_count: impl Into<u128>) -> Level {
@@ -70,7 +76,9 @@ impl Book {
     }
 
     pub fn get_best_levels(&self) -> [Option<Level>; 2] {
-        self.list_levels(1).map(|levels| levels.first().copied())
+        let [bids, asks] = &self.levels;
+        [bids.last_key_value(), asks.first_key_value()]
+            .map(|level| level.map(|(&price, &lot_count)| self.to_level(price, lot_count)))
     }
 
     /// Returns the price, quantity and public number of all bids and asks, in priority order.
@@ -93,7 +101,7 @@ impl Book {
         directory: &MarketDirectory,
     ) -> Result<Option<BookUpdate>, ClientError> {
         let (changes, levels, best_levels, trades) = Default::default();
-        let sequence = update.feed_index;
+        let (sequence, previous_best_levels) = (update.feed_index, self.get_best_levels());
         let mut result =
             BookUpdate { sequence, time, header_time, changes, levels, best_levels, trades };
         self.apply_listing_changes(update, &mut result)?;
@@ -109,8 +117,13 @@ impl Book {
             }
         }
         self.sequence = sequence;
-        Ok((!result.changes.is_empty())
-            .then(|| BookUpdate { best_levels: self.get_best_levels(), ..result }))
+        if result.changes.is_empty() {
+            return Ok(None);
+        }
+        (self.changed_sequence, self.changed_at) = (sequence, Some(time));
+        let best_levels =
+            Some(self.get_best_levels()).filter(|&levels| levels != previous_best_levels);
+        Ok(Some(BookUpdate { best_levels, ..result }))
     }
 
     fn apply_listing_changes(

@@ -26,7 +26,7 @@ pub struct Candle {
 pub struct CandleList {
     pub candles: Vec<Candle>,
     /// Candles that start earlier are omitted. `None` if the pair's first trade is covered.
-    complete_since: Option<Time>,
+    pub complete_since: Option<Time>,
 }
 
 /// The last price, and the trades from `since` on.

@@ -139,6 +139,10 @@ impl ShardHistory {
         }
     }
 
+    pub fn is_loaded(&self) -> bool {
+        self.feed_index.borrow().is_some()
+    }
+
     pub async fn wait_for_update(&self, feed_index: u64) {
         // The sender is in `self`, so the channel cannot close.
         let _ = self.feed_index.subscribe().wait_for(|&index| index >= Some(feed_index)).await;
@@ -168,15 +172,15 @@ impl ShardHistory {
         self.read_pair(name, |pair| pair.list_trades(last_index, max_count))
     }
 
-    pub async fn list_candles(
-        &self,
-        name: &str,
-        interval_s: NonZeroU32,
-        max_count: usize,
-    ) -> CandleList {
-        let list_candles = || self.read_pair(name, |pair| pair.list_candles(interval_s, max_count));
-        self.wait_for_backfill(|| list_candles().candles.len() == max_count).await;
-        list_candles()
+    pub async fn wait_for_candles(&self, name: &str, interval_s: NonZeroU32, count: usize) {
+        self.wait_for_backfill(|| {
+            self.list_candles(name, interval_s, count).candles.len() == count
+        })
+        .await;
+    }
+
+    pub fn list_candles(&self, name: &str, interval_s: NonZeroU32, max_count: usize) -> CandleList {
+        self.read_pair(name, |pair| pair.list_candles(interval_s, max_count))
     }
 
     pub async fn wait_for_statistics(&self) {

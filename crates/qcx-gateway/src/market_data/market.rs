@@ -1,18 +1,18 @@
 //! Keeps one pair's book current, also across changes of its tick size.
 
 use super::book::{Book, BookUpdate, Level};
+use super::book_channels::BookChannel;
 use super::candles::Statistics;
 use super::feed_reader::FeedReader;
 use super::history::{RETRY_INTERVAL, ShardHistory};
+use super::message_log::MessageLog;
 use crate::values::Time;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use qcx_client::{ClientError, Pair};
 use serde::Serialize;
 use std::convert::Infallible;
 use std::sync::Arc;
-use tokio::sync::{broadcast, watch};
-
-const UPDATE_QUEUE_CAPACITY: usize = 1024;
+use tokio::sync::watch;
 
 #[derive(Serialize)]
 pub struct Ticker<'a> {
@@ -25,9 +25,8 @@ pub struct Ticker<'a> {
 
 pub struct Market {
     pub name: String,
-    /// Sent while `book` is locked, so a receiver created under that lock continues a snapshot.
-    /// `None` means that the book has been replaced.
-    pub updates: broadcast::Sender<Option<Arc<BookUpdate>>>,
+    /// Indexed by `BookChannel`, and changed only while `book` is locked.
+    logs: [watch::Sender<MessageLog>; BookChannel::ALL.len()],
     pub history: Arc<ShardHistory>,
     book: Mutex<Option<Book>>,
     /// The shard's feed index that `book` has reached.
@@ -36,9 +35,37 @@ pub struct Market {
 
 impl Market {
     pub(super) fn new(name: String, history: Arc<ShardHistory>) -> Self {
-        let (book, position) = Default::default();
-        let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
-        Self { name, updates, history, book, position }
+        let (logs, book, position) = Default::default();
+        Self { name, logs, history, book, position }
+    }
+
+    pub(super) fn is_loaded(&self) -> bool {
+        self.position.borrow().is_some() && self.history.is_loaded()
+    }
+
+    /// Call it while the book is locked, so that the log continues that state.
+    pub fn subscribe_log(&self, channel: BookChannel) -> watch::Receiver<MessageLog> {
+        self.logs[channel as usize].subscribe()
+    }
+
+    fn publish_update(&self, update: &BookUpdate) {
+        for (channel, log) in BookChannel::ALL.into_iter().zip(&self.logs) {
+            if log.is_closed() {
+                // This frees the entries of a channel that has lost its last subscriber.
+                log.send_if_modified(|log| {
+                    log.invalidate_cursors();
+                    false
+                });
+            } else if let Some(object) = channel.encode_update(&self.name, update) {
+                log.send_modify(|log| log.append_update(update.sequence, object.as_bytes()));
+            }
+        }
+    }
+
+    fn replace_book(&self, book: Book) {
+        let mut current_book = self.book.lock();
+        *current_book = Some(book);
+        self.logs.iter().for_each(|log| log.send_modify(MessageLog::invalidate_cursors));
     }
 
     pub fn lock_book(&self) -> MappedMutexGuard<'_, Book> {
@@ -72,9 +99,7 @@ impl Market {
             pair.shard,
             qcx_client::FeedCursor::new_unchecked(orders.feed_index() + 1),
         );
-        *self.book.lock() = Some(Book::new(pair.clone(), orders));
-        // Sending fails only if the market has no subscriber.
-        let _ = self.updates.send(None);
+        self.replace_book(Book::new(pair.clone(), orders));
         loop {
             self.position.send_replace(Some(feed.next_index() - 1));
             tokio::task::coop::consume_budget().await;
@@ -92,7 +117,7 @@ impl Market {
             let mut book = self.lock_book();
             let (time, header_time) = (Time(feed.time()), Time(feed.header_time()));
             if let Some(update) = book.apply_update(&update, time, header_time, &directory)? {
-                let _ = self.updates.send(Some(Arc::new(update)));
+                self.publish_update(&update);
             }
         }
     }

@@ -1,17 +1,25 @@
 //! Follows the certified market feed of each pair that clients use.
 
 mod book;
+mod book_channels;
 mod candles;
 mod feed_reader;
 mod history;
 mod history_files;
 mod market;
+mod message_log;
+mod sampling;
+mod topics;
 mod trades;
 
-pub use book::{Book, BookUpdate, Level};
+pub use book::Book;
+pub use book_channels::{BookChannel, SnapshotHeader, name_best_levels, name_sides};
 pub use candles::SECONDS_PER_DAY;
 pub use feed_reader::FeedReader;
 pub use market::Market;
+pub use message_log::{LogCursor, MessageLog};
+pub use sampling::Topic;
+pub use topics::matches_pair;
 
 use crate::clients::Reader;
 use crate::error::{ApiError, ApiResult, ErrorCode};
@@ -20,6 +28,7 @@ use history::ShardHistory;
 use parking_lot::Mutex;
 use qcx_client::Pair;
 use qcx_protocol::ShardId;
+use sampling::Sampler;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,14 +60,23 @@ pub struct MarketData {
     pub reader: Arc<FeedReader>,
     health: Arc<HealthMonitor>,
     runtime: Handle,
+    sampler: Sampler,
     histories: Mutex<HashMap<ShardId, Arc<ShardHistory>>>,
     markets: Mutex<HashMap<String, Arc<Market>>>,
 }
 
 impl MarketData {
-    pub fn start(reader: FeedReader, health: Arc<HealthMonitor>, runtime: Handle) -> Self {
+    /// Follows the feeds on `runtime`, and encodes samples on `sampling_runtime`.
+    pub fn start(
+        reader: FeedReader,
+        health: Arc<HealthMonitor>,
+        runtime: Handle,
+        sampling_runtime: Handle,
+    ) -> Arc<Self> {
+        let sampler = Sampler::new(sampling_runtime);
         let (directory, (histories, markets)) = (reader.sdk.get_directory(), Default::default());
-        let market_data = Self { reader: Arc::new(reader), health, runtime, histories, markets };
+        let market_data =
+            Self { reader: Arc::new(reader), health, runtime, sampler, histories, markets };
         for (index, pair) in directory.iter_pairs().enumerate() {
             if index < PRELOADED_PAIR_COUNT {
                 market_data.follow_pair(pair);
@@ -66,7 +84,7 @@ impl MarketData {
                 market_data.follow_history(pair);
             }
         }
-        market_data
+        Arc::new(market_data)
     }
 
     fn follow_history(&self, pair: &Pair) -> Arc<ShardHistory> {

@@ -116,8 +116,12 @@ impl<'a> Benchmark<'a> {
             (accounts.split_off(account_count + 1), accounts.split_off(1));
         // One connection can exceed the default rate limit of its client.
         let mut overrides = vec![toml::toml!(clients.max_requests_per_second = 10_000_000)];
-        if arguments.subscribers.subscriber_count.is_some() {
-            overrides.push(toml::toml!(public.listen_address = "127.0.0.1:0"));
+        if let Some(count) = arguments.subscribers.subscriber_count {
+            overrides.push(toml::toml! {
+                [public]
+                listen_address = "127.0.0.1:0"
+                max_connections = (count.get())
+            });
         }
         overrides.extend_from_slice(&arguments.overrides);
         let fixture = Fixture::start(&venue.directory, &gateway_accounts, &overrides).await?;
