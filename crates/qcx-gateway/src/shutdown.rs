@@ -4,7 +4,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 /// The gateway exits after this time even if a client has not read its last message.
-pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Shutdown(watch::Sender<bool>);
@@ -15,6 +15,19 @@ pub struct ShutdownSignal(watch::Receiver<bool>);
 impl Shutdown {
     pub fn subscribe(&self) -> ShutdownSignal {
         ShutdownSignal(self.0.subscribe())
+    }
+
+    /// Drops `accept_loop`, and with it the listening socket, when the shutdown begins.
+    pub async fn run_listener(&self, accept_loop: impl Future) -> ! {
+        let mut signal = self.subscribe();
+        tokio::select! {
+            _ = accept_loop => {}
+            () = signal.wait_for_shutdown() => {}
+        }
+        drop(signal);
+        loop {
+            std::future::pending::<()>().await;
+        }
     }
 
     /// Returns once every `ShutdownSignal` has been dropped, or after `SHUTDOWN_TIMEOUT`.
@@ -28,5 +41,11 @@ impl ShutdownSignal {
     pub async fn wait_for_shutdown(&mut self) {
         // An error means that the gateway has stopped.
         let _ = self.0.wait_for(|&is_stopping| is_stopping).await;
+    }
+
+    /// Returns when a connection must stop waiting for its answers, to close before the exit.
+    pub async fn wait_for_answer_deadline(&mut self) {
+        self.wait_for_shutdown().await;
+        tokio::time::sleep(SHUTDOWN_TIMEOUT / 2).await;
     }
 }

@@ -24,7 +24,6 @@ import { prepareTicket, renderEstimate, renderRules } from "./ticket.js";
 const PAIR_KEY = "qcx-pair";
 const RENDER_INTERVAL_MS = 100;
 const REFRESH_INTERVAL_MS = 500;
-const RULES_INTERVAL_MS = 2000;
 const LISTINGS_INTERVAL_MS = 10_000;
 
 const stream = new Stream();
@@ -37,7 +36,7 @@ const markets = [];
 
 /** @param {"subscribe" | "unsubscribe"} method */
 function changeMarketSubscriptions(method) {
-  for (const channel of ["depth", "trades"]) {
+  for (const channel of ["depth", "trades", "markets"]) {
     stream.callMethod(method, { channel, pair: marketView.market.pair });
   }
 }
@@ -77,12 +76,14 @@ async function refreshChart() {
   );
 }
 
-async function refreshRules() {
+/** @param {Market[]} rows The pairs whose rules have changed. */
+function applyRules(rows) {
   const { market } = marketView;
-  const query = new URLSearchParams({ pair: market.pair });
-  const response = await fetchJson(`markets?${query}`).catch(() => undefined);
-  Object.assign(market, response?.markets[0]);
-  renderRules(marketView.market);
+  Object.assign(
+    market,
+    rows.find(({ pair }) => pair === market.pair),
+  );
+  renderRules(market);
 }
 
 /** Repeats, and sooner while a shard has not listed its pairs. */
@@ -128,14 +129,14 @@ function startTrading() {
       if (message.channel === "account") {
         activityView.applyUpdate(message);
         accountView.invalidateData();
-      } else if (message.channel) marketView.applyMessage(message);
+      } else if (message.channel === "markets") applyRules(message.markets);
+      else if (message.channel) marketView.applyMessage(message);
       else updateConnection({ unavailableShards: message.unavailable_shards });
     },
   });
   setInterval(renderMarket, RENDER_INTERVAL_MS);
   repeatTask(() => accountView.refreshChanges(), RENDER_INTERVAL_MS);
   repeatTask(refreshChart, REFRESH_INTERVAL_MS);
-  repeatTask(refreshRules, RULES_INTERVAL_MS);
 }
 
 async function signIn() {

@@ -117,5 +117,6 @@ type MarketMessage = { type: "snapshot" | "update"; pair: string; sequence: numb
 
 type StreamMessage =
   | MarketMessage
+  | { channel: "markets"; markets: Market[] }
   | (AccountUpdate & { channel: "account" })
   | { channel: undefined; unavailable_shards: number[] };

@@ -7,8 +7,7 @@ import http from "node:http";
 import { test } from "node:test";
 import WebSocket from "ws";
 import { FixClient } from "./fix_client.js";
-import { BUYER, SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
-import { waitUntilQueued } from "./proxy.js";
+import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
 const addPublicListener = (config) => `${config}\n[public]\nlisten_address = "127.0.0.1:0"\n`;
 const readCloseCode = async (socket) => (await once(socket, "close"))[0];
@@ -74,11 +73,14 @@ test("SIGTERM closes each connection in order", async (context) => {
   // A call without an answer must not withhold the Close frame.
   await venue.killNodes(0, 1);
   stream.sendCall("place_order", createOrder("bid", "buy", "100", "1"));
-  await waitUntilQueued(stream);
+  const response = venue.placeOrder("ask", "sell", "100", "1");
+  const readMetrics = async () => (await venue.fetchResponse(BUYER, "GET", "../metrics")).text();
+  await waitUntil(async () => (await readMetrics()).includes("qcx_gateway_pending_requests 2\n"));
   const codes = [stream.socket, anonymous].map(readCloseCode);
   const exit = venue.gateway.sendSignal("SIGTERM");
   assert.deepEqual(await Promise.all(codes), [1001, 1001]);
   await client.assertAnswers("35=5|58=the gateway is stopping");
+  assertIncludes(await response, { httpStatus: 504, error: { code: "unknown" } });
   assert.deepEqual(await exit, [0, null]);
 });
 

@@ -39,12 +39,14 @@ pub fn start_acceptor(
     listener: Listener,
     tasks: &mut Tasks,
 ) {
-    let acceptor = Arc::new(Acceptor::new(services, section.comp_id.clone()));
+    let acceptor = Arc::new(Acceptor::new(services.clone(), section.comp_id.clone()));
     tasks.spawn(acceptor.clone().start_sessions());
     let serve = |socket, address| async move {
         if let Err(error) = acceptor.accept_connection(socket).await {
             tracing::warn!(%address, %error, "refused a FIX connection");
         }
     };
-    tasks.spawn(async move { listener.serve_connections(serve).await });
+    tasks.spawn(
+        async move { services.shutdown.run_listener(listener.serve_connections(serve)).await },
+    );
 }

@@ -3,10 +3,10 @@
 use super::extractors::{MAX_REQUEST_BYTES, to_invalid_request};
 use crate::error::ApiResult;
 use crate::quota::{Output, QuotaPermit};
-use axum::body::{Body, Bytes};
+use axum::body::Bytes;
 use axum::extract::Request;
-use axum::http::header;
-use axum::response::Response;
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Version, header};
+use axum::response::{IntoResponse, Response};
 use futures_util::SinkExt;
 use futures_util::stream::SplitSink;
 use hyper::upgrade::Upgraded;
@@ -16,7 +16,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::WebSocketStream;
-use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
@@ -93,20 +93,55 @@ impl From<CloseCause> for CloseFrame {
     }
 }
 
-/// Returns the response that accepts the opening handshake.
+/// Whether any of the lists in the headers `name` has `expected`.
+fn has_token(headers: &HeaderMap, name: HeaderName, expected: &str) -> bool {
+    let mut tokens = headers
+        .get_all(name)
+        .into_iter()
+        .flat_map(|list| list.as_bytes().split(|&byte| byte == b','));
+    tokens.any(|token| token.trim_ascii().eq_ignore_ascii_case(expected.as_bytes()))
+}
+
+fn get_only_value(headers: &HeaderMap, name: HeaderName) -> ApiResult<&[u8]> {
+    match Vec::from_iter(headers.get_all(&name))[..] {
+        [value] => Ok(value.as_bytes()),
+        _ => Err(to_invalid_request(format!("the header {name} is required exactly once"))),
+    }
+}
+
+/// Checks section 4.2.1, and returns the response that accepts the opening handshake. tungstenite's
+/// own check refuses valid lists of options and protocols, and accepts any key.
 pub fn accept_handshake(request: &Request) -> ApiResult<Response> {
-    let response = create_response_with_body(request, Body::empty).map_err(to_invalid_request)?;
-    // tungstenite checks neither of these headers.
-    let key = request.headers().get(header::SEC_WEBSOCKET_KEY);
-    let characters = key.and_then(|key| key.as_bytes().strip_suffix(b"==")).unwrap_or_default();
+    let headers = request.headers();
+    if request.method() != Method::GET || request.version() < Version::HTTP_11 {
+        return Err(to_invalid_request("a WebSocket handshake is a GET request of HTTP/1.1"));
+    }
+    if !has_token(headers, header::CONNECTION, "upgrade")
+        || !has_token(headers, header::UPGRADE, "websocket")
+    {
+        return Err(to_invalid_request(
+            "the headers `Connection: Upgrade` and `Upgrade: websocket` are required",
+        ));
+    }
+    get_only_value(headers, header::HOST)?;
+    if get_only_value(headers, header::SEC_WEBSOCKET_VERSION)? != WEBSOCKET_VERSION.as_bytes() {
+        return Err(to_invalid_request(format!(
+            "Sec-WebSocket-Version is not {WEBSOCKET_VERSION}"
+        )));
+    }
+    let key = get_only_value(headers, header::SEC_WEBSOCKET_KEY)?;
+    let characters = key.strip_suffix(b"==").unwrap_or_default();
     let is_base64 = |byte: &u8| byte.is_ascii_alphanumeric() || b"+/".contains(byte);
     if characters.len() != KEY_CHARACTER_COUNT || !characters.iter().all(is_base64) {
         return Err(to_invalid_request("Sec-WebSocket-Key is not the base64 form of 16 bytes"));
     }
-    if !request.headers().contains_key(header::HOST) {
-        return Err(to_invalid_request("the header Host is required"));
-    }
-    Ok(response)
+    let accept_key = derive_accept_key(key);
+    let headers = [
+        (header::CONNECTION, "Upgrade"),
+        (header::UPGRADE, "websocket"),
+        (header::SEC_WEBSOCKET_ACCEPT, &accept_key),
+    ];
+    Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
 }
 
 pub async fn open_socket(stream: Upgraded, is_public: bool) -> WebSocket {

@@ -29,11 +29,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Router};
 use extractors::{ConnectionQuota, MAX_REQUEST_BYTES};
-use futures_util::TryFutureExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -147,6 +147,7 @@ async fn serve_router(
     visitors: Option<Arc<Visitors>>,
 ) -> ! {
     let router = router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
+    let listener_services = services.clone();
     let service = TowerToHyperService::new(router.with_state(services.clone()));
     let serve = |socket, address: SocketAddr| async move {
         let quota = ConnectionQuota::default();
@@ -156,18 +157,26 @@ async fn serve_router(
             .map(|visitors| visitors.get_reader(address.ip()));
         let is_refused =
             reader.as_ref().is_some_and(|reader| quota.admit_connection(&reader.quota).is_err());
+        let shutdown = &services.shutdown;
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(quota.clone());
             request.extensions_mut().insert(address);
-            let quota = quota.clone();
-            service.call(request).map_ok(move |mut response| {
+            let (quota, mut shutdown, is_read) =
+                (quota.clone(), shutdown.subscribe(), request.method().is_safe());
+            let response = service.call(request);
+            async move {
+                let mut response = tokio::select! {
+                    biased;
+                    Ok(response) = response => response,
+                    () = shutdown.wait_for_answer_deadline() => describe_shutdown(is_read).into_response(),
+                };
                 if quota.is_exceeded() {
                     response
                         .headers_mut()
                         .insert(header::CONNECTION, HeaderValue::from_static("close"));
                 }
-                response
-            })
+                Ok::<_, Infallible>(response)
+            }
         });
         let mut builder = hyper::server::conn::http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(if is_refused {
@@ -189,7 +198,12 @@ async fn serve_router(
             tracing::debug!(%address, %error, "closed an HTTP connection");
         }
     };
-    listener.serve_connections(serve).await
+    listener_services.shutdown.run_listener(listener.serve_connections(serve)).await
+}
+
+fn describe_shutdown(is_read: bool) -> ApiError {
+    let code = if is_read { ErrorCode::Unavailable } else { ErrorCode::Unknown };
+    code.with_message("the gateway is stopping; repeat the request")
 }
 
 async fn describe_unknown_route(method: Method, uri: Uri) -> ApiError {

@@ -11,7 +11,7 @@ use crate::error::{ApiResult, ErrorCode};
 use crate::market_data::BookChannel;
 use crate::orders::{OrderReference, Request};
 use crate::services::Services;
-use crate::shutdown::{SHUTDOWN_TIMEOUT, ShutdownSignal};
+use crate::shutdown::ShutdownSignal;
 use crate::switch_renewals::submit_websocket_request;
 use axum::extract::{self, Extension};
 use axum::http::{HeaderMap, header};
@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message;
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -143,7 +143,7 @@ pub async fn accept_connection(
 }
 
 impl Connection {
-    /// Unless the client loses its access, the answers to its calls precede the return.
+    /// Unless the client closes or loses its access, the answers to its calls precede the return.
     async fn serve_calls(
         self,
         source: &mut SplitStream<WebSocket>,
@@ -164,18 +164,18 @@ impl Connection {
         });
         let mut writer = std::pin::pin!(writer);
         let cause = tokio::select! {
-            cause = self.read_messages(source) => cause,
+            cause = self.read_messages(source) => match cause {
+                // No message may follow the answer to a Close frame.
+                CloseCause::ClientClosed => return cause,
+                _ => cause,
+            },
             () = shutdown.wait_for_shutdown() => CloseCause::Shutdown,
             _ = &mut writer => return CloseCause::ClientClosed,
             cause = &mut end_of_access, if !is_public => return cause,
         };
-        let answer_timeout = async {
-            shutdown.wait_for_shutdown().await;
-            sleep(SHUTDOWN_TIMEOUT / 2).await;
-        };
         tokio::select! {
             _ = writer => cause,
-            () = answer_timeout => cause,
+            () = shutdown.wait_for_answer_deadline() => cause,
             cause = end_of_access, if !is_public => cause,
         }
     }
