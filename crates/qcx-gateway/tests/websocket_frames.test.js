@@ -135,7 +135,7 @@ test("the gateway follows RFC 6455", async (context) => {
     const startTime = performance.now();
     const frames = [encodeFrame(FIN | TEXT, call), encodeClose(1000)];
     assert.deepEqual(await new RawClient(venue, {}, frames).readFrames(), [[CLOSE, 1000]]);
-    // The call's timeout is 60 s.
-    assert(performance.now() - startTime < 30_000);
+    // The call's timeout is 60 s, and the gateway's first Ping comes after 20 s.
+    assert(performance.now() - startTime < 15_000);
   });
 });

@@ -454,7 +454,9 @@ mod tests {
     #[test]
     fn drop_inside_a_future_joins_the_thread_and_cancels_pending_calls() {
         let ((handle, exit), (reply, answer)) = (spawn_worker(), oneshot::channel());
-        handle.send_command(|worker| worker.start_read(ShardId(0), Query::Markets, TIMEOUT, reply));
+        handle.send_command(|worker| {
+            worker.start_read(ShardId(0), Query::Markets, TIMEOUT, false, reply)
+        });
         let task = async {
             drop(handle);
             (exit.try_recv(), answer.await.err())

@@ -291,7 +291,7 @@ impl ClientCore {
     }
 
     /// Like `start_read`, but the state may be older than the current shard time.
-    pub(crate) fn start_passive_read(
+    pub fn start_passive_read(
         &mut self,
         shard: ShardId,
         query: Query,

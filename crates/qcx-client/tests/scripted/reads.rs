@@ -142,3 +142,41 @@ fn slow_replies_do_not_lower_the_min_time_of_a_read() {
         assert!(min_time >= start_time, "delay_ms {delay_ms}");
     }
 }
+
+fn run_passive_read(venue: &mut Venue) -> Result<Box<ReadAnswer>, ReadTimeout> {
+    let deadline = venue.get_client_time() + Duration::from_millis(100);
+    let read = venue.core.start_passive_read(SHARD, Query::Markets, Some(deadline)).unwrap();
+    venue.run_milliseconds(200);
+    get_read_result(venue, read)
+}
+
+#[test]
+fn passive_read_needs_no_block_until_another_read_does() {
+    let mut venue = Venue::new();
+    // The group commits no block, so its nodes answer only the reads that their state satisfies.
+    let state_time = venue.time;
+    venue.update_replicas(|replica| {
+        replica.set_filter(move |message| match &message {
+            NodeMessage::ReadReply { answer, .. } if answer.read.min_time > state_time => None,
+            _ => Some(message),
+        })
+    });
+    venue.run_milliseconds(50);
+    assert_eq!(run_passive_read(&mut venue).unwrap().read.min_time, Timestamp::ZERO);
+    start_summary_read(&mut venue, 100);
+    venue.run_milliseconds(10);
+    assert!(run_passive_read(&mut venue).is_err());
+    venue.update_replicas(|replica| replica.set_filter(Some));
+    assert!(run_passive_read(&mut venue).is_ok());
+}
+
+#[test]
+fn passive_read_needs_three_answers_of_which_two_agree() {
+    let mut venue = Venue::new();
+    venue.run_milliseconds(50);
+    rewrite_answers(&mut venue, 2, |answer| answer.height = Height::MAX);
+    venue.replicas[3].is_delayed = true;
+    assert_ne!(run_passive_read(&mut venue).unwrap().height, Height::MAX);
+    venue.replicas[2].is_delayed = true;
+    assert!(run_passive_read(&mut venue).is_err());
+}

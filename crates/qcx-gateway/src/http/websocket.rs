@@ -83,7 +83,7 @@ enum Step {
     Acknowledge,
     Submit(Arc<Principal>, Box<Request>),
     /// The account is that of the connection's token, if it has one.
-    Subscribe(Subscriber, SubscriptionKey, Subscription, ApiResult<AccountId>),
+    Subscribe(Box<Subscriber>, SubscriptionKey, Subscription, ApiResult<AccountId>),
 }
 
 struct Connection {
@@ -221,7 +221,7 @@ impl Connection {
                 submit_websocket_request(orders, principal, *request, reply);
             }
             Ok(Step::Subscribe(subscriber, key, subscription, account)) => {
-                self.start_subscription(subscriber, key, subscription, account, responder);
+                self.start_subscription(*subscriber, key, subscription, account, responder);
             }
             Err(error) => responder.send_error(error),
         }
@@ -285,7 +285,12 @@ impl Connection {
         let (key, subscription) = self.decode_subscription(call)?;
         let subscriber =
             Subscriber::new(self.services.clone(), reader, self.stream_queue.clone(), permit);
-        Ok(Step::Subscribe(subscriber, key, subscription, principal.map(|client| client.account)))
+        Ok(Step::Subscribe(
+            subscriber.into(),
+            key,
+            subscription,
+            principal.map(|client| client.account),
+        ))
     }
 
     fn interpret_call(&mut self, call: &Call) -> ApiResult<Step> {
