@@ -49,7 +49,6 @@ pub struct SignedRequest(Arc<HeaderSlice<Metadata, [u8]>>);
 /// The fields that every stage reads share a cache line with the reference count.
 #[repr(C)]
 struct Metadata {
-    first_signature_byte: u8,
     flags: Flags,
     has_legacy_format: bool,
     event_count: u16,
@@ -187,11 +186,6 @@ impl SignedRequest {
     }
 
     #[inline]
-    pub fn first_signature_byte(&self) -> u8 {
-        self.0.header.first_signature_byte
-    }
-
-    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         split_content(&self.0).1
     }
@@ -255,7 +249,6 @@ impl UnhashedRequest {
             };
             let event_counts = summaries.iter().map(|summary| usize::from(summary.event_count));
             let metadata = Metadata {
-                first_signature_byte: bytes[0],
                 flags,
                 has_legacy_format,
                 event_count: check_event_count(event_counts.sum())?,

@@ -15,7 +15,9 @@ use crate::ordering::{CommittedBlock, OrderingInput, OrderingSnapshot};
 use crate::shard_move::{Exports, SourceInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
-use crate::verification::{Verdicts, VerifiedBlock, split_into_batches, verify_requests};
+use crate::verification::{
+    MAX_BATCH_SIZE, Verdicts, VerifiedBlock, split_into_batches, verify_requests,
+};
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
@@ -322,7 +324,7 @@ impl Execution {
         });
         let ReplicaContext { cluster_id, group, .. } = self.context;
         for (height, requests) in overdue {
-            for batch in split_into_batches(&requests).map(<[_]>::to_vec) {
+            for batch in split_into_batches(&requests, MAX_BATCH_SIZE).map(<[_]>::to_vec) {
                 let job = Job::new(move || {
                     let verdicts = verify_requests(&cluster_id, &batch);
                     ReplicaInput::Execution(ExecutionInput::LateVerdicts(height, verdicts))

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha20Rng;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
 /// About 3 ms of work. A signature costs a sixth less than in a batch of 200.
-const MAX_REQUESTS_PER_JOB: usize = 640;
+pub const MAX_BATCH_SIZE: usize = 640;
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
 
@@ -60,8 +60,11 @@ pub fn verify_requests(cluster_id: &Digest, requests: &[SignedRequest]) -> Verdi
     verdicts
 }
 
-/// Divides `requests` into the fewest batches of equal size that each suit one job.
-pub fn split_into_batches(requests: &[SignedRequest]) -> std::slice::Chunks<'_, SignedRequest> {
-    let batch_count = requests.len().div_ceil(MAX_REQUESTS_PER_JOB).max(1);
+/// Divides `requests` into the fewest batches of equal size that do not exceed `max_size`.
+pub fn split_into_batches(
+    requests: &[SignedRequest],
+    max_size: usize,
+) -> std::slice::Chunks<'_, SignedRequest> {
+    let batch_count = requests.len().div_ceil(max_size).max(1);
     requests.chunks(requests.len().div_ceil(batch_count).max(1))
 }

@@ -1,13 +1,16 @@
 //! The verification stage. Ordering sends it the requests that this replica attests or relays.
 
 use super::relayed::{RelayedQueue, RelayedRequest};
-use super::{Verdicts, split_into_batches, verify_requests};
+use super::{MAX_BATCH_SIZE, Verdicts, split_into_batches, verify_requests};
 use crate::execution::{ExecutionInput, ExecutionMessage};
 use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, SignedRequest, Timestamp};
 use std::sync::Arc;
+
+/// The cost per signature hardly falls between 64 and this size.
+const MIN_BATCH_SIZE_LIMIT: usize = 128;
 
 #[derive(Debug)]
 pub enum VerificationInput {
@@ -24,6 +27,9 @@ pub struct Verification {
     cluster_id: Digest,
     group: GroupId,
     unverified: Vec<SignedRequest>,
+    /// Follows the 80th percentile of the sizes of `unverified`. So sustained load is verified in large
+    /// batches, which cost least, and a burst in parallel ones, which finish first.
+    batch_size_limit: usize,
     unattested: Vec<Digest>,
     /// Those that execution has not been sent.
     verdicts: Verdicts,
@@ -35,19 +41,37 @@ impl Verification {
     pub fn new(context: &ReplicaContext) -> Self {
         let ReplicaContext { cluster_id, group, .. } = *context;
         let (unverified, unattested, verdicts, relayed_queues) = Default::default();
-        Self { cluster_id, group, unverified, unattested, verdicts, relayed_queues }
+        let batch_size_limit = MIN_BATCH_SIZE_LIMIT;
+        Self {
+            cluster_id,
+            group,
+            unverified,
+            batch_size_limit,
+            unattested,
+            verdicts,
+            relayed_queues,
+        }
     }
 
     fn spawn_jobs(&mut self, outbox: &mut Outbox) {
-        let cluster_id = self.cluster_id;
-        for batch in split_into_batches(&self.unverified).map(<[_]>::to_vec) {
+        if self.unverified.is_empty() {
+            return;
+        }
+        let Self { cluster_id, batch_size_limit: limit, .. } = *self;
+        let next_limit =
+            if self.unverified.len() > limit { limit + limit / 16 } else { limit - limit / 64 };
+        self.batch_size_limit = next_limit.clamp(MIN_BATCH_SIZE_LIMIT, MAX_BATCH_SIZE);
+        let sizes = Vec::from_iter(split_into_batches(&self.unverified, limit).map(<[_]>::len));
+        // Cloning a request would write to its reference count, which other cores have in cache.
+        let mut requests = self.unverified.drain(..);
+        for size in sizes {
+            let batch = Vec::from_iter(requests.by_ref().take(size));
             let job = Job::new(move || {
                 let verdicts = verify_requests(&cluster_id, &batch);
                 ReplicaInput::Verification(VerificationInput::AttestVerified(verdicts))
             });
             outbox.push(Effect::Spawn(self.group, job));
         }
-        self.unverified.clear();
     }
 
     fn verify_relayed_requests(&mut self, outbox: &mut Outbox) {

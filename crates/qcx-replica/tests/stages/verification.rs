@@ -113,12 +113,31 @@ fn only_valid_signatures_are_attested() {
     for index in [0, 299, 601] {
         requests.insert(index, corrupt_signature(&requests[index]));
     }
-    let mut outbox = run_verification(&harness, VerificationInput::Attest(requests));
-    outbox.retain(|effect| matches!(effect, Effect::Broadcast(..)));
-    let [Effect::Broadcast(_, PeerMessage::Execution(message))] = &outbox[..] else {
-        panic!("{outbox:?}")
+    let outbox = run_verification(&harness, VerificationInput::Attest(requests));
+    let attested = outbox.into_iter().flat_map(|effect| match effect {
+        Effect::Broadcast(_, PeerMessage::Execution(ExecutionMessage::Attestations(digests))) => {
+            digests
+        }
+        _ => Vec::new(),
+    });
+    assert_eq!(Vec::from_iter(attested), expected);
+}
+
+#[test]
+fn burst_is_verified_in_parallel_and_sustained_load_in_one_batch() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut stage = Verification::new(&harness.venue.create_replica_context(0));
+    let requests = harness.sign_orders(1, 500);
+    let mut count_jobs = |request_count: usize| {
+        let (input, mut outbox) = (requests[..request_count].to_vec(), Outbox::new());
+        stage.handle(VerificationInput::Attest(input), START_TIME, &mut outbox);
+        stage.poll(START_TIME, &mut outbox);
+        outbox.iter().filter(|effect| matches!(effect, Effect::Spawn(..))).count()
     };
-    assert!(matches!(message, ExecutionMessage::Attestations(digests) if *digests == expected));
+    let job_counts = Vec::from_iter((0..25).map(|_| count_jobs(500)));
+    assert_eq!((job_counts[0], job_counts[24]), (4, 1));
+    assert!((0..100).all(|_| count_jobs(50) == 1));
+    assert_eq!(count_jobs(500), 4);
 }
 
 #[test]

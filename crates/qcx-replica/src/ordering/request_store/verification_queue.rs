@@ -26,7 +26,7 @@ impl VerificationQueue {
             operator == env.operator
                 || (health[operator].is_responsive(env.now) && !health[operator].is_over_quota())
         };
-        if select_verifiers(request, is_available).all(|verifier| verifier != env.operator) {
+        if select_verifiers(request.expires_at, is_available).all(|id| id != env.operator) {
             return;
         }
         if is_verified {

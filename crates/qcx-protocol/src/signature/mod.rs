@@ -3,6 +3,8 @@
 //! The signed bytes are `37 ‖ "qcx1" ‖ domain ‖ cluster_id ‖ message`, where 37 is the length of
 //! the three fields that follow it.
 
+mod key_cache;
+
 use crate::Digest;
 use crate::codec::{self, define_byte_array};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
@@ -174,21 +176,19 @@ impl SignedBytes<'_> {
     pub fn verify(&self, domain: SignatureDomain, cluster_id: &Digest) -> bool {
         let namespace = domain.to_namespace(cluster_id);
         if is_avx2_fastest() {
-            self.verify_with::<Avx2Key>(&namespace)
+            key_cache::verify_with_keys(&[*self], |keys| self.verify_with(&keys[0], &namespace))
         } else {
-            self.verify_with::<ed25519::VerifyingKey>(&namespace)
+            self.verify_with(&convert_bytes::<ed25519::VerifyingKey>(&self.key.0), &namespace)
         }
     }
 
-    fn verify_with<K: BatchVerifier>(&self, namespace: &[u8]) -> bool {
-        self.parse_for::<K>()
-            .is_some_and(|(key, signature)| key.verify(namespace, self.message, &signature))
+    fn verify_with<K: BatchVerifier>(&self, key: &K, namespace: &[u8]) -> bool {
+        self.parse_signature::<K>()
+            .is_some_and(|signature| key.verify(namespace, self.message, &signature))
     }
 
-    fn parse_for<K: BatchVerifier>(&self) -> Option<(K, K::Signature)> {
-        K::decode(Copying(&self.key.0))
-            .ok()
-            .zip(K::Signature::decode(Copying(&self.signature.0)).ok())
+    fn parse_signature<K: BatchVerifier>(&self) -> Option<K::Signature> {
+        K::Signature::decode(Copying(&self.signature.0)).ok()
     }
 }
 
@@ -220,26 +220,30 @@ pub fn verify_batch(
     }
     let namespace = domain.to_namespace(cluster_id);
     if is_avx2_fastest() {
-        verify_batch_with::<Avx2Key>(&namespace, items, rng)
+        key_cache::verify_with_keys(items, |keys| verify_batch_with(&namespace, items, keys, rng))
     } else {
-        verify_batch_with::<ed25519::VerifyingKey>(&namespace, items, rng)
+        // This library decompresses the keys of a batch itself, eight at a time.
+        let keys = items.iter().map(|item| convert_bytes::<ed25519::VerifyingKey>(&item.key.0));
+        verify_batch_with(&namespace, items, &Vec::from_iter(keys), rng)
     }
 }
 
+/// `keys` has the parsed key of each item.
 fn verify_batch_with<K: BatchVerifier>(
     namespace: &[u8],
     items: &[SignedBytes<'_>],
+    keys: &[K],
     rng: &mut impl CryptoRng,
 ) -> bool {
-    let parsed: Option<Vec<_>> = items.iter().map(|item| item.parse_for::<K>()).collect();
-    parsed.is_some_and(|parsed| {
+    let signatures: Option<Vec<_>> = items.iter().map(SignedBytes::parse_signature::<K>).collect();
+    signatures.is_some_and(|signatures| {
         K::verify_batch(
             rng,
-            &parsed,
-            |index, (public_key, signature)| BatchEntry {
+            &signatures,
+            |index, signature| BatchEntry {
                 namespace,
                 message: items[index].message,
-                public_key,
+                public_key: &keys[index],
                 signature,
             },
             &commonware_parallel::Sequential,
