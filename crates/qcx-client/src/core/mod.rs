@@ -19,6 +19,7 @@ mod outputs;
 mod paced_logins;
 mod pipeline;
 mod reads;
+mod recent_outcomes;
 mod retry_budget;
 mod sessions;
 mod shard_moves;
@@ -79,6 +80,7 @@ pub struct ClientCore {
     delivery_modes: DeliveryModes,
     submissions: Submissions,
     detached: BTreeMap<EventId, Vec<DetachedSubmission>>,
+    recent_outcomes: recent_outcomes::RecentOutcomes,
     reads: Reads,
     lookups: Lookups,
     lookup_replies: Vec<lookup_replies::LookupReply>,
@@ -126,6 +128,7 @@ impl ClientCore {
             delivery_modes: DeliveryModes::default(),
             submissions,
             detached: BTreeMap::new(),
+            recent_outcomes: Default::default(),
             reads: Reads::default(),
             lookups: Lookups::default(),
             lookup_replies: Vec::new(),

@@ -9,6 +9,7 @@ use super::reads::{ReadPurpose, ReadResult};
 use super::types::*;
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::event::{Authorizer, Event};
+use qcx_protocol::header::Header;
 use qcx_protocol::message::{Lookup, RefusalCause};
 use qcx_protocol::outcome::{AccountUpdate, Record, SkipCause};
 use qcx_protocol::query::{AccountQuery, OrderStatus, Query, QueryResult, Read};
@@ -104,6 +105,22 @@ fn identify_event(update: &AccountUpdate, event: &Event) -> EventId {
     EventId { space, number: event.number }
 }
 
+fn create_execution(
+    certified: &Arc<CertifiedUpdate>,
+    record_index: usize,
+    submitted: Option<&Event>,
+) -> Execution {
+    let mut execution = Execution {
+        update: certified.clone(),
+        record_index,
+        is_resubmission: false,
+        sent_at: None,
+        first_sent_at: None,
+    };
+    execution.is_resubmission = submitted.is_some_and(|event| execution.differs_from(event));
+    execution
+}
+
 impl ClientCore {
     pub(super) fn on_certified_records(
         &mut self,
@@ -112,40 +129,38 @@ impl ClientCore {
     ) {
         for (record_index, record) in certified.update.records.iter().enumerate() {
             let Record::Executed { event, .. } = record else {
-                let time = certified.header().time;
                 self.on_tagged_record(&certified.update, record);
-                self.on_skipped_record(&certified.update, record, time, DetachCause::Duplicate);
+                self.on_skipped_record(&certified.update, record, Some(certified.header()));
                 continue;
             };
             let id = identify_event(&certified.update, event);
-            let create_execution = |submitted: Option<&Event>, send_times: Option<_>| {
-                let (first_sent_at, sent_at) = send_times.unzip();
-                let mut execution = Execution {
-                    update: certified.clone(),
-                    record_index,
-                    is_resubmission: false,
-                    sent_at,
-                    first_sent_at,
-                };
-                execution.is_resubmission =
-                    submitted.is_some_and(|event| execution.differs_from(event));
-                execution
-            };
-            for detached in self.take_detached(id, |_| true) {
-                let mut execution = create_execution(detached.event.as_ref(), None);
-                execution.is_resubmission |= detached.is_resubmission(certified.header().time);
-                self.context.complete_submission(id.space.shard, detached.id, Ok(execution));
-            }
+            self.complete_detached(id, certified, record_index);
             // A leaf that was fetched for another number may be older than a submission in flight.
             // Only that submission's own record shows whether it is a duplicate.
             if !is_outcome_lookup
                 && let Some(SentSubmission { submission, first_sent_at, sent_at, .. }) =
                     self.submissions.take_used(&self.context, id)
             {
-                let execution =
-                    create_execution(Some(&submission.event), Some((first_sent_at, sent_at)));
+                self.recent_outcomes.record_update(id.space, submission.key, certified);
+                let mut execution =
+                    create_execution(certified, record_index, Some(&submission.event));
+                (execution.first_sent_at, execution.sent_at) = (Some(first_sent_at), Some(sent_at));
                 self.complete_after_bot_check(&submission, execution);
             }
+        }
+    }
+
+    /// The record at `record_index` is the execution of `id`.
+    fn complete_detached(
+        &mut self,
+        id: EventId,
+        certified: &Arc<CertifiedUpdate>,
+        record_index: usize,
+    ) {
+        for detached in self.take_detached(id, |_| true) {
+            let mut execution = create_execution(certified, record_index, detached.event.as_ref());
+            execution.is_resubmission |= detached.is_resubmission(certified.header().time);
+            self.context.complete_submission(id.space.shard, detached.id, Ok(execution));
         }
     }
 
@@ -182,14 +197,9 @@ impl ClientCore {
         for record in &update.records {
             match record {
                 Record::Executed { event, .. } => {
-                    self.on_number_used(identify_event(update, event), DetachCause::Used);
+                    self.on_number_used(identify_event(update, event), DetachCause::Used, None);
                 }
-                _ => self.on_skipped_record(
-                    update,
-                    record,
-                    Timestamp::ZERO,
-                    DetachCause::StalledDuplicate,
-                ),
+                _ => self.on_skipped_record(update, record, None),
             }
         }
     }
@@ -210,19 +220,21 @@ impl ClientCore {
         }
     }
 
-    /// Consensus time has reached `time`.
+    /// `header` is `None` if the update has only two signatures.
     fn on_skipped_record(
         &mut self,
         update: &AccountUpdate,
         record: &Record,
-        time: Timestamp,
-        duplicate_cause: DetachCause,
+        header: Option<&Header>,
     ) {
         let Record::Skipped { event, cause, request } = record else { return };
         let id = identify_event(update, event);
         match cause {
             // This holds for the number forever, whichever request it was reported for.
-            SkipCause::Duplicate => self.on_number_used(id, duplicate_cause),
+            SkipCause::Duplicate => match header {
+                Some(header) => self.on_number_used(id, DetachCause::Duplicate, Some(header.epoch)),
+                None => self.on_number_used(id, DetachCause::StalledDuplicate, None),
+            },
             SkipCause::PredecessorMissing
             | SkipCause::TooManyWaiting
             | SkipCause::TooManyFutureNumbers => {
@@ -265,6 +277,7 @@ impl ClientCore {
                         self.start_expiry_check(id, sent, DetachCause::Unauthorized);
                     }
                     Some(sent) => {
+                        let time = header.map_or(Timestamp::ZERO, |header| header.time);
                         let (denial, approved) =
                             (SubmissionFailure::Unauthorized, sent.submission.approved.as_deref());
                         let result =
@@ -281,14 +294,19 @@ impl ClientCore {
         }
     }
 
-    fn on_number_used(&mut self, id: EventId, cause: DetachCause) {
+    /// `epoch` is that of the certificate that shows the use, if there is one.
+    fn on_number_used(&mut self, id: EventId, cause: DetachCause, epoch: Option<Epoch>) {
         let Some(sent) = self.submissions.take_used(&self.context, id) else { return };
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
         let timeout_at = deadline + self.context.config.expiry_check_timeout;
-        self.start_outcome_lookup(id, sent.submission.key);
+        let key = sent.submission.key;
         let detached =
             DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);
         self.detached.entry(id).or_default().push(detached);
+        match epoch.and_then(|epoch| self.recent_outcomes.find_outcome(id, key, epoch)) {
+            Some((certified, record_index)) => self.complete_detached(id, &certified, record_index),
+            None => self.start_outcome_lookup(id, key),
+        }
     }
 
     fn start_outcome_lookup(&mut self, id: EventId, key: KeyId) {

@@ -200,6 +200,25 @@ fn committee_change_is_followed_and_old_receipts_still_verify() {
 }
 
 #[test]
+fn recent_outcome_of_an_earlier_epoch_is_looked_up_again() {
+    let mut venue = Venue::new();
+    let count_lookups = |venue: &mut Venue, number| {
+        let previous_count = venue.core.statistics().lookup_count;
+        let id = venue.submit_event(create_buy(number));
+        venue.run_milliseconds(200);
+        assert_eq!(venue.get_execution(id).event(), &create_buy(number));
+        venue.core.statistics().lookup_count - previous_count
+    };
+    assert_eq!(
+        [1, 1, 2, 2].map(|number| count_lookups(&mut venue, number) > 0),
+        [false, true, false, false]
+    );
+    venue.committee_changes.push(certify_key_rotation(&venue, &[1, 2, 3]));
+    venue.operator_keys[0] = derive_test_key("operator", 4);
+    assert!(count_lookups(&mut venue, 2) > 0);
+}
+
+#[test]
 fn committee_change_without_a_quorum_is_rejected() {
     let mut venue = Venue::new();
     venue.committee_changes.push(certify_key_rotation(&venue, &[1, 2]));

@@ -183,6 +183,27 @@ fn only_the_first_of_consecutive_resubmissions_asks_two_nodes() {
 }
 
 #[test]
+fn resubmission_of_a_recent_number_needs_no_lookup_and_that_of_an_old_one_does() {
+    let mut venue = Venue::new();
+    let execute_orders = |venue: &mut Venue, numbers: std::ops::RangeInclusive<u64>| {
+        let previous_count = venue.core.statistics().lookup_count;
+        let ids = Vec::from_iter(numbers.map(|number| venue.submit_event(create_buy(number))));
+        venue.run_milliseconds(200);
+        let execution = venue.get_execution(ids[0]);
+        let has_looked_up = venue.core.statistics().lookup_count > previous_count;
+        (execution.sequence(), execution.is_resubmission, has_looked_up)
+    };
+    let (first_sequence, ..) = execute_orders(&mut venue, 1..=1);
+    assert_eq!(execute_orders(&mut venue, 1..=1), (first_sequence, true, true));
+    let (sequence, ..) = execute_orders(&mut venue, 2..=3);
+    assert_eq!(execute_orders(&mut venue, 3..=3), (sequence + 1, true, false));
+    for start in [10, 610] {
+        execute_orders(&mut venue, start..=start + 599);
+    }
+    assert_eq!(execute_orders(&mut venue, 3..=3), (sequence + 1, true, true));
+}
+
+#[test]
 fn concurrent_resubmissions_are_hedged_only_after_a_delay() {
     for has_silent_node in [false, true] {
         let mut venue = Venue::new();
