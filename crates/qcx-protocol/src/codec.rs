@@ -136,6 +136,8 @@ macro_rules! define_byte_array {
     ($(#[$doc:meta])* $name:ident, $size:literal) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(zerocopy::FromBytes, zerocopy::IntoBytes, zerocopy::Immutable)]
+        #[repr(transparent)]
         pub struct $name(pub [u8; $size]);
 
         impl std::hash::Hash for $name {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Number of operators, and of replicas of each shard.
 pub const OPERATOR_COUNT: usize = 4;
@@ -14,8 +15,9 @@ macro_rules! define_integer {
     ($(#[$doc:meta] $name:ident($integer:ty);)*) => {$(
         #[$doc]
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
+        #[derive(Serialize, Deserialize, FromBytes, IntoBytes, Immutable)]
         #[serde(transparent)]
+        #[repr(transparent)]
         pub struct $name(pub $integer);
 
         impl fmt::Display for $name {

@@ -9,6 +9,7 @@ use crate::event::{Action, Event};
 use crate::outcome::SkipCause;
 use crate::request::{MAX_EVENTS_PER_REQUEST, MAX_PARTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
 use crate::*;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub(crate) const SIGNATURE_BYTES: usize = size_of::<Signature>();
 const FORMAT_VERSION: u8 = 2;
@@ -34,7 +35,7 @@ pub enum RequestError {
 }
 
 /// The fields that all parts of a `SignedRequest` share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct RequestHeader {
     pub expires_at: Timestamp,
@@ -72,7 +73,8 @@ impl RequestClass {
 
 /// The header's first byte. The values that this release does not define are for later rules
 /// versions, such as one with encrypted payloads.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(transparent)]
 pub(crate) struct Flags(u8);
 
 impl Flags {
@@ -108,13 +110,16 @@ impl Flags {
 }
 
 /// What is known about a part without decoding it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
 pub struct PartSummary {
     pub shard: ShardId,
     pub event_count: u16,
     /// The start of the part's payload in the request's bytes.
     pub(crate) offset: u16,
 }
+
+pub(crate) type PartSummaries = smallvec::SmallVec<[PartSummary; 8]>;
 
 /// What the parser of either format returns besides the `PartSummary` values.
 pub(crate) struct ParsedHeader {
@@ -133,7 +138,7 @@ pub(crate) fn has_current_format(bytes: &[u8]) -> bool {
 #[inline]
 pub(crate) fn parse_header(
     bytes: &[u8],
-    summaries: &mut Vec<PartSummary>,
+    summaries: &mut PartSummaries,
 ) -> Result<ParsedHeader, RequestError> {
     let mut reader = Reader(&bytes[SIGNATURE_BYTES..]);
     let [flags, last_part_index, _] = reader.read_array()?;

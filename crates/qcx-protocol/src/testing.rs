@@ -114,3 +114,13 @@ fn decode_echo_variant<T: OpenEnum + DeserializeOwned>(value: u64) -> T {
     codec::decode(&codec::encode(&(T::convert_position(position), codec::encode(&value))))
         .expect("every variant with a length decodes")
 }
+
+/// Returns copies of `requests` in one buffer, as a frontend reads them.
+pub fn share_buffer(requests: &[crate::SignedRequest]) -> Vec<crate::SignedRequest> {
+    let mut buffer = crate::RequestBuffer::default();
+    for request in requests {
+        let unhashed = crate::UnhashedRequest::from_bytes(request.as_bytes());
+        buffer.push_request(&unhashed.expect("the bytes have been parsed before"));
+    }
+    buffer.hash_requests().collect()
+}

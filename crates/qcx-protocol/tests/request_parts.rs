@@ -185,7 +185,45 @@ fn batch_of_frames_yields_the_same_requests_as_single_decoding() {
     );
     frames.push([&frames[0][..], &[0]].concat());
     frames.push([&[1], &frames[0][1..]].concat());
-    let mut requests =
-        Vec::from_iter(frames.iter().filter_map(|frame| UnhashedRequest::from_frame(frame)));
-    assert_eq!(Vec::from_iter(UnhashedRequest::hash_requests(&mut requests)), expected);
+    let (mut buffer, mut actual) = (RequestBuffer::default(), Vec::new());
+    for request in frames.iter().filter_map(|frame| UnhashedRequest::from_frame(frame)) {
+        buffer.push_request(&request);
+        if buffer.is_full() {
+            actual.extend(buffer.hash_requests());
+        }
+    }
+    actual.extend(buffer.hash_requests());
+    assert_same_content(&actual, &expected);
+}
+
+fn assert_same_content(actual: &[SignedRequest], expected: &[SignedRequest]) {
+    assert_eq!(actual, expected);
+    for (actual, expected) in actual.iter().zip(expected) {
+        assert_eq!(actual.as_bytes(), expected.as_bytes());
+        assert!(actual.decode_parts().eq(expected.decode_parts()));
+    }
+}
+
+#[test]
+fn compacted_requests_retain_at_most_twice_their_memory() {
+    let expected = Vec::from_iter((1..20).map(|count| sign_parts(create_parts(count)).unwrap()));
+    for (kept_range, is_copied) in [(0..19, false), (5..19, false), (0..5, true), (18..19, true)] {
+        let mut actual = testing::share_buffer(&expected)[kept_range.clone()].to_vec();
+        assert_eq!(compact_requests(&mut actual), is_copied);
+        let expected = &expected[kept_range];
+        assert_same_content(&actual, expected);
+        let own_size: usize = expected.iter().map(SignedRequest::memory_size).sum();
+        assert!(actual.iter().all(|request| request.memory_size() <= 2 * own_size));
+    }
+}
+
+#[test]
+fn largest_request_fits_into_an_almost_full_buffer() {
+    let small = sign_parts(create_parts(1)).unwrap();
+    let mut bytes = sign_parts(create_parts(128)).unwrap().as_bytes().to_vec();
+    bytes.resize(request::MAX_REQUEST_BYTES, 0);
+    let large = SignedRequest::from_bytes(&bytes).unwrap();
+    let small_count = (16 << 10) / small.memory_size();
+    let expected = [vec![small; small_count], vec![large]].concat();
+    assert_same_content(&testing::share_buffer(&expected), &expected);
 }

@@ -1,17 +1,23 @@
 //! A hash map that stores its entries in insertion order, and can prefetch a batch of lookups.
 //!
-//! Every stage sees requests in almost the same order, so it reads the entries almost sequentially.
-//! A cache miss costs 20 times as much alone as among the prefetches of a batch.
+//! Every stage sees requests in almost the same order. So a walk through a list of them carries a
+//! `Cursor`, and finds most entries directly after the previous one, without hashing.
 
 use foldhash::quality::RandomState;
-use qcx_protocol::prefetch::PrefetchQueue;
+use qcx_protocol::prefetch::prefetch;
 use std::hash::{BuildHasher, Hash};
 
 const MIN_BUCKET_COUNT: usize = 64;
+/// About as many cache misses as a core can overlap.
+const PREFETCH_BATCH_SIZE: usize = 32;
 
 /// The bits of the bucket mask hold a slot's index plus 1, and the others a part of its key's hash.
 type Bucket = u32;
 const EMPTY: Bucket = 0;
+
+/// Where a lookup tries first. Any value gives the same result.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cursor(usize);
 
 #[derive(Clone, Debug)]
 pub struct ArrivalMap<K, V> {
@@ -21,6 +27,13 @@ pub struct ArrivalMap<K, V> {
     buckets: Vec<Bucket>,
     hasher: RandomState,
     entry_count: usize,
+}
+
+/// Leaves room for as many insertions as there are entries.
+fn compute_bucket_count(entry_count: usize) -> usize {
+    let bucket_count = MIN_BUCKET_COUNT.max(4 * entry_count).next_power_of_two();
+    assert!(Bucket::try_from(bucket_count).is_ok(), "{bucket_count} buckets exceed 32 bits");
+    bucket_count
 }
 
 impl<K, V> Default for ArrivalMap<K, V> {
@@ -33,8 +46,12 @@ impl<K, V> Default for ArrivalMap<K, V> {
 impl<K: Eq + Hash, V> FromIterator<(K, V)> for ArrivalMap<K, V> {
     /// A key's first value wins.
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
-        let mut map = Self::default();
-        entries.into_iter().for_each(|(key, value)| _ = map.get_or_insert_with(key, || value));
+        let entries = entries.into_iter();
+        let entry_count = entries.size_hint().0;
+        let (slots, bucket_count) =
+            (Vec::with_capacity(2 * entry_count), compute_bucket_count(entry_count));
+        let mut map = Self { slots, buckets: vec![EMPTY; bucket_count], ..Self::default() };
+        entries.for_each(|(key, value)| _ = map.get_or_insert_with(key, || value));
         map
     }
 }
@@ -48,16 +65,21 @@ impl<K: Eq + Hash, V> ArrivalMap<K, V> {
         self.entry_count == 0
     }
 
-    /// Returns the indexes of the first bucket for `hash` that is empty or whose slot satisfies
-    /// `is_match`, and of that slot.
+    /// Returns the indexes of the first bucket for `hash` that is empty or matches, and of its slot.
+    /// `is_match` gets those two indexes.
     #[inline]
-    fn probe_buckets(&self, hash: u64, is_match: impl Fn(usize) -> bool) -> (usize, Option<usize>) {
+    fn probe_buckets(
+        &self,
+        hash: u64,
+        mut is_match: impl FnMut(usize, usize) -> bool,
+    ) -> (usize, Option<usize>) {
         let mask = self.buckets.len() - 1;
         let mut bucket_index = hash as usize & mask;
         while self.buckets[bucket_index] != EMPTY {
             let bucket = self.buckets[bucket_index];
             let slot_index = (bucket as usize & mask) - 1;
-            if bucket == self.create_bucket(hash, slot_index) && is_match(slot_index) {
+            if bucket == self.create_bucket(hash, slot_index) && is_match(bucket_index, slot_index)
+            {
                 return (bucket_index, Some(slot_index));
             }
             bucket_index = (bucket_index + 1) & mask;
@@ -71,53 +93,106 @@ impl<K: Eq + Hash, V> ArrivalMap<K, V> {
     }
 
     #[inline]
-    fn find_slot(&self, key: &K) -> Option<usize> {
-        let has_key =
-            |index: usize| self.slots[index].as_ref().is_some_and(|entry| entry.0 == *key);
-        self.probe_buckets(self.hasher.hash_one(key), has_key).1
+    fn has_key_at(&self, index: usize, key: &K) -> bool {
+        matches!(self.slots.get(index), Some(Some((other, _))) if other == key)
     }
 
-    /// Loads what the lookups, insertions or removals of `keys` will read.
+    #[inline]
+    fn find_slot(&self, key: &K) -> Option<usize> {
+        self.probe_buckets(self.hasher.hash_one(key), |_, index| self.has_key_at(index, key)).1
+    }
+
+    #[inline]
+    fn find_next_slot(&self, key: &K, cursor: &mut Cursor) -> Option<usize> {
+        let index = if self.has_key_at(cursor.0, key) { cursor.0 } else { self.find_slot(key)? };
+        cursor.0 = index + 1;
+        Some(index)
+    }
+
+    /// Loads what the lookups, insertions or removals of `keys` will read in a map that exceeds the
+    /// cache. A cache miss costs 20 times as much alone as among the prefetches of a batch.
     pub fn prefetch_keys(&self, keys: impl IntoIterator<Item = K>) {
-        let hashes = Vec::from_iter(keys.into_iter().map(|key| self.hasher.hash_one(key)));
-        let mut queue = PrefetchQueue::default();
-        for &hash in &hashes {
-            queue.push_value(&self.buckets[hash as usize & (self.buckets.len() - 1)]);
+        let (mut keys, mut hashes) = (keys.into_iter(), [0; PREFETCH_BATCH_SIZE]);
+        loop {
+            let batch = hashes.iter_mut().zip(&mut keys);
+            let hash_count = batch.map(|(hash, key)| *hash = self.hasher.hash_one(key)).count();
+            let hashes = &hashes[..hash_count];
+            for &hash in hashes {
+                prefetch(&self.buckets[hash as usize & (self.buckets.len() - 1)]);
+            }
+            for index in hashes.iter().flat_map(|&hash| self.probe_buckets(hash, |_, _| true).1) {
+                prefetch(&self.slots[index]);
+            }
+            if hash_count < PREFETCH_BATCH_SIZE {
+                return;
+            }
         }
-        queue.flush();
-        for index in hashes.into_iter().flat_map(|hash| self.probe_buckets(hash, |_| true).1) {
-            queue.push_value(&self.slots[index]);
-        }
-        queue.flush();
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
         self.slots[self.find_slot(key)?].as_ref().map(|(_, value)| value)
     }
 
+    #[inline]
+    pub fn get_next(&self, key: &K, cursor: &mut Cursor) -> Option<&V> {
+        self.slots[self.find_next_slot(key, cursor)?].as_ref().map(|(_, value)| value)
+    }
+
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let index = self.find_slot(key)?;
+        self.get_next_mut(key, &mut Cursor(usize::MAX))
+    }
+
+    #[inline]
+    pub fn get_next_mut(&mut self, key: &K, cursor: &mut Cursor) -> Option<&mut V> {
+        let index = self.find_next_slot(key, cursor)?;
         self.slots[index].as_mut().map(|(_, value)| value)
     }
 
     pub fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> &mut V {
-        if 2 * self.slots.len() == self.buckets.len() {
-            self.retain(|_, _| true);
-        }
-        let index = self.find_slot(&key).unwrap_or_else(|| {
-            let (hash, index) = (self.hasher.hash_one(&key), self.slots.len());
-            // Reusing a removed key's bucket keeps its replays from lengthening the probe sequence.
-            let (bucket_index, _) = self.probe_buckets(hash, |index| self.slots[index].is_none());
-            self.buckets[bucket_index] = self.create_bucket(hash, index);
-            self.slots.push(None);
-            self.entry_count += 1;
-            index
-        });
+        self.get_next_or_insert_with(key, &mut Cursor(usize::MAX), create_value)
+    }
+
+    #[inline]
+    pub fn get_next_or_insert_with(
+        &mut self,
+        key: K,
+        cursor: &mut Cursor,
+        create_value: impl FnOnce() -> V,
+    ) -> &mut V {
+        let index =
+            if self.has_key_at(cursor.0, &key) { cursor.0 } else { self.find_or_add_slot(&key) };
+        cursor.0 = index + 1;
         &mut self.slots[index].get_or_insert_with(|| (key, create_value())).1
     }
 
+    /// The caller fills an added slot.
+    fn find_or_add_slot(&mut self, key: &K) -> usize {
+        if 2 * self.slots.len() == self.buckets.len() {
+            self.retain(|_, _| true);
+        }
+        let hash = self.hasher.hash_one(key);
+        // Reusing a removed key's bucket keeps its replays from lengthening the probe sequence.
+        let mut reusable_index = None;
+        let (empty_index, slot_index) = self.probe_buckets(hash, |bucket_index, index| {
+            reusable_index = reusable_index.or(self.slots[index].is_none().then_some(bucket_index));
+            self.has_key_at(index, key)
+        });
+        slot_index.unwrap_or_else(|| {
+            let index = self.slots.len();
+            self.buckets[reusable_index.unwrap_or(empty_index)] = self.create_bucket(hash, index);
+            self.slots.push(None);
+            self.entry_count += 1;
+            index
+        })
+    }
+
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let index = self.find_slot(key)?;
+        self.remove_next(key, &mut Cursor(usize::MAX))
+    }
+
+    #[inline]
+    pub fn remove_next(&mut self, key: &K, cursor: &mut Cursor) -> Option<V> {
+        let index = self.find_next_slot(key, cursor)?;
         self.entry_count -= 1;
         self.slots[index].take().map(|(_, value)| value)
     }
@@ -129,15 +204,14 @@ impl<K: Eq + Hash, V> ArrivalMap<K, V> {
 
     /// Visits the entries in insertion order. Also frees the capacity that a burst has left.
     pub fn retain(&mut self, mut is_retained: impl FnMut(&K, &mut V) -> bool) {
-        let bucket_count = MIN_BUCKET_COUNT.max(4 * self.entry_count).next_power_of_two();
-        assert!(Bucket::try_from(bucket_count).is_ok(), "{bucket_count} buckets exceed 32 bits");
+        let bucket_count = compute_bucket_count(self.entry_count);
         self.slots
             .retain_mut(|slot| slot.as_mut().is_some_and(|(key, value)| is_retained(key, value)));
         self.slots.shrink_to(2 * bucket_count);
         (self.entry_count, self.buckets) = (self.slots.len(), vec![EMPTY; bucket_count]);
         let hashes = Vec::from_iter(self.iter().map(|(key, _)| self.hasher.hash_one(key)));
         for (index, hash) in hashes.into_iter().enumerate() {
-            let (bucket_index, _) = self.probe_buckets(hash, |_| false);
+            let (bucket_index, _) = self.probe_buckets(hash, |_, _| false);
             self.buckets[bucket_index] = self.create_bucket(hash, index);
         }
     }
@@ -164,19 +238,21 @@ mod tests {
             operations in prop::collection::vec((0..1000u16, 0..40u8), 0..4000),
         ) {
             let (mut map, mut expected) = (ArrivalMap::default(), Vec::<(u8, usize)>::new());
+            let cursor = &mut Cursor::default();
             for (value, (choice, key)) in operations.into_iter().enumerate() {
                 let index = expected.iter().position(|&(other, _)| other == key);
                 prop_assert_eq!(map.get(&key).copied(), index.map(|index| expected[index].1));
+                prop_assert_eq!(map.get_next(&key, &mut cursor.clone()), map.get(&key));
                 match choice {
                     0 => {
                         map.retain(|&other, _| other < key);
                         expected.retain(|&(other, _)| other < key);
                     }
                     1..500 => {
-                        map.get_or_insert_with(key, || value);
+                        map.get_next_or_insert_with(key, cursor, || value);
                         expected.extend(index.is_none().then_some((key, value)));
                     }
-                    _ => prop_assert_eq!(map.remove(&key), index.map(|index| expected.remove(index).1)),
+                    _ => prop_assert_eq!(map.remove_next(&key, cursor), index.map(|index| expected.remove(index).1)),
                 }
             }
             prop_assert_eq!(map.len(), expected.len());

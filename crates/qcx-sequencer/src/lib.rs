@@ -8,7 +8,7 @@ mod peer_log;
 mod segment;
 mod tombstones;
 
-pub use arrival_map::ArrivalMap;
+pub use arrival_map::{ArrivalMap, Cursor};
 pub use merge::Sequencer;
 pub use own_log::OwnLog;
 pub use peer_log::{AvailabilityCheck, MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, PeerLog};

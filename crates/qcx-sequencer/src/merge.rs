@@ -9,7 +9,7 @@
 //! waits one block for the fourth log, if that log can lower a fair time by `MIN_AWAITED_DECREASE`.
 
 use crate::tombstones::Tombstones;
-use crate::{ArrivalMap, RequestKey, Segment};
+use crate::{ArrivalMap, Cursor, Entry, RequestKey, Segment};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -142,18 +142,22 @@ impl Sequencer {
     /// Applies one segment of a committed block. A log's first timestamp for a request wins.
     pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
         self.previous_complete_until.get_or_insert(self.get_complete_until());
-        let keys = segment.entries().iter().map(|entry| entry.key);
-        self.pending.prefetch_keys(keys.clone());
-        self.tombstones.prefetch_keys(keys);
+        let (cursor, mut new_entries) = (&mut Cursor::default(), Vec::new());
+        let record_time = |timestamps: &mut PerOperator, entry: &Entry| {
+            if timestamps[author.index()] == ABSENT {
+                timestamps[author.index()] = entry.timestamp.min(LATEST);
+            }
+        };
         for entry in segment.entries() {
-            let timestamp = entry.timestamp.min(LATEST);
-            if let Some(timestamps) = self.pending.get_mut(&entry.key) {
-                if timestamps[author.index()] == ABSENT {
-                    timestamps[author.index()] = timestamp;
-                }
-            } else if !self.is_settled(&entry.key) {
-                self.pending.get_or_insert_with(entry.key, || [ABSENT; _])[author.index()] =
-                    timestamp;
+            match self.pending.get_next_mut(&entry.key, cursor) {
+                Some(timestamps) => record_time(timestamps, entry),
+                None => new_entries.push(entry),
+            }
+        }
+        self.tombstones.prefetch_keys(new_entries.iter().map(|entry| entry.key));
+        for entry in new_entries {
+            if !self.is_settled(&entry.key) {
+                record_time(self.pending.get_or_insert_with(entry.key, || [ABSENT; _]), entry);
             }
         }
         // A watermark may decrease, so that a seat recovers from a Byzantine replica's far-future value.

@@ -176,7 +176,7 @@ impl<'a> FrontendThread<'a> {
         };
         clients.receive_messages(|connection, frame, read_at| match frame {
             ClientFrame::Request(request) => {
-                request_batch.push_request(connection, request, read_at, &mut handle_message)
+                request_batch.push_request(connection, &request, read_at, &mut handle_message)
             }
             ClientFrame::Other(message) => handle_message(connection, message, read_at),
         });

@@ -1,15 +1,12 @@
-//! Collects the requests of several connections, so that their digests are computed together.
+//! Collects the requests of several connections, so that they share one buffer and are hashed together.
 
 use qcx_protocol::message::ClientMessage;
-use qcx_protocol::{Timestamp, UnhashedRequest};
+use qcx_protocol::{RequestBuffer, Timestamp, UnhashedRequest};
 use qcx_replica::ConnectionId;
-
-/// This many typical requests stay in the level 1 cache.
-const MAX_REQUEST_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct RequestBatch {
-    requests: Vec<UnhashedRequest>,
+    requests: RequestBuffer,
     arrivals: Vec<(ConnectionId, Timestamp)>,
 }
 
@@ -18,13 +15,13 @@ impl RequestBatch {
     pub fn push_request(
         &mut self,
         connection: ConnectionId,
-        request: UnhashedRequest,
+        request: &UnhashedRequest<'_>,
         received_at: Timestamp,
         handle_message: impl FnMut(ConnectionId, ClientMessage, Timestamp),
     ) {
-        self.requests.push(request);
+        self.requests.push_request(request);
         self.arrivals.push((connection, received_at));
-        if self.requests.len() == MAX_REQUEST_COUNT {
+        if self.requests.is_full() {
             self.flush_requests(handle_message);
         }
     }
@@ -33,7 +30,10 @@ impl RequestBatch {
         &mut self,
         mut handle_message: impl FnMut(ConnectionId, ClientMessage, Timestamp),
     ) {
-        let requests = UnhashedRequest::hash_requests(&mut self.requests);
+        if self.arrivals.is_empty() {
+            return;
+        }
+        let requests = self.requests.hash_requests();
         for (request, (connection, received_at)) in requests.zip(self.arrivals.drain(..)) {
             handle_message(connection, ClientMessage::Submit(request), received_at);
         }

@@ -35,8 +35,8 @@ const MAX_BULK_WRITES_PER_ITERATION: usize = 32;
 /// How long a closing connection has to receive its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) enum ClientFrame {
-    Request(UnhashedRequest),
+pub(super) enum ClientFrame<'a> {
+    Request(UnhashedRequest<'a>),
     Other(ClientMessage),
 }
 

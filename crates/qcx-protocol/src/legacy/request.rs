@@ -6,13 +6,15 @@
 use crate::codec::Reader;
 use crate::event::Event;
 use crate::request::{Approval, Request};
-use crate::request_format::{Flags, ParsedHeader, SIGNATURE_BYTES, check_event_count};
+use crate::request_format::{
+    Flags, ParsedHeader, PartSummaries, SIGNATURE_BYTES, check_event_count,
+};
 use crate::*;
 
 /// Validates `bytes`, whose size is in range. The flags are derived from the events.
 pub fn parse_request(
     bytes: &[u8],
-    summaries: &mut Vec<PartSummary>,
+    summaries: &mut PartSummaries,
 ) -> Result<ParsedHeader, RequestError> {
     let mut reader = Reader(&bytes[SIGNATURE_BYTES..]);
     let get_offset = |reader: &Reader| (bytes.len() - reader.0.len()) as u16;

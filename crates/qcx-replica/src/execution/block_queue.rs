@@ -75,8 +75,6 @@ impl BlockQueue {
         for waiting in unresolved.take(MAX_VERIFYING_BLOCKS).filter(|block| !block.is_verifying) {
             let WaitingBlock { block, digests, unknown_indexes, invalid_indexes, .. } = waiting;
             let requests = &block.certified.requests;
-            self.verdicts
-                .prefetch_digests(unknown_indexes.iter().map(|&index| digests[index as usize]));
             unknown_indexes.retain(|&index| {
                 let verdict = self.verdicts.find_verdict(&digests[index as usize]);
                 self.attested_count += u64::from(verdict.is_some_and(|known| known.is_attested));

@@ -97,7 +97,7 @@ impl RoutedBlock {
         let requests = &self.block.certified().requests;
         let parts = indexes.map(|&(request, part)| (&requests[request as usize], part as usize));
         let queue = &mut PrefetchQueue::default();
-        parts.clone().for_each(|(request, part)| request.prefetch_part_summary(part, queue));
+        parts.clone().for_each(|(request, _)| request.prefetch_descriptor(queue));
         buffer.prefetch_events(parts.clone().count(), queue);
         queue.flush();
         parts.clone().for_each(|(request, part)| request.prefetch_part(part, queue));

@@ -9,8 +9,7 @@ use crate::ConnectionId;
 use crate::verification::Verdicts;
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
 use qcx_protocol::{Digest, Timestamp};
-use qcx_sequencer::ArrivalMap;
-
+use qcx_sequencer::{ArrivalMap, Cursor};
 use std::time::Duration;
 
 const INITIAL_LIMIT: u32 = 16;
@@ -49,10 +48,6 @@ impl Deferral {
         limit.min(MAX_LIMIT).min(history.valid_count.saturating_add(INITIAL_LIMIT))
     }
 
-    pub fn prefetch_digests(&self, digests: impl Iterator<Item = Digest>) {
-        self.unverified.prefetch_keys(digests.map(|digest| digest.get_prefix()));
-    }
-
     /// Returns whether a request whose sender is `account` may be ordered without verification.
     pub fn defer_request(
         &mut self,
@@ -82,10 +77,10 @@ impl Deferral {
         verdicts: &Verdicts,
         senders: &mut Senders,
     ) -> Vec<(ConnectionId, Digest)> {
-        self.prefetch_digests(verdicts.iter().map(|(digest, _)| digest));
+        let cursor = &mut Cursor::default();
         let mut completed = Vec::with_capacity(verdicts.valid.len().min(self.unverified.len()));
         verdicts.iter().for_each(|(digest, is_valid)| {
-            if let Some(request) = self.unverified.remove(&digest.get_prefix()) {
+            if let Some(request) = self.unverified.remove_next(&digest.get_prefix(), cursor) {
                 completed.push((request, digest, is_valid));
             }
         });

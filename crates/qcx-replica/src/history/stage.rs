@@ -17,9 +17,7 @@ use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{
-    Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp, WEAK_QUORUM,
-};
+use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use qcx_storage::Disk;
 use qcx_storage::gap_markers::GapMarkers;
 use std::io;
@@ -152,12 +150,7 @@ impl HistoryStage {
 
     fn handle_input(&mut self, input: HistoryInput, now: Timestamp) -> io::Result<()> {
         match input {
-            HistoryInput::Free(blocks) => {
-                for block in blocks {
-                    // The cache misses of atomic decrements do not overlap.
-                    block.requests.iter().for_each(SignedRequest::prefetch);
-                }
-            }
+            HistoryInput::Free(blocks) => drop(blocks),
             HistoryInput::Append(batch) => {
                 let initial_bytes = self.store.appended_bytes;
                 self.store.append_batch(&batch)?;

@@ -145,8 +145,8 @@ impl Ordering {
         self.route_events();
         let Self { env, health, chain, store, logs, consensus, .. } = self;
         let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
-        chain.sequencer().prefetch_keys(keys.clone());
-        store.prefetch_keys(keys);
+        chain.sequencer().prefetch_keys(keys);
+        let unwritten_count = store.count_unwritten_requests();
         // Requests of one socket read share a time. Distinct timestamps keep their order.
         for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {
             let key = RequestKey::from(&request);
@@ -159,6 +159,7 @@ impl Ordering {
                 dropped.push((key.digest, received_at));
             }
         }
+        store.compact_new_requests(unwritten_count);
         report_dropped_requests(env, dropped);
     }
 
@@ -281,7 +282,6 @@ impl Ordering {
         {
             let Self { env, health, chain, store, logs, fetcher, .. } = self;
             env.pacing.record_peer_segment(env.now);
-            store.prefetch_keys(signed.segment.entries().iter().map(|entry| entry.key));
             let fetch_at = fetcher.compute_fetch_time(env, health, &signed.segment);
             logs.insert_segment(env, health, author, signed, fetch_at);
             let is_available = |key: &_| store.is_available(chain.sequencer(), key);

@@ -2,7 +2,7 @@
 
 use super::Verdicts;
 use qcx_protocol::{Digest, Epoch, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
-use qcx_sequencer::ArrivalMap;
+use qcx_sequencer::{ArrivalMap, Cursor};
 use std::time::Duration;
 
 /// How far a peer's attestations may be ahead of the executed requests. An honest peer attests each
@@ -31,6 +31,8 @@ pub struct KnownVerdict {
 pub struct VerdictTable {
     epoch: Epoch,
     entries: ArrivalMap<Digest, Entry>,
+    /// Every method is called for lists of digests in about their order of arrival.
+    cursor: Cursor,
     unmatched_counts: [usize; OPERATOR_COUNT],
     next_sweep_at: Timestamp,
 }
@@ -46,9 +48,8 @@ impl VerdictTable {
 
     pub fn insert_own_verdicts(&mut self, verdicts: &Verdicts, now: Timestamp) {
         self.remove_stale_entries(now);
-        self.entries.prefetch_keys(verdicts.iter().map(|(digest, _)| digest));
         for (digest, is_valid) in verdicts.iter() {
-            *self.entries.get_or_insert_with(digest, Entry::default) =
+            *self.entries.get_next_or_insert_with(digest, &mut self.cursor, Entry::default) =
                 Entry { own_verdict: Some(is_valid), ..Entry::default() };
         }
     }
@@ -56,11 +57,10 @@ impl VerdictTable {
     pub fn insert_attestations(&mut self, peer: OperatorId, digests: &[Digest], now: Timestamp) {
         self.remove_stale_entries(now);
         let count = &mut self.unmatched_counts[peer.index()];
-        let digests = digests.iter().take(MAX_UNMATCHED_COUNT - *count).copied();
-        self.entries.prefetch_keys(digests.clone());
-        for digest in digests {
-            self.entries.get_or_insert_with(digest, Entry::default).has_attested[peer.index()] =
-                true;
+        for &digest in digests.iter().take(MAX_UNMATCHED_COUNT - *count) {
+            let entry =
+                self.entries.get_next_or_insert_with(digest, &mut self.cursor, Entry::default);
+            entry.has_attested[peer.index()] = true;
             *count += 1;
         }
     }
@@ -79,13 +79,9 @@ impl VerdictTable {
         self.entries.retain(|_, entry| !std::mem::replace(&mut entry.is_marked, true));
     }
 
-    pub fn prefetch_digests(&self, digests: impl Iterator<Item = Digest>) {
-        self.entries.prefetch_keys(digests);
-    }
-
     /// Two attestations suffice, because one of them is honest.
-    pub fn find_verdict(&self, digest: &Digest) -> Option<KnownVerdict> {
-        let entry = self.entries.get(digest)?;
+    pub fn find_verdict(&mut self, digest: &Digest) -> Option<KnownVerdict> {
+        let entry = self.entries.get_next(digest, &mut self.cursor)?;
         let attester_count =
             entry.has_attested.iter().filter(|&&has_attested| has_attested).count();
         let is_valid = entry.own_verdict.or((attester_count >= WEAK_QUORUM).then_some(true))?;
@@ -94,7 +90,7 @@ impl VerdictTable {
 
     /// Called for each executed request.
     pub fn remove_digest(&mut self, digest: &Digest) {
-        self.entries.remove(digest);
+        self.entries.remove_next(digest, &mut self.cursor);
         self.credit_peers(1);
     }
 }

@@ -365,3 +365,25 @@ fn large_account_update_is_one_message_for_all_connections_of_its_key() {
     let effects = harness.poll_effects();
     assert!(matches!(&effects[..], [Effect::SendToClients(actual, _)] if *actual == connections));
 }
+
+#[test]
+fn admitted_request_does_not_retain_the_buffer_of_refused_ones() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let valid = harness.sign_orders(1, 1).remove(0);
+    let mut distant = (*valid.decode_part(0)).clone();
+    distant.expires_at = Timestamp::MAX;
+    let refused =
+        SignedRequest::sign(distant, &Digest::ZERO, &SecretKey::from_seed(&[1; 32])).unwrap();
+    let requests = testing::share_buffer(&[vec![refused; 30], vec![valid.clone()]].concat());
+    harness.queue_requests(connection, &requests);
+    let admitted = harness.poll_effects().into_iter().flat_map(|effect| match effect {
+        Effect::Deliver(
+            _,
+            ReplicaInput::Ordering(qcx_replica::ordering::OrderingInput::Admit(requests)),
+        ) => requests,
+        _ => Vec::new(),
+    });
+    let sizes = Vec::from_iter(admitted.map(|admitted| admitted.request.memory_size()));
+    assert_eq!(sizes, [valid.memory_size()]);
+}

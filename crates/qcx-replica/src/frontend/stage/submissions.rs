@@ -85,8 +85,6 @@ impl Frontend {
         submissions: &mut Vec<Submission>,
         outbox: &mut Outbox,
     ) {
-        self.deferral
-            .prefetch_digests(submissions.iter().map(|submission| submission.request.digest()));
         let senders = &mut self.admission.senders;
         for Submission { connection, request, received_at, sender, verdict, .. } in
             submissions.iter_mut()
@@ -159,7 +157,11 @@ impl Frontend {
                 .or_insert_with(|| Vec::with_capacity(capacity))
                 .push(AdmittedRequest { request, received_at, is_verified });
         }
-        for (group, requests) in admitted {
+        for (group, mut requests) in admitted {
+            // The limits on the backlog count only admitted requests, and only this group's.
+            qcx_protocol::compact_requests(
+                requests.iter_mut().map(|admitted| &mut admitted.request),
+            );
             let verified = requests.iter().filter(|admitted| admitted.is_verified);
             let valid = Vec::from_iter(verified.map(|admitted| admitted.request.digest()));
             if !valid.is_empty() {

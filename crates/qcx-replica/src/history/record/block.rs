@@ -2,10 +2,9 @@
 
 use crate::history::BatchError;
 use crate::ordering::CertifiedBlock;
-use foldhash::{HashMap, HashMapExt};
 use qcx_consensus::{Block, BlockId, QuorumCertificate, View};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
-use qcx_sequencer::{Entry, RequestKey, Segment};
+use qcx_sequencer::{ArrivalMap, Cursor, Entry, RequestKey, Segment};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -32,36 +31,27 @@ struct StoredSegment {
     entries: Vec<(i32, i64)>,
 }
 
-/// Assigns the indexes. A key whose digest starts like another's is merely stored repeatedly.
+/// Assigns the indexes.
 struct KeyTable {
-    keys: Vec<RequestKey>,
-    indexes_by_prefix: HashMap<u32, i32>,
-}
-
-fn get_digest_prefix(key: &RequestKey) -> u32 {
-    u32::from_le_bytes(key.digest.0.as_chunks().0[0])
+    indexes: ArrivalMap<RequestKey, i32>,
+    cursor: Cursor,
+    request_count: usize,
+    other_keys: Vec<RequestKey>,
 }
 
 impl KeyTable {
     fn new(requests: &[SignedRequest]) -> Self {
-        let mut keys = Vec::with_capacity(2 * requests.len());
         requests.iter().for_each(SignedRequest::prefetch);
-        keys.extend(requests.iter().map(RequestKey::from));
-        let mut indexes_by_prefix = HashMap::with_capacity(keys.capacity());
-        indexes_by_prefix.extend(keys.iter().map(get_digest_prefix).zip(0..));
-        Self { keys, indexes_by_prefix }
+        let indexes = requests.iter().map(RequestKey::from).zip(0..).collect();
+        let (cursor, other_keys) = Default::default();
+        Self { indexes, cursor, request_count: requests.len(), other_keys }
     }
 
     fn get_or_insert_index(&mut self, key: RequestKey) -> i32 {
-        match self.indexes_by_prefix.get(&get_digest_prefix(&key)) {
-            Some(&index) if self.keys[index as usize] == key => index,
-            _ => {
-                let index = self.keys.len() as i32;
-                self.indexes_by_prefix.insert(get_digest_prefix(&key), index);
-                self.keys.push(key);
-                index
-            }
-        }
+        *self.indexes.get_next_or_insert_with(key, &mut self.cursor, || {
+            self.other_keys.push(key);
+            (self.request_count + self.other_keys.len() - 1) as i32
+        })
     }
 }
 
@@ -87,7 +77,7 @@ impl<'a> StoredBlock<'a> {
             }))
         });
         let (certificate, requests) = (Cow::Borrowed(certificate), Cow::from(requests));
-        let other_keys = table.keys.split_off(requests.len());
+        let other_keys = table.other_keys;
         let Block { view, author, parent, .. } = **block;
         Self { view, author, parent, certificate, requests, other_keys, extensions }
     }

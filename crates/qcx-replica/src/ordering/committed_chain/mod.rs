@@ -174,7 +174,7 @@ impl CommittedChain {
         if let Some(incomplete) = &mut self.incomplete
             && let Some(index) = incomplete.missing_indexes.remove(&request.into())
         {
-            incomplete.requests[index] = Some(request.clone());
+            qcx_protocol::compact_requests([incomplete.requests[index].insert(request.clone())]);
         }
     }
 

@@ -62,8 +62,9 @@ impl ExpiryLimit {
 
     /// Keeps a request above the limit. After a forward step of the clocks, clients can learn the
     /// new time before this replica has its peers' next heartbeats.
-    pub fn hold_request(&mut self, request: SignedRequest, now: Timestamp) {
+    pub fn hold_request(&mut self, mut request: SignedRequest, now: Timestamp) {
         if self.held_byte_count < MAX_HELD_BYTES {
+            qcx_protocol::compact_requests([&mut request]);
             self.held_byte_count += request.as_bytes().len();
             self.held_requests.push((request, now));
         }

@@ -19,7 +19,7 @@ use expiry_limit::ExpiryLimit;
 use foldhash::HashSet;
 use pool::{PoolState, RequestPool};
 use qcx_consensus::Block;
-use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{OperatorId, SignedRequest, Timestamp, compact_requests};
 use qcx_sequencer::{RequestKey, RequestSize, Sequencer};
 use quarantine::Quarantine;
 use std::time::Duration;
@@ -98,10 +98,6 @@ impl RequestStore {
         self.pool.insert(request, state, wal_sequence)
     }
 
-    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
-        self.pool.prefetch_keys(keys);
-    }
-
     /// Returns each request with the sequence number of its WAL record.
     pub fn remove_requests(&mut self, keys: &[RequestKey]) -> Vec<Option<(SignedRequest, u64)>> {
         let removed = self.pool.remove_requests(keys).into_iter();
@@ -127,6 +123,20 @@ impl RequestStore {
             return None;
         }
         self.insert_loggable(env, health, chain, request, is_verified)
+    }
+
+    /// The argument for `compact_new_requests`.
+    pub fn count_unwritten_requests(&self) -> usize {
+        self.unwritten_requests.len()
+    }
+
+    /// Frees the memory that the requests pooled since `count_unwritten_requests` share with dropped
+    /// ones, which no limit counts.
+    pub fn compact_new_requests(&mut self, previous_count: usize) {
+        let requests = &mut self.unwritten_requests[previous_count..];
+        if compact_requests(requests.iter_mut()) {
+            requests.iter().for_each(|request| self.pool.replace_request(request));
+        }
     }
 
     /// Takes a request that this store has returned as loggable. Returns the key to append to the

@@ -1,7 +1,8 @@
 //! The unsequenced requests that this replica holds.
 
 use qcx_protocol::{SignedRequest, Timestamp};
-use qcx_sequencer::{ArrivalMap, RequestKey};
+use qcx_sequencer::{ArrivalMap, Cursor, RequestKey};
+use std::cell::Cell;
 
 /// One block can sequence the union of three honest pools, and must fit in `MAX_PEER_FRAME_BYTES`.
 const MAX_POOL_BYTES: usize = crate::stage::MAX_PEER_FRAME_BYTES / 4;
@@ -61,6 +62,8 @@ impl PoolLoad {
 #[derive(Debug, Default)]
 pub(super) struct RequestPool {
     requests: ArrivalMap<RequestKey, PooledRequest>,
+    /// Follows `get`, whose callers walk through the peers' logs.
+    cursor: Cell<Cursor>,
     load: PoolLoad,
 }
 
@@ -79,7 +82,10 @@ impl RequestPool {
     }
 
     pub fn get(&self, key: &RequestKey) -> Option<&SignedRequest> {
-        self.requests.get(key).map(|pooled| &pooled.request)
+        let mut cursor = self.cursor.get();
+        let pooled = self.requests.get_next(key, &mut cursor);
+        self.cursor.set(cursor);
+        pooled.map(|pooled| &pooled.request)
     }
 
     pub fn iter_keys(&self) -> impl Iterator<Item = &RequestKey> {
@@ -138,13 +144,16 @@ impl RequestPool {
         requests.collect()
     }
 
-    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
-        self.requests.prefetch_keys(keys);
+    /// Makes the pool hold this copy of a pooled request.
+    pub fn replace_request(&mut self, request: &SignedRequest) {
+        if let Some(pooled) = self.requests.get_mut(&request.into()) {
+            pooled.request = request.clone();
+        }
     }
 
     pub fn remove_requests(&mut self, keys: &[RequestKey]) -> Vec<Option<PooledRequest>> {
-        self.prefetch_keys(keys.iter().copied());
-        let removed = Vec::from_iter(keys.iter().map(|key| self.requests.remove(key)));
+        let cursor = &mut Cursor::default();
+        let removed = Vec::from_iter(keys.iter().map(|key| self.requests.remove_next(key, cursor)));
         // A loop of its own overlaps the cache misses of the requests.
         removed.iter().flatten().for_each(|pooled| self.load.subtract_request(pooled));
         removed

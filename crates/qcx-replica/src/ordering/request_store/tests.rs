@@ -17,6 +17,25 @@ fn repeated_request_is_logged_and_written_once() {
 }
 
 #[test]
+fn pooled_and_held_requests_do_not_retain_the_buffer_of_dropped_ones() {
+    let (Components { env, health, mut chain, mut store, .. }, _) = Components::start();
+    let [repeated, new, held] = [(1, SECOND), (2, SECOND), (3, 200 * SECOND)]
+        .map(|(number, lifetime)| create_request(number, lifetime));
+    store.insert_admitted(&env, &health, &mut chain, repeated.clone(), false);
+    let previous_count = store.count_unwritten_requests();
+    let requests = [vec![repeated; 30], vec![new.clone(), held.clone()]].concat();
+    for request in qcx_protocol::testing::share_buffer(&requests) {
+        store.insert_admitted(&env, &health, &mut chain, request, false);
+    }
+    store.compact_new_requests(previous_count);
+    assert_eq!(store.get_request(&(&new).into()).unwrap().memory_size(), new.memory_size());
+    for peer in PEERS {
+        _ = store.record_peer_clock(chain.sequencer(), peer, env.now + 100 * SECOND, env.now);
+    }
+    assert_eq!(store.take_held_requests(env.now)[0].memory_size(), held.memory_size());
+}
+
+#[test]
 fn distant_expiry_waits_for_the_clocks_of_two_current_keys() {
     let (Components { env, health, mut chain, mut store, .. }, _) = Components::start();
     assert_eq!(
