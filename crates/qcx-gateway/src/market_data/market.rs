@@ -12,6 +12,7 @@ use qcx_client::{ClientError, Pair};
 use serde::Serialize;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Instant;
 use tokio::sync::watch;
 
 #[derive(Serialize)]
@@ -57,7 +58,9 @@ impl Market {
                     false
                 });
             } else if let Some(object) = channel.encode_update(&self.name, update) {
-                log.send_modify(|log| log.append_update(update.sequence, object.as_bytes()));
+                log.send_modify(|log| {
+                    log.append_update(update.sequence, object.as_bytes(), Instant::now())
+                });
             }
         }
     }

@@ -5,6 +5,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 const MAX_ENTRY_COUNT: usize = 4096;
+/// Entries above this size are kept only for `MIN_RETENTION`, which bounds the memory of busy pairs.
+const RETAINED_BYTES: usize = 256 * 1024;
+const MIN_RETENTION: Duration = Duration::from_secs(5);
 /// A subscriber checks its backlog again after this much output.
 const MAX_BATCH_BYTES: usize = 64 * 1024;
 /// A snapshot replaces an older backlog of a channel that describes a state.
@@ -43,7 +46,7 @@ fn encode_update(previous_sequence: u64, members: &[u8]) -> Bytes {
 
 impl MessageLog {
     /// `object` is a JSON object with the update's members other than `type` and `previous_sequence`.
-    pub fn append_update(&mut self, sequence: u64, object: &[u8]) {
+    pub fn append_update(&mut self, sequence: u64, object: &[u8], appended_at: Instant) {
         let previous_sequence = self.entries.back().map_or(0, |entry| entry.sequence);
         let members = &object[1..];
         let text = encode_update(previous_sequence, members);
@@ -53,7 +56,11 @@ impl MessageLog {
         if self.entries.len() == MAX_ENTRY_COUNT {
             self.entries.pop_front();
         }
-        let appended_at = Instant::now();
+        let is_expired = |entry: &mut Entry| {
+            self.byte_count - entry.byte_offset > RETAINED_BYTES
+                && appended_at - entry.appended_at > MIN_RETENTION
+        };
+        while self.entries.pop_front_if(is_expired).is_some() {}
         self.entries.push_back(Entry {
             text,
             members_offset,
@@ -117,7 +124,11 @@ mod tests {
 
     fn append_updates(log: &mut MessageLog, sequences: impl IntoIterator<Item = u64>) {
         for sequence in sequences {
-            log.append_update(sequence, json!({"sequence": sequence}).to_string().as_bytes());
+            log.append_update(
+                sequence,
+                json!({"sequence": sequence}).to_string().as_bytes(),
+                Instant::now(),
+            );
         }
     }
 
@@ -148,6 +159,16 @@ mod tests {
         assert!(log.read_batch(&mut cursor, log.byte_count - 1, later).is_none());
         assert_eq!(log.read_batch(&mut cursor, log.byte_count, later).unwrap().len(), 10);
         assert!(!log.has_backlog(&cursor));
+    }
+
+    #[test]
+    fn large_entries_stay_only_for_the_retention() {
+        let (mut log, start) = (MessageLog::default(), Instant::now());
+        let object = json!({"text": " ".repeat(RETAINED_BYTES)}).to_string();
+        for second in 0..100 {
+            log.append_update(second, object.as_bytes(), start + Duration::from_secs(second));
+        }
+        assert_eq!(log.entries.len() as u64, MIN_RETENTION.as_secs() + 1);
     }
 
     #[test]
