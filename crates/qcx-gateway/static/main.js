@@ -34,8 +34,25 @@ let marketView;
 /** @type {Market[]} In the order of the options of `#pair`. */
 const markets = [];
 
+/** The interval of the current subscription to candles. */
+let candleSeconds = 1;
+/** @type {CandleMessage | undefined} The subscription's state, once it has a snapshot. */
+let chartMessage;
+
+/** @param {"subscribe" | "unsubscribe"} method */
+function changeCandleSubscription(method) {
+  const form = new FormData(getTypedElement("interval", HTMLFormElement));
+  if (method === "subscribe") candleSeconds = Number(form.get("seconds"));
+  stream.callMethod(method, {
+    channel: "candles",
+    pair: marketView.market.pair,
+    interval_seconds: candleSeconds,
+  });
+}
+
 /** @param {"subscribe" | "unsubscribe"} method */
 function changeMarketSubscriptions(method) {
+  changeCandleSubscription(method);
   for (const channel of ["depth", "trades", "markets"]) {
     stream.callMethod(method, { channel, pair: marketView.market.pair });
   }
@@ -52,7 +69,8 @@ function selectMarket(market) {
   clearReceipt();
   updateConnection({ shard: market.shard });
   renderMarket();
-  drawChart([], market.tick_size, "Loading trades…");
+  chartMessage = undefined;
+  renderChart();
 }
 
 function renderMarket() {
@@ -60,20 +78,22 @@ function renderMarket() {
   renderEstimate(marketView, accountView);
 }
 
-async function refreshChart() {
-  const { market } = marketView;
-  const seconds = new FormData(getTypedElement("interval", HTMLFormElement)).get("seconds");
-  const query = `interval_seconds=${seconds}&limit=${MAX_CANDLE_COUNT}`;
-  // The connection status and the health panel report a failure.
-  const response = await fetchJson(
-    `markets/${encodeURIComponent(market.pair)}/candles?${query}`,
-  ).catch(() => undefined);
-  if (!response || market !== marketView.market) return;
-  drawChart(
-    response.candles,
-    market.tick_size,
-    `No ${response.complete_since ? "complete candle" : "trades"} yet.`,
+/** @param {CandleMessage} message */
+function applyCandles(message) {
+  if (message.pair !== marketView.market.pair || message.interval_seconds !== candleSeconds) return;
+  const earlier = message.type === "update" ? (chartMessage?.candles ?? []) : [];
+  const rows = new Map([...earlier, ...message.candles].map((candle) => [candle.time, candle]));
+  const candles = [...rows.values()].sort(
+    (left, right) => Date.parse(left.time) - Date.parse(right.time),
   );
+  chartMessage = { ...message, candles: candles.slice(-MAX_CANDLE_COUNT) };
+  renderChart();
+}
+
+function renderChart() {
+  const missing = chartMessage?.complete_since ? "complete candle" : "trades";
+  const placeholder = chartMessage ? `No ${missing} yet.` : "Loading trades…";
+  drawChart(chartMessage?.candles ?? [], marketView.market.tick_size, placeholder);
 }
 
 /** @param {Market[]} rows The pairs whose rules have changed. */
@@ -130,13 +150,19 @@ function startTrading() {
         activityView.applyUpdate(message);
         accountView.invalidateData();
       } else if (message.channel === "markets") applyRules(message.markets);
+      else if (message.channel === "candles") applyCandles(message);
       else if (message.channel) marketView.applyMessage(message);
       else updateConnection({ unavailableShards: message.unavailable_shards });
     },
   });
   setInterval(renderMarket, RENDER_INTERVAL_MS);
   repeatTask(() => accountView.refreshChanges(), RENDER_INTERVAL_MS);
-  repeatTask(refreshChart, REFRESH_INTERVAL_MS);
+  getElement("interval").onchange = () => {
+    changeCandleSubscription("unsubscribe");
+    changeCandleSubscription("subscribe");
+  };
+  // The canvas must follow changes of the layout and the color scheme.
+  setInterval(renderChart, REFRESH_INTERVAL_MS);
 }
 
 async function signIn() {

@@ -115,8 +115,18 @@ type MarketMessage = { type: "snapshot" | "update"; pair: string; sequence: numb
   { channel: "depth"; bids: Level[]; asks: Level[] } | { channel: "trades"; trades: Trade[] }
 );
 
+type CandleMessage = {
+  type: "snapshot" | "update";
+  channel: "candles";
+  pair: string;
+  interval_seconds: number;
+  complete_since: string | null;
+  candles: Candle[];
+};
+
 type StreamMessage =
   | MarketMessage
+  | CandleMessage
   | { channel: "markets"; markets: Market[] }
   | (AccountUpdate & { channel: "account" })
   | { channel: undefined; unavailable_shards: number[] };

@@ -41,6 +41,13 @@ test("the demo's console trades, shows signers, and survives a killed node", asy
     await waitForText(selector, /\d,\d{3}\.\d\d/);
   await waitForText("#venue-status", "Healthy");
   assert(!page.url().includes("token"));
+  // The chart changes with the demo's trades, also after a change of its interval.
+  for (const interval of ["10s", "1s"]) {
+    await page.getByText(interval, { exact: true }).click();
+    const images = new Set();
+    const readImage = () => page.locator("canvas").evaluate((canvas) => canvas.toDataURL());
+    await waitUntil(async () => images.add(await readImage()).size > 3);
+  }
   if (screenshotDirectory) await page.waitForTimeout(CHART_DURATION_MS);
 
   await placeOrder("Sell", "90000", "0.5");

@@ -291,3 +291,17 @@ fn overtakes_are_counted_for_each_gap() {
         assert!(row[3].parse::<usize>().unwrap() < 50, "{output}");
     }
 }
+
+#[test]
+fn gateway_benchmark_runs_each_measurement() {
+    let lab = Lab::new();
+    let common = "gateway --shards 2 --accounts 2 --rounds 1 --seconds 2 --rate 100";
+    for (options, row_count) in [
+        ("--rtt-ms 2", 4),
+        ("--race-ms 5 --interfaces websocket", 1),
+        ("--subscribers 20 --levels 5 --interval-ms 100", 1),
+    ] {
+        let table = lab.run_command(&format!("{common} {options}"));
+        assert_eq!(table.lines().count(), 1 + row_count, "{table}");
+    }
+}

@@ -18,7 +18,7 @@ const DEPTH_INTERVALS: Choice =
     Choice { name: "interval_ms", values: &[20, 100, 250, 1000], default: 100 };
 const CANDLE_INTERVALS: Choice = Choice {
     name: "interval_seconds",
-    values: &[1, 60, 300, 900, 1800, 3600, 14_400, 86_400],
+    values: &[1, 10, 60, 300, 900, 1800, 3600, 14_400, 86_400],
     default: 60,
 };
 
