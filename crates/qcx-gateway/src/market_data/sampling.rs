@@ -12,7 +12,15 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
+
+/// A topic with more subscribers is sampled at several phases, one for each cohort. Otherwise its
+/// last subscriber would wait for the writes to all others at every interval.
+const COHORT_SIZE: usize = 256;
+const MAX_COHORT_COUNT: usize = 16;
+
+/// A topic and the index of one of its cohorts.
+type CohortId = (Topic, usize);
 
 /// A `pair` of `None` selects all pairs.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -47,7 +55,7 @@ impl LatestSample {
 
 pub struct Sampler {
     runtime: Handle,
-    topics: Arc<Mutex<HashMap<Topic, watch::Sender<LatestSample>>>>,
+    topics: Arc<Mutex<HashMap<CohortId, watch::Sender<LatestSample>>>>,
 }
 
 impl Sampler {
@@ -55,8 +63,8 @@ impl Sampler {
         Self { runtime, topics: Arc::default() }
     }
 
-    /// Unless `topic` has subscribers already, calls `take_sample` at each `interval` for as long
-    /// as it has any. That function returns `None` if the state has not changed.
+    /// If the subscriber starts a cohort, calls `take_sample` at each `interval` for as long as that
+    /// has subscribers. That function returns `None` if the state has not changed.
     pub fn subscribe(
         &self,
         topic: Topic,
@@ -64,27 +72,35 @@ impl Sampler {
         mut take_sample: impl FnMut() -> Option<Sample> + Send + 'static,
     ) -> watch::Receiver<LatestSample> {
         let mut topics = self.topics.lock();
-        if let Some(sender) = topics.get(&topic) {
+        let count_subscribers =
+            |id: &CohortId| topics.get(id).map_or(0, watch::Sender::receiver_count);
+        // This selects the first cohort that is not full, or else the smallest.
+        let ids = (0..MAX_COHORT_COUNT).map(|index| (topic.clone(), index));
+        let id = ids.min_by_key(|id| count_subscribers(id).max(COHORT_SIZE - 1));
+        let id = id.expect("MAX_COHORT_COUNT is not 0");
+        if let Some(sender) = topics.get(&id) {
             return sender.subscribe();
         }
         let (sender, receiver) = watch::channel(LatestSample::default());
-        topics.insert(topic.clone(), sender.clone());
+        topics.insert(id.clone(), sender.clone());
         let topics = self.topics.clone();
         self.runtime.spawn(async move {
-            let mut ticks = tokio::time::interval(interval);
+            let phase = if id.1 == 0 { Duration::ZERO } else { interval.mul_f64(rand::random()) };
+            let second_tick = Instant::now() + interval + phase;
+            let mut ticks = tokio::time::interval_at(second_tick, interval);
             ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
             loop {
+                if let Some(Sample { snapshot, update }) = take_sample() {
+                    let version = sender.borrow().version + 1;
+                    let (snapshot, update) = (snapshot.into(), update.map(Bytes::from));
+                    sender.send_replace(LatestSample { version, snapshot, update });
+                }
                 ticks.tick().await;
                 // The lock excludes a new subscriber between the check and the removal.
                 if let mut topics = topics.lock()
                     && sender.is_closed()
                 {
-                    return drop(topics.remove(&topic));
-                }
-                if let Some(Sample { snapshot, update }) = take_sample() {
-                    let version = sender.borrow().version + 1;
-                    let (snapshot, update) = (snapshot.into(), update.map(Bytes::from));
-                    sender.send_replace(LatestSample { version, snapshot, update });
+                    return drop(topics.remove(&id));
                 }
             }
         });
@@ -165,5 +181,22 @@ mod tests {
         drop((receiver, other));
         tokio::time::sleep(2 * interval).await;
         assert!(sampler.topics.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn cohorts_fill_in_order_and_then_evenly() {
+        let sampler = Sampler::new(Handle::current());
+        let subscribe =
+            |_| sampler.subscribe(Topic::Tickers { pair: None }, Duration::from_secs(1), || None);
+        let list_sizes = || {
+            let mut sizes =
+                Vec::from_iter(sampler.topics.lock().values().map(watch::Sender::receiver_count));
+            sizes.sort_unstable();
+            sizes
+        };
+        let mut receivers = Vec::from_iter((0..=COHORT_SIZE).map(subscribe));
+        assert_eq!(list_sizes(), [1, COHORT_SIZE]);
+        receivers.extend((receivers.len()..2 * COHORT_SIZE * MAX_COHORT_COUNT).map(subscribe));
+        assert_eq!(list_sizes(), [2 * COHORT_SIZE; MAX_COHORT_COUNT]);
     }
 }
