@@ -230,11 +230,6 @@ impl ShardEngine {
         self.account_indexes.find(id, |index| self.accounts[index].id == id)
     }
 
-    /// The number of order slots and balances, which determines the size of a snapshot.
-    pub fn count_records(&self) -> u64 {
-        u64::from(self.books.slots.len()) + u64::from(self.ledger.entries.len())
-    }
-
     pub fn shard(&self) -> ShardId {
         self.shard
     }

@@ -3,10 +3,11 @@
 
 use super::Snapshot;
 use crate::execution::ExecutionSnapshot;
+use crate::ordering::OrderingSnapshot;
 use bytes::Bytes;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
-use qcx_protocol::{Digest, Genesis, GroupId, Height, Signature, codec};
+use qcx_protocol::{Digest, Genesis, GroupId, Height, Signature};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -68,7 +69,7 @@ impl Manifest {
         let ordering_chunks = parts.next().unwrap_or_default();
         let (execution, ordering) = rayon::join(
             || ExecutionSnapshot::decode(genesis, self.group, parts),
-            || codec::decode(&ordering_chunks.concat()).map_err(io::Error::other),
+            || OrderingSnapshot::decode(&ordering_chunks.concat()).map_err(io::Error::other),
         );
         Ok(Snapshot { ordering: ordering?, execution: execution.map_err(io::Error::other)? })
     }
@@ -76,7 +77,7 @@ impl Manifest {
 
 impl Snapshot {
     pub(super) fn into_encoded_parts(self) -> Vec<Bytes> {
-        std::iter::once(codec::encode(&self.ordering))
+        std::iter::once(self.ordering.encode())
             .chain(self.execution.into_encoded_parts())
             .map(Bytes::from)
             .collect()

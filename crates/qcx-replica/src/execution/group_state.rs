@@ -386,10 +386,6 @@ impl GroupState {
         self.lanes.iter().map(|lane| lane.get_engine().expect("a job owns the engine"))
     }
 
-    pub fn count_records(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.status.record_count).sum()
-    }
-
     /// Whether the latest header covers the shard's move out of this group.
     pub fn is_shard_frozen(&self, shard: ShardId) -> bool {
         self.router

@@ -19,7 +19,6 @@ pub struct EngineStatus {
     pub missing_rules: Option<RulesNumber>,
     pub next_deadline: Option<Timestamp>,
     pub batch_count: u64,
-    pub record_count: u64,
 }
 
 impl EngineStatus {
@@ -29,7 +28,6 @@ impl EngineStatus {
             missing_rules: engine.missing_rules(),
             next_deadline: engine.next_deadline(),
             batch_count: engine.batch_count(),
-            record_count: engine.count_records(),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 mod block_queue;
 mod certifier;
-mod checkpoint_filter;
 mod group_state;
 mod interface;
 mod lag;

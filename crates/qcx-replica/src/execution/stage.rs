@@ -2,7 +2,6 @@
 
 use super::block_queue::BlockQueue;
 use super::certifier::{Certifier, Divergence};
-use super::checkpoint_filter::CheckpointFilter;
 use super::lookups::{LookupAuthorizer, LookupOrigin};
 use super::reads::{Caller, ReadQueue};
 use super::replay::Replay;
@@ -77,7 +76,6 @@ pub struct Execution {
     committed_height: Height,
     /// The blocks that `state` has received and that have no header yet.
     executing_blocks: VecDeque<VerifiedBlock>,
-    checkpoint_filter: CheckpointFilter,
     /// Ordering's parts of the checkpoints for which `state` has not returned its own.
     ordering_snapshots: VecDeque<OrderingSnapshot>,
     /// Each is stored once its height is certified.
@@ -127,7 +125,6 @@ impl Execution {
             queue: BlockQueue::default(),
             committed_height: state.height(),
             executing_blocks: VecDeque::new(),
-            checkpoint_filter: CheckpointFilter::new(state.header()),
             ordering_snapshots: VecDeque::new(),
             uncertified_snapshots: VecDeque::new(),
             replay: None,
@@ -345,12 +342,8 @@ impl Execution {
             let chain = self.context.committees.get_chain();
             let committees = chain.list_committees(block.certified.certificate.statement.epoch)?;
             self.executing_blocks.push_back(verified.clone());
-            let snapshot = block.snapshot.filter(|snapshot| {
-                let record_count = self.state.count_records();
-                self.checkpoint_filter.accept_checkpoint(snapshot.epoch, block.time, record_count)
-            });
-            self.state.push_block(verified, committees, block.time, snapshot.is_some());
-            self.ordering_snapshots.extend(snapshot.map(|snapshot| *snapshot));
+            self.state.push_block(verified, committees, block.time, block.snapshot.is_some());
+            self.ordering_snapshots.extend(block.snapshot.map(|snapshot| *snapshot));
         }
         while let Some(batch) = self.state.take_batch() {
             self.publish_batch(batch, now, outbox)?;
@@ -387,8 +380,6 @@ impl Execution {
     ) -> Result<(), ExecutionError> {
         let block = self.executing_blocks.pop_front().expect("each batch has a queued block");
         self.status.executed_event_count += batch.event_count;
-        let request_count = block.certified().requests.len() as u64;
-        self.checkpoint_filter.record_block(request_count, batch.event_count);
         if !batch.key_changes.is_empty() {
             let changes = batch.key_changes.as_slice().into();
             self.notify_frontends(FrontendNotice::Keys { changes, is_complete: false }, outbox);

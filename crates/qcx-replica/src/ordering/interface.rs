@@ -1,10 +1,11 @@
 //! What the ordering stage exchanges with the other stages.
 
-use super::{ClockStatus, OrderingMessage};
+use super::{CheckpointSchedule, ClockStatus, OrderingMessage};
 use crate::ClockOffset;
 use crate::verification::RelayedRequest;
 use crate::wal_writer::SyncedSequence;
 use qcx_consensus::{Block, BlockId, Evidence, QuorumCertificate, View};
+use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{Cut, LogTip, Sequencer};
 use serde::{Deserialize, Serialize};
@@ -89,12 +90,12 @@ pub struct CommittedBlock {
     /// The sequencer's horizon after this block.
     pub time: Timestamp,
     pub certified: Arc<CertifiedBlock>,
-    /// Present at checkpoint heights, which are equal on all replicas.
+    /// Present at this replica's checkpoint heights.
     pub snapshot: Option<Box<OrderingSnapshot>>,
 }
 
 /// All replicated state of the ordering stage. Its encoding is equal on all replicas.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct OrderingSnapshot {
     pub height: Height,
     pub block: BlockId,
@@ -102,12 +103,38 @@ pub struct OrderingSnapshot {
     pub epoch: Epoch,
     pub cut: Cut,
     pub sequencer: Sequencer,
+    pub schedule: CheckpointSchedule,
+}
+
+impl OrderingSnapshot {
+    /// Omits a schedule that the other fields imply, as the checkpoints of release 0.3.0 and earlier do.
+    pub fn encode(&self) -> Vec<u8> {
+        let Self { height, block, epoch, cut, sequencer, schedule } = self;
+        let mut bytes = codec::encode(&(height, block, epoch, cut, sequencer));
+        if *schedule != CheckpointSchedule::new(sequencer.horizon(), *epoch) {
+            codec::encode_into(schedule, &mut bytes);
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (fields, schedule) = match codec::decode(bytes) {
+            Err(DecodeError::TrailingBytes(_)) => {
+                codec::decode(bytes).map(|(fields, schedule)| (fields, Some(schedule)))?
+            }
+            result => (result?, None),
+        };
+        let (height, block, epoch, cut, sequencer): (_, _, _, _, Sequencer) = fields;
+        let schedule = schedule.unwrap_or(CheckpointSchedule::new(sequencer.horizon(), epoch));
+        Ok(Self { height, block, epoch, cut, sequencer, schedule })
+    }
 }
 
 impl Default for OrderingSnapshot {
     fn default() -> Self {
         let cut = [LogTip::EMPTY; OPERATOR_COUNT];
-        Self { height: 0, block: BlockId::GENESIS, epoch: 0, cut, sequencer: Sequencer::default() }
+        let (sequencer, schedule) = Default::default();
+        Self { height: 0, block: BlockId::GENESIS, epoch: 0, cut, sequencer, schedule }
     }
 }
 

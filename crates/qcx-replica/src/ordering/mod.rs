@@ -41,7 +41,7 @@ mod stage;
 mod validation;
 
 pub use arrival_logs::{ClockStatus, MAX_CLOCK_SKEW_MS, WallClockReport};
-pub(crate) use committed_chain::compute_replay_cost;
+pub use committed_chain::CheckpointSchedule;
 pub use compaction::{CompactProposal, ProposalCompactor};
 pub use config::{Defence, OrderingConfig};
 pub use hedging::HedgedMessage;

@@ -84,7 +84,7 @@ impl Ordering {
             consensus.restore_record(&env, sequence, &record);
             health.restore_evidence(record.evidence);
         }
-        let chain = CommittedChain::new(snapshot);
+        let chain = CommittedChain::new(&env, snapshot);
         let (fetcher, sync, recovery, heartbeats, reporter) = Default::default();
         Self {
             env,
@@ -383,11 +383,11 @@ impl Ordering {
         if self.chain.is_awaiting_final_state(&self.env) {
             self.consensus.write_blocks(borrow_dependencies!(self), &path);
         }
-        let Self { env, chain, store, logs, consensus, recovery, .. } = self;
+        let Self { env, health, chain, store, logs, consensus, recovery, .. } = self;
         let previous_root = consensus.tree().root();
         let mut path = path.into_iter();
         loop {
-            if chain.try_deliver_block(env, consensus.tree().root_cut()) {
+            if chain.try_deliver_block(env, health, consensus.tree().root_cut()) {
                 recovery.update_readiness(env, chain, consensus);
             }
             let id = path.next().filter(|_| !chain.has_incomplete_block());
@@ -418,7 +418,7 @@ impl Ordering {
         self.checkpoint_height = self.checkpoint_height.max(snapshot.height);
         if snapshot.height > self.chain.height() {
             self.consensus.install_root(snapshot.block, snapshot.cut);
-            self.chain.install_snapshot(snapshot);
+            self.chain.install_snapshot(&self.env, snapshot);
             self.sync.record_checkpoint_installation(self.consensus.get_view_lag(), self.env.now);
             self.store.remove_settled_requests(self.chain.sequencer());
             self.commit_root_cut();
@@ -675,7 +675,7 @@ mod tests {
         let mut ordering =
             Ordering::new(context, Default::default(), create_snapshot(0), Vec::new(), [0; 32]);
         // This is the chain's height after ten fetched blocks.
-        ordering.chain.install_snapshot(create_snapshot(10));
+        ordering.chain.install_snapshot(&ordering.env, create_snapshot(10));
         for (input, expected) in [
             (OrderingInput::SetDownloading(true), true),
             (create_install(5), true),

@@ -45,7 +45,7 @@ pub fn create_stage(venue: &TestVenue, index: usize) -> Execution {
 
 pub fn create_checkpoint_block(height: Height, requests: Vec<SignedRequest>) -> CommittedBlock {
     let (block, cut) = (BlockId::GENESIS, [LogTip::EMPTY; OPERATOR_COUNT]);
-    let snapshot = OrderingSnapshot { height, epoch: 0, block, cut, sequencer: Default::default() };
+    let snapshot = OrderingSnapshot { height, block, cut, ..Default::default() };
     CommittedBlock { snapshot: Some(Box::new(snapshot)), ..create_block(height, requests) }
 }
 

@@ -2,7 +2,6 @@
 
 mod admission;
 mod certification;
-mod checkpoint_spacing;
 mod compaction;
 mod execution;
 mod execution_harness;

@@ -335,7 +335,7 @@ impl Checker {
         Snapshot { ordering, execution }: &Snapshot,
     ) -> Result<(), Violation> {
         let mut hasher = DefaultHasher::new();
-        codec::encode(ordering).hash(&mut hasher);
+        ordering.encode().hash(&mut hasher);
         (0..execution.part_count())
             .for_each(|index| execution.encode_part(index).hash(&mut hasher));
         require_agreement(&mut self.snapshot_hashes, ordering.height, hasher.finish())

@@ -2,6 +2,7 @@
 
 mod availability;
 mod bandwidth;
+mod checkpoints;
 mod clocks;
 mod delays;
 mod disaster_recovery;

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 /// Restarts the node with an empty disk, and withholds the first blocks from it.
-fn restore_from_checkpoint(simulation: &mut Simulation, node: NodeIndex) {
+pub fn restore_from_checkpoint(simulation: &mut Simulation, node: NodeIndex) {
     simulation.inject_fault(Fault::DamageDisk(node, DiskDamage::Wipe), Duration::ZERO);
     simulation.heal_faults();
     simulation.set_message_filter(|_, _, message| {

@@ -4,14 +4,15 @@ mod checkpoint_schedule;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use checkpoint_schedule::compute_replay_cost;
+pub use checkpoint_schedule::CheckpointSchedule;
 
 use super::environment::Environment;
+use super::peer_health::PeerHealth;
 use super::{CertifiedBlock, CommittedBlock, OrderingSnapshot};
 use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
-use checkpoint_schedule::CheckpointSchedule;
+use checkpoint_schedule::{BlockSummary, CheckpointPlanner};
 use foldhash::HashMap;
 use qcx_consensus::{Block, QuorumCertificate, StoredBlock, View};
 use qcx_protocol::{Height, SignedRequest, Timestamp};
@@ -56,22 +57,23 @@ pub(super) struct CommittedChain {
     recent: VecDeque<RecentBlock>,
     delivered_event_count: u64,
     was_latest_block_pooled: bool,
-    checkpoint_schedule: CheckpointSchedule,
+    checkpoint_planner: CheckpointPlanner,
 }
 
 impl CommittedChain {
-    pub fn new(snapshot: OrderingSnapshot) -> Self {
+    pub fn new(env: &Environment, snapshot: OrderingSnapshot) -> Self {
+        let interval = env.genesis.checkpoint_interval;
         Self {
-            checkpoint_schedule: CheckpointSchedule::new(&snapshot),
+            checkpoint_planner: CheckpointPlanner::new(snapshot.schedule, interval),
             sequencer: snapshot.sequencer,
             height: snapshot.height,
             ..Self::default()
         }
     }
 
-    pub fn install_snapshot(&mut self, snapshot: OrderingSnapshot) {
+    pub fn install_snapshot(&mut self, env: &Environment, snapshot: OrderingSnapshot) {
         assert!(snapshot.height > self.height, "a snapshot must not lower the height");
-        *self = Self { execution_deadline: self.execution_deadline, ..Self::new(snapshot) };
+        *self = Self { execution_deadline: self.execution_deadline, ..Self::new(env, snapshot) };
     }
 
     pub fn sequencer(&self) -> &Sequencer {
@@ -117,9 +119,15 @@ impl CommittedChain {
         self.height + Height::from(self.has_incomplete_block())
     }
 
-    /// The times that the horizon must reach for a pending request, and for execution.
+    /// The times that the horizon must reach for a pending request, for execution and for a checkpoint.
     pub fn list_deadlines(&self) -> impl Iterator<Item = Timestamp> {
-        [self.sequencer.next_deadline(), self.get_execution_deadline()].into_iter().flatten()
+        [
+            self.sequencer.next_deadline(),
+            self.get_execution_deadline(),
+            self.checkpoint_planner.get_deadline(),
+        ]
+        .into_iter()
+        .flatten()
     }
 
     /// The earliest time above the horizon for which a read or a timer waits.
@@ -179,7 +187,12 @@ impl CommittedChain {
     }
 
     /// Hands the applied block, which ends at `cut`, to execution if it is complete.
-    pub fn try_deliver_block(&mut self, env: &mut Environment, cut: &Cut) -> bool {
+    pub fn try_deliver_block(
+        &mut self,
+        env: &mut Environment,
+        health: &PeerHealth,
+        cut: &Cut,
+    ) -> bool {
         let is_complete = |block: &mut IncompleteBlock| {
             block.missing_indexes.is_empty()
                 && block.certificate.statement.epoch <= env.committees().epoch()
@@ -197,13 +210,23 @@ impl CommittedChain {
         });
         self.height += 1;
         self.delivered_event_count += event_count;
-        self.checkpoint_schedule.record_block(certified.requests.len() as u64, event_count);
         let (height, time) = (self.height, self.sequencer.horizon());
-        let interval = env.genesis.checkpoint_interval;
+        let request_count = certified.requests.len() as u64;
+        let summary = BlockSummary { time, epoch, request_count, event_count };
+        let mut peers = env.operator.peers().into_iter();
+        let turn = peers.all(|peer| health[peer].is_responsive(env.now)).then_some(env.operator);
+        let planner = &mut self.checkpoint_planner;
         let snapshot =
-            self.checkpoint_schedule.take_due_checkpoint(interval, time, epoch).then(|| {
-                let sequencer = self.sequencer.clone();
-                Box::new(OrderingSnapshot { height, block: id, epoch, cut: *cut, sequencer })
+            planner.record_block(env.genesis.checkpoint_interval, summary, turn).then(|| {
+                let (sequencer, schedule) = (self.sequencer.clone(), planner.schedule);
+                Box::new(OrderingSnapshot {
+                    height,
+                    block: id,
+                    epoch,
+                    cut: *cut,
+                    sequencer,
+                    schedule,
+                })
             });
         let committed = CommittedBlock { height, time, certified, snapshot };
         env.deliver_input(ReplicaInput::Execution(ExecutionInput::Execute(committed)));
