@@ -5,13 +5,19 @@ use crate::ordering::{OrderingMessage, Proposal};
 use foldhash::HashSet;
 use qcx_consensus::{Block, View, select_leader};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::{OperatorId, QUORUM, Signature};
+use qcx_protocol::{OperatorId, QUORUM, Signature, Timestamp};
 use qcx_sequencer::{Cut, RequestKey, Segment, TipStatement};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// How long an otherwise idle leader waits for a quorum of logs. Fewer logs sequence nothing.
 const QUORUM_WAIT: Duration = Duration::from_millis(1);
+/// How long it then waits for the fourth log. Three logs often end before the
+/// fair time of their last request, which then takes a second block.
+const LAST_LOG_WAIT: Duration = Duration::from_micros(150);
+/// From a proposal to the empty block that commits it by QCs. Order votes normally commit it before,
+/// and the fsyncs for an empty block would delay the next request.
+const EMPTY_BLOCK_DELAY: Duration = Duration::from_millis(2);
 /// With fewer pending events, blocks are cheap and `block_interval_us` shrinks in proportion.
 const BUSY_EVENT_COUNT: u32 = 1024;
 
@@ -48,6 +54,11 @@ fn count_extended_logs(
                 .is_empty()
         })
         .count()
+}
+
+fn count_responsive_logs(Dependencies { env, health, .. }: &Dependencies) -> usize {
+    let peers = env.operator.peers().into_iter();
+    QUORUM.max(1 + peers.filter(|&peer| health[peer].is_responsive(env.now)).count())
 }
 
 impl Consensus {
@@ -125,9 +136,9 @@ impl Consensus {
                 || (!is_root_proven && dependencies.env.poll_deadline(idle_at));
             return self.poll_round(dependencies, parent_cut, needs_view, interval);
         }
-        let has_work = !is_root_proven
-            || has_uncommitted_segments
-            || self.poll_new_work(dependencies, parent_cut);
+        let has_work = self.poll_new_work(dependencies, parent_cut, has_uncommitted_segments)
+            || ((has_uncommitted_segments || !is_root_proven)
+                && self.poll_empty_block(dependencies));
         let Dependencies { env, store, .. } = dependencies;
         let event_count = store.event_count().min(BUSY_EVENT_COUNT.into()) as u32;
         let max_interval = Duration::from_micros(env.config.block_interval_us);
@@ -147,24 +158,39 @@ impl Consensus {
         interval: Duration,
     ) -> bool {
         let extended_count = count_extended_logs(dependencies, parent_cut);
+        let log_count = count_responsive_logs(dependencies);
         let Dependencies { env, health, .. } = dependencies;
         if extended_count == 0 && !needs_view && !self.is_view_requested(env, health) {
             self.view_state.propose_at = None;
             return false;
         }
-        let peers = env.operator.peers().into_iter();
-        let log_count = 1 + peers.filter(|&peer| health[peer].is_responsive(env.now)).count();
         let deadline = *self.view_state.propose_at.get_or_insert(env.now + interval / 2);
-        extended_count >= log_count.max(QUORUM) || env.poll_deadline(deadline)
+        extended_count >= log_count || env.poll_deadline(deadline)
     }
 
-    fn poll_new_work(&mut self, dependencies: &mut Dependencies, parent_cut: &Cut) -> bool {
+    fn poll_new_work(
+        &mut self,
+        dependencies: &mut Dependencies,
+        parent_cut: &Cut,
+        needs_view: bool,
+    ) -> bool {
         let extended_count = count_extended_logs(dependencies, parent_cut);
+        let log_count = count_responsive_logs(dependencies);
         let Dependencies { env, health, .. } = dependencies;
         if extended_count == 0 && !self.is_view_requested(env, health) {
             return false;
         }
-        let deadline = *self.view_state.propose_at.get_or_insert(env.now + QUORUM_WAIT);
-        extended_count >= QUORUM || env.poll_deadline(deadline)
+        let wait = if extended_count >= QUORUM { LAST_LOG_WAIT } else { QUORUM_WAIT };
+        let deadline = self.view_state.propose_at.get_or_insert(Timestamp::MAX);
+        *deadline = (env.now + wait).min(*deadline);
+        needs_view || extended_count >= log_count || env.poll_deadline(*deadline)
+    }
+
+    /// Returns whether to propose a block only so that its QC commits its parent.
+    fn poll_empty_block(&self, Dependencies { env, sequencer, .. }: &mut Dependencies) -> bool {
+        !env.config.order_votes
+            || self.pacemaker.high_tc().is_some()
+            || sequencer.is_awaiting_block()
+            || env.poll_deadline(self.last_proposal_at + EMPTY_BLOCK_DELAY)
     }
 }

@@ -70,8 +70,9 @@ impl Consensus {
             vote.is_none_or(|vote| vote.statement != qc.statement)
                 && (voter == env.operator || health[voter].is_responsive(env.now))
         };
-        (self.tree.get_block(qc.block()))
-            .is_none_or(|stored| stored.block.author.peers().into_iter().any(is_vote_missing))
+        // The tree has no author for a missing or a committed block, so all four votes count then.
+        let author = self.tree.get_block(qc.block()).map(|stored| stored.block.author);
+        OperatorId::ALL.into_iter().filter(|&voter| Some(voter) != author).any(is_vote_missing)
     }
 
     pub fn serve_block(
