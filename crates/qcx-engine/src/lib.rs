@@ -35,7 +35,7 @@ pub use engine::{
     EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_requests,
     split_into_windows,
 };
-pub use metering::{AccountWork, EVENT_WORK, WorkProgress, WorkUnits};
+pub use metering::{AccountWork, BatchWork, EVENT_WORK, WorkProgress, WorkUnits};
 pub use output::{BatchOutput, EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
 pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};

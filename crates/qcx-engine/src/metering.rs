@@ -14,7 +14,7 @@ pub type WorkUnits = u64;
 /// The cost of an event, without its book changes and scans.
 pub const EVENT_WORK: WorkUnits = 16;
 /// The cost of adding, filling, reducing or removing one resting order.
-pub(crate) const BOOK_CHANGE_WORK: WorkUnits = 8;
+const BOOK_CHANGE_WORK: WorkUnits = 8;
 pub(crate) const SIGNATURE_WORK: WorkUnits = 512;
 pub(crate) const INDEX_SEARCH_WORK: WorkUnits = 64;
 pub(crate) const INDEX_BUILD_WORK_PER_ORDER: WorkUnits = 4;
@@ -70,45 +70,67 @@ pub(crate) struct ScanState {
     pub index_expiries: BTreeMap<BookSide, Sequence>,
 }
 
+/// The work of one batch, in parts that never decrease while it runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BatchWork {
+    pub book_change_count: u64,
+    /// The book changes that are trades.
+    pub trade_count: u64,
+    pub other_work: WorkUnits,
+}
+
+impl BatchWork {
+    #[inline]
+    pub fn total(self) -> WorkUnits {
+        self.book_change_count * BOOK_CHANGE_WORK + self.other_work
+    }
+}
+
 /// The work of an engine's running batch, which other threads can read. It lags by less than
 /// `PROGRESS_INTERVAL` or one scan.
 #[derive(Default)]
-pub struct WorkProgress(AtomicU64);
+pub struct WorkProgress([AtomicU64; 3]);
 
 impl WorkProgress {
-    /// The other 24 bits identify the batch, because the engine can be ahead of the reader.
-    const WORK_BITS: u32 = 40;
-    const MAX_WORK: WorkUnits = (1 << Self::WORK_BITS) - 1;
+    /// The other 24 bits of a counter identify the batch, because the engine can be ahead of the reader.
+    const VALUE_BITS: u32 = 40;
+    const MAX_VALUE: u64 = (1 << Self::VALUE_BITS) - 1;
 
-    fn publish_work(&self, batch_index: u64, work: WorkUnits) {
-        self.0.store(batch_index << Self::WORK_BITS | work.min(Self::MAX_WORK), Relaxed);
+    fn publish_work(&self, batch_index: u64, work: BatchWork) {
+        let values = [work.book_change_count, work.trade_count, work.other_work];
+        for (counter, value) in self.0.iter().zip(values) {
+            counter.store(batch_index << Self::VALUE_BITS | value.min(Self::MAX_VALUE), Relaxed);
+        }
     }
 
-    /// Returns a lower bound of the work of the batch at `batch_index`, which is fewer than 2^24
-    /// batches behind the engine.
-    pub fn get_min_work(&self, batch_index: u64) -> WorkUnits {
-        let work = self.0.load(Relaxed) ^ batch_index << Self::WORK_BITS;
-        if work <= Self::MAX_WORK { work } else { 0 }
+    /// Returns a lower bound of each part of the work of the batch at `batch_index`, which is fewer
+    /// than 2^24 batches behind the engine.
+    pub fn get_min_work(&self, batch_index: u64) -> BatchWork {
+        let [book_change_count, trade_count, other_work] = self.0.each_ref().map(|counter| {
+            let value = counter.load(Relaxed) ^ batch_index << Self::VALUE_BITS;
+            if value <= Self::MAX_VALUE { value } else { 0 }
+        });
+        BatchWork { book_change_count, trade_count, other_work }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct WorkMeter {
     batch_count: u64,
-    total: WorkUnits,
+    work: BatchWork,
     by_account: BTreeMap<AccountId, AccountWork>,
     progress: Arc<WorkProgress>,
     published_total: WorkUnits,
-    last_batch_total: WorkUnits,
+    last_batch: BatchWork,
 }
 
 impl WorkMeter {
     pub fn total(&self) -> WorkUnits {
-        self.total
+        self.work.total()
     }
 
-    pub fn last_batch_total(&self) -> WorkUnits {
-        self.last_batch_total
+    pub fn last_batch(&self) -> BatchWork {
+        self.last_batch
     }
 
     pub fn batch_count(&self) -> u64 {
@@ -121,10 +143,22 @@ impl WorkMeter {
 
     #[inline]
     pub fn add_work(&mut self, work: WorkUnits) {
-        self.total += work;
-        if self.total - self.published_total >= PROGRESS_INTERVAL {
-            self.published_total = self.total;
-            self.progress.publish_work(self.batch_count, self.total);
+        self.work.other_work += work;
+        self.update_progress();
+    }
+
+    #[inline]
+    pub fn add_book_change(&mut self, is_trade: bool) {
+        self.work.trade_count += u64::from(is_trade);
+        self.work.book_change_count += 1;
+        self.update_progress();
+    }
+
+    #[inline]
+    fn update_progress(&mut self) {
+        if self.total() - self.published_total >= PROGRESS_INTERVAL {
+            self.published_total = self.total();
+            self.progress.publish_work(self.batch_count, self.work);
         }
     }
 
@@ -141,10 +175,10 @@ impl WorkMeter {
 
     pub fn finish_batch(&mut self) -> BTreeMap<AccountId, AccountWork> {
         // A stale value would otherwise match the batch index again after 2^24 small batches.
-        if self.last_batch_total >= PROGRESS_INTERVAL && self.published_total == 0 {
-            self.progress.publish_work(self.batch_count, 0);
+        if self.last_batch.total() >= PROGRESS_INTERVAL && self.published_total == 0 {
+            self.progress.publish_work(self.batch_count, BatchWork::default());
         }
-        self.last_batch_total = std::mem::take(&mut self.total);
+        self.last_batch = std::mem::take(&mut self.work);
         (self.batch_count, self.published_total) = (self.batch_count + 1, 0);
         std::mem::take(&mut self.by_account)
     }

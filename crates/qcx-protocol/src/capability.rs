@@ -50,6 +50,8 @@ pub enum Capability {
     WrongOwnerReason,
     /// An event can have a `stream` and an `absent_tag_id`.
     Streams,
+    /// Nominal durations are close to the real ones, and add up also while the shard does not lag.
+    NominalQueue,
 }
 
 impl Capability {
@@ -74,6 +76,7 @@ impl Capability {
             | Self::ExecutionTime
             | Self::WrongOwnerReason
             | Self::Streams
+            | Self::NominalQueue
             | Self::PairNameReservation => V5,
         }
     }

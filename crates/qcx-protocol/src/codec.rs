@@ -36,7 +36,7 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
         .expect("protocol types always encode into a Vec");
 }
 
-/// Unlike postcard's `io::Write` adapter, this stores a single byte without a call to `memcpy`.
+/// Unlike postcard's `io::Write` adapter, this stores a short varint without a call to `memcpy`.
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Appender<'_> {
@@ -52,6 +52,8 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            [first, second, third] => self.0.extend_from_slice(&[first, second, third]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

@@ -14,6 +14,7 @@ use triomphe::Arc;
 const CHUNK_BYTES: usize = 110;
 /// Two varints of up to 65 bits.
 const MAX_RANGE_BYTES: usize = 20;
+const RECENT_CHUNK_COUNT: usize = 3;
 
 /// The numbers `first..=last`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,10 +72,8 @@ impl NumberSet {
     }
 
     /// Returns `false` if the set already contains `number`.
+    #[inline]
     pub fn insert(&mut self, number: u64) -> bool {
-        if self.contains(number) {
-            return false;
-        }
         let singleton = Range { first: number, last: number };
         let Some(highest) = &mut self.highest else {
             self.highest = Some(singleton);
@@ -84,13 +83,15 @@ impl NumberSet {
             highest.last = number;
             return true;
         }
+        if (highest.first..=highest.last).contains(&number) {
+            return false;
+        }
         let lower = Arc::make_mut(self.lower.get_or_insert_default());
         if number > highest.last {
             lower.push(std::mem::replace(highest, singleton));
-        } else if !lower.try_insert_in_place(number) {
-            lower.insert(singleton, highest);
+            return true;
         }
-        true
+        lower.insert_number(number, highest)
     }
 
     pub fn iter_ranges(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
@@ -172,8 +173,16 @@ impl NumberSet {
 }
 
 impl LowerRanges {
+    /// Returns the index of the first chunk that does not end below `number`.
+    fn find_chunk(&self, number: u64) -> usize {
+        // Most numbers are recent, and only the last chunks are in the cache.
+        let is_before = |chunk: &Chunk| chunk.last < number;
+        let recent = self.chunks.iter().rev().take(RECENT_CHUNK_COUNT).position(is_before);
+        recent.map_or_else(|| self.chunks.partition_point(is_before), |age| self.chunks.len() - age)
+    }
+
     fn contains(&self, number: u64) -> bool {
-        let chunk = self.chunks.get(self.chunks.partition_point(|chunk| chunk.last < number));
+        let chunk = self.chunks.get(self.find_chunk(number));
         let range = chunk.and_then(|chunk| chunk.iter().find(|range| range.last >= number));
         number < self.floor || range.is_some_and(|range| range.first <= number)
     }
@@ -193,14 +202,22 @@ impl LowerRanges {
         self.chunks.insert(index, chunk);
     }
 
-    /// Succeeds if `number`, which is not contained, changes only the interior of one chunk.
-    fn try_insert_in_place(&mut self, number: u64) -> bool {
-        let index = self.chunks.partition_point(|chunk| chunk.last < number);
-        let Some(chunk) = self.chunks.get_mut(index) else { return false };
-        self.range_count -= u64::from(chunk.range_count);
-        let is_inserted = chunk.first < number && chunk.try_insert(number);
-        self.range_count += u64::from(chunk.range_count);
-        is_inserted
+    /// Returns `false` if `number`, which is below `highest`, is already contained.
+    fn insert_number(&mut self, number: u64, highest: &mut Range) -> bool {
+        if number < self.floor {
+            return false;
+        }
+        let index = self.find_chunk(number);
+        if let Some(chunk) = self.chunks.get_mut(index).filter(|chunk| chunk.first <= number) {
+            self.range_count -= u64::from(chunk.range_count);
+            let insertion = chunk.try_insert(number);
+            self.range_count += u64::from(chunk.range_count);
+            if let Some(is_inserted) = insertion {
+                return is_inserted;
+            }
+        }
+        self.insert(Range { first: number, last: number }, highest);
+        true
     }
 
     /// Re-encodes the chunks next to `singleton`, merging it with the ranges that it touches.
@@ -285,12 +302,16 @@ impl Chunk {
         true
     }
 
-    /// Re-encodes only the ranges next to `number`, which is in a gap between two of them.
-    fn try_insert(&mut self, number: u64) -> bool {
+    /// Re-encodes only the ranges next to `number`, which is within `first..=last`. Returns whether
+    /// it is new, or `None` if the chunk has no room for it.
+    fn try_insert(&mut self, number: u64) -> Option<bool> {
         let mut decoder = self.iter();
         let mut before_previous = decoder;
         let mut previous = decoder.next().expect("a chunk has a range");
         let next = loop {
+            if number <= previous.last {
+                return Some(false);
+            }
             let before_next = decoder;
             match decoder.next().expect("number is below the chunk's last") {
                 range if range.first > number => break range,
@@ -309,12 +330,21 @@ impl Chunk {
                 .copy_from_slice(decoder.bytes);
             *self = Self { last: self.last, size: chunk.size + decoder.bytes.len() as u8, ..chunk };
         }
-        has_room
+        has_room.then_some(true)
     }
 
     fn push_varint(&mut self, value: u128) {
-        let unused = &mut self.bytes[usize::from(self.size)..];
-        self.size += postcard::to_slice(&value, unused).expect("space was checked").len() as u8;
+        let mut push_byte = |byte| {
+            self.bytes[usize::from(self.size)] = byte;
+            self.size += 1;
+        };
+        // The value has at most 65 bits, so the rest after its first byte fits one register.
+        let (mut byte, mut rest) = (value as u8 & 0x7f, (value >> 7) as u64);
+        while rest > 0 {
+            push_byte(byte | 0x80);
+            (byte, rest) = (rest as u8 & 0x7f, rest >> 7);
+        }
+        push_byte(byte);
     }
 
     fn iter(&self) -> RangeDecoder<'_> {
@@ -331,13 +361,19 @@ struct RangeDecoder<'a> {
 }
 
 impl RangeDecoder<'_> {
-    #[inline]
+    #[inline(always)]
     fn take_varint(&mut self) -> Option<u128> {
+        let mut value = 0;
+        // Up to nine bytes fit one register, which is much faster than postcard's 128 bits.
+        for (index, &byte) in self.bytes.iter().take(9).enumerate() {
+            value |= u64::from(byte & 0x7f) << (7 * index);
+            if byte < 0x80 {
+                self.bytes = &self.bytes[index + 1..];
+                return Some(value.into());
+            }
+        }
         let value;
-        (value, self.bytes) = match self.bytes {
-            &[byte @ ..0x80, ref remainder @ ..] => (byte.into(), remainder),
-            bytes => postcard::take_from_bytes(bytes).ok()?,
-        };
+        (value, self.bytes) = postcard::take_from_bytes(self.bytes).ok()?;
         Some(value)
     }
 }
@@ -345,8 +381,9 @@ impl RangeDecoder<'_> {
 impl Iterator for RangeDecoder<'_> {
     type Item = Range;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Range> {
+        self.bytes.first()?;
         let tag = self.take_varint()?;
         let length = if tag & 1 == 1 { u64::try_from(self.take_varint()?).ok()? } else { 0 };
         let first = self.position.checked_add(u64::try_from(tag >> 1).ok()?)?;

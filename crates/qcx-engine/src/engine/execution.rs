@@ -107,7 +107,7 @@ impl ShardEngine {
             fill,
             open_quantity: Quantity(order.quantity - fill.quantity.0),
         };
-        self.output.push_record(Routing::to_readers(order.account), &record);
+        self.output.push_record(Routing::to_readers(order.account), record);
     }
 
     fn rest_order(

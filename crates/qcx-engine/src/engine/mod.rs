@@ -25,8 +25,8 @@ use crate::collections::SlotIndex;
 use crate::controls::ShardControlState;
 use crate::ledger::Ledger;
 use crate::market::Markets;
-use crate::metering::{ScanState, WorkMeter, WorkProgress, WorkUnits};
-use crate::output::BatchOutput;
+use crate::metering::{BatchWork, ScanState, WorkMeter, WorkProgress};
+use crate::output::{BatchHeader, BatchOutput};
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state::{ShardState, TransferChannel};
 use crate::streams::Streams;
@@ -147,9 +147,9 @@ impl ShardEngine {
     /// Copies the records that have changed since the last `share_snapshot`.
     ///
     /// # Panics
-    /// If a request has produced output since the last `finish_batch`.
+    /// If a request has produced output since the last `end_batch`.
     pub fn create_snapshot(&self) -> ShardSnapshot {
-        assert!(self.output.is_empty(), "create_snapshot was called before finish_batch");
+        assert!(!self.output.is_open(), "create_snapshot was called before the end of the batch");
         ShardSnapshot(ShardState {
             shard: self.shard,
             rules_version: self.rules_version,
@@ -183,41 +183,40 @@ impl ShardEngine {
     /// different shards can write to the same, cached memory.
     ///
     /// # Panics
-    /// If a request has produced output since the last `finish_batch`.
+    /// If a request has produced output since the last `end_batch`.
     pub fn swap_output(&mut self, output: &mut BatchOutput) {
-        assert!(self.output.is_empty(), "swap_output was called before finish_batch");
+        assert!(!self.output.is_open(), "swap_output was called before the end of the batch");
         std::mem::swap(&mut self.output, output);
     }
 
-    /// Handles the deadlines up to `time`, the block's time, and appends the batch's leaves.
+    /// Equivalent to `end_batch` and `BatchOutput::write_leaves`.
     pub fn finish_batch(&mut self, time: Timestamp, leaves: &mut LeafBuffer) {
+        self.end_batch(time);
+        self.output.write_leaves(leaves);
+    }
+
+    /// Handles the deadlines up to `time`, the block's time, and groups the batch's records. The
+    /// caller then takes them with `swap_output`.
+    pub fn end_batch(&mut self, time: Timestamp) {
         self.advance_time(time);
         if !self.is_frozen {
             self.skip_expired_requests();
         }
         self.is_frozen = self.has_moved && !self.is_in_dedicated_group;
         self.books.remove_expired_indexes(self.sequence);
-        for (account, work) in self.meter.finish_batch() {
-            leaves.account_work.push((self.shard, account, work));
-        }
-        if !self.output.is_empty() {
-            let time = self.has_capability(Capability::ExecutionTime).then_some(self.time);
-            self.output.flush_leaves(
-                self.shard,
-                &mut self.accounts,
-                &mut self.market_feed_index,
-                time,
-                leaves,
-            );
-        }
+        self.output.account_work = self.meter.finish_batch();
+        let time = self.has_capability(Capability::ExecutionTime).then_some(self.time);
+        let header =
+            BatchHeader { shard: self.shard, time, market_feed_index: self.market_feed_index };
+        self.market_feed_index = self.output.group_records(header, &mut self.accounts);
     }
 
-    /// The work of the batch that the latest `finish_batch` ended.
-    pub fn last_batch_work(&self) -> WorkUnits {
-        self.meter.last_batch_total()
+    /// The work of the batch that the latest `end_batch` ended.
+    pub fn last_batch_work(&self) -> BatchWork {
+        self.meter.last_batch()
     }
 
-    /// The number of `finish_batch` calls since `restore`, which is the index of the next batch.
+    /// The number of `end_batch` calls since `restore`, which is the index of the next batch.
     pub fn batch_count(&self) -> u64 {
         self.meter.batch_count()
     }

@@ -5,7 +5,6 @@ use crate::account::AccountIndex;
 use crate::book::{OrderSlot, RestingOrder};
 use crate::market::MarketIndex;
 use crate::matching::Taker;
-use crate::metering::BOOK_CHANGE_WORK;
 use crate::output::Routing;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{Order, Side, TimeInForce};
@@ -197,7 +196,7 @@ impl ShardEngine {
             quantity: Quantity(order.quantity),
             cause,
         };
-        self.output.push_record(Routing::to_readers(order.account), &record);
+        self.output.push_record(Routing::to_readers(order.account), record);
     }
 
     pub(super) fn remove_account_orders(&mut self, account: AccountIndex, cause: RemovalCause) {
@@ -222,7 +221,7 @@ impl ShardEngine {
         order: &RestingOrder,
         quantity: u64,
     ) {
-        self.meter.add_work(BOOK_CHANGE_WORK);
+        self.meter.add_book_change(kind == BookChangeKind::Traded);
         self.output.book_changes.push(BookChange {
             kind,
             pair: self.markets.get_pair(order.market),

@@ -384,15 +384,15 @@ impl ShardEngine {
         index
     }
 
-    fn get_outcome_routing(
+    fn get_outcome_routing<'a>(
         &self,
-        request: &Request,
+        request: &'a Request,
         account: AccountIndex,
         event: &Event,
-    ) -> Routing {
+    ) -> Routing<'a> {
         Routing {
             account,
-            signer: (!self.accounts[account].is_owner(&request.key)).then_some(request.key),
+            signer: (!self.accounts[account].is_owner(&request.key)).then_some(&request.key),
             // Custodians can read these leaves, so they hold none of the account's trades.
             is_standalone: event.get_authorizer() == Authorizer::AccountManagement,
         }
@@ -407,18 +407,23 @@ impl ShardEngine {
             } else {
                 Routing::to_readers(account)
             };
-            self.output.push_record(routing, &Record::Bot { number, bot });
+            self.output.push_record(routing, Record::Bot { number, bot });
         }
         self.sequence += 1;
         let start_total = self.meter.total();
         let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
         self.meter.attribute_work(request.account, self.meter.total() - start_total);
         let routing = self.get_outcome_routing(request, account, event);
-        let recorded_action = match &event.action {
-            Action::ReturnTransfer(proof) => &proof.to_transfer_back(),
-            action => action,
+        let recorded_action = match event.action {
+            // These need no call of `Action::clone`, which is not inlined.
+            Action::Place(order) => Action::Place(order),
+            Action::Replace { target, order } => Action::Replace { target, order },
+            Action::Cancel { pair, target } => Action::Cancel { pair, target },
+            Action::ReturnTransfer(ref proof) => proof.to_transfer_back(),
+            ref action => action.clone(),
         };
-        self.output.push_executed(routing, self.sequence, (number, recorded_action), &outcome);
+        let (sequence, recorded) = (self.sequence, Event::new(number, recorded_action));
+        self.output.push_record(routing, Record::Executed { sequence, event: recorded, outcome });
         // A timeout of 0 fires before the next event, whether or not that is in the same request.
         if matches!(event.action, Action::SetDeadManSwitch { .. }) {
             self.advance_time(self.time);

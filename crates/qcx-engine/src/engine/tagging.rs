@@ -41,6 +41,6 @@ impl ShardEngine {
         let tags = self.accounts[account].settings_mut().tags.get_or_insert_default();
         let tag_count = tags.insert_tag(tagged, self.time);
         let record = Record::Tagged { number, event_tag: tagged.tag.clone(), tag_count };
-        self.output.push_record(Routing::to_readers(account), &record);
+        self.output.push_record(Routing::to_readers(account), record);
     }
 }

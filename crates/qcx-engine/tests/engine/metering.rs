@@ -15,7 +15,7 @@ fn place_orders(
         |orders: &[Order]| shard.create_request(account, orders.iter().copied().map(Action::Place));
     let requests = Vec::from_iter(orders.chunks(256).map(create_request));
     let outcomes = shard.execute_block(&requests).into_iter().flatten().collect();
-    (outcomes, shard.engine.last_batch_work())
+    (outcomes, shard.engine.last_batch_work().total())
 }
 
 fn create_version_2_genesis() -> Genesis {
@@ -126,7 +126,7 @@ fn rejected_scans_of_many_accounts_share_the_budget_of_the_shard() {
         }
     }
     assert!(shard.execute_block(&requests) == expected);
-    let work = shard.engine.last_batch_work();
+    let work = shard.engine.last_batch_work().total();
     assert!(work < 5_000_000, "{work}");
     shard.engine = shard.restore_engine();
     let (outcomes, work) = place_orders(&mut shard, B, &[create_fok_buy(20_000, 19_999)]);
@@ -173,7 +173,7 @@ fn rejected_scans_of_many_accounts_are_bounded_and_refuse_no_other_order() {
         }
     }
     assert!(shard.execute_block(&requests) == expected);
-    let work = shard.engine.last_batch_work();
+    let work = shard.engine.last_batch_work().total();
     assert!(work < 1_000_000, "{work}");
     shard.engine = shard.restore_engine();
     let (outcomes, work) = place_orders(&mut shard, B, &[create_fok_buy(20_000, 19_999)]);

@@ -371,7 +371,7 @@ proptest! {
             let events = actions.into_iter().zip(&mut numbers).map(|((account, action), number)| (account, number, action));
             compare_block(&mut shard, &mut reference, events.collect());
         }
-        assert_eq!(shard.engine.last_batch_work(), 2 * (EVENT_WORK + 128), "a side has no index");
+        assert_eq!(shard.engine.last_batch_work().total(), 2 * (EVENT_WORK + 128), "a side has no index");
         compare_blocks(&mut shard, &mut reference, blocks);
     }
 }

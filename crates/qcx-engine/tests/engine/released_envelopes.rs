@@ -100,7 +100,8 @@ fn compute_transcript(format_version: u32) -> Digest {
             shard.engine.finish_batch(shard.time, &mut shard.leaves);
             let (engine, leaves) = (&shard.engine, shard.leaves.as_bytes());
             let snapshot = engine.create_snapshot().encode();
-            let results = (leaves, engine.compute_state_root(), engine.last_batch_work(), snapshot);
+            let results =
+                (leaves, engine.compute_state_root(), engine.last_batch_work().total(), snapshot);
             codec::encode_into(&results, &mut transcript);
         }
     }

@@ -221,7 +221,7 @@ impl GroupState {
         let (block, mut outputs) = (block.clone(), Vec::with_capacity(self.lanes.len()));
         for (lane, count) in self.lanes.iter_mut().zip(due_counts) {
             let shard = lane.shard;
-            lane.publish_outputs(count, height, |output| outputs.push((shard, output)));
+            lane.publish_outputs(count, &block, |output| outputs.push((shard, output)));
         }
         let batch = self.assemble_batch(&block, &outputs);
         self.header = Some(batch.header);
@@ -323,12 +323,18 @@ impl GroupState {
     }
 
     /// # Panics
-    /// At genesis, which needs no snapshot, and while a block is queued or a shard lags.
+    /// At genesis, which needs no snapshot, and while a block is queued.
     pub fn create_snapshot(&self) -> ExecutionSnapshot {
         let header = self.header.expect("create_snapshot was called before the first block");
         let shards = self.iter_engines().map(ShardEngine::create_snapshot).collect();
-        assert!(self.lanes.iter().all(|lane| !lane.is_lagging(header.height)), "a shard lags");
-        ExecutionSnapshot { height: header.height, header, shards, lagging_shards: [].into() }
+        assert!(self.blocks.is_empty(), "create_snapshot was called while a block is queued");
+        let lagging_shards = self.lanes.iter().filter_map(|lane| {
+            let (shard, mut lagging) = lane.describe_lag(header.height)?;
+            lane.iter_outputs().for_each(|output| lagging.push_output(output));
+            Some((shard, lagging))
+        });
+        let lagging_shards = lagging_shards.collect();
+        ExecutionSnapshot { height: header.height, header, shards, lagging_shards }
     }
 
     /// Replaces the state and drops the queued blocks. After an error, nothing has changed.

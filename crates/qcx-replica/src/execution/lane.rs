@@ -43,11 +43,15 @@ pub struct Lane {
     final_state: Option<(Digest, Box<ShardSnapshot>)>,
     /// The shard's state root in the latest header.
     pub published_root: Digest,
-    /// The nominal end of the last published batch while the shard lags, and otherwise zero.
+    /// The nominal end of the last published batch if a later batch must start after it, and
+    /// otherwise zero.
     published_end: Timestamp,
+    /// The first height after which the engine has `Capability::NominalQueue`.
+    nominal_queue_height: Option<Height>,
 }
 
-/// A checkpoint's record of a shard whose results are not all in the checkpoint's header.
+/// A checkpoint's record of a shard whose results are not all in the checkpoint's header, or
+/// whose last batch nominally ends after it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LaggingShard {
     published_root: Digest,
@@ -56,6 +60,10 @@ pub struct LaggingShard {
 }
 
 impl LaggingShard {
+    pub fn has_outputs(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
     /// Omits an output without any effect. An earlier checkpoint causes one, but only on the
     /// replicas that did not skip it.
     pub fn push_output(&mut self, output: &ShardOutput) {
@@ -84,6 +92,8 @@ impl Lane {
             outputs: VecDeque::new(),
             published_root: tree.root(),
             published_end: Timestamp::ZERO,
+            nominal_queue_height: (engine.has_capability(Capability::NominalQueue))
+                .then_some(executed_height),
             final_state: (engine.is_frozen())
                 .then(|| (tree.root(), Box::new(engine.create_snapshot()))),
             engine: Some(Box::new(engine)),
@@ -92,14 +102,24 @@ impl Lane {
     }
 
     pub fn restore_lag(&mut self, lagging: LaggingShard) {
-        (self.published_root, self.published_end) = (lagging.published_root, lagging.published_end);
+        // Without outputs, the engine's own root must be the one in the header.
+        if lagging.has_outputs() {
+            self.published_root = lagging.published_root;
+        }
+        self.published_end = lagging.published_end;
         self.outputs = lagging.outputs.into_iter().map(ShardOutput::from).collect();
     }
 
-    /// The caller adds the outputs when they are known.
-    pub fn describe_lag(&self) -> LaggingShard {
-        let Self { published_root, published_end, .. } = *self;
-        LaggingShard { published_root, published_end, outputs: Vec::new() }
+    /// Returns what a checkpoint at `height` needs besides the shard's state. The caller adds the
+    /// outputs when they are known.
+    pub fn describe_lag(&self, height: Height) -> Option<(ShardId, LaggingShard)> {
+        let Self { shard, published_root, published_end, .. } = *self;
+        (self.is_lagging(height) || published_end > Timestamp::ZERO)
+            .then(|| (shard, LaggingShard { published_root, published_end, outputs: Vec::new() }))
+    }
+
+    pub fn iter_outputs(&self) -> impl Iterator<Item = &ShardOutput> {
+        self.outputs.iter()
     }
 
     /// Lists the executed batches that no header covers, oldest first.
@@ -206,6 +226,9 @@ impl Lane {
     pub fn add_batch(&mut self, MatchedBatch { timing, status, .. }: MatchedBatch) {
         assert_eq!(timing.height, self.executed_height + 1, "a job reports its blocks in order");
         (self.executed_height, self.status) = (timing.height, status);
+        if status.rules_version.has_capability(Capability::NominalQueue) {
+            self.nominal_queue_height.get_or_insert(timing.height);
+        }
         self.unhashed_timings.push_back(timing);
     }
 
@@ -231,7 +254,9 @@ impl Lane {
         if !self.status.rules_version.has_capability(Capability::ShardLag) {
             return Duration::ZERO;
         }
-        block.compute_duration(self.index, self.work_progress.get_min_work(self.status.batch_count))
+        let EngineStatus { rules_version, batch_count, .. } = self.status;
+        let work = self.work_progress.get_min_work(batch_count);
+        lag::compute_duration(rules_version, block.routes.event_counts[self.index], work)
     }
 
     /// Returns the task that executes `block`, once, if this shard holds up its other shards.
@@ -262,11 +287,11 @@ impl Lane {
         Some(due.count()).filter(|&count| count <= self.outputs.len())
     }
 
-    /// Passes the first `count` outputs, which the header at `height` covers, to `add_output`.
+    /// Passes the first `count` outputs, which the header of `block` covers, to `add_output`.
     pub fn publish_outputs(
         &mut self,
         count: usize,
-        height: Height,
+        block: &RoutedBlock,
         mut add_output: impl FnMut(ShardOutput),
     ) {
         for output in self.outputs.drain(..count) {
@@ -275,7 +300,9 @@ impl Lane {
             self.published_root = state_root;
             add_output(output);
         }
-        if !self.is_lagging(height) {
+        let is_queued = self.published_end > block.time
+            && self.nominal_queue_height.is_some_and(|height| height <= block.height);
+        if !is_queued && !self.is_lagging(block.height) {
             self.published_end = Timestamp::ZERO;
         }
     }

@@ -1,6 +1,7 @@
-//! The two steps of a batch: matching, which needs the shard's engine, and hashing, which needs only
-//! its state tree.
+//! The two steps of a batch: matching, which needs the shard's engine, and encoding and hashing,
+//! which need only its state tree.
 
+use super::lag;
 use super::routing::{LaneIndex, RoutedBlock};
 use super::shard_output::{HashedLeaves, OutputSummary, ShardOutput};
 use bytes::Bytes;
@@ -51,8 +52,8 @@ pub struct MatchedBatch {
 struct MatchedShard {
     batch: MatchedBatch,
     shard: ShardId,
-    /// The shard's range in `MatchedBlock::leaves`.
-    leaf_range: Range<usize>,
+    /// The start of the shard's range in `MatchedBlock::leaves`.
+    first_leaf_index: usize,
     snapshot: Option<Box<ShardSnapshot>>,
     final_state: Option<Box<ShardSnapshot>>,
 }
@@ -62,7 +63,15 @@ struct MatchedShard {
 pub struct MatchedBlock {
     shards: Vec<MatchedShard>,
     leaves: LeafBuffer,
+    /// The output of the only one of `shards`, if `hash_results` must encode it.
+    unencoded: Option<BatchOutput>,
     changes: StateChanges,
+}
+
+/// A batch whose parts have executed, and that has not ended.
+pub struct OpenBatch {
+    lane: LaneIndex,
+    initial_rules: RulesVersion,
 }
 
 /// Executes the parts of `block` that belong to `lane`, without ending the batch. `decoded_range` is
@@ -71,16 +80,18 @@ pub struct MatchedBlock {
 pub fn match_parts(
     block: &RoutedBlock,
     (lane, engine): (LaneIndex, &mut ShardEngine),
-    (parts, output): &mut (PartBuffer, BatchOutput),
+    (parts, output): (&mut PartBuffer, &mut BatchOutput),
     decoded_range: Option<Range<usize>>,
-) {
+) -> OpenBatch {
+    let batch = OpenBatch { lane, initial_rules: engine.rules_version() };
     engine.swap_output(output);
     if block.skips_lost_sequences {
         engine.skip_lost_sequences();
     }
     engine.advance_time(block.time);
     if let Some(range) = decoded_range {
-        return engine.execute_parts(parts[range].iter(), block.time);
+        engine.execute_parts(parts[range].iter(), block.time);
+        return batch;
     }
     let event_count = block.routes.event_counts[lane] as usize;
     for indexes in qcx_engine::split_into_windows(block.list_parts(lane), event_count) {
@@ -88,6 +99,7 @@ pub fn match_parts(
         qcx_engine::prefetch_requests(std::iter::once((&*engine, &parts[..])));
         engine.execute_parts(parts.iter(), block.time);
     }
+    batch
 }
 
 impl MatchedBlock {
@@ -95,8 +107,23 @@ impl MatchedBlock {
         Self {
             shards: Vec::with_capacity(shard_count),
             leaves: LeafBuffer::with_capacity(event_count),
+            unencoded: None,
             changes: StateChanges::with_capacity(shard_count, event_count),
         }
+    }
+
+    /// Executes `block` in one shard, and leaves all encoding to `hash_results`.
+    pub fn match_shard(
+        block: &RoutedBlock,
+        (lane, engine): (LaneIndex, &mut ShardEngine),
+        parts: &mut PartBuffer,
+    ) -> Self {
+        let event_count = block.routes.event_counts[lane] as usize;
+        let mut output = BatchOutput::with_capacity(event_count);
+        let batch = match_parts(block, (lane, engine), (parts, &mut output), None);
+        let mut matched = Self::with_capacity(1, event_count);
+        matched.end_batch(block, (batch, engine), &mut output);
+        Self { unencoded: Some(output), ..matched }
     }
 
     pub fn iter_batches(&self) -> impl Iterator<Item = MatchedBatch> {
@@ -107,22 +134,33 @@ impl MatchedBlock {
     pub fn finish_batch(
         &mut self,
         block: &RoutedBlock,
-        (lane, engine): (LaneIndex, &mut ShardEngine),
+        (batch, engine): (OpenBatch, &mut ShardEngine),
         output: &mut BatchOutput,
     ) {
-        let (start, was_frozen) = (self.leaves.len(), engine.is_frozen());
-        engine.finish_batch(block.time, &mut self.leaves);
+        self.end_batch(block, (batch, engine), output);
+        output.write_leaves(&mut self.leaves);
+    }
+
+    fn end_batch(
+        &mut self,
+        block: &RoutedBlock,
+        (OpenBatch { lane, initial_rules }, engine): (OpenBatch, &mut ShardEngine),
+        output: &mut BatchOutput,
+    ) {
+        let was_frozen = engine.is_frozen();
+        engine.end_batch(block.time);
         engine.swap_output(output);
         self.changes.collect_changes(engine);
         let can_lag = engine.has_capability(Capability::ShardLag);
-        let duration = can_lag.then(|| block.compute_duration(lane, engine.last_batch_work()));
+        let (event_count, work) = (block.routes.event_counts[lane], engine.last_batch_work());
+        let duration = can_lag.then(|| lag::compute_duration(initial_rules, event_count, work));
         let (height, time, duration) = (block.height, block.time, duration.unwrap_or_default());
         let timing = BatchTiming { height, time, duration };
         let is_final = engine.is_frozen() && !was_frozen;
         self.shards.push(MatchedShard {
             batch: MatchedBatch { lane, timing, status: EngineStatus::new(engine) },
             shard: engine.shard(),
-            leaf_range: start..self.leaves.len(),
+            first_leaf_index: self.leaves.len(),
             snapshot: block.is_checkpoint.then(|| Box::new(engine.share_snapshot())),
             final_state: is_final.then(|| Box::new(engine.share_snapshot())),
         });
@@ -133,7 +171,10 @@ impl MatchedBlock {
         self,
         trees: &mut [(LaneIndex, Box<StateTree>)],
     ) -> impl Iterator<Item = (LaneIndex, ShardOutput)> {
-        let Self { shards, leaves: buffer, changes } = self;
+        let Self { shards, leaves: mut buffer, unencoded, changes } = self;
+        unencoded.into_iter().for_each(|mut output| output.write_leaves(&mut buffer));
+        let starts = shards.iter().map(|shard| shard.first_leaf_index);
+        let ends = Vec::from_iter(starts.chain([buffer.len()]).skip(1));
         changes.update_trees(trees.iter_mut().map(|(_, tree)| &mut **tree));
         let entries = buffer.iter().map(|leaf| (leaf.bytes.len(), leaf.recipients));
         let leaves = Arc::new(HashedLeaves::new(
@@ -141,8 +182,8 @@ impl MatchedBlock {
             entries,
             buffer.outcomes().into(),
         ));
-        shards.into_iter().zip(trees).map(move |(matched, (lane, tree))| {
-            let MatchedShard { batch, shard, leaf_range, snapshot, final_state } = matched;
+        shards.into_iter().zip(ends).zip(trees).map(move |((matched, end), (lane, tree))| {
+            let MatchedShard { batch, shard, first_leaf_index, snapshot, final_state } = matched;
             assert_eq!(batch.lane, *lane, "trees has the order of the matched shards");
             let BatchTiming { height, time, duration } = batch.timing;
             let output = ShardOutput {
@@ -152,7 +193,7 @@ impl MatchedBlock {
                 key_changes: buffer.list_key_changes(shard).collect(),
                 account_work: buffer.list_account_work(shard).collect(),
                 leaves: leaves.clone(),
-                leaf_range,
+                leaf_range: first_leaf_index..end,
             };
             (batch.lane, output)
         })

@@ -18,8 +18,8 @@ pub struct PartialSnapshot {
 impl PartialSnapshot {
     /// `lanes` have published their outputs for `header`.
     pub fn new(header: Header, lanes: &[Lane]) -> Self {
-        let lagging = lanes.iter().filter(|lane| lane.is_lagging(header.height));
-        let lagging_shards = lagging.map(|lane| (lane.shard, lane.describe_lag())).collect();
+        let lagging_shards =
+            lanes.iter().filter_map(|lane| lane.describe_lag(header.height)).collect();
         Self { header, shard_count: lanes.len(), shards: BTreeMap::new(), lagging_shards }
     }
 

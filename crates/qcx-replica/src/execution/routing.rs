@@ -1,12 +1,9 @@
 //! Divides a block among the shards of a group.
 
-use super::lag;
 use crate::verification::VerifiedBlock;
-use qcx_engine::WorkUnits;
 use qcx_protocol::prefetch::PrefetchQueue;
 use qcx_protocol::{Committee, Genesis, Height, PartBuffer, ShardId, Timestamp};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// A shard's position among the shards of its group.
 pub type LaneIndex = usize;
@@ -78,10 +75,6 @@ impl ShardRouter {
 }
 
 impl RoutedBlock {
-    pub fn compute_duration(&self, lane: LaneIndex, work: WorkUnits) -> Duration {
-        lag::compute_duration(self.routes.event_counts[lane], work)
-    }
-
     pub fn list_parts(&self, lane: LaneIndex) -> &[PartIndex] {
         let Routes { parts, ends, .. } = &self.routes;
         let start = lane.checked_sub(1).map_or(0, |previous| ends[previous]);

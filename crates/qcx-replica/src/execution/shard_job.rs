@@ -99,11 +99,8 @@ impl ShardJob {
 }
 
 fn match_block(block: &RoutedBlock, lane: LaneIndex, engine: &mut ShardEngine) -> JobResult {
-    let mut matched = MatchedBlock::with_capacity(1, block.routes.event_counts[lane] as usize);
-    BUFFERS.with_borrow_mut(|buffers| {
-        match_parts(block, (lane, engine), buffers, None);
-        matched.finish_batch(block, (lane, engine), &mut buffers.1);
-    });
+    let matched = BUFFERS
+        .with_borrow_mut(|(parts, _)| MatchedBlock::match_shard(block, (lane, engine), parts));
     let batches = matched.iter_batches().collect();
     JobResult { batches, unhashed: Some(Box::new(matched)), ..JobResult::default() }
 }
@@ -119,14 +116,14 @@ impl SharedExecution {
 
     fn execute_block(&self) -> JobResult {
         let MatchedShards { engines, mut trees, results } =
-            BUFFERS.with_borrow_mut(|buffers| self.match_shards(buffers));
+            BUFFERS.with_borrow_mut(|(parts, output)| self.match_shards(parts, output));
         let batches = results.iter_batches().collect();
         let outputs = results.hash_results(&mut trees).collect();
         JobResult { batches, outputs, engines, trees, ..JobResult::default() }
     }
 
     /// Holds only one engine outside the lock at a time.
-    fn match_shards(&self, buffers: &mut (PartBuffer, BatchOutput)) -> MatchedShards {
+    fn match_shards(&self, parts: &mut PartBuffer, output: &mut BatchOutput) -> MatchedShards {
         let (block, mut progress) = (&self.block, self.lock_progress());
         if progress.matched.engines.is_empty() {
             progress.allocate_results(block);
@@ -137,15 +134,15 @@ impl SharedExecution {
                 window.iter().find(|entry| entry.0 == lane).map(|entry| entry.1.clone())
             };
             let decoded_range = find_range(&window).or_else(|| {
-                window = progress.prepare_window(block, &mut buffers.0);
+                window = progress.prepare_window(block, parts);
                 find_range(&window)
             });
             let ((_, mut engine), tree) = progress.unmatched.pop_front().expect("the lock is held");
             drop(progress);
-            match_parts(block, (lane, &mut engine), buffers, decoded_range);
+            let batch = match_parts(block, (lane, &mut engine), (parts, output), decoded_range);
             progress = self.lock_progress();
             let MatchedShards { engines, trees, results } = &mut progress.matched;
-            results.finish_batch(block, (lane, &mut engine), &mut buffers.1);
+            results.finish_batch(block, (batch, &mut engine), output);
             engines.push((lane, engine));
             trees.push((lane, tree));
         }

@@ -41,7 +41,7 @@ impl ExecutionSnapshot {
 
     /// The header's `state_root` does not cover the state of a lagging shard.
     pub fn has_lagging_shard(&self) -> bool {
-        !self.lagging_shards.is_empty()
+        self.lagging_shards.values().any(LaggingShard::has_outputs)
     }
 
     /// `part_index` must be less than `part_count`.

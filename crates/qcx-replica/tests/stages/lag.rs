@@ -12,6 +12,14 @@ use qcx_replica::verification::VerifiedBlock;
 const CANCEL_HEIGHT: usize = 12;
 const CHECKPOINT_HEIGHT: usize = CANCEL_HEIGHT + 3;
 
+/// Under rules version 4, the shard does not lag before the mass cancel.
+fn create_venue(rules_version: u32) -> TestVenue {
+    let mut venue = TestVenue::new(2, 1);
+    std::sync::Arc::make_mut(&mut venue.genesis).format_version = rules_version;
+    venue.committee = Committee::from_genesis(&venue.genesis);
+    venue
+}
+
 fn generate_blocks(venue: &TestVenue) -> Vec<CommittedBlock> {
     let mut next_number = 1;
     let mut sign_actions = |shard, action, count| {
@@ -51,7 +59,7 @@ fn has_results(batch: &ExecutedBatch, shard: u16) -> bool {
 
 #[test]
 fn mass_cancel_delays_only_its_own_shard_and_only_under_rules_version_2() {
-    let mut venue = TestVenue::new(2, 1);
+    let venue = create_venue(4);
     let (state, batches) = execute_serially(&venue, &generate_blocks(&venue));
     assert!(batches[1..].iter().all(|batch| has_results(batch, 1)));
     let delayed = batches[1..].iter().filter(|batch| !has_results(batch, 0));
@@ -59,8 +67,7 @@ fn mass_cancel_delays_only_its_own_shard_and_only_under_rules_version_2() {
     assert_eq!(delayed_heights, Vec::from_iter(CANCEL_HEIGHT..CANCEL_HEIGHT + 25));
     assert!(state.find_engine(ShardId(0)).is_some());
 
-    std::sync::Arc::make_mut(&mut venue.genesis).format_version = 1;
-    venue.committee = Committee::from_genesis(&venue.genesis);
+    let venue = create_venue(1);
     let (_, former_batches) = execute_serially(&venue, &generate_blocks(&venue));
     assert!(former_batches[1..].iter().all(|batch| has_results(batch, 0)));
     let [leaves, former_leaves] = [batches, former_batches].map(|batches| {
@@ -79,8 +86,21 @@ fn mass_cancel_delays_only_its_own_shard_and_only_under_rules_version_2() {
 }
 
 #[test]
+fn rules_version_5_adds_up_batches_that_are_each_within_the_tolerance() {
+    let venue = create_venue(5);
+    let (_, batches) = execute_serially(&venue, &generate_blocks(&venue));
+    assert!(batches[1..].iter().all(|batch| has_results(batch, 1)));
+    let published = batches[1..].iter().filter(|batch| has_results(batch, 0));
+    let published_heights = Vec::from_iter(published.map(|batch| batch.header.height));
+    // Blocks are 1 ms apart. Each of 2 to 11 takes 2.4 ms, so the last ends just after 26 ms. The
+    // mass cancel then takes just over 8 ms. A header is at most 8 ms before a batch's end.
+    let expected = [2, 3, 4, 5, 7, 9, 11, 14, 16, 19].into_iter().chain(27..70);
+    assert_eq!(published_heights, Vec::from_iter(expected));
+}
+
+#[test]
 fn header_does_not_wait_for_the_job_of_a_lagging_shard() {
-    let venue = TestVenue::new(2, 1);
+    let venue = create_venue(4);
     let blocks = generate_blocks(&venue);
     let (_, expected) = execute_serially(&venue, &blocks[..CANCEL_HEIGHT]);
     let (mut state, _) = execute_serially(&venue, &blocks[..CANCEL_HEIGHT - 1]);
@@ -101,7 +121,10 @@ fn header_does_not_wait_for_the_job_of_a_lagging_shard() {
 
 #[test]
 fn lag_is_equal_for_any_job_order_and_survives_a_checkpoint() {
-    let venue = TestVenue::new(2, 1);
+    [4, 5].map(create_venue).into_iter().for_each(check_job_orders_and_checkpoint);
+}
+
+fn check_job_orders_and_checkpoint(venue: TestVenue) {
     let blocks = generate_blocks(&venue);
     let list_headers =
         |batches: &[ExecutedBatch]| Vec::from_iter(batches.iter().map(|batch| batch.header));
@@ -113,11 +136,22 @@ fn lag_is_equal_for_any_job_order_and_survives_a_checkpoint() {
         encode_parts(&state.take_snapshot().unwrap())
     });
     assert!(first == second);
-    let snapshot = decode_snapshot(&venue, &first).unwrap();
-    let mut restored = GroupState::restore(&venue.genesis, snapshot).unwrap();
-    for (block, expected) in blocks.iter().zip(&expected).skip(CHECKPOINT_HEIGHT) {
-        let actual = execute_block(&venue, &mut restored, block);
-        assert_eq!((actual.header, &actual.recipients), (expected.header, &expected.recipients));
+    // At height 4, the shard does not lag yet, but rules version 5 has a nominal queue.
+    let [early, lagging] = [4, CHECKPOINT_HEIGHT].map(|height| {
+        encode_parts(&execute_serially(&venue, &blocks[..height]).0.create_snapshot())
+    });
+    assert!(first == lagging);
+    for (parts, height) in [(first, CHECKPOINT_HEIGHT), (early, 4)] {
+        let snapshot = decode_snapshot(&venue, &parts).unwrap();
+        assert_eq!(snapshot.has_lagging_shard(), height == CHECKPOINT_HEIGHT);
+        let mut restored = GroupState::restore(&venue.genesis, snapshot).unwrap();
+        for (block, expected) in blocks.iter().zip(&expected).skip(height) {
+            let actual = execute_block(&venue, &mut restored, block);
+            assert_eq!(
+                (actual.header, &actual.recipients),
+                (expected.header, &expected.recipients)
+            );
+        }
     }
 }
 
@@ -174,7 +208,7 @@ fn trade_of_a_lagging_shard_has_the_time_at_which_it_matched() {
 
 #[test]
 fn backlog_is_matched_in_one_job_and_a_later_block_does_not_delay_an_earlier_one() {
-    let venue = TestVenue::new(2, 1);
+    let venue = create_venue(4);
     let mut blocks = generate_blocks(&venue);
     let request = create_request(0, 1, 1 << 40, [Action::Place(create_order(0, Side::Buy, 1))]);
     let requests = vec![venue.sign_request(request, &derive_account_key(1))];

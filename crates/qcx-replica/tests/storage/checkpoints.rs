@@ -28,8 +28,13 @@ static SNAPSHOTS: LazyLock<[Box<Snapshot>; 4]> = LazyLock::new(|| {
                 chain.sign_request(1, orders.collect())
             });
             chain.append_block(requests.collect());
+            // The shard lags until then, and its unpublished leaves would add chunks.
+            (0..20).for_each(|_| chain.append_block(Vec::new()));
         }
-        chain.create_snapshot()
+        let (mut snapshot, height) = (chain.create_snapshot(), index as Height + 1);
+        let Snapshot { ordering, execution } = &mut *snapshot;
+        [ordering.height, execution.height, execution.header.height] = [height; 3];
+        snapshot
     })
 });
 

@@ -26,11 +26,14 @@ pub(super) struct ShardBatch {
 pub(super) struct LagModel {
     engine: ShardEngine,
     unpublished: VecDeque<ShardBatch>,
+    /// The next batch starts no earlier than this.
+    queue_end: Timestamp,
 }
 
 impl LagModel {
     pub fn new(genesis: &Genesis, shard: ShardId) -> Self {
-        Self { engine: ShardEngine::new(&Venue::new(genesis), shard), unpublished: VecDeque::new() }
+        let engine = ShardEngine::new(&Venue::new(genesis), shard);
+        Self { engine, unpublished: VecDeque::new(), queue_end: Timestamp::ZERO }
     }
 
     /// Executes the next block, and returns the batches that its header must cover.
@@ -42,6 +45,7 @@ impl LagModel {
         skips_lost_sequences: bool,
     ) -> Vec<ShardBatch> {
         let (shard, mut leaves, mut event_count) = (self.engine.shard(), LeafBuffer::default(), 0);
+        let initial_rules = self.engine.rules_version();
         self.engine.set_committees(committees.clone());
         if skips_lost_sequences {
             self.engine.skip_lost_sequences();
@@ -52,12 +56,21 @@ impl LagModel {
             event_count += request.events.len() as u64;
         }
         self.engine.finish_batch(time, &mut leaves);
-        let extra_work = self.engine.last_batch_work().saturating_sub(32 * event_count);
-        let duration = match self.engine.rules_version() {
-            RulesVersion::V1 => Duration::ZERO,
-            _ => Duration::from_nanos(200 * event_count + 100 * extra_work),
-        };
-        let start = self.unpublished.back().map_or(time, |last| last.nominal_end.max(time));
+        let work = self.engine.last_batch_work();
+        let compute_extra = |work: u64| 100 * work.saturating_sub(32 * event_count);
+        let duration = Duration::from_nanos(match self.engine.rules_version() {
+            RulesVersion::V1 => 0,
+            _ if initial_rules < RulesVersion::V5 => {
+                200 * event_count + compute_extra(work.total())
+            }
+            _ => {
+                400 * event_count
+                    + 200 * work.book_change_count
+                    + 250 * work.trade_count
+                    + compute_extra(work.other_work)
+            }
+        });
+        let start = self.queue_end.max(time);
         let (nominal_end, leaf_count) = ((start + duration).min(time + MAX_LAG), leaves.len());
         self.unpublished.push_back(ShardBatch {
             time,
@@ -69,12 +82,16 @@ impl LagModel {
         });
         let due_count =
             self.unpublished.partition_point(|batch| batch.nominal_end <= time + TOLERANCE);
+        let has_queue =
+            due_count < self.unpublished.len() || self.engine.rules_version() >= RulesVersion::V5;
+        self.queue_end = if has_queue { nominal_end } else { Timestamp::ZERO };
         self.unpublished.drain(..due_count).collect()
     }
 
     /// Drops the source group's batches after the move, which are empty.
     pub fn resume_after_move(&mut self) {
         self.unpublished.clear();
+        self.queue_end = Timestamp::ZERO;
         self.engine.resume_after_move();
     }
 }
