@@ -99,14 +99,17 @@ async def test_transfer_keeps_its_position_among_withdrawals(cluster, maker):
 
 async def test_trading_calls_withdrawals_and_transfers_share_one_call_order(cluster, maker):
     cluster.run_command(f"deposit 1 USD --pair {DESTINATION} --account 1")
-    *executions, transfer = await asyncio.gather(
+    first_executions = await asyncio.gather(
         maker.place_order(SOURCE, "sell", 10, price=100, number=1),
         maker.withdraw_funds(SOURCE, "BTC", 10, "address", number=2),
+    )
+    # A cancellation waits for no earlier withdrawal, but a later withdrawal waits for it.
+    *executions, transfer = await asyncio.gather(
         maker.cancel_order(SOURCE, 1, number=3),
         maker.withdraw_funds(SOURCE, "BTC", 10, "address", number=4),
         maker.place_order(SOURCE, "sell", 10, price=100, number=5),
         maker.transfer_escrow(SOURCE, DESTINATION, "USD", 1, number=6),
     )
-    reasons = [execution.reject_reason for execution in executions]
+    reasons = [execution.reject_reason for execution in [*first_executions, *executions]]
     assert reasons == [None, "insufficient_escrow", None, None, "insufficient_escrow"]
     assert executions[-1].sequence < transfer.debit.sequence

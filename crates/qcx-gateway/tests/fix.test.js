@@ -65,7 +65,6 @@ test("a fill that races with a replace cannot exceed OrderQty", async (context) 
   }
   await venue.placeOrder("bid", "buy", "100", "4");
   await venue.sendRequest(SELLER, "GET", "orders?pair=BTC-USD");
-  // The order and its replace wait behind the first request, and are sent together.
   await sendConcurrently(
     `35=D|11=first|${ASK}|44=200|38=1`,
     `35=D|11=a|${ASK}|44=100|38=10`,
@@ -76,10 +75,11 @@ test("a fill that races with a replace cannot exceed OrderQty", async (context) 
   await sendConcurrently(`35=G|11=c|41=a|${ASK}|44=101|38=9`, `35=G|11=d|41=c|${ASK}|44=102|38=8`);
   await seller.assertExchange(null, "150=5|11=c|38=9|14=4|151=5", "150=5|11=d|38=8|14=4|151=4");
 
-  // A replace in a later batch than its order accounts for the fill.
+  // Each request is sent at once. Only a replace after the report of a fill accounts for it.
   await venue.placeOrder("second-bid", "buy", "100", "4");
   await sendConcurrently(`35=D|11=e|${ASK}|44=100|38=10`, `35=G|11=f|41=e|${ASK}|44=101|38=10`);
-  await seller.assertExchange(null, "150=0", "150=F|14=4", "150=5|11=f|38=10|14=4|151=6");
+  await seller.assertExchange(null, "150=0", "150=F|14=4", "35=9|11=f|434=2|39=1");
+  await seller.assertExchange(`35=G|11=g|41=e|${ASK}|44=101|38=10`, "150=5|11=g|38=10|14=4|151=6");
 });
 
 test("fills that the client or the gateway missed are resent", async (context) => {

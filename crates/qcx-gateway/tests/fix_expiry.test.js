@@ -95,7 +95,10 @@ test("an order that a reload refused is not reported as rejected, and its repeti
   await first.assertLogon("141=Y", "35=A");
   await first.assertExchange("D", ASK, "150=0");
   venue.proxy.setState("stalled");
-  for (const id of ["sent", "queued"]) first.sendMessage("D", ASK.replace("a", id));
+  first.sendMessage("D", ASK.replace("a", "sent"));
+  // An invalid price waits for a read of the listings, and the next order waits behind it.
+  first.sendMessage("D", "11=invalid|55=BTC-USD|54=2|40=2|44=100.001|38=1");
+  first.sendMessage("D", ASK.replace("a", "queued"));
   await first.assertExchange("1", "112=queued", "35=0");
   const configPath = venue.getPath("gateway/gateway.toml");
   fs.writeFileSync(configPath, fs.readFileSync(configPath, "utf8").replace("= 50000", "= 40000"));
@@ -104,7 +107,7 @@ test("an order that a reload refused is not reported as rejected, and its repeti
   const readOrder = () => venue.sendRequest(SELLER, "GET", "orders/client:queued");
   await waitUntil(async () => {
     const metrics = await (await venue.fetchResponse(SELLER, "GET", "../metrics")).text();
-    return /^(?=.*"fix").*"unauthenticated".* 1$/m.test(metrics);
+    return /^(?=.*"fix").*"unauthenticated".* 2$/m.test(metrics);
   });
   const second = new FixClient(venue);
   const messages = second.recordMessages();

@@ -155,8 +155,8 @@ test("a mass cancel that waits during a tick change cancels in the new listing",
   await client.assertLogon("141=Y", "35=A");
   await lagging.placeOrder("first", "sell", "100", "1");
   lagging.proxy.setState("stalled");
-  // The mass cancel waits for this order's batch.
-  client.sendMessage("D", "11=ahead|55=BTC-USD|54=2|40=2|44=100|38=1");
+  // An invalid price waits for a read of the listings, and the mass cancel waits behind it.
+  client.sendMessage("D", "11=ahead|55=BTC-USD|54=2|40=2|44=100.001|38=1");
   client.sendMessage("q", "11=all|530=7");
   await client.assertExchange("1", "112=queued", "35=0");
   venue.runCommand("admin set-tick-size BTC-USD 1");

@@ -155,7 +155,7 @@ test("a client without can_withdraw is denied no executed debit, and sends no ev
   }
 });
 
-test("a refusal writes nothing", async (context) => {
+test("a refusal binds no ID, and only unknown_order writes a fence", async (context) => {
   const venue = await startVenue(context);
   const settings = { request_timeout_ms: 8000, max_requests_per_second: 1 };
   const readOnly = await venue.addGateway(context, applySettings({ read_only: true }));
@@ -167,13 +167,14 @@ test("a refusal writes nothing", async (context) => {
   const ids = [
     stream.sendCall("place_order", createOrder("invalid", "sell", "100.001", "1")),
     stream.sendCall("place_order", createOrder("overloaded", "sell", "100", "1")),
-    stream.sendCall("cancel_order", { client_order_id: "absent" }, "client:absent"),
   ];
   assertIncludes(
     await waitForAnswers(stream, ids),
-    ["invalid_request", "overloaded", "unknown_order"].map((code) => ({ error: { code } })),
+    ["invalid_request", "overloaded"].map((code) => ({ error: { code } })),
   );
   assert.deepEqual(await listRecords(venue), records);
+  const answer = await stream.callMethod("cancel_order", { client_order_id: "absent" }, "client:a");
+  assertIncludes(answer, { error: { code: "unknown_order", receipt_id: undefined } });
   for (const id of ["forbidden", "invalid", "overloaded", "absent"])
     assertIncludes(await placeAsk(venue, id, 0), { duplicate: false });
 });

@@ -51,6 +51,12 @@ pub struct CertifiedUpdate {
 }
 
 impl CertifiedUpdate {
+    /// Whether the update shows that its shard has `Capability::Streams`. The same rules version
+    /// gives updates their own time.
+    pub fn proves_streams(&self) -> bool {
+        self.update.time.is_some()
+    }
+
     pub fn header(&self) -> &Header {
         self.certificate.header()
     }

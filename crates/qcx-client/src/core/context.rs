@@ -19,6 +19,10 @@ pub(super) struct Context {
     pub pending_submission_count: usize,
     /// Its parts, indexed by `ShardId`.
     pub shard_submission_counts: Vec<usize>,
+    /// Whether each shard is known to have `Capability::Streams`.
+    pub has_streams: Vec<bool>,
+    /// Chosen at its first use, when shard time can separate it from those of other processes.
+    pub stream: std::sync::OnceLock<u64>,
 }
 
 impl Context {

@@ -45,6 +45,7 @@ use feeds::Feeds;
 use lookups::Lookups;
 use outcomes::{DetachCause, DetachedSubmission};
 use pipeline::{ApprovedEvents, REQUEST_OVERHEAD_BYTES, Submission};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::event::{Authorizer, Event};
@@ -120,6 +121,11 @@ impl ClientCore {
             statistics: ClientStatistics::default(),
             pending_submission_count: 0,
             shard_submission_counts: vec![0; genesis.shard_groups.len()],
+            has_streams: vec![
+                genesis.get_initial_rules().has_capability(Capability::Streams);
+                genesis.shard_groups.len()
+            ],
+            stream: Default::default(),
         };
         Ok(Self {
             context,
@@ -266,7 +272,9 @@ impl ClientCore {
         let id = self.allocate_submission(shard);
         let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
         let send_deadline = options.deadline.unwrap_or(Timestamp::MAX);
+        let is_streamed = self.context.has_streams[usize::from(shard.0)] && approved.is_none();
         let submission = Submission {
+            is_streamed,
             id,
             key,
             event,

@@ -127,6 +127,11 @@ impl ClientCore {
         certified: &Arc<CertifiedUpdate>,
         is_outcome_lookup: bool,
     ) {
+        if let Some(has_streams) =
+            self.context.has_streams.get_mut(usize::from(certified.update.shard.0))
+        {
+            *has_streams |= certified.proves_streams();
+        }
         for (record_index, record) in certified.update.records.iter().enumerate() {
             let Record::Executed { event, .. } = record else {
                 self.on_tagged_record(&certified.update, record);

@@ -90,12 +90,14 @@ impl Submissions {
         space: NumberSpace,
         submission: Submission,
     ) {
+        let is_delayed_by_link =
+            self.get_linked_pipeline(space).and_then(Pipeline::find_first_ordered_id).is_some();
         let pipeline = self.pipelines.entry(space).or_insert_with(|| {
             let mut pipeline = self.spare_pipelines.pop().unwrap_or_default();
             pipeline.reset(now);
             pipeline
         });
-        pipeline.push(now, submission);
+        pipeline.push(now, submission, is_delayed_by_link);
         if pipeline.schedule_flush() {
             self.flush_queue.push(space);
         }

@@ -92,8 +92,8 @@ pub struct SubmitOptions {
     pub deadline: Option<Timestamp>,
     /// Chained events of one account, shard and authorizer execute in submission order.
     pub is_chained: bool,
-    /// The caller guarantees that nobody has submitted this number before. Later chained requests
-    /// are then sent without waiting for its result, because the shard can hold them back.
+    /// The caller guarantees that nobody has submitted this number before. Its successors then need
+    /// no stream, and before rules version 5 they need not wait for its result.
     pub is_number_new: bool,
     /// Lets a chained `Action::Cancel` execute before earlier events while the nodes refuse them,
     /// unless one of them creates or changes its target. Later events still follow it.

@@ -91,3 +91,42 @@ fn false_claim_of_new_numbers_loses_call_order_but_no_event() {
     let last_sequence = venue.engine.sequence();
     assert_eq!(sequences, [last_sequence - 2, last_sequence - 1, last_sequence]);
 }
+
+#[test]
+fn chosen_numbers_are_sent_without_a_receipt_and_keep_call_order() {
+    let mut venue = Venue::new();
+    venue.inject_event(TRADER, create_buy(5));
+    venue.run_milliseconds(20);
+    venue.is_stalled = true;
+    let ids = [9, 5, 7, 1].map(|number| {
+        let id = venue.resubmit_event(create_buy(number));
+        venue.run_milliseconds(5);
+        id
+    });
+    assert_eq!(venue.core.statistics().signed_request_count, 4);
+    venue.admitted_requests.reverse();
+    venue.is_stalled = false;
+    venue.run_milliseconds(100);
+    let [first, repeated, third, last] = ids.map(|id| venue.get_execution(id).sequence());
+    assert!([repeated, first, third, last].is_sorted());
+    assert_eq!(venue.core.statistics().retry_count, 0);
+}
+
+#[test]
+fn cancellation_follows_its_order_but_not_a_stalled_key_change() {
+    let config = ClientConfig { chains_across_authorizers: true, ..Default::default() };
+    let mut venue = Venue::with_config(config);
+    venue.is_stalled = true;
+    let order = venue.submit_event(create_buy(1));
+    let action = Action::RevokeKey { key: derive_test_key("api", 0).public_key() };
+    let key_change = venue.submit_event(Event::new(OrderNumber(2), action));
+    let event = Event::new(OrderNumber(3), Action::Cancel { pair: PAIR, target: OrderNumber(1) });
+    let options = SubmitOptions { can_overtake: true, ..Default::default() };
+    let cancellation = venue.core.submit_event(venue.origin, event, options).unwrap();
+    let later = venue.submit_event(create_buy(4));
+    venue.run_milliseconds(5);
+    venue.is_stalled = false;
+    venue.run_milliseconds(100);
+    let ids = [order, cancellation, key_change, later];
+    assert!(ids.map(|id| venue.get_execution(id).sequence()).is_sorted());
+}

@@ -79,8 +79,7 @@ fn cancellation_overtakes_only_the_refused_orders_that_it_does_not_depend_on() {
 }
 
 #[test]
-#[should_panic(expected = "the cancellation waits behind the refused event")]
-fn known_issue_cancellation_waits_for_a_refused_event_of_the_other_authorizer() {
+fn cancellation_passes_a_refused_event_of_the_other_authorizer() {
     for is_queued_before_refusal in [false, true] {
         let config = ClientConfig { chains_across_authorizers: true, ..Default::default() };
         let mut venue = Venue::with_config(config);

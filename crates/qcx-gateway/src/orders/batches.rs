@@ -1,33 +1,37 @@
-//! Sends the calls of a shard's queue, one batch at a time.
+//! Sends the calls of a shard's queue in order, without waiting for receipts.
 //!
 //! The shard skips an event whose number or client order ID is used, or whose tag count is stale.
-//! Each later event of the batch depends on its predecessor, so the shard skips those too. They
-//! return to the front of the queue, and are built again from the current feed. An event therefore
-//! never passes an earlier one, and never targets a number that its order did not get.
+//! Each later event in flight depends on its predecessor, so the shard skips those too, and they are
+//! built again from the current feed. An event therefore never passes an earlier one, and never
+//! targets a number that its order did not get.
+//!
+//! A stream carries that dependency across requests. Before rules version 5, it holds only within
+//! a request, so one batch is in flight at a time.
 
 use super::command::{Command, Request};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
 use super::label::{CARRIER_ACTION, Label, Purpose};
-use super::queue::{Batch, Call, QueueKey, SentCall, ShardQueue};
-use super::state::{Draft, describe_unknown_outcome};
+use super::queue::{Call, SentCall, ShardQueue};
+use super::results::describe_unauthorized_key;
+use super::state::Draft;
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
-use qcx_client::{ClientError, PendingEvent, SubmissionFailure};
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, Authorizer, Event};
-use qcx_protocol::message::RefusalCause;
-use qcx_protocol::outcome::SkipCause;
-use qcx_protocol::{AccountId, ShardId, codec};
-use std::collections::VecDeque;
+use qcx_protocol::stream::StreamPosition;
+use qcx_protocol::{AccountId, OrderNumber, ShardId, codec};
+use std::mem::swap;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
-const MAX_BATCH_EVENT_COUNT: usize = 256;
+pub const MAX_BATCH_EVENT_COUNT: usize = 256;
 /// A batch that has reached this size still fits in one request with another event.
 const MAX_BATCH_BYTES: usize = 28_000;
+/// This many events fit in what a shard holds for an account while their predecessor is late.
+const MAX_IN_FLIGHT_COUNT: usize = 16_384;
 /// A call with less time left is not sent. A batch expires with its oldest call, so after an outage
 /// every batch would otherwise expire on its way.
 const MIN_EVENT_LIFETIME: Duration = Duration::from_secs(1);
@@ -36,113 +40,111 @@ const MIN_EVENT_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_ORDER_BATCH_LIFETIME: Duration = Duration::from_secs(3);
 
 /// Whether the nodes admit the call's event as a cancellation.
-fn is_cancellation(Call { request: Request { command, .. }, .. }: &Call) -> bool {
+pub fn is_cancellation(Call { request: Request { command, .. }, .. }: &Call) -> bool {
     command.is_cancellation() && !matches!(command, Command::SetDeadManSwitch { .. })
 }
 
 /// The nodes refuse a dead-man switch like an order.
-fn is_order(call: &Call) -> bool {
+pub fn is_order(call: &Call) -> bool {
     !is_cancellation(call) && call.request.command.get_authorizer() == Authorizer::Account
 }
 
-/// Returns the cause if the nodes have refused an expired event, but would admit a cancellation.
-fn find_order_refusal(error: &ClientError) -> Option<RefusalCause> {
-    match *error {
-        ClientError::Submission {
-            failure: SubmissionFailure::Expired { last_refusal, .. },
-            ..
-        } => last_refusal
-            .filter(|cause| matches!(cause, RefusalCause::DiskFull | RefusalCause::Overloaded)),
-        _ => None,
-    }
+/// The last event that a queue has in flight or in the batch that is being built.
+#[derive(Clone, Copy)]
+struct Predecessor {
+    number: OrderNumber,
+    authorizer: Authorizer,
+    position: Option<StreamPosition>,
 }
 
 impl Dispatcher<'_> {
     pub fn advance_shard_queue(&mut self, shard: ShardId, queue: &mut ShardQueue) {
-        if self.settle_batch(shard, queue).is_ready() {
-            queue.batch = self.send_batch(shard, queue);
+        let _ = self.poll_sent_calls(shard, queue);
+        if queue.waiting.is_empty() {
+            return;
+        }
+        let was_idle = queue.sent.is_empty();
+        self.swap_drafts(queue);
+        while queue.sent.back().is_none_or(|last| last.position.is_some())
+            && self.send_batch(shard, queue).is_some()
+        {}
+        self.swap_drafts(queue);
+        // The first event in flight needs a waker. If it has failed already, the next pass sends it.
+        if was_idle && !queue.sent.is_empty() && self.poll_sent_calls(shard, queue).is_ready() {
+            self.state.result_waker.iter().for_each(|waker| waker.wake_by_ref());
         }
     }
 
-    /// Is ready once no event of the queue's batch can execute any more.
-    fn settle_batch(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Poll<()> {
-        let Some(batch) = queue.batch.as_mut().filter(|batch| !batch.calls.is_empty()) else {
-            queue.was_refused = false;
-            return Poll::Ready(());
-        };
-        let Some((ended_at, results)) = &batch.results else { return Poll::Pending };
-        let (account, executed_count) = (self.state.account, results.len() - batch.calls.len());
-        let refusal = results[executed_count].as_ref().err().and_then(find_order_refusal);
-        match &results[executed_count] {
-            Ok(index) if self.entry.get_feed(account, shard).get_index() < *index => {
-                return Poll::Pending;
-            }
-            // Another program has used the number.
-            Ok(_) => {}
-            Err(error) => {
-                if let Err(error) = ready!(self.poll_read(ReadTarget::Feed(shard), *ended_at)) {
-                    for sent in batch.calls.drain(..) {
-                        self.finish_call(sent.call, Err(describe_unknown_outcome(&error.message)));
-                    }
-                } else if let Some(denial) = describe_denial(account, shard, error)
-                    && let Some(sent) = batch.calls.pop_front()
-                {
-                    self.refuse_call(sent.call, denial);
-                }
-            }
-        }
-        batch.calls.drain(..).rev().for_each(|sent| queue.waiting.push_front(sent.call));
-        // One node's refusal and a stall have the same result, but the next batch then executes.
-        if std::mem::replace(&mut queue.was_refused, refusal.is_some())
-            && let Some(cause) = refusal
-            && queue.waiting.iter().any(is_cancellation)
-        {
-            let error = ErrorCode::NotExecuted
-                .with_message(format!("{cause}, and the request was delaying a cancellation"));
-            let (orders, others) = queue.waiting.drain(..).partition(is_order);
-            queue.waiting = others;
-            orders.into_iter().for_each(|call| self.refuse_call(call, error.clone()));
-        }
-        Poll::Ready(())
+    fn swap_drafts(&mut self, queue: &mut ShardQueue) {
+        swap(&mut self.state.drafts, &mut queue.drafts);
+        swap(&mut self.state.draft_ids, &mut queue.draft_ids);
     }
 
-    fn send_batch(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Option<Batch> {
+    /// Returns `None` if no waiting call can be sent.
+    fn send_batch(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Option<()> {
         let (calls, events) = self.build_batch(shard, queue);
-        let id = OrderId { shard, number: events.first()?.number };
-        self.state.drafts.clear();
-        self.state.draft_ids.clear();
-        let mut deadline = calls.iter().map(|sent| sent.call.expires_at).min()?;
-        if calls.iter().any(|sent| is_order(&sent.call)) {
+        let mut deadline = calls.iter().map(|(call, ..)| call.expires_at).min()?;
+        let has_order = calls.iter().any(|(call, _)| is_order(call));
+        // In its chain, the SDK holds events back while the nodes refuse earlier ones. That is only
+        // flow control. A few cancellations bypass it, so another client's orders cannot delay them.
+        let is_chained = events[0].envelope.stream.is_some()
+            && (has_order
+                || queue.sent.len() >= MAX_BATCH_EVENT_COUNT
+                || queue.sent.back().is_some_and(|last| last.is_chained));
+        if has_order || is_chained {
             let lifetime = MIN_ORDER_BATCH_LIFETIME.max(self.entry.timeout / 4);
             deadline = deadline.min(Instant::now() + lifetime);
         }
-        let (account, key) = (self.state.account, calls[0].call.get_queue_key());
-        let results = self.entry.create_sender(account, deadline).submit_events(shard, events);
-        tokio::spawn(self.entry.clone().record_results(account, key, id, results));
-        Some(Batch { id, calls, results: None })
+        let sender = self.entry.create_sender(self.state.account, deadline);
+        let sender = if is_chained { sender } else { sender.without_chaining() };
+        let fields =
+            Vec::from_iter(events.iter().map(|event| (event.envelope.bot, event.envelope.stream)));
+        let pending_events = sender.submit_events(shard, events);
+        for (((call, event), (bot, position)), pending) in
+            calls.into_iter().zip(fields).zip(pending_events)
+        {
+            queue.sent.push_back(SentCall {
+                call,
+                event,
+                bot,
+                position,
+                is_chained,
+                pending,
+                result: None,
+            });
+        }
+        Some(())
     }
 
+    /// Returns the calls with their events as the feed will show them, and the events to send.
     fn build_batch(
         &mut self,
         shard: ShardId,
         queue: &mut ShardQueue,
-    ) -> (VecDeque<SentCall>, Vec<Event>) {
-        let (mut calls, mut events, mut bytes) = (VecDeque::new(), Vec::<Event>::new(), Vec::new());
-        while events.len() < MAX_BATCH_EVENT_COUNT
+    ) -> (Vec<(Call, Event)>, Vec<Event>) {
+        let (mut calls, mut events, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
+        let window = queue.window.unwrap_or(usize::MAX).min(MAX_IN_FLIGHT_COUNT);
+        let max_count = MAX_BATCH_EVENT_COUNT.min(window.saturating_sub(queue.sent.len()));
+        let has_streams = self.entry.get_feed(self.state.account, shard).has_streams();
+        let mut previous = queue.sent.back().map(|&SentCall { ref event, position, .. }| {
+            Predecessor { number: event.number, authorizer: event.action.authorizer(), position }
+        });
+        while events.len() < max_count
             && bytes.len() < MAX_BATCH_BYTES
+            && let () = queue.promote_cancellation()
             && let Some(call) = queue.waiting.pop_front()
         {
             if let Some(result) = self.state.find_original_result(&self.directory, &call.request) {
                 self.finish_call(call, result);
                 continue;
             }
-            let authorizer = events.last().map(|event| event.action.authorizer());
             let target = call.request.command.get_target_client_order_id();
             let has_draft_target = target.is_some_and(|id| self.state.draft_ids.contains_key(&id));
             let mut action = match self.poll_action(shard, &call, has_draft_target) {
                 Poll::Ready(Ok(action))
-                    if authorizer
-                        .is_none_or(|authorizer| authorizer == action.action.authorizer()) =>
+                    if previous.is_none_or(|previous| {
+                        previous.authorizer == action.action.authorizer()
+                    }) =>
                 {
                     action
                 }
@@ -157,15 +159,25 @@ impl Dispatcher<'_> {
                 }
             };
             let number = self.entry.sdk.allocate_number();
-            let event = Event::new(number, action.action.clone());
-            let (id, bot) = (OrderId { shard, number }, action.envelope.bot);
+            let (id, event) =
+                (OrderId { shard, number }, Event::new(number, action.action.clone()));
             self.state.drafts.insert(id, Draft::new(shard, &event, &call.request.command));
             self.state.draft_ids.extend(call.request.client_order_id.clone().zip(Some(id)));
-            if let Some(previous) = events.last() {
-                action = action.with_predecessor(previous.number);
+            action.envelope.predecessor = previous.map(|previous| previous.number);
+            let position = has_streams.then(|| {
+                self.state
+                    .queues
+                    .allocate_position(&call, previous.and_then(|previous| previous.position))
+            });
+            action.envelope.stream = position;
+            previous =
+                Some(Predecessor { number, authorizer: event.action.authorizer(), position });
+            let sent_event = events.push_mut(Event::new(number, action));
+            // With a stream, the SDK may split the batch into any requests.
+            if !has_streams {
+                codec::encode_into(sent_event, &mut bytes);
             }
-            codec::encode_into(events.push_mut(Event::new(number, action)), &mut bytes);
-            calls.push_back(SentCall { call, event, bot });
+            calls.push((call, event));
         }
         (calls, events)
     }
@@ -177,16 +189,26 @@ impl Dispatcher<'_> {
         has_draft_target: bool,
     ) -> Poll<ApiResult<Instruction>> {
         ready!(self.poll_preconditions(shard, call))?;
-        let (action, purpose) = match ready!(self.poll_inner_action(shard, call)) {
+        let (action, purpose, absent_id) = match ready!(self.poll_inner_action(shard, call)) {
             // The shard certifies this answer, so no other gateway executes the request later.
-            Err(ApiError { code: ErrorCode::UnknownOrder, .. })
+            Err(error @ ApiError { code: ErrorCode::UnknownOrder, .. })
                 if call.request.client_order_id.is_some() && !has_draft_target =>
             {
-                (CARRIER_ACTION, Some(Purpose::UnknownOrder))
+                let absent_id = self.find_unused_target_id(shard, call)?;
+                // Only the shard can tell whether the target executes before the carrier.
+                if absent_id.is_some()
+                    && !self.entry.get_feed(self.state.account, shard).has_streams()
+                {
+                    return Poll::Ready(Err(error));
+                }
+                (CARRIER_ACTION, Some(Purpose::UnknownOrder), absent_id)
             }
-            action => (action?, None),
+            action => (action?, None, None),
         };
         let mut action = Instruction::from(action);
+        if let Some(id) = absent_id {
+            action = action.with_absent_tag(id.to_string());
+        }
         if let Some(bot) = call.principal.bot {
             action = action.with_bot(bot);
         }
@@ -196,6 +218,16 @@ impl Dispatcher<'_> {
             action = self.state.add_tag(shard, label, action)?;
         }
         Poll::Ready(Ok(action))
+    }
+
+    /// Returns the client order ID of the call's target if the cache has no use of it in `shard`.
+    fn find_unused_target_id(
+        &mut self,
+        shard: ShardId,
+        call: &Call,
+    ) -> ApiResult<Option<Arc<str>>> {
+        let Some(id) = call.request.command.get_target_client_order_id() else { return Ok(None) };
+        Ok(self.state.find_id_record(&id, shard)?.is_none().then_some(id))
     }
 
     /// Is ready once the cache has all that the call's ID and target depend on.
@@ -211,8 +243,12 @@ impl Dispatcher<'_> {
             return Poll::Ready(Err(call.describe_expiry()));
         }
         call.principal.check_not_revoked()?;
-        // Until then, the directory may have only the genesis listings.
-        if feed.start_index.get().is_none() {
+        if self.state.queues.is_fenced(call) {
+            let message = "another gateway has refused an attempt of the request";
+            return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
+        }
+        // Until `start_index` is set, the directory may have only the genesis listings.
+        if feed.start_index.get().is_none() || call.is_preparing() {
             return Poll::Pending;
         }
         if feed.get_index() == 0 {
@@ -240,12 +276,18 @@ impl Dispatcher<'_> {
         Poll::Ready(Ok(()))
     }
 
-    /// Returns the call's action, or an error that a read since the call's arrival has confirmed.
+    /// Returns the call's action, or an error that a read since the call's arrival has confirmed. A
+    /// carrier with `absent_tag_id` needs no read.
     fn poll_inner_action(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<Action>> {
         use ErrorCode::{Expired, InvalidRequest, NotExecuted, Unavailable, UnknownOrder};
         let action = (self.state.create_action(&self.entry.sdk, shard, &call.request))
             .and_then(|action| self.state.check_target_id(shard, call).map(|()| action));
-        if let Err(ApiError { code: UnknownOrder | Expired | Unavailable, .. }) = action {
+        if let Err(ApiError { code: code @ (UnknownOrder | Expired | Unavailable), .. }) = action
+            && !(code == UnknownOrder
+                && call.request.client_order_id.is_some()
+                && self.entry.get_feed(self.state.account, shard).has_streams()
+                && self.find_unused_target_id(shard, call)?.is_some())
+        {
             ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
         }
         // The tick or lot size may have changed since the last health probe.
@@ -266,66 +308,6 @@ impl OrderEntry {
     /// Returns a handle whose events expire at `deadline`.
     pub(super) fn create_sender(&self, id: AccountId, deadline: Instant) -> qcx_client::Account {
         let timeout = deadline.saturating_duration_since(Instant::now());
-        self.get_account(id).with_timeout(timeout).without_chaining()
-    }
-
-    /// Outcomes reach clients through the feed. The SDK's results matter only if none does.
-    async fn record_results(
-        self: Arc<Self>,
-        account: AccountId,
-        key: QueueKey,
-        id: OrderId,
-        events: Vec<PendingEvent>,
-    ) {
-        let results = collect_feed_indexes(events).await;
-        self.activate_feed(account, id.shard);
-        self.dispatch_calls(account, |dispatcher| {
-            let client = dispatcher.state.queues.clients.get_mut(&key);
-            let batch = client.and_then(|client| client.shards.get_mut(&id.shard)?.batch.as_mut());
-            if let Some(batch) = batch.filter(|batch| batch.id == id) {
-                batch.results = Some((Instant::now(), results));
-            }
-        });
-    }
-}
-
-/// Returns the index of the update that has each event's number.
-pub async fn collect_feed_indexes(events: Vec<PendingEvent>) -> Vec<Result<u64, ClientError>> {
-    let mut results = Vec::with_capacity(events.len());
-    for event in events {
-        results.push(match event.await {
-            Err(ClientError::Submission {
-                failure: SubmissionFailure::TagRecorded { feed_index },
-                ..
-            }) => Ok(feed_index),
-            result => result.map(|execution| execution.update().update.feed_index.unwrap_or(0)),
-        });
-    }
-    results
-}
-
-pub fn describe_unauthorized_key(account: AccountId, shard: ShardId) -> ApiError {
-    ErrorCode::Forbidden.with_message(format!(
-        "account {account} is not registered in shard {shard}, or its key lacks the scope there"
-    ))
-}
-
-/// Describes an event that is not in the current feed. `None` means that it should be sent again.
-pub fn describe_denial(
-    account: AccountId,
-    shard: ShardId,
-    error: &ClientError,
-) -> Option<ApiError> {
-    use SkipCause::{DuplicateTag, PredecessorSkipped, StaleTagCount};
-    use SubmissionFailure::*;
-    let ClientError::Submission { failure, .. } = error else {
-        return Some(describe_unknown_outcome(error));
-    };
-    match failure {
-        Unknown { .. } | Expired { .. } | NotSent => None,
-        TagRefused(DuplicateTag | StaleTagCount | PredecessorSkipped) => None,
-        Unauthorized => Some(describe_unauthorized_key(account, shard)),
-        OutcomeInaccessible => Some(describe_unknown_outcome(failure)),
-        failure => Some(ErrorCode::NotExecuted.with_message(failure)),
+        self.get_account(id).with_timeout(timeout)
     }
 }

@@ -126,9 +126,33 @@ pub enum Command {
     },
 }
 
+/// Borrows the pair or asset name of `$command`, with the mutability of that reference.
+macro_rules! get_name_field {
+    ($command:expr) => {
+        match $command {
+            Command::Place(OrderTerms { pair: name, .. })
+            | Command::Amend { terms: OrderTerms { pair: name, .. }, .. }
+            | Command::BuyWithQuote { pair: name, .. }
+            | Command::CancelAll { pair: name }
+            | Command::Withdraw { asset: name, .. }
+            | Command::Transfer { asset: name, .. } => Some(name),
+            _ => None,
+        }
+    };
+}
+
 impl Command {
     /// Tells a repetition from an accidental reuse of its client order ID.
     pub fn compute_fingerprint(&self) -> u64 {
+        match self.get_name() {
+            Some(name) if name.bytes().any(|byte| byte.is_ascii_lowercase()) => {
+                self.with_name(name.to_ascii_uppercase()).hash_as_written()
+            }
+            _ => self.hash_as_written(),
+        }
+    }
+
+    fn hash_as_written(&self) -> u64 {
         let canonical = match self {
             Self::CancelMatching { target, .. } => &Self::Cancel(target.clone()),
             _ => self,
@@ -136,7 +160,21 @@ impl Command {
         u64::from_le_bytes(FINGERPRINT_DOMAIN.hash_value(canonical).0.as_chunks().0[0])
     }
 
+    /// Returns the name of the command's pair or asset, whose letter case has no meaning.
+    fn get_name(&self) -> Option<&str> {
+        get_name_field!(self).map(String::as_str)
+    }
+
+    fn with_name(&self, name: String) -> Self {
+        let mut command = self.clone();
+        if let Some(field) = get_name_field!(&mut command) {
+            *field = name;
+        }
+        command
+    }
+
     /// Whether `fingerprint` is this command's, with its default time in force stated or omitted.
+    /// Releases up to 0.3.0 hashed a name as the client wrote it.
     pub fn has_fingerprint(&self, fingerprint: u64) -> bool {
         let mut equivalent = self.clone();
         if let Self::Place(terms) | Self::Amend { terms, .. } = &mut equivalent {
@@ -146,7 +184,12 @@ impl Command {
                 stated => stated.filter(|&value| value != default),
             };
         }
-        [self, &equivalent].iter().any(|command| command.compute_fingerprint() == fingerprint)
+        let lower_name = self.get_name().unwrap_or_default().to_ascii_lowercase();
+        [self, &equivalent].iter().any(|command| {
+            command.compute_fingerprint() == fingerprint
+                || command.hash_as_written() == fingerprint
+                || command.with_name(lower_name.clone()).hash_as_written() == fingerprint
+        })
     }
 
     /// Whether the command only lowers exposure.

@@ -19,7 +19,7 @@ use std::time::Duration;
 /// The search for a call's pair or target delays the client's later calls for at most this long.
 const MAX_SEARCH_DELAY: Duration = Duration::from_millis(1500);
 
-/// Holds an account's lock. Its `poll_` methods return `Pending` until a read, a batch or a feed
+/// Holds an account's lock. Its `poll_` methods return `Pending` until a read, an event or a feed
 /// update has ended, each of which calls `dispatch_calls`.
 pub struct Dispatcher<'a> {
     pub entry: &'a Arc<OrderEntry>,
@@ -76,7 +76,7 @@ impl Dispatcher<'_> {
             self.route_calls(client);
             client.shards.retain(|&shard, queue| {
                 self.advance_shard_queue(shard, queue);
-                queue.batch.is_some() || !queue.waiting.is_empty()
+                !queue.sent.is_empty() || !queue.waiting.is_empty()
             });
             !client.unrouted.is_empty() || !client.shards.is_empty()
         });

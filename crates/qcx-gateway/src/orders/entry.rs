@@ -35,6 +35,8 @@ pub(super) struct ShardFeed {
     /// The venue's index when this process first read it. No earlier process saw a later update.
     pub start_index: OnceLock<u64>,
     pub is_followed: AtomicBool,
+    /// Whether the genesis or an update shows `Capability::Streams`.
+    has_streams: AtomicBool,
     /// Ends the wait between two attempts to subscribe.
     pub activity: Notify,
     pub recent_receipts: Mutex<VecDeque<Arc<CertifiedUpdate>>>,
@@ -50,6 +52,15 @@ impl ShardFeed {
     pub fn set_index(&self, index: u64) {
         self.index.store(index, SeqCst);
         self.index_change.notify_waiters();
+    }
+
+    pub fn has_streams(&self) -> bool {
+        self.has_streams.load(SeqCst)
+    }
+
+    /// The caller holds the account's lock, so the value does not change within a batch.
+    pub fn enable_streams(&self) {
+        self.has_streams.store(true, SeqCst);
     }
 
     pub fn has_caught_up(&self) -> bool {

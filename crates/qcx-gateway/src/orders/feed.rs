@@ -118,6 +118,9 @@ impl OrderEntry {
         let (directory, time) = (self.sdk.get_directory(), Time(certified.time()));
         let mut state = self.lock_state(account);
         let id = state.identify_update(&certified.update, feed_index, certified.header().epoch)?;
+        if certified.proves_streams() {
+            feed.enable_streams();
+        }
         let header_time = Time(certified.header().time);
         let mut tracker = Tracker::new(&mut state, &directory, id, time, header_time);
         let result = tracker.apply_records(&certified.update.records);

@@ -53,8 +53,8 @@ pub enum Purpose {
     UnknownOrder,
     /// The carrier ends a mass cancel of all pairs.
     MassCancelEnd(MassCancelOutcome),
-    /// The standalone tag reserves its ID for `shard`, or for nothing in the refusal records of
-    /// release 0.3.0.
+    /// The standalone tag reserves its ID for `shard`, or for nothing in a fence and in the refusal
+    /// records of release 0.3.0.
     Reservation { shard: Option<ShardId> },
     /// The label describes an earlier, untagged event of release 0.1.0.
     Import(ImportedEvent),

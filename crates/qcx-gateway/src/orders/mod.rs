@@ -3,7 +3,8 @@
 //! 1. `submission` queues a request, and `dispatch` finds its shard. `admission` turns it into an
 //!    event that carries the client order ID as a tag. A shard executes a tag at most once,
 //!    whichever gateway sends it. `reservation` extends that to all shards for funds.
-//! 2. `batches` sends the events in order, and `refusals` confirms every refusal against the feed.
+//! 2. `batches` sends the events in order, and `results` takes back those that the shard skips.
+//!    `refusals` confirms every refusal against the feed.
 //! 3. `feed` receives the account's certified updates, and `tracker` turns them into reports.
 //!    Every answer comes from those reports, so none precedes its receipt.
 //!
@@ -21,12 +22,14 @@ mod dispatch;
 mod entry;
 mod epochs;
 mod feed;
+mod fences;
 mod history;
 mod ids;
 mod keys;
 mod label;
 mod legacy;
 mod mass_cancel;
+mod preparation;
 mod pruning;
 mod queue;
 mod reads;
@@ -34,6 +37,7 @@ mod receipts;
 mod refusals;
 mod report;
 mod reservation;
+mod results;
 mod startup;
 mod state;
 mod store;

@@ -1,18 +1,20 @@
 //! The requests of an account that have no final answer, in the order in which they arrived.
 
 use super::command::{Request, Source};
+use super::fences::FenceProof;
 use super::report::{Completion, RequestInfo};
+use super::state::Draft;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
-use qcx_client::ClientError;
-use qcx_protocol::ShardId;
+use qcx_client::{ClientError, PendingEvent};
 use qcx_protocol::event::{Authorizer, Event};
+use qcx_protocol::stream::StreamPosition;
+use qcx_protocol::{OrderNumber, ShardId};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
-
-const REST_ORDER_QUEUE_COUNT: u64 = 4;
 
 pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
 
@@ -27,6 +29,8 @@ pub struct Call {
     /// `None` once the client has been told that the outcome is unknown.
     pub reply: Option<Reply>,
     pub late_reply: Option<Reply>,
+    /// It is set when `RequestOptions::preparation` has ended.
+    pub preparation_end: Option<Arc<OnceLock<()>>>,
     pub received_at: Instant,
     /// No event of the call executes after this time.
     pub expires_at: Instant,
@@ -54,9 +58,7 @@ impl Call {
     pub fn get_queue_key(&self) -> QueueKey {
         let Request { client_order_id, command, .. } = &self.request;
         let index = match (self.source.protocol, client_order_id, command.get_authorizer()) {
-            (Protocol::Rest, Some(_), Authorizer::Account) => {
-                2 + self.serial % REST_ORDER_QUEUE_COUNT
-            }
+            (Protocol::Rest, Some(_), Authorizer::Account) => 2,
             (Protocol::Rest, Some(_), _) => 1,
             _ => 0,
         };
@@ -73,6 +75,7 @@ impl Call {
 pub struct RefusedCall {
     pub call: Call,
     pub error: ApiError,
+    pub fence: Option<FenceProof>,
 }
 
 pub struct SentCall {
@@ -80,24 +83,35 @@ pub struct SentCall {
     /// Without its wrappers, as in the feed.
     pub event: Event,
     pub bot: Option<u8>,
-}
-
-/// The events of one signed request. Each executes only directly after the previous one.
-pub struct Batch {
-    pub id: OrderId,
-    /// The calls whose events the feed has not shown.
-    pub calls: VecDeque<SentCall>,
-    /// When the SDK stopped sending, and its result for each event: the index of the update that
-    /// has the event's number.
-    pub results: Option<(Instant, Vec<Result<u64, ClientError>>)>,
+    pub position: Option<StreamPosition>,
+    /// See `SubmitOptions::is_chained`.
+    pub is_chained: bool,
+    pub pending: PendingEvent,
+    /// When `pending` ended, and the index of the update that has the event's number.
+    pub result: Option<Box<(Instant, Result<u64, ClientError>)>>,
 }
 
 #[derive(Default)]
 pub struct ShardQueue {
-    pub batch: Option<Batch>,
+    /// The calls whose events the feed has not shown. Each executes only after the previous one.
+    pub sent: VecDeque<SentCall>,
     pub waiting: VecDeque<Call>,
-    /// Whether the previous batch has expired after a refusal that spares cancellations.
+    /// The events of `sent`. They move to `State` while the queue builds further ones.
+    pub drafts: foldhash::HashMap<OrderId, Draft>,
+    pub draft_ids: foldhash::HashMap<Arc<str>, OrderId>,
+    /// Limits `sent` after an expiry, and grows with each executed event.
+    pub window: Option<usize>,
+    /// Whether the previous event has expired after a refusal that spares cancellations.
     pub was_refused: bool,
+}
+
+impl ShardQueue {
+    /// Returns the sent calls, whose events never execute, to the front of `waiting`.
+    pub fn restore_sent_calls(&mut self) {
+        self.sent.drain(..).rev().for_each(|sent| self.waiting.push_front(sent.call));
+        self.drafts.clear();
+        self.draft_ids.clear();
+    }
 }
 
 /// The calls with one `QueueKey`.
@@ -122,6 +136,15 @@ pub struct Queues {
     /// The shard of each call in `clients` once it is known, by client order ID and serial.
     active_ids: BTreeMap<(Arc<str>, u64), Option<ShardId>>,
     active_count: usize,
+    /// The serials of the calls in `clients` whose ID another gateway has fenced.
+    fenced_serials: foldhash::HashSet<u64>,
+    /// The numbers of this gateway's fences in flight.
+    pub own_fences: foldhash::HashSet<OrderNumber>,
+    /// A queue that is built again gets a new stream, so its abandoned events delay no later one.
+    pub stream_generation: u64,
+    last_stream_index: u64,
+    /// Its random keys separate the streams of different processes.
+    stream_hasher: RandomState,
 }
 
 impl Queues {
@@ -144,6 +167,36 @@ impl Queues {
         self.active_count -= 1;
         if let Some(id) = &call.request.client_order_id {
             self.active_ids.remove(&(id.clone(), call.serial));
+            self.fenced_serials.remove(&call.serial);
+        }
+    }
+
+    /// Applies the fence `number` to the calls with `id`. A refusal of this gateway waits for those
+    /// calls instead.
+    pub fn apply_fence(&mut self, id: &Arc<str>, number: OrderNumber) {
+        if !self.own_fences.contains(&number) {
+            let calls = self.active_ids.range((id.clone(), 0)..=(id.clone(), u64::MAX));
+            self.fenced_serials.extend(calls.map(|((_, serial), _)| serial));
+        }
+    }
+
+    pub fn is_fenced(&self, call: &Call) -> bool {
+        self.fenced_serials.contains(&call.serial)
+    }
+
+    /// Returns the position of the event of `call`, which follows the event in flight at `previous`.
+    pub fn allocate_position(
+        &mut self,
+        call: &Call,
+        previous: Option<StreamPosition>,
+    ) -> StreamPosition {
+        self.last_stream_index += 1;
+        let derive_stream =
+            || self.stream_hasher.hash_one((call.get_queue_key(), self.stream_generation));
+        StreamPosition {
+            stream: previous.map_or_else(derive_stream, |previous| previous.stream),
+            index: self.last_stream_index,
+            after: previous.map(|previous| previous.index),
         }
     }
 
@@ -187,13 +240,18 @@ impl Queues {
         bot: Option<u8>,
     ) -> Option<Reply> {
         let shard = info.event_id.shard;
-        let is_sender = |SentCall { call, event: sent_event, bot: sent_bot }: &mut SentCall| {
+        let is_sender = |SentCall { call, event: sent_event, bot: sent_bot, .. }: &mut SentCall| {
             (&*sent_event, &call.request.client_order_id, *sent_bot)
                 == (event, &info.client_order_id, bot)
                 && (info.client_order_id.is_none() || info.source.as_ref() == Some(&call.source))
         };
         let sent = self.clients.values_mut().find_map(|queue| {
-            queue.shards.get_mut(&shard)?.batch.as_mut()?.calls.pop_front_if(is_sender)
+            let queue = queue.shards.get_mut(&shard)?;
+            let sent = queue.sent.pop_front_if(is_sender)?;
+            queue.drafts.remove(&info.event_id);
+            info.client_order_id.iter().for_each(|id| _ = queue.draft_ids.remove(id));
+            (queue.was_refused, queue.window) = (false, queue.window.map(|window| window + 1));
+            Some(sent)
         })?;
         self.unregister_call(&sent.call);
         self.take_reply(sent.call)

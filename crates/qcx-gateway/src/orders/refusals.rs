@@ -1,8 +1,8 @@
 //! Confirms refusals. Another gateway may execute a request that this one cannot or did not
 //! execute, so a request with a client order ID is refused only if a later read of the feed lacks it.
 //!
-//! A refusal writes nothing. If its cause need not apply to another gateway, the read begins at the
-//! call's deadline, by which every earlier attempt has expired.
+//! If its cause need not apply to another gateway, the read begins at the call's deadline, by which
+//! every earlier attempt has expired. `unknown_order` is routine, so `fences` ends those sooner.
 
 use super::dispatch::Dispatcher;
 use super::label::is_part_id;
@@ -50,7 +50,7 @@ impl Dispatcher<'_> {
             return self.finish_call(call, Err(describe_unknown_outcome(error.message)));
         }
         self.state.queues.unregister_call(&call);
-        self.confirm_refusal(RefusedCall { call, error });
+        self.confirm_refusal(RefusedCall { call, error, fence: None });
     }
 
     /// Leaves a backlog to `expire_requests`. Reads follow each other without a pause, so a pass over
@@ -68,11 +68,11 @@ impl Dispatcher<'_> {
         }
     }
 
-    fn confirm_refusal(&mut self, refused: RefusedCall) {
+    fn confirm_refusal(&mut self, mut refused: RefusedCall) {
         if refused.call.reply.is_none() && !self.state.queues.has_late_reply(&refused.call) {
             return;
         }
-        match self.poll_refusal(&refused) {
+        match self.poll_refusal(&mut refused) {
             Poll::Ready(result) => self.answer_call(refused.call, result),
             Poll::Pending => {
                 self.state.queues.fix_refusal_count +=
@@ -82,9 +82,9 @@ impl Dispatcher<'_> {
         }
     }
 
-    fn poll_refusal(&mut self, refused: &RefusedCall) -> Poll<ApiResult<Completion>> {
+    fn poll_refusal(&mut self, refused: &mut RefusedCall) -> Poll<ApiResult<Completion>> {
         use ErrorCode::*;
-        let RefusedCall { call, error } = refused;
+        let RefusedCall { call, error, fence } = refused;
         if let Some(result) = self.state.find_original_result(&self.directory, &call.request) {
             return Poll::Ready(result);
         }
@@ -92,6 +92,12 @@ impl Dispatcher<'_> {
         let id = call.request.client_order_id.as_ref();
         if id.is_some_and(|id| self.state.queues.has_active_id(id, u64::MAX, shard)) {
             return Poll::Pending;
+        }
+        if let Some(id) = id.filter(|_| error.code == UnknownOrder) {
+            let start_fences = || self.start_fences(id.clone(), shard, call.deadline);
+            if fence.get_or_insert_with(start_fences).get().is_some() {
+                return Poll::Ready(Err(error.clone()));
+            }
         }
         let min_time = match error.code {
             NotExecuted | Overloaded | UnknownOrder => call.deadline,

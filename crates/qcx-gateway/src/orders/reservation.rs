@@ -3,12 +3,12 @@
 //! Shard 0 orders all uses of such an ID. A debit there uses it directly. A debit in another shard
 //! is submitted only once shard 0 has a standalone tag that reserves the ID for that shard.
 
-use super::batches::{collect_feed_indexes, describe_denial, describe_unauthorized_key};
 use super::command::{Request, check_client_order_id};
 use super::entry::OrderEntry;
 use super::keys::Key;
 use super::label::{Label, Purpose};
 use super::report::Completion;
+use super::results::{describe_denial, describe_unauthorized_key, get_feed_index};
 use super::state::{State, describe_conflict, describe_unknown_outcome};
 use super::submission::{RequestOptions, check_permissions};
 use crate::clients::{Principal, Protocol};
@@ -117,7 +117,7 @@ impl OrderEntry {
         shard: ShardId,
         deadline: Instant,
     ) -> ApiResult<()> {
-        let sender = self.create_sender(account, deadline);
+        let sender = self.create_sender(account, deadline).without_chaining();
         // A key that may not read shard 0 must fail before it reserves `id`.
         sender.get_summary(ShardId::REGISTRY).await?;
         let action = {
@@ -130,10 +130,9 @@ impl OrderEntry {
             state.add_tag(ShardId::REGISTRY, label, Action::NoOperation)?
         };
         let event = Event::new(self.sdk.allocate_number(), action);
-        let results =
-            collect_feed_indexes(vec![sender.submit_event(ShardId::REGISTRY, event)]).await;
+        let result = get_feed_index(sender.submit_event(ShardId::REGISTRY, event).await);
         self.synchronize_shard(account, ShardId::REGISTRY).await?;
-        let error = results[0].as_ref().err();
+        let error = result.as_ref().err();
         error
             .and_then(|error| describe_denial(account, ShardId::REGISTRY, error))
             .map_or(Ok(()), Err)

@@ -14,6 +14,7 @@ use crate::tasks::Tasks;
 use crate::values::iter_shards;
 use futures_util::future::{join_all, select_all};
 use qcx_client::Client;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::{AccountId, SecretKey};
 use qcx_storage::disk::{DirectoryDisk, make_private_directory};
 use std::collections::BTreeMap;
@@ -86,7 +87,11 @@ impl OrderEntry {
         let (mut state, mut shards) = (State::load(&self.database, id)?, Vec::new());
         for shard in iter_shards(&self.sdk) {
             let index = state.store.get(Key::FeedIndex(id, shard))?.unwrap_or(0);
-            shards.push_mut(ShardFeed::default()).set_index(index);
+            let feed = shards.push_mut(ShardFeed::default());
+            feed.set_index(index);
+            if self.sdk.genesis().get_initial_rules().has_capability(Capability::Streams) {
+                feed.enable_streams();
+            }
         }
         state.are_imports_final = self.list_unpublished_labels(id)?.is_empty();
         let entry = AccountEntry {

@@ -43,7 +43,7 @@ pub fn find_terms(action: &Action) -> Option<Order> {
     action.get_operands()?.order.copied()
 }
 
-/// An event of the batch that is being built. Only later events of that batch may target it.
+/// An event that has not executed yet. Only the later events of its queue may target it.
 pub struct Draft {
     /// See `find_event_order`.
     pub order: Option<(OrderId, Option<Order>)>,
@@ -69,6 +69,9 @@ pub struct State {
     open_order_ids: BTreeMap<(ShardId, PairId), BTreeSet<OrderId>>,
     pub queues: Queues,
     pub shared_reads: foldhash::HashMap<ReadTarget, SharedRead>,
+    /// Wakes the dispatcher when the SDK has a result.
+    pub result_waker: Option<std::task::Waker>,
+    /// The drafts of the queue that is building events.
     pub drafts: foldhash::HashMap<OrderId, Draft>,
     /// The keys of `drafts`, by client order ID.
     pub draft_ids: foldhash::HashMap<Arc<str>, OrderId>,
@@ -102,6 +105,7 @@ impl State {
             open_order_ids: BTreeMap::new(),
             queues: Default::default(),
             shared_reads: Default::default(),
+            result_waker: None,
             drafts: Default::default(),
             draft_ids: Default::default(),
             next_event_bots: BTreeMap::new(),

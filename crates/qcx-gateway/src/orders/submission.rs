@@ -3,6 +3,7 @@
 use super::command::{Command, Request, Source, check_client_order_id};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
+use super::label::is_part_id;
 use super::queue::{Call, Reply};
 use super::report::Completion;
 use super::state::describe_unknown_outcome;
@@ -10,6 +11,7 @@ use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
 use crate::values::OrderId;
+use futures_util::future::BoxFuture;
 use qcx_protocol::event::Authorizer;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -32,6 +34,9 @@ pub struct RequestOptions {
     pub received_at: Option<Instant>,
     /// Replaces the check of the client's rate limit. A repetition gets its outcome regardless.
     pub admission: Option<ApiResult<()>>,
+    /// Runs if the call is admitted and has no outcome yet. Until it ends, the call and the client's
+    /// later calls in its shard wait, except for cancellations of other orders.
+    pub preparation: Option<BoxFuture<'static, ()>>,
 }
 
 impl OrderEntry {
@@ -90,9 +95,18 @@ impl OrderEntry {
     }
 }
 
+/// Whether `request` is a transfer that the gateway makes for another request. The ID of a client's
+/// own transfer has passed `check_client_order_id` in `execute_debit`.
+fn is_derived_transfer(request: &Request) -> bool {
+    matches!(request.command, Command::Transfer { .. })
+        && request.client_order_id.as_deref().is_some_and(is_part_id)
+}
+
 /// This follows the lookup of the ID, so that no executed request is denied.
 pub(super) fn check_permissions(principal: &Principal, request: &Request) -> ApiResult<()> {
-    if request.command.get_authorizer() == Authorizer::AccountManagement {
+    if request.command.get_authorizer() == Authorizer::AccountManagement
+        && !is_derived_transfer(request)
+    {
         principal.check_withdrawal_permission()?;
     }
     if principal.is_read_only {
@@ -121,7 +135,7 @@ impl Dispatcher<'_> {
         let has_derived_id = matches!(
             request.command,
             Command::MassCancelPart { .. } | Command::MassCancelEnd { .. }
-        );
+        ) || is_derived_transfer(&request);
         if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id)
             && !has_derived_id
         {
@@ -141,14 +155,20 @@ impl Dispatcher<'_> {
             target_order_id: options.target_order_id,
             reply: Some(reply),
             late_reply: options.late_reply,
+            preparation_end: None,
             received_at,
             expires_at,
             deadline,
         };
-        self.admit_call(call, options.admission);
+        self.admit_call(call, options.admission, options.preparation);
     }
 
-    fn admit_call(&mut self, call: Call, admission: Option<ApiResult<()>>) {
+    fn admit_call(
+        &mut self,
+        mut call: Call,
+        admission: Option<ApiResult<()>>,
+        preparation: Option<BoxFuture<'static, ()>>,
+    ) {
         self.state.queues.register_call(&call);
         if !self.state.queues.late_replies.is_empty() {
             self.state.queues.late_replies.remove(&call.compute_key());
@@ -159,6 +179,9 @@ impl Dispatcher<'_> {
         let result = check_permissions(&call.principal, &call.request);
         match result.and_then(|()| self.check_admission(&call, admission)) {
             Ok(()) => {
+                if let Some(preparation) = preparation {
+                    self.start_preparation(&mut call, preparation);
+                }
                 let queue = self.state.queues.clients.entry(call.get_queue_key()).or_default();
                 queue.unrouted.push_back(call);
             }
@@ -206,8 +229,7 @@ impl Dispatcher<'_> {
 
         let queues = &mut self.state.queues;
         let shard_queues = queues.clients.values_mut().flat_map(|queue| queue.shards.values_mut());
-        let sent =
-            shard_queues.flat_map(|queue| &mut queue.batch).flat_map(|batch| &mut batch.calls);
+        let sent = shard_queues.flat_map(|queue| &mut queue.sent);
         let refused = queues.refused.iter_mut().map(|refused| &mut refused.call);
         for call in sent.map(|sent| &mut sent.call).chain(refused) {
             if let Some(reply) = call.reply.take_if(|_| call.deadline + TIMEOUT_MARGIN <= now) {

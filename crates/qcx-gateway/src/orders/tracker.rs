@@ -150,8 +150,11 @@ impl<'a> Tracker<'a> {
         self.known_tag_count = Some(tag_count);
         let Some(label) = label else { return Ok(()) };
         if let Some(Purpose::Reservation { shard }) = label.purpose {
-            let usage = shard.map(IdUsage::ReservedFor);
-            return usage.map_or(Ok(()), |usage| self.record_first_use(&label, usage));
+            let Some(shard) = shard else {
+                self.state.queues.apply_fence(&label.client_order_id, number);
+                return Ok(());
+            };
+            return self.record_first_use(&label, IdUsage::ReservedFor(shard));
         }
         if label.source.is_none() && label.purpose.is_none() {
             // Another program's tag may be standalone. If an event follows, it replaces this record.

@@ -6,6 +6,7 @@ mod holds;
 mod overtaking;
 mod queue;
 mod retries;
+mod streams;
 mod table;
 mod window;
 
@@ -24,6 +25,7 @@ use retries::RequestState;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
+use streams::Predecessor;
 pub(super) use table::RequestSerial;
 use table::RequestTable;
 
@@ -43,6 +45,8 @@ pub(super) struct Submission {
     /// When its retries stop and its requests expire. No later than `options.deadline`.
     pub send_deadline: Timestamp,
     pub is_held: bool,
+    /// Whether the client's own stream orders it. `Pipeline::push` clears it where `after` suffices.
+    pub is_streamed: bool,
     /// When the held events that still precede it are cancelled.
     pub hold_deadline: Timestamp,
     /// Set by `expire_submissions`. Its request can then outlive its deadline.
@@ -60,7 +64,15 @@ impl Submission {
     fn can_share_request(&self, other: &Self) -> bool {
         let get_properties = |submission: &Self| {
             let Self { key, options, approved, .. } = submission;
-            (*key, options.is_chained, options.recipients, approved.as_ref().map(Arc::as_ptr))
+            // A request waits as a whole, so it has the events of one caller's stream.
+            let stream = submission.event.envelope.stream.map(|position| position.stream);
+            (
+                *key,
+                options.is_chained,
+                options.recipients,
+                approved.as_ref().map(Arc::as_ptr),
+                stream,
+            )
         };
         get_properties(self) == get_properties(other)
     }
@@ -185,6 +197,8 @@ pub(super) struct Pipeline {
     shared_deadlines: deadlines::SharedDeadlines,
     overtaking: overtaking::Overtaking,
     window: window::CongestionWindow,
+    /// Whether a chained submission has had a number that may be used.
+    needs_stream: bool,
     /// Whether the last flush left chained events queued.
     has_deferred_chain: bool,
     pub is_flush_scheduled: bool,
@@ -235,13 +249,16 @@ impl Pipeline {
         self.next_scan_at <= now || self.retry_at.is_some_and(|retry_at| retry_at <= now)
     }
 
-    pub fn push(&mut self, now: Timestamp, mut submission: Submission) {
-        submission.options.can_overtake &= submission.options.is_chained;
+    /// `is_delayed_by_link` says whether the other authorizer has an uncompleted chained event.
+    pub fn push(&mut self, now: Timestamp, mut submission: Submission, is_delayed_by_link: bool) {
+        submission.options.can_overtake &=
+            submission.options.is_chained && submission.event.envelope.stream.is_none();
         // Outside the chain, this event would release such a request before its predecessors.
         if self.awaited_numbers.contains_key(&submission.event.number) {
             (submission.options.is_chained, submission.options.can_overtake) = (true, false);
         }
-        self.unchain_if_independent(&mut submission);
+        self.unchain_if_independent(&mut submission, is_delayed_by_link);
+        self.join_stream(&mut submission);
         if let SubmitOptions { is_chained: true, deadline: Some(deadline), .. } = submission.options
         {
             submission.send_deadline = self.shared_deadlines.round_deadline(now, deadline);
@@ -329,7 +346,8 @@ impl Pipeline {
         let can_extend_chain = !self.chained_queue.is_empty()
             && self.requests.len() < self.window.get_size(limit)
             && self.find_blocking_request().is_none()
-            && !self.may_end_with_used_number();
+            && !self.must_await_last_result();
+        let end_id = end_id.and_then(|id| self.skip_leading_cancellations(id));
         let end_id = end_id.into_iter().chain(self.overtaking.get_first_pending_id()).min();
         let batch = can_extend_chain
             .then(|| self.chained_queue.take_batch(max_event_count, end_id))
@@ -340,25 +358,6 @@ impl Pipeline {
             return self.unchained_queue.take_batch(max_event_count, None);
         }
         batch
-    }
-
-    /// Whether the last chained request may hold a number that is used already. Such a number in
-    /// `after` would hold nothing back, so that request gets no successor while it is in flight.
-    fn may_end_with_used_number(&self) -> bool {
-        let last = self.requests.range(..).rfind(|(_, request)| request.get_options().is_chained);
-        last.is_some_and(|(_, request)| {
-            request.submissions.iter().any(|submission| !submission.options.is_number_new)
-        })
-    }
-
-    /// Returns `after` for the request `serial`: a pending number of the preceding chained request.
-    fn find_predecessor(&self, first: &Submission, serial: RequestSerial) -> Option<OrderNumber> {
-        if !first.options.is_chained {
-            return None;
-        }
-        let (_, request) =
-            self.requests.range(..serial).rfind(|(_, request)| request.get_options().is_chained)?;
-        request.submissions.iter().map(|submission| submission.event.number).max()
     }
 
     /// Removes the oldest sent submission of `event`, from the request `digest` if one is given.
@@ -462,7 +461,7 @@ fn create_request(
     space: NumberSpace,
     shard_time: Timestamp,
     submissions: &VecDeque<Submission>,
-    after: Option<OrderNumber>,
+    after: Option<Predecessor>,
 ) -> Request {
     let first = &submissions[0];
     let lifetime = (submissions.iter().map(Submission::get_deadline))
@@ -470,12 +469,14 @@ fn create_request(
             lifetime.min(deadline - context.now)
         });
     let expires_at = shard_time + lifetime;
-    let (events, approvals) = match &first.approved {
+    let (mut events, approvals) = match &first.approved {
         Some(approved) => (approved.events.clone(), approved.approvals.clone()),
         None => {
             (submissions.iter().map(|submission| submission.event.clone()).collect(), Vec::new())
         }
     };
+    streams::add_positions(context, shard_time, submissions, after, &mut events);
+    let after = after.map(|predecessor| predecessor.number);
     let key = context.sessions.get_key(first.key);
     let NumberSpace { shard, account, .. } = space;
     Request { shard, account, key: key.public_key(), after, expires_at, events, approvals }

@@ -1,4 +1,5 @@
-//! Lets a cancellation pass the refused events that do not concern its target.
+//! Lets a cancellation pass the events of the other authorizer, and the refused or delayed events
+//! that do not concern its target.
 
 use super::*;
 use std::collections::BTreeSet;
@@ -43,11 +44,30 @@ impl Pipeline {
             || (self.window.is_reduced() && self.has_deferred_chain)
     }
 
+    /// Returns the first queued event that must wait for the other authorizer's event `linked_id`.
+    /// A cancellation cannot make a withdrawal or a transfer fail, so it need not wait.
+    pub(super) fn skip_leading_cancellations(
+        &self,
+        linked_id: SubmissionId,
+    ) -> Option<SubmissionId> {
+        let must_wait = |queued: &&Submission| {
+            queued.id > linked_id
+                && !(queued.options.can_overtake && queued.event.action.is_cancellation())
+        };
+        self.chained_queue.iter().find(must_wait).map(|queued| queued.id)
+    }
+
     /// Takes a new submission out of the chain if it may overtake.
-    pub(super) fn unchain_if_independent(&mut self, submission: &mut Submission) {
+    pub(super) fn unchain_if_independent(
+        &mut self,
+        submission: &mut Submission,
+        is_delayed_by_link: bool,
+    ) {
+        let is_order = |queued: &Submission| !queued.event.action.is_cancellation();
         let is_candidate = submission.options.can_overtake
             && matches!(submission.event.action, Action::Cancel { .. })
-            && self.is_chain_refused();
+            && (self.is_chain_refused()
+                || (is_delayed_by_link && self.chained_queue.iter().any(is_order)));
         if is_candidate && self.overtaking.reference_counts.is_none() {
             let counts = self.overtaking.reference_counts.insert(Default::default());
             let queued = self.chained_queue.iter().chain(self.unchained_queue.iter());

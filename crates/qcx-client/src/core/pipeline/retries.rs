@@ -239,7 +239,11 @@ impl Pipeline {
         let draft = create_request(context, space, shard_time, &request.submissions, after);
         let Submission { key, options, .. } = request.submissions[0];
         let signed = send_request(context, [draft], key, options.recipients);
-        let signed = SignedPart { request: signed, shard: space.shard, after };
+        let signed = SignedPart {
+            request: signed,
+            shard: space.shard,
+            after: after.map(|predecessor| predecessor.number),
+        };
         digests.remove(request.signed.digest(), space.shard);
         digests.insert(signed.digest(), space, serial);
         *request = InFlightRequest {
