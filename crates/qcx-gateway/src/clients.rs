@@ -29,7 +29,7 @@ pub struct Principal {
 }
 
 impl Principal {
-    fn new(section: &ClientSection, listener_capacity: usize) -> Self {
+    pub fn new(section: &ClientSection, listener_capacity: usize) -> Self {
         Self {
             name: section.name[..].into(),
             account: section.account,

@@ -7,16 +7,16 @@ use super::queue::Call;
 use super::state::*;
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::OrderId;
-use qcx_client::{Client, MarketDirectory, Pair};
+use qcx_client::{MarketDirectory, Pair};
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, MAX_TEXT_BYTES, Order};
 use qcx_protocol::tag::EventTag;
-use qcx_protocol::{PairId, Quantity, ShardId, WideAmount};
+use qcx_protocol::{Genesis, PairId, Quantity, ShardId, WideAmount};
 
-pub fn check_shard(sdk: &Client, shard: ShardId) -> ApiResult<ShardId> {
+pub fn check_shard(genesis: &Genesis, shard: ShardId) -> ApiResult<ShardId> {
     let describe =
         || ErrorCode::InvalidRequest.with_message(format!("shard {shard} does not exist"));
-    sdk.genesis().get_group(shard).map(|_| shard).ok_or_else(describe)
+    genesis.get_group(shard).map(|_| shard).ok_or_else(describe)
 }
 
 /// Fails unless order `id`, which is in `pair`, is in any `stated_pair`.
@@ -62,18 +62,18 @@ impl State {
     /// target's ID.
     pub fn create_action(
         &mut self,
-        sdk: &Client,
+        genesis: &Genesis,
+        directory: &MarketDirectory,
         shard: ShardId,
         request: &Request,
     ) -> ApiResult<Action> {
-        let directory = sdk.get_directory();
         let mut find_target = |reference| -> ApiResult<_> {
-            let (id, order) = self.find_target(&directory, reference, shard)?;
-            let pair = get_listed_pair(&directory, id.shard, order.pair)?;
+            let (id, order) = self.find_target(directory, reference, shard)?;
+            let pair = get_listed_pair(directory, id.shard, order.pair)?;
             check_order_pair(id, &pair.name, request.get_pair())?;
             Ok((pair, id.number, order))
         };
-        check_shard(sdk, shard)?;
+        check_shard(genesis, shard)?;
         Ok(match &request.command {
             Command::Place(terms) => {
                 let pair = directory.find_pair(&terms.pair)?;
@@ -146,7 +146,7 @@ impl State {
             }
             &Command::Transfer { source, destination, ref asset, amount } => {
                 let (destination, asset) =
-                    (check_shard(sdk, destination)?, directory.find_asset(source, asset)?);
+                    (check_shard(genesis, destination)?, directory.find_asset(source, asset)?);
                 Action::TransferOut { destination, asset, amount }
             }
         })

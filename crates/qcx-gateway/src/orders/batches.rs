@@ -10,7 +10,6 @@
 
 use super::command::{Command, Request};
 use super::dispatch::Dispatcher;
-use super::entry::OrderEntry;
 use super::label::{CARRIER_ACTION, Label, Purpose};
 use super::queue::{Call, SentCall, ShardQueue};
 use super::results::describe_unauthorized_key;
@@ -21,11 +20,11 @@ use crate::values::OrderId;
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::stream::StreamPosition;
-use qcx_protocol::{AccountId, OrderNumber, ShardId, codec};
+use qcx_protocol::{OrderNumber, ShardId, codec};
 use std::mem::swap;
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub const MAX_BATCH_EVENT_COUNT: usize = 256;
 /// A batch that has reached this size still fits in one request with another event.
@@ -92,14 +91,12 @@ impl Dispatcher<'_> {
                 || queue.sent.len() >= MAX_BATCH_EVENT_COUNT
                 || queue.sent.back().is_some_and(|last| last.is_chained));
         if has_order || is_chained {
-            let lifetime = MIN_ORDER_BATCH_LIFETIME.max(self.entry.timeout / 4);
-            deadline = deadline.min(Instant::now() + lifetime);
+            let lifetime = MIN_ORDER_BATCH_LIFETIME.max(self.environment.get_request_timeout() / 4);
+            deadline = deadline.min(self.environment.read_clock() + lifetime);
         }
-        let sender = self.entry.create_sender(self.state.account, deadline);
-        let sender = if is_chained { sender } else { sender.without_chaining() };
         let fields =
             Vec::from_iter(events.iter().map(|event| (event.envelope.bot, event.envelope.stream)));
-        let pending_events = sender.submit_events(shard, events);
+        let pending_events = self.environment.submit_events(shard, events, deadline, is_chained);
         for (((call, event), (bot, position)), pending) in
             calls.into_iter().zip(fields).zip(pending_events)
         {
@@ -125,7 +122,7 @@ impl Dispatcher<'_> {
         let (mut calls, mut events, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
         let window = queue.window.unwrap_or(usize::MAX).min(MAX_IN_FLIGHT_COUNT);
         let max_count = MAX_BATCH_EVENT_COUNT.min(window.saturating_sub(queue.sent.len()));
-        let has_streams = self.entry.get_feed(self.state.account, shard).has_streams();
+        let has_streams = self.environment.get_feed(shard).has_streams();
         let mut previous = queue.sent.back().map(|&SentCall { ref event, position, .. }| {
             Predecessor { number: event.number, authorizer: event.action.authorizer(), position }
         });
@@ -158,7 +155,7 @@ impl Dispatcher<'_> {
                     break;
                 }
             };
-            let number = self.entry.sdk.allocate_number();
+            let number = self.environment.allocate_number();
             let (id, event) =
                 (OrderId { shard, number }, Event::new(number, action.action.clone()));
             self.state.drafts.insert(id, Draft::new(shard, &event, &call.request.command));
@@ -196,9 +193,7 @@ impl Dispatcher<'_> {
             {
                 let absent_id = self.find_unused_target_id(shard, call)?;
                 // Only the shard can tell whether the target executes before the carrier.
-                if absent_id.is_some()
-                    && !self.entry.get_feed(self.state.account, shard).has_streams()
-                {
+                if absent_id.is_some() && !self.environment.get_feed(shard).has_streams() {
                     return Poll::Ready(Err(error));
                 }
                 (CARRIER_ACTION, Some(Purpose::UnknownOrder), absent_id)
@@ -232,14 +227,14 @@ impl Dispatcher<'_> {
 
     /// Is ready once the cache has all that the call's ID and target depend on.
     fn poll_preconditions(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<()>> {
-        let (account, entry) = (self.state.account, self.entry);
-        let (feed, command) = (entry.get_feed(account, shard), &call.request.command);
+        let (account, environment) = (self.state.account, self.environment);
+        let (feed, command) = (environment.get_feed(shard), &call.request.command);
         let mut min_lifetime = MIN_EVENT_LIFETIME.min((call.expires_at - call.received_at) / 4);
         // Such a call is then still sent after the calls before it have waited for the feed.
         if call.request.client_order_id.is_none() {
             min_lifetime /= 4;
         }
-        if call.expires_at <= Instant::now() + min_lifetime {
+        if call.expires_at <= self.environment.read_clock() + min_lifetime {
             return Poll::Ready(Err(call.describe_expiry()));
         }
         call.principal.check_not_revoked()?;
@@ -280,12 +275,17 @@ impl Dispatcher<'_> {
     /// carrier with `absent_tag_id` needs no read.
     fn poll_inner_action(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<Action>> {
         use ErrorCode::{Expired, InvalidRequest, NotExecuted, Unavailable, UnknownOrder};
-        let action = (self.state.create_action(&self.entry.sdk, shard, &call.request))
-            .and_then(|action| self.state.check_target_id(shard, call).map(|()| action));
+        let action = (self.state.create_action(
+            self.environment.get_genesis(),
+            &self.directory,
+            shard,
+            &call.request,
+        ))
+        .and_then(|action| self.state.check_target_id(shard, call).map(|()| action));
         if let Err(ApiError { code: code @ (UnknownOrder | Expired | Unavailable), .. }) = action
             && !(code == UnknownOrder
                 && call.request.client_order_id.is_some()
-                && self.entry.get_feed(self.state.account, shard).has_streams()
+                && self.environment.get_feed(shard).has_streams()
                 && self.find_unused_target_id(shard, call)?.is_some())
         {
             ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
@@ -301,13 +301,5 @@ impl Dispatcher<'_> {
             Unavailable => ApiError { code: NotExecuted, ..error },
             _ => error,
         }))
-    }
-}
-
-impl OrderEntry {
-    /// Returns a handle whose events expire at `deadline`.
-    pub(super) fn create_sender(&self, id: AccountId, deadline: Instant) -> qcx_client::Account {
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        self.get_account(id).with_timeout(timeout)
     }
 }

@@ -3,7 +3,7 @@
 
 use super::admission::check_shard;
 use super::command::OrderReference;
-use super::entry::OrderEntry;
+use super::environment::Environment;
 use super::queue::{Call, ClientQueue, Reply};
 use super::report::Completion;
 use super::state::{State, describe_unknown_order, describe_unknown_outcome};
@@ -11,7 +11,7 @@ use super::synchronization::ReadTarget;
 use crate::clients::Protocol;
 use crate::error::{ApiResult, ErrorCode};
 use qcx_client::MarketDirectory;
-use qcx_protocol::{AccountId, ShardId};
+use qcx_protocol::ShardId;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -19,35 +19,30 @@ use std::time::Duration;
 /// The search for a call's pair or target delays the client's later calls for at most this long.
 const MAX_SEARCH_DELAY: Duration = Duration::from_millis(1500);
 
-/// Holds an account's lock. Its `poll_` methods return `Pending` until a read, an event or a feed
-/// update has ended, each of which calls `dispatch_calls`.
+/// The state machine of an account's order entry. Its `poll_` methods return `Pending` until a read,
+/// an event or a feed update has ended, each of which causes another step.
 pub struct Dispatcher<'a> {
-    pub entry: &'a Arc<OrderEntry>,
+    pub environment: &'a dyn Environment,
     pub state: &'a mut State,
     pub directory: Arc<MarketDirectory>,
-    /// Sent once the lock is released.
     pub answers: Vec<(Reply, ApiResult<Completion>)>,
 }
 
-impl OrderEntry {
-    /// Applies `update`, and then advances every queue of the account.
-    pub(super) fn dispatch_calls(
-        self: &Arc<Self>,
-        account: AccountId,
+impl<'a> Dispatcher<'a> {
+    /// Applies `update`, and then advances every queue. The caller sends the returned answers once
+    /// it has released the account's lock.
+    pub fn run_step(
+        environment: &'a dyn Environment,
+        state: &'a mut State,
+        directory: Arc<MarketDirectory>,
         update: impl FnOnce(&mut Dispatcher),
-    ) {
-        let mut state = self.lock_state(account);
-        let (directory, answers) = (self.sdk.get_directory(), Vec::new());
-        let mut dispatcher = Dispatcher { entry: self, state: &mut state, directory, answers };
+    ) -> Vec<(Reply, ApiResult<Completion>)> {
+        let mut dispatcher = Self { environment, state, directory, answers: Vec::new() };
         update(&mut dispatcher);
         dispatcher.advance_queues();
-        let answers = dispatcher.answers;
-        drop(state);
-        answers.into_iter().for_each(|(reply, result)| reply(result));
+        dispatcher.answers
     }
-}
 
-impl Dispatcher<'_> {
     pub fn finish_call(&mut self, call: Call, result: ApiResult<Completion>) {
         self.state.queues.unregister_call(&call);
         self.answer_call(call, result);
@@ -103,10 +98,13 @@ impl Dispatcher<'_> {
             (None, Some(target @ OrderReference::ClientOrderId(id)), _) => self
                 .poll_target_shard(call, id, cached_shard)
                 .map(|shard| shard?.ok_or_else(|| describe_unknown_order(target))),
-            (.., Some(shard)) => Poll::Ready(check_shard(&self.entry.sdk, shard)),
+            (.., Some(shard)) => Poll::Ready(check_shard(self.environment.get_genesis(), shard)),
             (name, ..) => self.poll_pair_shard(call, name.unwrap_or_default()),
         };
-        if result.is_pending() && has_successor && call.received_at.elapsed() > MAX_SEARCH_DELAY {
+        if result.is_pending()
+            && has_successor
+            && self.environment.read_clock() - call.received_at > MAX_SEARCH_DELAY
+        {
             let message = "the search for the request's shard was delaying later requests";
             return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
         }

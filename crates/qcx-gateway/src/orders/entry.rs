@@ -28,7 +28,7 @@ type SummaryRead = (Instant, ApiResult<TimedSummary>);
 
 /// One account's feed in one shard.
 #[derive(Default)]
-pub(super) struct ShardFeed {
+pub struct ShardFeed {
     /// The index of the last update applied.
     index: AtomicU64,
     index_change: Notify,

@@ -1,21 +1,22 @@
 //! Follows each account's certified feeds, and streams the resulting reports without gaps.
 
-use super::entry::OrderEntry;
+use super::entry::{OrderEntry, ShardFeed};
 use super::keys::Key;
 use super::label::CARRIER_ACTION;
+use super::queue::Reply;
 use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
-use super::state::find_terms;
+use super::state::{State, find_terms};
 use super::tracker::Tracker;
 use crate::clients::Principal;
 use crate::error::{ApiResult, ErrorCode, GatewayError, StoreError};
-use crate::values::{FeedCursor, ReceiptId, Time, iter_shards};
+use crate::values::{FeedCursor, OrderId, ReceiptId, Time, iter_shards};
 use qcx_client::{CertifiedUpdate, ClientError, MarketDirectory};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::QueryError;
 use qcx_protocol::{AccountId, Sequence, ShardId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
@@ -51,6 +52,50 @@ fn needs_listings(
         _ => None,
     };
     pair.is_some_and(|pair| directory.get_pair(shard, pair).is_none())
+}
+
+/// An update, and the calls that it settles in record order.
+pub struct AppliedUpdate {
+    update: Arc<FeedUpdate>,
+    completed: VecDeque<(OrderId, Reply)>,
+}
+
+impl AppliedUpdate {
+    pub fn send_answers(mut self) {
+        for (event_id, reports) in iter_event_reports(&self.update) {
+            if let Some((_, reply)) = self.completed.pop_front_if(|(id, _)| *id == event_id) {
+                reply(summarize_reports(self.update.receipt_id, reports));
+            }
+        }
+    }
+}
+
+impl State {
+    /// Applies the next update of `feed`, which has its own time and its header's.
+    pub(super) fn apply_records(
+        &mut self,
+        directory: &MarketDirectory,
+        feed: &ShardFeed,
+        id: ReceiptId,
+        (time, header_time): (Time, Time),
+        records: &[Record],
+    ) -> Result<AppliedUpdate, StoreError> {
+        let account = self.account;
+        let mut tracker = Tracker::new(self, directory, id, time, header_time);
+        let result = tracker.apply_records(records);
+        let (update, completed) = (Arc::new(tracker.update), tracker.completed);
+        self.is_poisoned |= result.is_err();
+        result?;
+        self.store.insert(Key::Update(account, id), &update);
+        self.index_update(&update);
+        self.store.insert(Key::FeedIndex(account, id.shard), &id.feed_index);
+        if let Some(start_index) = feed.start_index.get().filter(|&&start| start > id.feed_index) {
+            self.store.insert(Key::CatchUpIndex(account, id.shard), start_index);
+        }
+        // Under the lock, so that no order state is visible before the reports that led to it.
+        feed.set_index(id.feed_index);
+        Ok(AppliedUpdate { update, completed })
+    }
 }
 
 impl OrderEntry {
@@ -115,35 +160,20 @@ impl OrderEntry {
         receipts.truncate(MAX_RECENT_RECEIPTS);
         drop(receipts);
 
-        let (directory, time) = (self.sdk.get_directory(), Time(certified.time()));
+        let (directory, header) = (self.sdk.get_directory(), certified.header());
         let mut state = self.lock_state(account);
-        let id = state.identify_update(&certified.update, feed_index, certified.header().epoch)?;
+        let id = state.identify_update(&certified.update, feed_index, header.epoch)?;
         if certified.proves_streams() {
             feed.enable_streams();
         }
-        let header_time = Time(certified.header().time);
-        let mut tracker = Tracker::new(&mut state, &directory, id, time, header_time);
-        let result = tracker.apply_records(&certified.update.records);
-        let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);
-        state.is_poisoned |= result.is_err();
-        result?;
-        state.store.insert(Key::Update(account, id), &update);
-        state.index_update(&update);
-        state.store.insert(Key::FeedIndex(account, id.shard), &id.feed_index);
-        if let Some(start_index) = feed.start_index.get().filter(|&&start| start > id.feed_index) {
-            state.store.insert(Key::CatchUpIndex(account, id.shard), start_index);
-        }
-        // Under the lock, so that no order state is visible before the reports that led to it.
-        feed.set_index(id.feed_index);
+        let times = (Time(certified.time()), Time(header.time));
+        let applied =
+            state.apply_records(&directory, feed, id, times, &certified.update.records)?;
         drop(state);
 
         // This fails only if the account has no subscriber.
-        let _ = self.accounts[&account].updates.send(update.clone());
-        for (event_id, reports) in iter_event_reports(&update) {
-            if let Some((_, reply)) = completed.pop_front_if(|(id, _)| *id == event_id) {
-                reply(summarize_reports(id, reports));
-            }
-        }
+        let _ = self.accounts[&account].updates.send(applied.update.clone());
+        applied.send_answers();
         self.dispatch_calls(account, |_| ());
         Ok(())
     }

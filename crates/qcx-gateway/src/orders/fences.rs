@@ -5,96 +5,88 @@
 //! reads the fence ends its calls with that ID. No earlier attempt can therefore execute after it.
 
 use super::dispatch::Dispatcher;
-use super::entry::OrderEntry;
+use super::environment::PendingResult;
 use super::label::{Label, Purpose};
-use super::results::get_feed_index;
+use super::queue::Call;
+use super::synchronization::ReadTarget;
 use crate::error::ApiResult;
-use crate::values::iter_shards;
-use futures_util::future::join_all;
+use futures_util::FutureExt;
 use qcx_client::{ClientError, SubmissionFailure};
+use qcx_protocol::ShardId;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::SkipCause::{DuplicateTag, StaleTagCount};
-use qcx_protocol::{AccountId, OrderNumber, ShardId};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Instant;
 
-/// It is set once the cache has the fence of each shard. It stays unset after a failure.
-pub type FenceProof = Arc<OnceLock<()>>;
-
-impl Dispatcher<'_> {
-    /// Fences `id` in `shard`, or else in each shard that has the account. The caller has read
-    /// those feeds since the request arrived.
-    pub fn start_fences(
-        &self,
-        id: Arc<str>,
-        shard: Option<ShardId>,
-        deadline: Instant,
-    ) -> FenceProof {
-        let (entry, account, proof) =
-            (self.entry.clone(), self.state.account, FenceProof::default());
-        let shards = Vec::from_iter(iter_shards(&entry.sdk).filter(|&other| {
-            shard.is_none_or(|shard| shard == other) && entry.is_registered(account, other)
-        }));
-        let result = proof.clone();
-        tokio::spawn(async move {
-            let fences =
-                shards.iter().map(|&shard| entry.record_fence(account, shard, &id, deadline));
-            if join_all(fences).await.into_iter().all(|is_recorded| matches!(is_recorded, Ok(true)))
-            {
-                proof.get_or_init(|| ());
-                entry.dispatch_calls(account, |dispatcher| {
-                    dispatcher.confirm_refusals_without_backlog()
-                });
-            }
-        });
-        result
-    }
+pub enum Fence {
+    /// It is sent after a read of the feed that starts at this time or later, if there is one.
+    Unsent(Option<Instant>),
+    Sent(PendingResult),
+    /// The update with this index has the fence.
+    Recorded(u64),
+    /// The refusal waits for the call's deadline instead.
+    Failed,
 }
 
-impl OrderEntry {
-    /// Returns whether the cache has a new fence of `id` in `shard`.
-    async fn record_fence(
-        &self,
-        account: AccountId,
-        shard: ShardId,
+impl Dispatcher<'_> {
+    /// Returns a fence for `shard`, or else for each shard that has the account. The caller has read
+    /// those feeds since the request arrived.
+    pub fn create_fences(&self, shard: Option<ShardId>) -> Vec<(ShardId, Fence)> {
+        let shards = (0..).map(ShardId).take(self.environment.get_genesis().shard_groups.len());
+        let is_needed = |&other: &ShardId| {
+            shard.is_none_or(|shard| shard == other)
+                && self.environment.get_feed(other).get_index() > 0
+        };
+        shards.filter(is_needed).map(|shard| (shard, Fence::Unsent(None))).collect()
+    }
+
+    /// Returns whether the cache has `fence`. Until then it keeps a read running, whose end makes
+    /// the caller poll again.
+    pub fn advance_fence(
+        &mut self,
+        call: &Call,
         id: &Arc<str>,
-        deadline: Instant,
+        shard: ShardId,
+        fence: &mut Fence,
     ) -> ApiResult<bool> {
-        while Instant::now() < deadline {
-            let number = self.sdk.allocate_number();
-            self.lock_state(account).queues.own_fences.insert(number);
-            let result = self.send_fence(account, shard, id, number, deadline).await;
-            self.lock_state(account).queues.own_fences.remove(&number);
-            match result? {
-                Ok(()) => return Ok(true),
+        let (now, target) = (self.environment.read_clock(), ReadTarget::Feed(shard));
+        if let Fence::Unsent(min_time) = *fence
+            && min_time.is_none_or(|time| self.poll_read(target, time).is_ready())
+        {
+            *fence = if now < call.deadline {
+                self.send_fence(id, shard, call.deadline)?
+            } else {
+                Fence::Failed
+            };
+        }
+        if let Fence::Sent(pending) = fence
+            && let Some(result) = pending.now_or_never()
+        {
+            *fence = match result {
+                Ok(index) => Fence::Recorded(index),
                 Err(ClientError::Submission {
                     failure: SubmissionFailure::TagRefused(DuplicateTag | StaleTagCount),
                     ..
-                }) => drop(self.synchronize_shard(account, shard).await?),
-                Err(_) => break,
+                }) => Fence::Unsent(Some(now)),
+                Err(_) => Fence::Failed,
+            };
+        }
+        match *fence {
+            Fence::Recorded(index) if self.environment.get_feed(shard).get_index() >= index => {
+                return Ok(true);
             }
+            Fence::Failed => {}
+            _ => drop(self.poll_read(target, now)),
         }
         Ok(false)
     }
 
-    async fn send_fence(
-        &self,
-        account: AccountId,
-        shard: ShardId,
-        id: &Arc<str>,
-        number: OrderNumber,
-        deadline: Instant,
-    ) -> ApiResult<Result<(), ClientError>> {
+    fn send_fence(&mut self, id: &Arc<str>, shard: ShardId, deadline: Instant) -> ApiResult<Fence> {
         let label = Label::from_id(id.clone(), Some(Purpose::Reservation { shard: None }));
-        let action = self.lock_state(account).add_tag(shard, label, Action::NoOperation)?;
-        let sender = self.create_sender(account, deadline).without_chaining();
-        let index =
-            match get_feed_index(sender.submit_event(shard, Event::new(number, action)).await) {
-                Ok(index) => index,
-                Err(error) => return Ok(Err(error)),
-            };
-        let arrival = self.get_feed(account, shard).wait_until(|applied| applied >= index);
-        let timeout = tokio::time::timeout_at(deadline.into(), arrival).await;
-        Ok(timeout.map_err(|_| qcx_client::ReadTimeout { last_refusal: None }.into()))
+        let action = self.state.add_tag(shard, label, Action::NoOperation)?;
+        let event = Event::new(self.environment.allocate_number(), action);
+        self.state.queues.own_fences.insert((event.number, id.clone()), deadline);
+        let mut results = self.environment.submit_events(shard, vec![event], deadline, false);
+        Ok(results.pop().map_or(Fence::Failed, Fence::Sent))
     }
 }

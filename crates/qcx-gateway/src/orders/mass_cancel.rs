@@ -128,8 +128,8 @@ impl Dispatcher<'_> {
     pub fn poll_mass_cancel_step(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<()>> {
         match &call.request.command {
             Command::MassCancelStart { .. }
-                if !*self.entry.accounts[&self.state.account].is_started.borrow()
-                    && call.received_at.elapsed() < MAX_START_DELAY =>
+                if !self.environment.is_started()
+                    && self.environment.read_clock() - call.received_at < MAX_START_DELAY =>
             {
                 Poll::Pending
             }

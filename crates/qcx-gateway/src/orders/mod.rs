@@ -20,6 +20,7 @@ mod database;
 mod discovery;
 mod dispatch;
 mod entry;
+mod environment;
 mod epochs;
 mod feed;
 mod fences;
@@ -38,6 +39,8 @@ mod refusals;
 mod report;
 mod reservation;
 mod results;
+#[cfg(test)]
+mod simulation;
 mod startup;
 mod state;
 mod store;

@@ -14,13 +14,11 @@ impl Call {
 
 impl Dispatcher<'_> {
     pub fn start_preparation(&self, call: &mut Call, preparation: BoxFuture<'static, ()>) {
-        let (entry, account) = (self.entry.clone(), self.state.account);
         let end = call.preparation_end.insert(Arc::new(OnceLock::new())).clone();
-        tokio::spawn(async move {
+        self.environment.start_task(Box::pin(async move {
             preparation.await;
             end.get_or_init(|| ());
-            entry.dispatch_calls(account, |_| ());
-        });
+        }));
     }
 }
 

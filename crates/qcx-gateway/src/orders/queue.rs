@@ -1,13 +1,14 @@
 //! The requests of an account that have no final answer, in the order in which they arrived.
 
 use super::command::{Request, Source};
-use super::fences::FenceProof;
+use super::environment::PendingResult;
+use super::fences::Fence;
 use super::report::{Completion, RequestInfo};
 use super::state::Draft;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
-use qcx_client::{ClientError, PendingEvent};
+use qcx_client::ClientError;
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::stream::StreamPosition;
 use qcx_protocol::{OrderNumber, ShardId};
@@ -75,7 +76,7 @@ impl Call {
 pub struct RefusedCall {
     pub call: Call,
     pub error: ApiError,
-    pub fence: Option<FenceProof>,
+    pub fences: Option<Vec<(ShardId, Fence)>>,
 }
 
 pub struct SentCall {
@@ -86,7 +87,7 @@ pub struct SentCall {
     pub position: Option<StreamPosition>,
     /// See `SubmitOptions::is_chained`.
     pub is_chained: bool,
-    pub pending: PendingEvent,
+    pub pending: PendingResult,
     /// When `pending` ended, and the index of the update that has the event's number.
     pub result: Option<Box<(Instant, Result<u64, ClientError>)>>,
 }
@@ -138,8 +139,8 @@ pub struct Queues {
     active_count: usize,
     /// The serials of the calls in `clients` whose ID another gateway has fenced.
     fenced_serials: foldhash::HashSet<u64>,
-    /// The numbers of this gateway's fences in flight.
-    pub own_fences: foldhash::HashSet<OrderNumber>,
+    /// The deadline of each of this gateway's fences that the feed has not shown, by number and ID.
+    pub own_fences: foldhash::HashMap<(OrderNumber, Arc<str>), Instant>,
     /// A queue that is built again gets a new stream, so its abandoned events delay no later one.
     pub stream_generation: u64,
     last_stream_index: u64,
@@ -174,7 +175,7 @@ impl Queues {
     /// Applies the fence `number` to the calls with `id`. A refusal of this gateway waits for those
     /// calls instead.
     pub fn apply_fence(&mut self, id: &Arc<str>, number: OrderNumber) {
-        if !self.own_fences.contains(&number) {
+        if self.own_fences.remove(&(number, id.clone())).is_none() {
             let calls = self.active_ids.range((id.clone(), 0)..=(id.clone(), u64::MAX));
             self.fenced_serials.extend(calls.map(|((_, serial), _)| serial));
         }

@@ -50,7 +50,7 @@ impl Dispatcher<'_> {
             return self.finish_call(call, Err(describe_unknown_outcome(error.message)));
         }
         self.state.queues.unregister_call(&call);
-        self.confirm_refusal(RefusedCall { call, error, fence: None });
+        self.confirm_refusal(RefusedCall { call, error, fences: None });
     }
 
     /// Leaves a backlog to `expire_requests`. Reads follow each other without a pause, so a pass over
@@ -84,7 +84,7 @@ impl Dispatcher<'_> {
 
     fn poll_refusal(&mut self, refused: &mut RefusedCall) -> Poll<ApiResult<Completion>> {
         use ErrorCode::*;
-        let RefusedCall { call, error, fence } = refused;
+        let RefusedCall { call, error, fences } = refused;
         if let Some(result) = self.state.find_original_result(&self.directory, &call.request) {
             return Poll::Ready(result);
         }
@@ -94,8 +94,11 @@ impl Dispatcher<'_> {
             return Poll::Pending;
         }
         if let Some(id) = id.filter(|_| error.code == UnknownOrder) {
-            let start_fences = || self.start_fences(id.clone(), shard, call.deadline);
-            if fence.get_or_insert_with(start_fences).get().is_some() {
+            let mut is_fenced = true;
+            for (shard, fence) in fences.get_or_insert_with(|| self.create_fences(shard)) {
+                is_fenced &= self.advance_fence(call, id, *shard, fence)?;
+            }
+            if is_fenced {
                 return Poll::Ready(Err(error.clone()));
             }
         }
@@ -109,7 +112,7 @@ impl Dispatcher<'_> {
         };
         // No request can have executed in a pair or a shard that does not exist.
         if error.code != UnknownPair
-            && shard.is_none_or(|shard| self.entry.sdk.genesis().get_group(shard).is_some())
+            && shard.is_none_or(|shard| self.environment.get_genesis().get_group(shard).is_some())
         {
             let target = shard.map_or(ReadTarget::AllFeeds, ReadTarget::Feed);
             ready!(self.poll_read(target, min_time))

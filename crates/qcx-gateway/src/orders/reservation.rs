@@ -96,7 +96,8 @@ impl OrderEntry {
     ) -> ApiResult<()> {
         let Some((id, shard)) = request.get_debit() else { return Ok(()) };
         // A request that cannot execute leaves its ID free for any shard.
-        self.lock_state(account).create_action(&self.sdk, shard, request)?;
+        let directory = self.sdk.get_directory();
+        self.lock_state(account).create_action(self.sdk.genesis(), &directory, shard, request)?;
         self.read_earlier_ids(account).await?;
         if !self.is_registered(account, shard) {
             let summary = self.synchronize_shard(account, shard).await?;

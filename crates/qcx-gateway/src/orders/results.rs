@@ -3,7 +3,6 @@
 
 use super::batches::{MAX_BATCH_EVENT_COUNT, is_cancellation, is_order};
 use super::dispatch::Dispatcher;
-use super::entry::OrderEntry;
 use super::queue::ShardQueue;
 use super::state::describe_unknown_outcome;
 use super::synchronization::ReadTarget;
@@ -13,26 +12,7 @@ use qcx_protocol::message::RefusalCause;
 use qcx_protocol::outcome::SkipCause;
 use qcx_protocol::{AccountId, ShardId};
 use std::pin::Pin;
-use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, Wake, Waker, ready};
-use std::time::Instant;
-use tokio::runtime::Handle;
-
-/// Advances an account's queues when the SDK has a result for which one of them waits.
-struct ResultWaker {
-    entry: Weak<OrderEntry>,
-    account: AccountId,
-    runtime: Handle,
-}
-
-impl Wake for ResultWaker {
-    fn wake(self: Arc<Self>) {
-        if let Some(entry) = self.entry.upgrade() {
-            let account = self.account;
-            self.runtime.spawn(async move { entry.dispatch_calls(account, |_| ()) });
-        }
-    }
-}
+use std::task::{Context, Poll, ready};
 
 /// Returns the cause if the nodes have refused an expired event, but would admit a cancellation.
 fn find_order_refusal(error: &ClientError) -> Option<RefusalCause> {
@@ -50,26 +30,24 @@ impl Dispatcher<'_> {
     /// Is ready once the queue has no event in flight. If the first one has failed, the calls of
     /// all of them return to the front of the queue.
     pub fn poll_sent_calls(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Poll<()> {
-        let (account, entry) = (self.state.account, self.entry);
+        let (account, environment) = (self.state.account, self.environment);
         let Some(first) = queue.sent.front_mut() else { return Poll::Ready(()) };
         let result = match &mut first.result {
             Some(result) => result,
             slot => {
-                let waker = self.state.result_waker.get_or_insert_with(|| {
-                    let (entry, runtime) = (Arc::downgrade(entry), Handle::current());
-                    Waker::from(Arc::new(ResultWaker { entry, account, runtime }))
-                });
+                let waker =
+                    self.state.result_waker.get_or_insert_with(|| environment.create_waker());
                 let result =
                     ready!(Pin::new(&mut first.pending).poll(&mut Context::from_waker(waker)));
-                entry.activate_feed(account, shard);
-                slot.insert(Box::new((Instant::now(), get_feed_index(result))))
+                environment.activate_feed(shard);
+                slot.insert(Box::new((environment.read_clock(), result)))
             }
         };
         let (ended_at, result) = &**result;
         let refusal = result.as_ref().err().and_then(find_order_refusal);
         let mut has_expired = false;
         match result {
-            Ok(index) if entry.get_feed(account, shard).get_index() < *index => {
+            Ok(index) if environment.get_feed(shard).get_index() < *index => {
                 return Poll::Pending;
             }
             // Another program has used the number.
@@ -98,7 +76,7 @@ impl Dispatcher<'_> {
             // The successors wait for an index that their stream never reaches, and the SDK would
             // hold back later orders while it retries them.
             if has_successors {
-                entry.sdk.expire_dropped_events();
+                environment.abandon_dropped_events();
             }
         }
         self.unblock_cancellations(queue, refusal);

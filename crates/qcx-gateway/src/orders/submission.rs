@@ -126,7 +126,9 @@ impl Dispatcher<'_> {
         options: RequestOptions,
         reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
     ) {
-        let received_at = options.received_at.unwrap_or_else(Instant::now);
+        let (now, timeout) =
+            (self.environment.read_clock(), self.environment.get_request_timeout());
+        let received_at = options.received_at.unwrap_or(now);
         let reply = Box::new(move |result: ApiResult<Completion>| {
             let code = result.as_ref().err().map(|error| error.code);
             METRICS.record_request(protocol, code, received_at.elapsed());
@@ -141,10 +143,10 @@ impl Dispatcher<'_> {
         {
             return self.answers.push((reply, Err(error)));
         }
-        let (timeout, deadline) = (self.entry.timeout, received_at + self.entry.timeout);
+        let deadline = received_at + timeout;
         let expires_at = request.deadline.map_or(deadline, |time| {
             let lifetime = time.duration_since(jiff::Timestamp::now()).try_into();
-            deadline.min(Instant::now() + timeout.min(lifetime.unwrap_or_default()))
+            deadline.min(now + timeout.min(lifetime.unwrap_or_default()))
         });
         self.state.queues.last_serial += 1;
         let call = Call {
@@ -191,7 +193,7 @@ impl Dispatcher<'_> {
 
     fn check_admission(&self, call: &Call, admission: Option<ApiResult<()>>) -> ApiResult<()> {
         let (state, Request { client_order_id, command, .. }) = (&*self.state, &call.request);
-        if call.request.deadline.is_some() && call.expires_at <= Instant::now() {
+        if call.request.deadline.is_some() && call.expires_at <= self.environment.read_clock() {
             return Err(call.describe_expiry());
         }
         // The refusals have their own limits.
@@ -209,8 +211,9 @@ impl Dispatcher<'_> {
         admission.unwrap_or_else(|| call.principal.admit_command(command.is_cancellation()))
     }
 
-    fn expire_calls(&mut self) {
-        let (now, mut expired) = (Instant::now(), Vec::new());
+    pub fn expire_calls(&mut self) {
+        let (now, mut expired) = (self.environment.read_clock(), Vec::new());
+        self.state.queues.own_fences.retain(|_, deadline| now < *deadline + TIMEOUT_MARGIN);
         for client in self.state.queues.clients.values_mut() {
             let queues = client.shards.values_mut().map(|queue| &mut queue.waiting);
             for calls in queues.chain([&mut client.unrouted]) {

@@ -33,15 +33,31 @@ impl Dispatcher<'_> {
         {
             return Poll::Ready(result.clone());
         }
-        if min_time <= Instant::now() && !std::mem::replace(&mut read.is_running, true) {
-            tokio::spawn(self.entry.clone().run_shared_read(self.state.account, target));
+        if min_time <= self.environment.read_clock()
+            && !std::mem::replace(&mut read.is_running, true)
+        {
+            self.environment.start_read(target);
         }
         Poll::Pending
     }
+
+    /// After `ErrorCode::Unavailable`, the waiting calls start another read.
+    pub fn finish_read(&mut self, target: ReadTarget, started_at: Instant, result: ApiResult<()>) {
+        let read = self.state.shared_reads.entry(target).or_default();
+        read.is_running = false;
+        if !needs_retry(&result) {
+            read.latest = Some((started_at, result));
+        }
+        self.confirm_refusals_without_backlog();
+    }
+}
+
+fn needs_retry(result: &ApiResult<()>) -> bool {
+    result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable)
 }
 
 impl OrderEntry {
-    async fn run_shared_read(self: Arc<Self>, account: AccountId, target: ReadTarget) {
+    pub(super) async fn run_shared_read(self: Arc<Self>, account: AccountId, target: ReadTarget) {
         let started_at = Instant::now();
         let result = match target {
             ReadTarget::Feed(shard) => self.synchronize_shard(account, shard).await.map(drop),
@@ -50,17 +66,11 @@ impl OrderEntry {
                 self.sdk.get_markets(shard).await.map(drop).map_err(Into::into)
             }
         };
-        let needs_retry = result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
-        if needs_retry {
+        if needs_retry(&result) {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
         self.dispatch_calls(account, |dispatcher| {
-            let read = dispatcher.state.shared_reads.entry(target).or_default();
-            read.is_running = false;
-            if !needs_retry {
-                read.latest = Some((started_at, result));
-            }
-            dispatcher.confirm_refusals_without_backlog();
+            dispatcher.finish_read(target, started_at, result)
         });
     }
 }
