@@ -1,4 +1,4 @@
-The default limits and shedding by shard are superseded by [the intake path](request-intake.md).
+The default limits and shedding by shard are superseded by [the intake path](request-intake.md), and the start of shedding by [the overload controller](overload-controller.md).
 
 # Shedding the same requests on four replicas
 

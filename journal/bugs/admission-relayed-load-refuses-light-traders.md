@@ -1,3 +1,5 @@
+Superseded by [the overload controller](../overload-controller.md), which subtracts the network delay instead of a relayed share.
+
 # A faulty operator's requests made honest nodes refuse light traders
 
 **Found** by a model-run test of hostile participants. On a busy machine, `bench --profile small --seconds 20 --groups 3 --rtt-ms 60 --fault inflate-blocks` had 12% of its 2,000 events/s refused.

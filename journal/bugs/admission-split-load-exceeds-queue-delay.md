@@ -1,3 +1,5 @@
+Superseded by [the overload controller](../overload-controller.md), which ignores no part of the backlog.
+
 # Load that clients split between the nodes got four times the queue delay
 
 **Found** by a model-run review of [an earlier fix](admission-relayed-load-refuses-light-traders.md), and reproduced with the queue model in `delay_limit.rs`.

@@ -193,8 +193,7 @@ fn known_issue_relayed_requests_on_very_slow_links_cause_no_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "refused requests")]
-fn known_issue_large_delay_step_counts_as_an_overload() {
+fn large_delay_step_is_not_an_overload() {
     for seed in KNOWN_ISSUE_SEEDS {
         check_refusals_after_delay_step(seed, Duration::from_millis(230), false).unwrap();
     }

@@ -3,14 +3,11 @@
 //! A request is charged to its account only if its key belongs to that account and is logged in on
 //! the connection. A forged request or a foreign key therefore costs the named account nothing.
 
-use super::delay_limit::{DelayLimit, DrainSample};
+use super::overload::{Backlog, OverloadController};
 use super::rate::RateEstimator;
 use super::senders::{GroupBit, Sender, Senders};
 use super::sessions::Sessions;
-use super::shedding::{
-    CANCELLATION_WEIGHT, compute_cancellation_allowance, compute_cancellation_threshold,
-    compute_thresholds, hash_to_unit_interval,
-};
+use super::shedding::{CANCELLATION_WEIGHT, compute_cancellation_allowance, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
 use crate::ConnectionId;
 use crate::execution::ExecutedBatch;
@@ -61,7 +58,7 @@ pub struct Rank {
 #[derive(Default)]
 struct GroupAdmission {
     bit: GroupBit,
-    delay_limit: DelayLimit,
+    controller: OverloadController,
     load: OrderingLoad,
     /// The node's backlog as it affects this group. See `Admission::set_load`.
     effective_backlog: u64,
@@ -82,9 +79,13 @@ struct GroupAdmission {
 }
 
 impl GroupAdmission {
-    /// A refusal cannot reduce a faulty peer's part of the backlog, so the delay limit ignores it.
-    fn count_own_backlog(&self) -> u64 {
-        self.load.backlog_event_count.saturating_sub(self.load.relayed_event_count)
+    fn compute_backlog(&self, unreported_count: u64) -> Backlog {
+        let OrderingLoad { backlog_event_count, limit_halving_count, round_trip, .. } = self.load;
+        Backlog {
+            event_count: backlog_event_count + unreported_count,
+            memory_event_count: (self.effective_backlog + unreported_count) << limit_halving_count,
+            round_trip,
+        }
     }
 
     /// Returns how far all shards of `request` execute ahead of the group's slowest shard.
@@ -116,14 +117,12 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(context: &FrontendContext, config: FrontendConfig) -> Self {
-        let target_delay = Duration::from_millis(config.target_queue_delay_ms.get().into());
         let create_state = |index| GroupAdmission {
             bit: GroupBit::from_index(index),
-            delay_limit: DelayLimit::new(target_delay),
+            controller: OverloadController::new(&config),
             ..Default::default()
         };
         Self {
-            config,
             genesis: context.genesis.clone(),
             authorities: std::iter::repeat_n(
                 Arc::new(Authorities::from_genesis(&context.genesis)),
@@ -139,6 +138,7 @@ impl Admission {
             readiness_times: HashMap::default(),
             senders: Senders::default(),
             throughput: RateEstimator::default(),
+            config,
         }
     }
 
@@ -218,9 +218,7 @@ impl Admission {
         if let Some(state) = self.groups.get_mut(&group) {
             state.shard_delays = batch.shard_delays.iter().copied().collect();
             state.max_shard_delay = state.shard_delays.values().max().copied().unwrap_or_default();
-            let age = now + state.load.clock_offset - batch.header.time;
-            let (event_count, backlog) = (batch.event_count, state.count_own_backlog());
-            state.delay_limit.record_batch(DrainSample { event_count, backlog, age }, now);
+            state.controller.record_batch(batch.event_count, state.compute_backlog(0), now);
         }
     }
 
@@ -363,22 +361,13 @@ impl Admission {
         let has_credit = usage.order_balance > min_balance;
         let allowance =
             compute_cancellation_allowance(self.throughput.record_events(0, now), has_credit);
-        let thresholds = compute_thresholds(
-            &self.config,
-            (state.effective_backlog + unreported_count) << state.load.limit_halving_count,
-            allowance,
-        );
-        let delay_threshold = state.delay_limit.compute_threshold(
-            state.count_own_backlog() + unreported_count,
-            state.compute_shard_lead(request),
-            now,
-        );
-        let threshold = if is_cancellation {
-            thresholds.cancellations.min(compute_cancellation_threshold(delay_threshold, allowance))
-        } else {
-            thresholds.orders.min(delay_threshold)
-        };
-        if threshold.is_finite() {
+        let backlog = state.compute_backlog(unreported_count);
+        let get_shard_lead = || state.compute_shard_lead(request);
+        if let Some(threshold) = state.controller.compute_threshold(backlog, get_shard_lead, now) {
+            let threshold = match is_cancellation {
+                true => threshold.compute_for_cancellations(allowance),
+                false => threshold.orders,
+            };
             if score.max(class.admitted.get_rate(now) / MAX_THRESHOLD_EXCESS) > threshold {
                 return Err(RefusalCause::Overloaded);
             }

@@ -20,7 +20,8 @@ pub struct FrontendConfig {
     pub shedding_backlog_events: u64,
     /// The backlog at which every request is refused.
     pub max_backlog_events: u64,
-    /// Under overload, shedding keeps the time to drain the backlog below about this.
+    /// Under overload, shedding keeps the time to drain the backlog below about this. A burst may
+    /// cause about twice as much.
     pub target_queue_delay_ms: NonZeroU32,
     /// Requests admitted in one `poll`. The excess is refused, heaviest senders first.
     pub max_requests_per_poll: usize,

@@ -9,6 +9,7 @@ use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The identity of the node that a frontend belongs to.
 #[derive(Clone, Debug)]
@@ -59,8 +60,8 @@ pub struct OrderingLoad {
     pub is_accepting: bool,
     /// Events that this replica holds and has not yet certified.
     pub backlog_event_count: u64,
-    /// The estimated part of `backlog_event_count` that the heaviest peer's log introduced.
-    pub relayed_event_count: u64,
+    /// The sustained round trip to the peers that a quorum needs.
+    pub round_trip: Duration,
     /// How many times the limits on the backlog are halved, because the replica has just restarted.
     pub limit_halving_count: u32,
     /// The arrival-log clock minus the local clock.

@@ -4,10 +4,10 @@
 mod admission;
 mod config;
 mod deferral;
-mod delay_limit;
 mod delivery;
 mod interface;
-pub(crate) mod rate;
+mod overload;
+mod rate;
 mod senders;
 mod sessions;
 mod shedding;

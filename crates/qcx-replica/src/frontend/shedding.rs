@@ -7,15 +7,8 @@
 //! Relay orders every request that any replica admits. All replicas see the same offered rates and
 //! compute the same hash, so their admitted sets are nested and the union is the largest of them.
 
-use super::FrontendConfig;
 use qcx_protocol::SignedRequest;
 
-/// The part of the shedding range in which the threshold for orders falls to zero. The threshold
-/// for cancellations falls to zero in the remainder.
-const ORDER_RANGE: f64 = 0.75;
-/// Thresholds fall geometrically between these rates, in events per second and sender.
-const MAX_THRESHOLD: f64 = 1_000_000.0;
-const MIN_THRESHOLD: f64 = 0.25;
 /// A sender may cancel this many times faster than it may send orders. With absolute precedence,
 /// a few accounts' cancellations would fill the backlog and displace all orders.
 pub const CANCELLATION_WEIGHT: f64 = 4.0;
@@ -29,33 +22,6 @@ const MIN_CANCELLATION_ALLOWANCE: f64 = 10_000.0;
 /// together, because a request is useless if the predecessor that it names in `after` is refused.
 const SAMPLING_WINDOW_NANOSECONDS: u64 = 20_000_000;
 
-/// The largest admitted scores.
-#[derive(Clone, Copy, Debug)]
-pub struct Thresholds {
-    pub orders: f64,
-    pub cancellations: f64,
-}
-
-/// `allowance` is a result of `compute_cancellation_allowance`.
-pub fn compute_thresholds(config: &FrontendConfig, backlog: u64, allowance: f64) -> Thresholds {
-    if backlog >= config.max_backlog_events {
-        return Thresholds { orders: 0.0, cancellations: 0.0 };
-    }
-    let Some(excess) = backlog.checked_sub(config.shedding_backlog_events) else {
-        return Thresholds { orders: f64::INFINITY, cancellations: f64::INFINITY };
-    };
-    let pressure =
-        excess as f64 / (config.max_backlog_events - config.shedding_backlog_events) as f64;
-    let interpolate = |start: f64, fraction: f64| start * (MIN_THRESHOLD / start).powf(fraction);
-    if pressure < ORDER_RANGE {
-        let orders = interpolate(MAX_THRESHOLD, pressure / ORDER_RANGE);
-        Thresholds { orders, cancellations: compute_cancellation_threshold(orders, allowance) }
-    } else {
-        let fraction = (pressure - ORDER_RANGE) / (1.0 - ORDER_RANGE);
-        Thresholds { orders: 0.0, cancellations: interpolate(allowance, fraction) }
-    }
-}
-
 /// Returns the score up to which a cancellation is refused only after all orders. `throughput` is
 /// the node's rate of executed events.
 pub fn compute_cancellation_allowance(throughput: f64, has_credit: bool) -> f64 {
@@ -64,10 +30,6 @@ pub fn compute_cancellation_allowance(throughput: f64, has_credit: bool) -> f64 
     } else {
         BASE_CANCELLATION_ALLOWANCE
     }
-}
-
-pub fn compute_cancellation_threshold(order_threshold: f64, allowance: f64) -> f64 {
-    (order_threshold * CANCELLATION_WEIGHT).max(allowance)
 }
 
 /// Returns a value in (0, 1] that is equal on all replicas.

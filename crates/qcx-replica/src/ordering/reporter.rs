@@ -10,11 +10,10 @@ use super::request_fetcher::RequestFetcher;
 use super::request_store::RequestStore;
 use super::{OperatorStatus, OrderingStatus};
 use crate::Effect;
-use crate::frontend::rate::RateEstimator;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
 use qcx_consensus::{View, count_complaints};
-use qcx_protocol::{Digest, Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
 use std::time::Duration;
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);
@@ -70,11 +69,6 @@ pub(super) fn report_dropped_requests(env: &mut Environment, requests: Vec<(Dige
 #[derive(Default)]
 pub(super) struct Reporter {
     has_admitted: bool,
-    total_event_rate: RateEstimator,
-    /// Indexed by the operator whose log introduced the events.
-    relayed_event_rates: [RateEstimator; OPERATOR_COUNT],
-    /// The largest share of one operator. Only one can be faulty, and the others shed their own load.
-    relayed_share: f64,
     /// The committed height at which the replica began to vote.
     start_height: Height,
     /// When a block above `start_height` first committed.
@@ -89,21 +83,6 @@ impl Reporter {
     /// A frontend that has passed on requests gets a report even if the load is unchanged.
     pub fn record_admission(&mut self) {
         self.has_admitted = true;
-    }
-
-    /// `author` is the operator whose log introduced the events, or `None` for an own frontend.
-    pub fn record_events(
-        &mut self,
-        author: Option<OperatorId>,
-        event_count: usize,
-        now: Timestamp,
-    ) {
-        if let Some(author) = author {
-            self.relayed_event_rates[author.index()].record_events(event_count as u64, now);
-        }
-        let rates = self.relayed_event_rates.iter().map(|estimator| estimator.get_rate(now));
-        self.relayed_share = rates.fold(0.0, f64::max)
-            / self.total_event_rate.record_events(event_count as u64, now).max(1.0);
     }
 
     pub fn record_voting_start(&mut self, height: Height) {
@@ -125,16 +104,16 @@ impl Reporter {
     pub fn poll_load(
         &mut self,
         env: &mut Environment,
+        health: &PeerHealth,
         chain: &CommittedChain,
         store: &RequestStore,
         logs: &ArrivalLogs,
         is_accepting: bool,
     ) {
-        let backlog_event_count = count_backlog_events(chain, store);
         let load = OrderingLoad {
             is_accepting,
-            backlog_event_count,
-            relayed_event_count: (backlog_event_count as f64 * self.relayed_share) as u64,
+            backlog_event_count: count_backlog_events(chain, store),
+            round_trip: health.get_sustained_round_trip(),
             limit_halving_count: self.update_limit_halving_count(chain.height(), env.now),
             clock_offset: logs.clock_offset(),
             is_clock_synchronized: logs.clock().is_synchronized(),
@@ -200,19 +179,6 @@ impl Reporter {
 mod tests {
     use super::*;
     use crate::frontend::FrontendConfig;
-    use crate::ordering::fixture::{PEERS, START_TIME};
-
-    #[test]
-    fn relayed_share_covers_only_the_heaviest_peer() {
-        for (relayed_counts, expected) in [([100, 100, 100], 0.25), ([0, 300, 0], 0.75)] {
-            let mut reporter = Reporter::default();
-            reporter.record_events(None, 100, START_TIME);
-            for (peer, event_count) in PEERS.into_iter().zip(relayed_counts) {
-                reporter.record_events(Some(peer), event_count, START_TIME);
-            }
-            assert_eq!(reporter.relayed_share, expected);
-        }
-    }
 
     #[test]
     fn lagging_history_causes_shedding_before_it_reaches_the_memory_bound() {

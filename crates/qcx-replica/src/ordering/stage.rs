@@ -141,7 +141,6 @@ impl Ordering {
         requests.iter().for_each(|admitted| admitted.request.prefetch());
         let event_count = requests.iter().map(|admitted| admitted.request.event_count()).sum();
         self.fetcher.credit_admission(event_count);
-        self.reporter.record_events(None, event_count, self.env.now);
         self.route_events();
         let Self { env, health, chain, store, logs, consensus, .. } = self;
         let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
@@ -174,13 +173,10 @@ impl Ordering {
 
     fn apply_verdicts(&mut self, requests: Vec<(RelayedRequest, bool)>) {
         // The log may have published the intake watermark, so each timestamp must exceed it.
-        for (index, relayed @ (RelayedRequest { author, .. }, _)) in (1..).zip(requests) {
+        for (index, relayed) in (1..).zip(requests) {
             let received_at = self.env.intake_watermark + Duration::from_nanos(index);
             match self.store.apply_verdict(relayed, self.env.now) {
-                Ok(request) => {
-                    self.reporter.record_events(Some(author), request.event_count(), self.env.now);
-                    self.log_request(request, received_at, true);
-                }
+                Ok(request) => self.log_request(request, received_at, true),
                 Err(author) => {
                     self.fetcher.charge_invalid_signature(author, self.env.now);
                     self.route_events();
@@ -622,7 +618,7 @@ impl Stage for Ordering {
         let is_accepting = self.is_accepting();
         let Self { env, health, chain, store, logs, consensus, fetcher, reporter, .. } = self;
         health.poll_probes(env);
-        reporter.poll_load(env, chain, store, logs, is_accepting);
+        reporter.poll_load(env, health, chain, store, logs, is_accepting);
         reporter.poll_status(env, health, chain, store, logs, consensus, fetcher);
         env.flush_effects(outbox);
         Some(env.next_poll_at())
