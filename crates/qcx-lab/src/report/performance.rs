@@ -26,6 +26,8 @@ pub struct Performance {
     /// Of the events that neither were refused nor followed a refused event in their chain.
     pub unrefused_latency_ms: LatencySummary,
     pub worst_shard_p99_ms: f64,
+    /// It shows how long quiet shards wait for busy ones.
+    pub median_shard_p99_ms: f64,
     pub maker_latency_ms: LatencySummary,
     /// Of the rows that repeat an earlier order ID.
     pub resubmission_latency_ms: LatencySummary,
@@ -100,6 +102,8 @@ impl Performance {
     ) -> Self {
         let (samples, rows) = (&result.samples, index.rows);
         let by_shard = summarize_by_key(samples, rows, |row| index.shards[&row.pair].0.into());
+        let mut shard_p99s = Vec::from_iter(by_shard.values().map(|shard| shard.latency.p99));
+        shard_p99s.sort_by(f64::total_cmp);
         let timed_trades = trades.par_iter().filter_map(|trade| {
             let (row_index, row) =
                 index.find_rows(trade.shard, trade.taker.0, trade.taker.1).next()?;
@@ -130,10 +134,8 @@ impl Performance {
                 .filter(|sample| !sample.is_refused && !sample.is_chain_refused)
                 .map(EventSample::get_latency_us)
                 .collect(),
-            worst_shard_p99_ms: by_shard
-                .values()
-                .map(|shard| shard.latency.p99)
-                .fold(0.0, f64::max),
+            worst_shard_p99_ms: shard_p99s.last().copied().unwrap_or_default(),
+            median_shard_p99_ms: shard_p99s.get(shard_p99s.len() / 2).copied().unwrap_or_default(),
             maker_latency_ms: summarize_maker_latency(result, index, &trades),
             resubmission_latency_ms: (samples.iter())
                 .filter(|sample| index.is_repeat[sample.row_index as usize])

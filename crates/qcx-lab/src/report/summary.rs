@@ -22,8 +22,8 @@ impl Display for Report {
         )?;
         writeln!(
             output,
-            "latency {}; worst shard p99 {:.2}",
-            run.latency_ms, run.worst_shard_p99_ms
+            "latency {}; worst shard p99 {:.2}, median shard p99 {:.2}",
+            run.latency_ms, run.worst_shard_p99_ms, run.median_shard_p99_ms
         )?;
         writeln!(output, "from the send {}", run.latency_from_send_ms)?;
         if let Some(budget) = &self.latency_budget {

@@ -34,6 +34,7 @@ static SNAPSHOTS: LazyLock<[Box<Snapshot>; 4]> = LazyLock::new(|| {
         let (mut snapshot, height) = (chain.create_snapshot(), index as Height + 1);
         let Snapshot { ordering, execution } = &mut *snapshot;
         [ordering.height, execution.height, execution.header.height] = [height; 3];
+        execution.header.time = Timestamp(height * 1_000_000);
         snapshot
     })
 });
