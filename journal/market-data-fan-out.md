@@ -36,12 +36,14 @@ The first log kept 4,096 messages of any size. With 400 busy pairs that is gigab
 
 ## Measurements
 
-[Market data](../docs/market-data.md#speed) has the figures and the method. The shared encoding, the threads and the batches landed together and were not measured separately.
+[Market data](../docs/market-data.md#speed) has the figures and the method. The previous gateway could not run that benchmark, because its shared rate limit refused the subscriptions. The shared encoding, the threads and the batches landed together and were not measured separately.
 With 730 updates/s and 1,000 subscribers, a message costs 5.8 µs, against 11.4 µs with 360 updates/s: the four threads are busy in both cases, and the batches absorb the difference.
 
 A wrong guess was that a sampled topic needs no more than shared encoding. Its 10,000 subscribers were all written in one burst of 10,000 × 19 µs / 4 threads,
 or 47 ms, while the threads were idle for the rest of the interval. The p99 age on arrival was 47 to 57 ms, and at replacement 147 to 155 ms. Cohorts of
-256 subscribers, each sampled at a random phase, spread the writes.
+256 subscribers, each sampled at a random phase, spread the writes. They were compared only on a loaded machine, in development builds, with 5,000 subscribers
+of one book. In three alternating pairs of runs, the p50 age on arrival was 105, 112 and 140 ms without cohorts, and 73, 106 and 93 ms with them. The p99 was 192, 209 and 300 ms, against
+147, 248 and 217 ms. The load dominates these figures, so the gain needs a run on a quiet machine.
 
 On a development machine with 43% steal time, the same build delivered only 60% of the samples. Such runs were good for the profile alone.
 
