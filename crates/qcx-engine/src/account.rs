@@ -3,11 +3,13 @@
 use crate::book::NO_BOT;
 use crate::collections::{NumberSet, PagedVec, PrefetchQueue};
 use crate::controls::AccountControlState;
+use crate::grants::GrantState;
 use crate::metering::AccountScanBudget;
 use crate::number_zones::{Zone, ZoneState, is_future_number};
 use crate::tags::RecentTags;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
+use qcx_protocol::funds::RecentTransfers;
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, Timestamp};
 use std::collections::BTreeMap;
@@ -79,6 +81,8 @@ pub(crate) struct Settings {
     pub tags: Option<Box<RecentTags>>,
     pub scan_budget: AccountScanBudget,
     pub controls: Option<Box<AccountControlState>>,
+    pub grants: Option<Box<GrantState>>,
+    pub recent_transfers: Option<Box<RecentTransfers>>,
 }
 
 impl Account {
@@ -303,5 +307,7 @@ impl Account {
             && (self.settings.number_zones.iter())
                 .all(|(&authorizer, zones)| zones.is_valid(self.get_active_numbers(authorizer)))
             && self.api_keys().is_sorted_by(|left, right| left.key < right.key)
+            && (self.settings.grants.iter())
+                .all(|grants| grants.versions.keys().all(|key| self.find_key(key).is_ok()))
     }
 }

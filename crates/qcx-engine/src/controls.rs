@@ -17,6 +17,10 @@ impl LatestProposal {
         self == Self::default()
     }
 
+    pub fn get_time(self) -> Timestamp {
+        self.0
+    }
+
     pub fn check_order(self, proposed_at: Timestamp) -> Result<(), RejectReason> {
         (proposed_at >= self.0).then_some(()).ok_or(RejectReason::Superseded)
     }

@@ -15,6 +15,7 @@ mod book;
 mod collections;
 mod controls;
 mod engine;
+mod grants;
 mod ledger;
 mod market;
 mod matching;

@@ -5,11 +5,12 @@
 
 use crate::collections::NumberSet;
 use qcx_protocol::Timestamp;
+use qcx_protocol::event::MIN_CLOCK_NUMBER;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
 /// Unix times in microseconds from the year 2023 to the year 2096.
-const CLOCK_NUMBERS: RangeInclusive<u64> = 1_700_000_000_000_000..=3_999_999_999_999_999;
+const CLOCK_NUMBERS: RangeInclusive<u64> = MIN_CLOCK_NUMBER..=3_999_999_999_999_999;
 const MIN_FLOOR_LAG_MICROS: u64 = 60_000_000;
 /// A number that is at most this far ahead of consensus time does not count as a future number.
 const CLOCK_TOLERANCE_MICROS: u64 = 10_000_000;

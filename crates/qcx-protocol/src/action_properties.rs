@@ -14,7 +14,7 @@ enum Category {
     Cancellation,
     StandaloneTag,
     Debit,
-    /// Execution verifies the signatures of its transfer proof.
+    /// Execution verifies the signatures of its proof from another shard.
     Credit(Authorizer),
     Other(Authorizer),
 }
@@ -45,11 +45,15 @@ impl Action {
             }
             Self::NoOperation => Category::StandaloneTag,
             Self::Withdraw { .. } | Self::TransferOut { .. } => Category::Debit,
-            Self::TransferIn(_) | Self::ReturnTransfer(_) => Category::Credit(AccountManagement),
-            Self::ApprovedTransferIn(_) => Category::Credit(Custodians),
-            Self::TransferBack { .. } | Self::SetKey(_) | Self::RevokeKey { .. } => {
-                Category::Other(AccountManagement)
+            Self::TransferIn(_) | Self::ReturnTransfer(_) | Self::EnterShard(_) => {
+                Category::Credit(AccountManagement)
             }
+            Self::ApprovedTransferIn(_) => Category::Credit(Custodians),
+            Self::TransferBack { .. }
+            | Self::SetKey(_)
+            | Self::RevokeKey { .. }
+            | Self::GrantKey(_)
+            | Self::AuthorizeEntry(_) => Category::Other(AccountManagement),
             Self::ListAsset { .. }
             | Self::ListPair { .. }
             | Self::SetRules { .. }
@@ -84,6 +88,7 @@ impl Action {
         }
     }
 
+    /// Whether the action has the proof of a transfer or of an entry.
     #[inline]
     pub fn has_transfer_proof(&self) -> bool {
         matches!(self.get_category(), Category::Credit(_))
@@ -96,10 +101,15 @@ impl Action {
         matches!(self.get_category(), Category::Cancellation | Category::StandaloneTag)
     }
 
-    /// Whether a node whose disk is nearly full still admits the action from its account.
+    /// Whether a node whose disk is nearly full still admits the action from its account. The
+    /// revocation of a grant needs entries.
     #[inline]
     pub fn lowers_risk(&self) -> bool {
-        self.is_cancellation() || matches!(self, Self::RevokeKey { .. })
+        self.is_cancellation()
+            || matches!(
+                self,
+                Self::RevokeKey { .. } | Self::AuthorizeEntry(_) | Self::EnterShard(_)
+            )
     }
 
     /// Whether the action can execute with a tag or a predecessor.
@@ -146,6 +156,9 @@ impl Action {
             | Self::TransferBack { .. }
             | Self::SetKey(_)
             | Self::RevokeKey { .. }
+            | Self::GrantKey(_)
+            | Self::AuthorizeEntry(_)
+            | Self::EnterShard(_)
             | Self::ListAsset { .. }
             | Self::ListPair { .. }
             | Self::ActivateRules { .. }

@@ -52,6 +52,8 @@ pub enum Capability {
     Streams,
     /// Nominal durations are close to the real ones, and add up also while the shard does not lag.
     NominalQueue,
+    /// An account has the grants of `crate::entry` and the recent transfers of `crate::funds`.
+    Grants,
 }
 
 impl Capability {
@@ -77,6 +79,7 @@ impl Capability {
             | Self::WrongOwnerReason
             | Self::Streams
             | Self::NominalQueue
+            | Self::Grants
             | Self::PairNameReservation => V5,
         }
     }
@@ -127,6 +130,9 @@ impl Action {
             | Self::SetOwnerKey { .. }
             | Self::ReverseDeposit { .. } => Capability::Controls.get_first_version(),
             Self::NoOperation => Capability::Tags.get_first_version(),
+            Self::GrantKey(_) | Self::AuthorizeEntry(_) | Self::EnterShard(_) => {
+                Capability::Grants.get_first_version()
+            }
             #[cfg(feature = "next-rules")]
             Self::Echo(_) => RulesVersion::V6,
             Self::Unrecognized(_) => return None,

@@ -1,5 +1,6 @@
 //! What a request can ask a shard to do. `docs/extending.md` says how to add an action.
 
+use crate::entry::EntryProof;
 use crate::envelope::{Envelope, FIELD_INDEXES, Instruction};
 use crate::genesis::{Authority, Market};
 use crate::open_enum::{UnrecognizedVariant, impl_open_enum};
@@ -13,6 +14,8 @@ use std::num::NonZeroU8;
 pub const MAX_API_KEYS: usize = 64;
 /// Largest size of an asset name, a pair name or a withdrawal address.
 pub const MAX_TEXT_BYTES: usize = 128;
+/// The smallest event number that counts as a Unix time in microseconds.
+pub const MIN_CLOCK_NUMBER: u64 = 1_700_000_000_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
@@ -202,6 +205,13 @@ pub enum Action {
     /// With a tag, records only that tag. It uses neither its number nor a sequence number,
     /// and has no `Record::Executed`. The key needs the trade or the withdraw scope.
     NoOperation,
+    /// A `SetKey` in the registry whose key is also valid in each shard that the account enters.
+    /// A later `SetKey` or `RevokeKey` of that key in the registry changes or ends the grant.
+    GrantKey(ApiKey),
+    /// Records in the registry that the account may enter this shard, and certifies its keys.
+    AuthorizeEntry(ShardId),
+    /// Registers the account if the shard lacks it, and brings its grants up to date.
+    EnterShard(Box<EntryProof>),
     /// Has the outcome `Outcome::Echoed` with the same value.
     #[cfg(feature = "next-rules")]
     Echo(u64),
@@ -222,7 +232,7 @@ pub struct ApiKey {
 pub struct Scopes {
     /// Account queries, history and the account's feed.
     pub read: bool,
-    /// Orders, cancellations and the dead-man switch.
+    /// Orders, cancellations and the dead-man switch. For a grant, also transfers.
     pub trade: bool,
     /// Withdrawals and both halves of a transfer.
     pub withdraw: bool,
@@ -230,6 +240,11 @@ pub struct Scopes {
 
 impl Scopes {
     pub const ALL: Self = Self { read: true, trade: true, withdraw: true };
+
+    /// Whether a key with these scopes can sign any event.
+    pub fn can_sign(self) -> bool {
+        self.trade || self.withdraw
+    }
 }
 
 /// Who authorizes an action. Each has its own space of event numbers per account and shard.
@@ -244,6 +259,7 @@ pub enum Authorizer {
     Administrators,
     /// Like `Account`, for withdrawals, transfers and key changes. Their numbers are separate so
     /// that a key with only the trade scope cannot block them by raising the deduplication floor.
+    /// A grant of that scope can transfer, but only under a number from `MIN_CLOCK_NUMBER` on.
     AccountManagement,
 }
 

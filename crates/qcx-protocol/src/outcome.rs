@@ -1,5 +1,6 @@
 //! The results of execution. `docs/extending.md` says how to add a variant.
 
+use crate::entry::RegistryKeys;
 use crate::event::{Event, Side};
 use crate::header::Header;
 use crate::market_data::MarketUpdate;
@@ -124,6 +125,8 @@ pub enum Outcome {
     FeesCollected {
         amount: Amount,
     },
+    /// An `AuthorizeEntry`.
+    EntryAuthorized(Box<RegistryKeys>),
     #[cfg(feature = "next-rules")]
     Echoed(u64),
     /// An outcome of a later release. The event has executed.
@@ -289,8 +292,14 @@ pub enum RejectReason {
     InvalidAuthority,
     #[error("the transfer has been returned to its source, which refunds it")]
     TransferReturned,
-    #[error("the account has another owner key in this shard than the deposit names")]
+    #[error("the account has another owner key in this shard than the event names")]
     WrongOwner,
+    #[error("only shard 0 grants keys and authorizes entries")]
+    NotRegistry,
+    #[error("the proof does not certify, with current signers, an entry into this shard")]
+    InvalidEntryProof,
+    #[error("the shard has applied this entry or a later one")]
+    AlreadyEntered,
     #[error("rejection reason {0} of a later release")]
     #[serde(skip)]
     Unrecognized(u32),

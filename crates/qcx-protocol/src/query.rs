@@ -1,7 +1,9 @@
 //! Reads of committed state. An answer is verified when two replicas sign it alike.
 
 use crate::controls::{AccountControls, ShardControls};
+use crate::entry::AccountGrants;
 use crate::event::{ApiKey, Authorizer, Side};
+use crate::funds::{ShardFunds, TransferId};
 use crate::market_data::{BookOrders, Depth};
 use crate::message::FeedReader;
 use crate::open_enum::impl_open_unit_enum;
@@ -68,12 +70,13 @@ pub enum Query {
 }
 
 impl Query {
-    /// The number of accounts that the query names, by which a node meters it.
+    /// The number of accounts and transfers that the query names, by which a node meters it.
     pub fn count_accounts(&self) -> usize {
         match self {
             Self::OwnerKeys { accounts, .. }
             | Self::AccountOwners(accounts)
             | Self::Registrations(accounts) => accounts.len(),
+            Self::Account { query: AccountQuery::Funds(transfers), .. } => 1 + transfers.len(),
             _ => self.iter_keys().count(),
         }
     }
@@ -106,6 +109,10 @@ pub enum AccountQuery {
     Settings,
     /// Custodians may also read this.
     Controls,
+    Grants,
+    /// The balances and recent transfers, and whether the shard has credited each of these
+    /// transfers. Any key may read it for an account that is not registered in the shard.
+    Funds(Vec<TransferId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +132,8 @@ pub enum QueryResult {
     OwnerKeys(Vec<Option<PublicKey>>),
     Registrations(Vec<bool>),
     Catalog(ShardCatalog),
+    Grants(AccountGrants),
+    Funds(ShardFunds),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,10 +3,12 @@
 //! A successful `TransferOut` is the only record of its leaf. The proof holds that leaf's fields
 //! instead of a `Receipt`, so that `Event` is not recursive and its decoding depth is bounded.
 
+use crate::entry::verify_standalone_record;
 use crate::event::{Action, Event};
+use crate::funds::TransferId;
 use crate::header::SignedHeader;
 use crate::merkle::MerkleProof;
-use crate::outcome::{AccountUpdate, Leaf, Outcome, Record};
+use crate::outcome::{Outcome, Record};
 use crate::receipt::Receipt;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -65,6 +67,10 @@ impl TransferProof {
         Some((destination, proof))
     }
 
+    pub fn get_id(&self) -> TransferId {
+        TransferId { source: self.source, transfer_index: self.transfer_index }
+    }
+
     pub fn is_refund(&self) -> bool {
         self.transfer_index >= REFUND_INDEX_OFFSET
     }
@@ -90,15 +96,7 @@ impl TransferProof {
                 asset_name: self.asset_name.clone(),
             },
         };
-        let (shard, feed_index) = (self.source, Some(self.feed_index));
-        let leaf = Leaf::Account(AccountUpdate {
-            shard,
-            account,
-            feed_index,
-            records: vec![record],
-            time: None,
-        });
-        self.proof.verify(&codec::encode(&leaf), &self.certificate.header.outcomes_root)
-            && self.certificate.verify_quorum(signers).is_ok()
+        let position = (self.source, account, self.feed_index);
+        verify_standalone_record(record, position, &self.proof, &self.certificate, signers)
     }
 }

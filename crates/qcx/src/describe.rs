@@ -127,6 +127,12 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             let (scope_list, scopes) = (join_values(list_scopes(scopes)), list_scopes(scopes));
             describe!("grant {scope_list} to key {key}", key, scopes)
         }
+        Action::GrantKey(api_key) => describe_action(formatter, &Action::SetKey(api_key))
+            .merge(" ", describe!("in all shards")),
+        Action::AuthorizeEntry(destination) => {
+            describe!("authorize the entry into shard {destination}", destination)
+        }
+        Action::EnterShard(_) => describe!("enter the shard with the keys of shard 0"),
         Action::RevokeKey { key } => describe!("revoke key {key}", key),
         Action::SetDeadManSwitch { timeout_ms: Some(timeout_ms) } => {
             describe!("arm the dead-man switch for {timeout_ms} ms", timeout_ms)
@@ -343,7 +349,9 @@ pub fn describe_execution(
         Outcome::CancelledAll { order_count } => {
             ("cancelled", describe!("orders cancelled: {order_count}", order_count))
         }
-        Outcome::Applied => ("applied", Report::new("applied", json!({}))),
+        Outcome::Applied | Outcome::EntryAuthorized(_) => {
+            ("applied", Report::new("applied", json!({})))
+        }
         Outcome::TransferredOut { transfer_index, .. } => {
             ("applied", describe!("debited as transfer {transfer_index}", transfer_index))
         }

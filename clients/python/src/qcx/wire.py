@@ -677,6 +677,24 @@ class ActionUnrecognized:
     content: Bytes
 
 
+@dataclass(frozen=True, slots=True)
+class ActionGrantKey:
+    tag: ClassVar[str] = "grant_key"
+    value: ApiKey
+
+
+@dataclass(frozen=True, slots=True)
+class ActionAuthorizeEntry:
+    tag: ClassVar[str] = "authorize_entry"
+    value: ShardId
+
+
+@dataclass(frozen=True, slots=True)
+class ActionEnterShard:
+    tag: ClassVar[str] = "enter_shard"
+    value: EntryProof
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -719,6 +737,9 @@ Action: TypeAlias = (
     | ActionStreamed
     | ActionUnlessTagged
     | ActionUnrecognized
+    | ActionGrantKey
+    | ActionAuthorizeEntry
+    | ActionEnterShard
 )
 
 
@@ -877,6 +898,31 @@ class TransferProof:
     proof: MerkleProof
     certificate: SignedHeader
     signer_epoch: U32
+
+
+@dataclass(frozen=True, slots=True)
+class EntryProof:
+    keys: RegistryKeys
+    number: OrderNumber
+    sequence: U64
+    feed_index: U64
+    proof: MerkleProof
+    certificate: SignedHeader
+    signer_epoch: U32
+
+
+@dataclass(frozen=True, slots=True)
+class RegistryKeys:
+    owner_key: PublicKey
+    owner_proposed_at: Timestamp
+    owner_replacement: Timestamp | None
+    grants: tuple[Grant, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Grant:
+    api_key: ApiKey
+    version: U64
 
 
 @dataclass(frozen=True, slots=True)
@@ -1126,6 +1172,12 @@ class OutcomeUnrecognized:
     content: Bytes
 
 
+@dataclass(frozen=True, slots=True)
+class OutcomeEntryAuthorized:
+    tag: ClassVar[str] = "entry_authorized"
+    value: RegistryKeys
+
+
 Outcome: TypeAlias = (
     OutcomePlaced
     | OutcomeReduced
@@ -1135,6 +1187,7 @@ Outcome: TypeAlias = (
     | OutcomeTransferredOut
     | OutcomeFeesCollected
     | OutcomeUnrecognized
+    | OutcomeEntryAuthorized
 )
 
 
@@ -1214,6 +1267,9 @@ class RejectReason(OpenEnum):
     INVALID_AUTHORITY = "invalid_authority"
     TRANSFER_RETURNED = "transfer_returned"
     WRONG_OWNER = "wrong_owner"
+    NOT_REGISTRY = "not_registry"
+    INVALID_ENTRY_PROOF = "invalid_entry_proof"
+    ALREADY_ENTERED = "already_entered"
 
 
 @dataclass(frozen=True, slots=True)
@@ -1362,12 +1418,25 @@ class AccountQueryControls:
     tag: ClassVar[str] = "controls"
 
 
+@dataclass(frozen=True, slots=True)
+class AccountQueryGrants:
+    tag: ClassVar[str] = "grants"
+
+
+@dataclass(frozen=True, slots=True)
+class AccountQueryFunds:
+    tag: ClassVar[str] = "funds"
+    value: tuple[TransferId, ...]
+
+
 AccountQuery: TypeAlias = (
     AccountQuerySummary
     | AccountQueryOpenOrders
     | AccountQueryOrderStatus
     | AccountQuerySettings
     | AccountQueryControls
+    | AccountQueryGrants
+    | AccountQueryFunds
 )
 
 
@@ -1479,6 +1548,18 @@ class QueryResultCatalog:
     value: ShardCatalog
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultGrants:
+    tag: ClassVar[str] = "grants"
+    value: AccountGrants
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultFunds:
+    tag: ClassVar[str] = "funds"
+    value: ShardFunds
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1493,6 +1574,8 @@ QueryResult: TypeAlias = (
     | QueryResultOwnerKeys
     | QueryResultRegistrations
     | QueryResultCatalog
+    | QueryResultGrants
+    | QueryResultFunds
 )
 
 
@@ -1642,3 +1725,46 @@ class AccountControls:
 class BotDeadline:
     bot: U8
     deadline: Timestamp
+
+
+@dataclass(frozen=True, slots=True)
+class AccountGrants:
+    granted_keys: tuple[PublicKey, ...]
+    entered_shards: tuple[ShardId, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class TransferId:
+    source: ShardId
+    transfer_index: U64
+
+
+@dataclass(frozen=True, slots=True)
+class ShardFunds:
+    balances: tuple[Balance, ...]
+    transfers: RecentTransfers
+    credited_flags: tuple[bool, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class RecentTransfers:
+    debits: tuple[RecentDebit, ...]
+    credits: tuple[RecentCredit, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class RecentDebit:
+    number: OrderNumber
+    sequence: U64
+    destination: ShardId
+    transfer_index: U64
+    asset: AssetId
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class RecentCredit:
+    source: ShardId
+    debit_sequence: U64
+    asset: AssetId
+    amount: Amount

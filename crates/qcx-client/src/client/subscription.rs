@@ -133,10 +133,10 @@ impl Subscription {
 fn can_revoke(record: &Record, account: &Account) -> bool {
     let Record::Executed { event, outcome: Outcome::Applied, .. } = record else { return false };
     match event.action {
-        Action::RevokeKey { key } | Action::SetKey(ApiKey { key, .. }) => {
-            key == account.key.public_key()
-        }
-        Action::SetOwnerKey { .. } => true,
+        Action::RevokeKey { key }
+        | Action::SetKey(ApiKey { key, .. })
+        | Action::GrantKey(ApiKey { key, .. }) => key == account.key.public_key(),
+        Action::SetOwnerKey { .. } | Action::EnterShard(_) => true,
         _ => false,
     }
 }

@@ -5,10 +5,15 @@ use crate::account::AccountIndex;
 use crate::market::is_valid_text;
 use crate::metering::SIGNATURE_WORK;
 use crate::state::TransferChannel;
+use qcx_protocol::event::Event;
+use qcx_protocol::funds::{RecentDebit, TransferId};
+use qcx_protocol::header::SignedHeader;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::request::Request;
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
-use qcx_protocol::{AccountId, Amount, AssetId, Committee, ShardId, compute_recovery_epoch};
+use qcx_protocol::{
+    AccountId, Amount, AssetId, Committee, Epoch, OrderNumber, ShardId, compute_recovery_epoch,
+};
 use triomphe::Arc;
 
 impl ShardEngine {
@@ -95,23 +100,31 @@ impl ShardEngine {
         Arc::make_mut(&mut self.transfers).entry(peer).or_default()
     }
 
+    pub(super) fn check_destination(&self, destination: ShardId) -> Result<(), RejectReason> {
+        let is_unknown = self.venue.genesis.get_group(destination).is_none();
+        reject_if(is_unknown || destination == self.shard, RejectReason::InvalidDestination)
+    }
+
     pub(super) fn send_transfer(
         &mut self,
         index: AccountIndex,
+        number: OrderNumber,
         destination: ShardId,
         asset: AssetId,
         amount: Amount,
     ) -> ActionResult {
         reject_if(self.accounts[index].is_frozen, RejectReason::AccountFrozen)?;
         let account = self.check_debit(index, asset, amount)?;
-        let is_unknown = self.venue.genesis.get_group(destination).is_none();
-        reject_if(is_unknown || destination == self.shard, RejectReason::InvalidDestination)?;
+        self.check_destination(destination)?;
         let listed = self.markets.catalog().list_assets(&self.venue).find(|&(id, _)| id == asset);
         let asset_name = listed.ok_or(RejectReason::UnknownAsset)?.1.clone();
         self.ledger.withdraw(account, asset, amount.0);
         let channel = self.get_channel_mut(destination);
         channel.sent_count += 1;
-        Ok(Outcome::TransferredOut { transfer_index: channel.sent_count, asset_name })
+        let (transfer_index, sequence) = (channel.sent_count, self.sequence);
+        let debit = RecentDebit { number, sequence, destination, transfer_index, asset, amount };
+        self.record_debit(index, debit);
+        Ok(Outcome::TransferredOut { transfer_index, asset_name })
     }
 
     /// A rejection leaves the transfer uncredited, so its proof works under a new event number.
@@ -123,20 +136,21 @@ impl ShardEngine {
     ) -> ActionResult {
         let asset = self.find_asset(&proof.asset_name).ok_or(RejectReason::UnknownAsset)?;
         let account = self.check_credit(index, asset, proof.amount)?;
-        let signers = self.find_signers(proof)?;
+        let signers = self.find_signers(proof.source, &proof.certificate, proof.signer_epoch)?;
         let is_valid = proof.verify(account, self.shard, signers);
-        let is_current = self.has_current_signers(proof, signers);
+        let is_current = self.has_current_signers(&proof.certificate, signers);
         self.meter.add_work(proof.certificate.signatures.len() as u64 * SIGNATURE_WORK);
         // A disaster recovery can lose a debit and keep its return.
         let lacks_debit = (proof.transfer_index.checked_sub(REFUND_INDEX_OFFSET))
             .is_some_and(|debit_sequence| !self.has_sequence(debit_sequence));
         reject_if(!is_valid || lacks_debit, RejectReason::InvalidTransferProof)?;
-        reject_if(self.is_credited(proof), RejectReason::TransferAlreadyCredited)?;
+        reject_if(self.is_credited(proof.get_id()), RejectReason::TransferAlreadyCredited)?;
         let is_returned = self.returned_debits.contains(&(proof.source, proof.sequence));
         reject_if(is_returned, RejectReason::TransferReturned)?;
         reject_if(!is_current && !is_approved, RejectReason::RetiredTransferSigners)?;
         self.ledger.deposit(account, asset, proof.amount.0);
         self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
+        self.record_credit(index, asset, proof);
         Ok(Outcome::Applied)
     }
 
@@ -153,41 +167,57 @@ impl ShardEngine {
         self.credit_transfer(index, proof, true)
     }
 
-    fn find_signers(&self, proof: &TransferProof) -> Result<&Committee, RejectReason> {
+    /// Returns the committee of `signer_epoch`, if `certificate` is from the group of `source`.
+    pub(super) fn find_signers(
+        &self,
+        source: ShardId,
+        certificate: &SignedHeader,
+        signer_epoch: Epoch,
+    ) -> Result<&Committee, RejectReason> {
         let is_wrong_group =
-            !self.venue.genesis.is_group_of_shard(proof.certificate.header.group, proof.source);
+            !self.venue.genesis.is_group_of_shard(certificate.header.group, source);
         reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
-        self.committees.get(proof.signer_epoch as usize).ok_or(RejectReason::FutureTransferEpoch)
+        self.committees.get(signer_epoch as usize).ok_or(RejectReason::FutureTransferEpoch)
     }
 
-    fn has_current_signers(&self, proof: &TransferProof, signers: &Committee) -> bool {
-        (self.committees.last()).is_some_and(|current| {
-            signers.has_current_signers(&proof.certificate.signatures, current)
-        })
+    pub(super) fn has_current_signers(
+        &self,
+        certificate: &SignedHeader,
+        signers: &Committee,
+    ) -> bool {
+        (self.committees.last())
+            .is_some_and(|current| signers.has_current_signers(&certificate.signatures, current))
     }
 
-    fn is_credited(&self, proof: &TransferProof) -> bool {
-        let channel = self.transfers.get(&proof.source);
-        channel.is_some_and(|channel| channel.credited_indexes.contains(proof.transfer_index))
+    pub(super) fn is_credited(&self, TransferId { source, transfer_index }: TransferId) -> bool {
+        let channel = self.transfers.get(&source);
+        channel.is_some_and(|channel| channel.credited_indexes.contains(transfer_index))
     }
 
     /// An unregistered account has no key here, and a return can only restore its own escrow.
-    pub(super) fn may_return_transfer(&self, request: &Request, proof: &TransferProof) -> bool {
+    pub(super) fn may_return_transfer(
+        &self,
+        request: &Request,
+        event: &Event,
+        proof: &TransferProof,
+    ) -> bool {
         let account = self.find_account(request.account).map(|index| &self.accounts[index]);
         !proof.is_refund()
             && account.is_none_or(|account| {
-                account.owner_key.is_none() || account.get_scopes(&request.key).withdraw
+                account.owner_key.is_none() || account.may_cross_shards(&request.key, event)
             })
-            && self.find_signers(proof).is_ok_and(|signers| {
-                proof.verify(request.account, self.shard, signers)
-                    && self.has_current_signers(proof, signers)
-            })
+            && self.find_signers(proof.source, &proof.certificate, proof.signer_epoch).is_ok_and(
+                |signers| {
+                    proof.verify(request.account, self.shard, signers)
+                        && self.has_current_signers(&proof.certificate, signers)
+                },
+            )
     }
 
     /// `may_return_transfer` has verified `proof`. It succeeds again for a returned transfer,
     /// because an unregistered sender cannot look up a receipt that it has lost.
     pub(super) fn return_transfer(&mut self, proof: &TransferProof) -> ActionResult {
-        reject_if(self.is_credited(proof), RejectReason::TransferAlreadyCredited)?;
+        reject_if(self.is_credited(proof.get_id()), RejectReason::TransferAlreadyCredited)?;
         let transfer_index = REFUND_INDEX_OFFSET.checked_add(proof.sequence);
         let transfer_index = transfer_index.ok_or(RejectReason::InvalidTransferProof)?;
         Arc::make_mut(&mut self.returned_debits).insert((proof.source, proof.sequence));

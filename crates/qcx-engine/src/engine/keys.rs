@@ -9,7 +9,7 @@ use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
 use qcx_protocol::{PublicKey, Timestamp};
 
 fn can_sign(api_key: &ApiKey) -> bool {
-    api_key.scopes.trade || api_key.scopes.withdraw
+    api_key.scopes.can_sign()
 }
 
 impl ShardEngine {
@@ -69,6 +69,7 @@ impl ShardEngine {
         let deadlines = Vec::from_iter(account.list_deadlines());
         let previous_key = account.owner_key.replace(owner_key);
         account.api_keys_mut().clear();
+        self.record_owner_replacement(index, proposed_at);
         for ApiKey { key, .. } in revoked_keys {
             self.report_key_change(index, key, false);
         }
@@ -100,6 +101,7 @@ impl ShardEngine {
         if can_sign(&api_key) != could_sign {
             self.report_key_change(index, api_key.key, !could_sign);
         }
+        self.record_key_change(index, api_key.key);
         Ok(Outcome::Applied)
     }
 
@@ -110,6 +112,7 @@ impl ShardEngine {
         if can_sign(&account.api_keys_mut().remove(key_index)) {
             self.report_key_change(index, key, false);
         }
+        self.remove_grant(index, key);
         Ok(Outcome::Applied)
     }
 

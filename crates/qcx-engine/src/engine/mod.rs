@@ -3,7 +3,9 @@
 mod controls;
 mod custody;
 mod deadlines;
+mod entries;
 mod execution;
+mod funds;
 mod keys;
 mod listings;
 mod orders;

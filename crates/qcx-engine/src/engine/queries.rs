@@ -23,6 +23,10 @@ impl ShardEngine {
         index.is_some_and(|index| self.accounts[index].get_scopes(key).read)
     }
 
+    pub(super) fn is_registered(&self, account: AccountId) -> bool {
+        self.find_account(account).is_some_and(|index| self.accounts[index].owner_key.is_some())
+    }
+
     /// The index of the latest update in the account's feed, or in the market feed for `None`.
     pub fn get_feed_index(&self, account: Option<AccountId>) -> u64 {
         account.map_or(self.market_feed_index, |account| {
@@ -73,8 +77,7 @@ impl ShardEngine {
                 Ok(QueryResult::FeedIndexes(readers.iter().map(get_index).collect()))
             }
             Query::Registrations(ref accounts) => {
-                let has_owner = |index| self.accounts[index].owner_key.is_some();
-                let flags = accounts.iter().map(|&id| self.find_account(id).is_some_and(has_owner));
+                let flags = accounts.iter().map(|&id| self.is_registered(id));
                 Ok(QueryResult::Registrations(flags.collect()))
             }
             Query::OwnerKeys { ref key, .. }
@@ -167,15 +170,17 @@ impl ShardEngine {
                 self.can_read_outcome(id, key, authorizer)
             }
             AccountQuery::Controls => self.can_read_outcome(id, key, Authorizer::Custodians),
+            AccountQuery::Funds(_) => self.can_read(id, key) || !self.is_registered(id),
             _ => self.can_read(id, key),
         };
         if !is_authorized {
             return Err(QueryError::Unauthorized);
         }
-        // Only an approver's query is authorized for an account that does not exist.
         let Some(index) = self.find_account(id) else {
             return Ok(match query {
                 AccountQuery::Controls => QueryResult::AccountControls(AccountControls::default()),
+                AccountQuery::Funds(transfers) => QueryResult::Funds(self.get_funds(id, transfers)),
+                // No other query is authorized for an account that does not exist.
                 _ => QueryResult::OrderStatus(OrderStatus::Unused),
             });
         };
@@ -203,6 +208,8 @@ impl ShardEngine {
                     .map(|(&bot, &deadline)| BotDeadline { bot, deadline })
                     .collect(),
             }),
+            AccountQuery::Grants => QueryResult::Grants(account.describe_grants()),
+            AccountQuery::Funds(ref transfers) => QueryResult::Funds(self.get_funds(id, transfers)),
             AccountQuery::Settings => QueryResult::Settings(AccountSettings {
                 owner_key: account.owner_key.ok_or(QueryError::Unauthorized)?,
                 api_keys: account.api_keys().to_vec(),

@@ -138,10 +138,11 @@ impl ShardEngine {
     /// Meters every signature that can authorize an event, so that the count does not depend on how
     /// they are verified.
     fn create_context<'a>(&mut self, request: &'a RequestPart) -> RequestContext<'a> {
-        let returns = request.events.iter().filter(|event| {
-            matches!(event.action, Action::ReturnTransfer(_)) && event.envelope.is_empty()
+        let proofs = request.events.iter().filter(|event| {
+            matches!(event.action, Action::ReturnTransfer(_) | Action::EnterShard(_))
+                && event.envelope.is_empty()
         });
-        let signature_count = request.approvals.len() + returns.count() * OPERATOR_COUNT;
+        let signature_count = request.approvals.len() + proofs.count() * OPERATOR_COUNT;
         self.meter.add_work(
             request.events.len() as u64 * EVENT_WORK + signature_count as u64 * SIGNATURE_WORK,
         );
@@ -166,7 +167,10 @@ impl ShardEngine {
         let account = context.account.map(|index| &self.accounts[index]);
         let is_permitted = match (event.get_authorizer(), &event.action) {
             (_, Action::ReturnTransfer(proof)) if event.envelope.is_empty() => {
-                self.may_return_transfer(request, proof)
+                self.may_return_transfer(request, event, proof)
+            }
+            (_, Action::EnterShard(proof)) if event.envelope.is_empty() => {
+                self.may_enter_shard(request, event, proof)
             }
             (_, Action::TransferBack { .. } | Action::NoOperation) if event.envelope.is_empty() => {
                 false
@@ -179,9 +183,10 @@ impl ShardEngine {
             }
             (Authorizer::AccountManagement, action) => {
                 account.is_some_and(|account| match action {
-                    Action::Withdraw { .. }
-                    | Action::TransferOut { .. }
-                    | Action::TransferIn(_) => account.get_scopes(&request.key).withdraw,
+                    Action::Withdraw { .. } => account.get_scopes(&request.key).withdraw,
+                    Action::TransferOut { .. }
+                    | Action::TransferIn(_)
+                    | Action::AuthorizeEntry(_) => account.may_cross_shards(&request.key, event),
                     _ => account.is_owner(&request.key),
                 })
             }
@@ -504,12 +509,15 @@ impl ShardEngine {
             Action::Register { owner_key } => self.register_account(account, owner_key, None),
             Action::SetKey(api_key) => self.set_key(account, api_key),
             Action::RevokeKey { key } => self.revoke_key(account, key),
+            Action::GrantKey(api_key) => self.grant_key(account, api_key),
+            Action::AuthorizeEntry(destination) => self.authorize_entry(account, destination),
+            Action::EnterShard(ref proof) => self.enter_shard(account, proof),
             Action::Deposit { asset, amount } => self.deposit_escrow(account, asset, amount),
             Action::Withdraw { asset, amount, ref address } => {
                 self.withdraw_escrow(account, asset, amount, address)
             }
             Action::TransferOut { destination, asset, amount } => {
-                self.send_transfer(account, destination, asset, amount)
+                self.send_transfer(account, event.number, destination, asset, amount)
             }
             Action::TransferIn(ref proof) => self.credit_transfer(account, proof, false),
             Action::ApprovedTransferIn(ref proof) => {

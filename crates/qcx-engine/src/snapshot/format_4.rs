@@ -28,11 +28,14 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     writer.write_value(CatalogV1::from_state(&state.catalog));
     writer.write_value(&state.reserved_names);
     let accounts = iter_prefetched(&state.accounts);
-    writer.write_table(
-        accounts.map(|account| {
-            (AccountV1::from_state(account), AccountExtensionV1::from_state(account))
-        }),
-    );
+    writer.write_table(accounts.map(|account| {
+        (
+            AccountV1::from_state(account),
+            AccountExtensionV1::from_state(account),
+            &account.settings.grants,
+            &account.settings.recent_transfers,
+        )
+    }));
     writer.write_table(state.balances.iter().map(BalanceV1::from_state));
     writer.write_value(state.order_slots.len());
     state
@@ -67,11 +70,15 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         },
         catalog: CatalogV1::into_state(reader.read_value()?),
         reserved_names: reader.read_value()?,
-        accounts: reader.read_table(|(record, extension): (AccountV1, AccountExtensionV1)| {
-            let mut account = record.into_state();
-            extension.extend_account(&mut account);
-            account
-        })?,
+        accounts: reader.read_table(
+            |(record, extension, grants, transfers): (AccountV1, AccountExtensionV1, _, _)| {
+                let mut account = record.into_state();
+                extension.extend_account(&mut account);
+                let settings = account.settings_mut();
+                (settings.grants, settings.recent_transfers) = (grants, transfers);
+                account
+            },
+        )?,
         balances: reader.read_table(BalanceV1::into_state)?,
         order_slots: reader.read_table(|slot| SlotV1::into_state(slot, identity))?,
         first_vacant: reader.read_value()?,

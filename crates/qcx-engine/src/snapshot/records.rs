@@ -2,7 +2,8 @@
 //!
 //! A record that a release has written never changes: new data needs a type with the next version.
 //! The state's own types are free to change. The exceptions are the values that records embed:
-//! `NumberSet`, `ZoneState`, `RecentTags`, `ScanBudget`, `LatestProposal` and the protocol's types.
+//! `NumberSet`, `ZoneState`, `RecentTags`, `ScanBudget`, `LatestProposal`, `GrantState` and the
+//! protocol's types.
 
 use super::stream::Writer;
 use crate::account::{Account, Settings};

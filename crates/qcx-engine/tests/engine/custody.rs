@@ -55,6 +55,16 @@ pub fn certify_update(
     leaf_index: u32,
     chain: &CommitteeChain,
 ) -> TransferProof {
+    TransferProof::from_receipt(&create_receipt(source, update, tree, leaf_index, chain)).unwrap().1
+}
+
+pub fn create_receipt(
+    source: &TestShard,
+    update: AccountUpdate,
+    tree: &MerkleTree,
+    leaf_index: u32,
+    chain: &CommitteeChain,
+) -> Receipt {
     let header = Header {
         epoch: chain.epoch(),
         group: GroupId(0),
@@ -67,14 +77,13 @@ pub fn certify_update(
         state_root: source.engine.compute_state_root(),
     };
     let signatures = sign_as_test_committee(chain, &OperatorId::ALL[..3], &header);
-    let receipt = Receipt {
+    Receipt {
         format_version: RECEIPT_FORMAT_VERSION,
         update,
         proof: tree.prove_leaf(leaf_index),
         certificate: SignedHeader { header, signatures },
         committee_changes: chain.changes().to_vec(),
-    };
-    TransferProof::from_receipt(&receipt).unwrap().1
+    }
 }
 
 fn create_claim(proof: &TransferProof) -> Action {

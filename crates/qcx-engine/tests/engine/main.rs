@@ -3,6 +3,7 @@
 mod bots;
 mod controls;
 mod custody;
+mod entries;
 mod harness;
 mod later_releases;
 mod matching_rules;

@@ -29,7 +29,7 @@ struct Scenario {
     coverage: BTreeSet<String>,
 }
 
-fn get_variant_name(value: &impl std::fmt::Debug) -> String {
+pub fn get_variant_name(value: &impl std::fmt::Debug) -> String {
     format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
@@ -228,6 +228,8 @@ impl Scenario {
             shard.engine.answer_query(&Query::Markets),
             reference.answer_query(&Query::Markets)
         );
+        let ids = Vec::from_iter(self.proofs.iter().map(|(_, proof)| proof.get_id()));
+        crate::entries::compare_account_query(shard, reference, account, AccountQuery::Funds(ids));
         for update in shard.updates.clone() {
             update.records.iter().for_each(|record| self.record_coverage(&request, record));
             self.record_funds(update);

@@ -2,9 +2,9 @@
 //! After a change to a wire type, update the schema on that page and run the script.
 
 use qcx_protocol::{
-    committee::*, condition::*, controls::*, event::*, genesis::*, header::*, market_data::*,
-    merkle::*, message::*, outcome::*, query::*, receipt::*, request::*, rules::*, signature::*,
-    transfer::*, *,
+    committee::*, condition::*, controls::*, entry::*, event::*, funds::*, genesis::*, header::*,
+    market_data::*, merkle::*, message::*, outcome::*, query::*, receipt::*, request::*, rules::*,
+    signature::*, transfer::*, *,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -80,6 +80,8 @@ fn every_type_and_variant_encodes_as_documented() {
         QueryResult Depth DepthLevel AccountSummary Balance OpenOrder OrderStatus ShardMarkets
         ListedAsset Listing BookOrders BookOrder AccountSettings FeedRange FeedReader
         ShardControls Authorities PairControls AccountControls BotDeadline Condition NodeVersions
+        EntryProof RegistryKeys Grant AccountGrants TransferId ShardFunds RecentTransfers
+        RecentDebit RecentCredit
     }
 }
 

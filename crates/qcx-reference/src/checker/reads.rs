@@ -75,6 +75,7 @@ fn is_equivalent(expected: &QueryResult, mut actual: QueryResult) -> bool {
         (_, QueryResult::Depth(depth)) => depth.feed_index = 0,
         (_, QueryResult::BookOrders(page)) => page.feed_index = 0,
         (_, QueryResult::Summary(summary)) => summary.balances.retain(is_nonzero),
+        (_, QueryResult::Funds(funds)) => funds.balances.retain(is_nonzero),
         (QueryResult::Settings(expected), QueryResult::Settings(settings)) => {
             settings.dead_man_deadline = expected.dead_man_deadline;
         }

@@ -2,7 +2,7 @@
 
 use super::ReferenceShard;
 use qcx_protocol::WEAK_QUORUM;
-use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::event::{Action, Authorizer, Event, MIN_CLOCK_NUMBER};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{ApprovalStatement, Request};
 use qcx_protocol::rules::RulesVersion;
@@ -15,6 +15,11 @@ impl ReferenceShard {
         let is_owner = keys.is_some_and(|keys| keys.owner_key == request.key);
         let scopes =
             keys.and_then(|keys| keys.api_keys.get(&request.key).copied()).unwrap_or_default();
+        let is_granted = keys.is_some_and(|keys| keys.grant_versions.contains_key(&request.key));
+        let has_high_number = event.number.0 >= MIN_CLOCK_NUMBER;
+        let may_enter =
+            is_owner || (is_granted && (scopes.withdraw || (scopes.trade && has_high_number)));
+        let may_transfer = may_enter || scopes.withdraw;
         let (action, fields) = (&event.action, &event.envelope);
         let has_no_other_field =
             (&fields.predecessor, &fields.tag, fields.bot) == (&None, &None, None);
@@ -29,8 +34,13 @@ impl ReferenceShard {
             Action::TransferBack { .. } | Action::NoOperation => return false,
             Action::ReturnTransfer(proof) => {
                 let signer_count = self.verify_proof(request.account, proof).unwrap_or(0);
-                let may_sign = keys.is_none() || is_owner || scopes.withdraw;
+                let may_sign = keys.is_none() || may_transfer;
                 return may_sign && !proof.is_refund() && signer_count >= WEAK_QUORUM;
+            }
+            Action::EnterShard(proof) => {
+                let is_valid = self.compute_entered_keys(request.account, proof).is_ok();
+                return may_enter
+                    || (has_high_number && is_valid && proof.keys.has_signer(&request.key));
             }
             _ => {}
         }
@@ -41,10 +51,11 @@ impl ReferenceShard {
             (Authorizer::Administrators, _) => {
                 self.is_approved(&self.controls.authorities.administrators, request)
             }
-            (
-                Authorizer::AccountManagement,
-                Action::Withdraw { .. } | Action::TransferOut { .. } | Action::TransferIn(_),
-            ) => is_owner || scopes.withdraw,
+            (Authorizer::AccountManagement, Action::Withdraw { .. }) => is_owner || scopes.withdraw,
+            (Authorizer::AccountManagement, Action::TransferOut { .. } | Action::TransferIn(_)) => {
+                may_transfer
+            }
+            (Authorizer::AccountManagement, Action::AuthorizeEntry(_)) => may_enter,
             (Authorizer::AccountManagement, _) => is_owner,
             (Authorizer::Account, _) => is_owner || scopes.trade,
         }

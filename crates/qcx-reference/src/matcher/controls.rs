@@ -10,7 +10,7 @@ use qcx_protocol::outcome::RejectReason::{self, *};
 use qcx_protocol::outcome::RemovalCause;
 use qcx_protocol::rules::{MarketRules, MarketStatus, RulesVersion};
 use qcx_protocol::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Setting {
@@ -44,6 +44,11 @@ impl Controls {
 
     fn has_change(&self, setting: Setting) -> bool {
         self.changes.iter().any(|change| change.0 == setting)
+    }
+
+    pub(super) fn find_latest_change(&self, setting: Setting) -> Timestamp {
+        let changes = self.changes.iter().filter(|change| change.0 == setting);
+        changes.map(|change| change.1).max().unwrap_or(Timestamp::ZERO)
     }
 
     fn check_order(&self, setting: Setting, proposed_at: Timestamp) -> Result<(), RejectReason> {
@@ -136,7 +141,10 @@ impl ReferenceShard {
         }
         self.controls.check_order(Setting::OwnerKey(account), proposed_at)?;
         self.record_change(Setting::OwnerKey(account), proposed_at);
-        self.accounts.insert(account, AccountKeys { owner_key, api_keys: BTreeMap::new() });
+        self.accounts.insert(account, AccountKeys::new(owner_key));
+        if let Some(history) = self.get_history_mut(account) {
+            history.owner_replacement = Some(proposed_at);
+        }
         self.dead_man_deadlines.retain(|switch, _| switch.0 != account);
         self.remove_account_orders(account, RemovalCause::OwnerKeyReplaced);
         Ok(())

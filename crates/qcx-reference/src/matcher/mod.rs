@@ -4,6 +4,7 @@
 mod authorization;
 mod book;
 mod controls;
+mod entries;
 mod ledger;
 mod listing;
 mod placement;
@@ -17,11 +18,13 @@ pub(crate) use ledger::is_nonzero;
 
 use book::{Book, OrderId, RestingOrder};
 use controls::{Controls, Setting};
+use entries::EntryHistory;
 use foldhash::HashMap;
 use ledger::Ledger;
 use listing::Listing;
 use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
+use qcx_protocol::funds::RecentDebit;
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::OpenOrder;
@@ -58,6 +61,7 @@ pub struct ReferenceShard {
     book: Book,
     ledger: Ledger,
     accounts: HashMap<AccountId, AccountKeys>,
+    entry_histories: HashMap<AccountId, EntryHistory>,
     /// Unbounded, unlike the engine's window, so the reference has no deduplication floor.
     used_numbers: HashMap<(AccountId, Authorizer), BTreeSet<OrderNumber>>,
     tag_ids: HashMap<AccountId, Vec<String>>,
@@ -101,6 +105,7 @@ impl ReferenceShard {
             book: Book::default(),
             ledger: Ledger::default(),
             accounts: HashMap::default(),
+            entry_histories: HashMap::default(),
             used_numbers: HashMap::default(),
             tag_ids: HashMap::default(),
             streams: HashMap::default(),
@@ -190,6 +195,10 @@ impl ReferenceShard {
             Action::CancelAll { pair } => return self.cancel_orders(account, pair),
             Action::TransferOut { destination, asset, amount } => {
                 let transfer_index = self.send_transfer(account, asset, amount, destination)?;
+                let (number, sequence) = (event.number, self.sequence);
+                let debit =
+                    RecentDebit { number, sequence, destination, transfer_index, asset, amount };
+                self.record_debit(account, debit);
                 let asset_name = self.assets[&asset].clone();
                 return Ok(Outcome::TransferredOut { transfer_index, asset_name });
             }
@@ -221,6 +230,12 @@ impl ReferenceShard {
             }
             Action::SetKey(api_key) => self.set_key(account, api_key)?,
             Action::RevokeKey { key } => self.revoke_key(account, key)?,
+            Action::GrantKey(api_key) => self.grant_key(account, api_key)?,
+            Action::AuthorizeEntry(destination) => {
+                let keys = self.authorize_entry(account, destination)?;
+                return Ok(Outcome::EntryAuthorized(keys.into()));
+            }
+            Action::EnterShard(ref proof) => self.enter_shard(account, proof)?,
             Action::SetDeadManSwitch { timeout_ms } => {
                 self.set_dead_man_switch((account, self.bots.get(&id).copied()), timeout_ms)
             }

@@ -93,6 +93,7 @@ impl ReferenceShard {
         let is_authority = (self.controls.authorities.get_authority(role))
             .is_some_and(|authority| authority.keys.contains(key));
         is_authority
+            || (matches!(query, AccountQuery::Funds(_)) && !self.is_registered(account))
             || self.accounts.get(&account).is_some_and(|keys| {
                 keys.owner_key == *key || keys.api_keys.get(key).is_some_and(|scopes| scopes.read)
             })
@@ -122,6 +123,8 @@ impl ReferenceShard {
                         .collect(),
                 })
             }
+            AccountQuery::Grants => QueryResult::Grants(self.describe_grants(account)),
+            AccountQuery::Funds(ref ids) => QueryResult::Funds(self.describe_funds(account, ids)),
             AccountQuery::Settings => {
                 let keys = &self.accounts[&account];
                 let api_keys = keys.api_keys.iter().map(|(&key, &scopes)| ApiKey { key, scopes });

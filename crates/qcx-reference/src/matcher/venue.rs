@@ -4,6 +4,7 @@ use super::ReferenceShard;
 use super::listing::Listing;
 use qcx_protocol::event::{ApiKey, MAX_API_KEYS, MAX_TEXT_BYTES, Scopes};
 use qcx_protocol::genesis::Market;
+use qcx_protocol::header::SignedHeader;
 use qcx_protocol::outcome::RejectReason::{self, *};
 use qcx_protocol::rules::MarketRules;
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
@@ -14,6 +15,14 @@ use std::collections::BTreeMap;
 pub struct AccountKeys {
     pub owner_key: PublicKey,
     pub api_keys: BTreeMap<PublicKey, Scopes>,
+    /// The members of `api_keys` that are grants.
+    pub grant_versions: BTreeMap<PublicKey, Sequence>,
+}
+
+impl AccountKeys {
+    pub fn new(owner_key: PublicKey) -> Self {
+        Self { owner_key, api_keys: BTreeMap::new(), grant_versions: BTreeMap::new() }
+    }
 }
 
 pub fn require_that(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
@@ -62,7 +71,7 @@ impl ReferenceShard {
     ) -> Result<(), RejectReason> {
         require_that(!self.is_registered(account), AlreadyRegistered)?;
         require_that(!owner_key.has_small_order(), InvalidKey)?;
-        self.accounts.insert(account, AccountKeys { owner_key, api_keys: BTreeMap::new() });
+        self.accounts.insert(account, AccountKeys::new(owner_key));
         Ok(())
     }
 
@@ -133,6 +142,7 @@ impl ReferenceShard {
         require_that(current_signer_count >= min_current_signers, RetiredTransferSigners)?;
         self.received_transfers.insert((proof.source, proof.transfer_index));
         self.ledger.credit(account, asset, proof.amount.0);
+        self.record_credit(account, asset, proof);
         Ok(())
     }
 
@@ -152,17 +162,32 @@ impl ReferenceShard {
         account: AccountId,
         proof: &TransferProof,
     ) -> Result<usize, RejectReason> {
-        let source_group = self.shard_groups.get(usize::from(proof.source.0));
-        let groups =
-            [*source_group.ok_or(InvalidTransferProof)?, proof.source.to_dedicated_group()];
-        require_that(groups.contains(&proof.certificate.header.group), InvalidTransferProof)?;
-        let signers =
-            self.committees.get(proof.signer_epoch as usize).ok_or(FutureTransferEpoch)?;
+        let signers = self.find_signers(proof.source, &proof.certificate, proof.signer_epoch)?;
         require_that(proof.verify(account, self.shard, signers), InvalidTransferProof)?;
+        Ok(self.count_current_signers(&proof.certificate, signers))
+    }
+
+    pub(super) fn find_signers(
+        &self,
+        source: ShardId,
+        certificate: &SignedHeader,
+        epoch: Epoch,
+    ) -> Result<&Committee, RejectReason> {
+        let source_group = self.shard_groups.get(usize::from(source.0));
+        let groups = [*source_group.ok_or(InvalidTransferProof)?, source.to_dedicated_group()];
+        require_that(groups.contains(&certificate.header.group), InvalidTransferProof)?;
+        self.committees.get(epoch as usize).ok_or(FutureTransferEpoch)
+    }
+
+    pub(super) fn count_current_signers(
+        &self,
+        certificate: &SignedHeader,
+        signers: &Committee,
+    ) -> usize {
         let current = &self.committees[self.committees.len() - 1].operators;
-        let current_signers = (proof.certificate.signatures.iter())
-            .filter(|share| current.contains(&signers.operators[share.operator.index()]));
-        Ok(current_signers.count())
+        (certificate.signatures.iter())
+            .filter(|share| current.contains(&signers.operators[share.operator.index()]))
+            .count()
     }
 
     fn check_not_credited(&self, proof: &TransferProof) -> Result<(), RejectReason> {
@@ -192,12 +217,15 @@ impl ReferenceShard {
         api_key: ApiKey,
     ) -> Result<(), RejectReason> {
         let ApiKey { key, scopes } = api_key;
-        let AccountKeys { owner_key, api_keys } =
+        let AccountKeys { owner_key, api_keys, grant_versions } =
             self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
         require_that(key != *owner_key && scopes != Scopes::default(), InvalidKey)?;
         require_that(!key.has_small_order(), InvalidKey)?;
         require_that(api_keys.contains_key(&key) || api_keys.len() < MAX_API_KEYS, TooManyKeys)?;
         api_keys.insert(key, scopes);
+        if self.shard.0 == 0 {
+            grant_versions.entry(key).and_modify(|version| *version = self.sequence);
+        }
         Ok(())
     }
 
@@ -208,6 +236,7 @@ impl ReferenceShard {
     ) -> Result<(), RejectReason> {
         let keys = self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
         require_that(key != keys.owner_key, InvalidKey)?;
+        keys.grant_versions.remove(&key);
         require_that(keys.api_keys.remove(&key).is_some(), UnknownKey)
     }
 

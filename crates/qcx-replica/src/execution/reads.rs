@@ -10,6 +10,7 @@ use super::{ExecutionConfig, ExecutionInput, GroupState};
 use crate::reply_window::ReplyWindows;
 use crate::{Acknowledgement, ConnectionId, Effect, Outbox, ReplicaContext, ReplicaInput};
 use foldhash::HashMap;
+use qcx_protocol::funds::RECENT_TRANSFER_COUNT;
 use qcx_protocol::message::{CallId, NodeMessage, RefusalCause};
 use qcx_protocol::query::{AccountQuery, MAX_QUERY_ROWS, Query, Read, ReadAnswer};
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
@@ -67,6 +68,9 @@ fn estimate_cost(query: &Query) -> VirtualTime {
         | Query::AccountOwners(ref accounts)
         | Query::Registrations(ref accounts) => ROWS_PER_ACCOUNT_SEARCH * accounts.len() as u32,
         Query::FeedIndexes(ref readers) => ROWS_PER_ACCOUNT_SEARCH * readers.len() as u32,
+        Query::Account { query: AccountQuery::Funds(ref transfers), .. } => {
+            (2 * RECENT_TRANSFER_COUNT + transfers.len()) as u32
+        }
         Query::Account { .. } | Query::Markets | Query::Catalog | Query::Controls => 0,
     };
     ANSWER_COST + u64::from(row_count) * ROW_COST

@@ -1,0 +1,171 @@
+//! Grants, and the entry of an account into a shard. `journal/one-balance.md` has the argument.
+
+use super::{ActionResult, ShardEngine, reject_if};
+use crate::account::{Account, AccountIndex};
+use crate::grants::GrantState;
+use crate::metering::SIGNATURE_WORK;
+use qcx_protocol::capability::Capability;
+use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, RegistryKeys};
+use qcx_protocol::event::{Action, ApiKey, Event, MAX_API_KEYS, MIN_CLOCK_NUMBER};
+use qcx_protocol::outcome::{Outcome, RejectReason};
+use qcx_protocol::request::Request;
+use qcx_protocol::{AccountId, PublicKey, ShardId, Timestamp};
+
+impl Account {
+    fn grants(&self) -> Option<&GrantState> {
+        self.settings.grants.as_deref()
+    }
+
+    fn grants_mut(&mut self) -> &mut GrantState {
+        self.settings_mut().grants.get_or_insert_default()
+    }
+
+    fn is_granted(&self, key: &PublicKey) -> bool {
+        self.grants().is_some_and(|grants| grants.versions.contains_key(key))
+    }
+
+    /// Whether `key` may sign `event`, which is a transfer or a step of an entry. The low numbers
+    /// are reserved for keys that can withdraw, because any user of them can raise their floor.
+    pub(super) fn may_cross_shards(&self, key: &PublicKey, event: &Event) -> bool {
+        let (scopes, is_granted) = (self.get_scopes(key), self.is_granted(key));
+        let is_entry = matches!(event.action, Action::AuthorizeEntry(_) | Action::EnterShard(_));
+        self.is_owner(key)
+            || (scopes.withdraw && (is_granted || !is_entry))
+            || (scopes.trade && is_granted && event.number.0 >= MIN_CLOCK_NUMBER)
+    }
+
+    pub(super) fn describe_grants(&self) -> AccountGrants {
+        self.grants().map_or_else(AccountGrants::default, |grants| AccountGrants {
+            granted_keys: grants.versions.keys().copied().collect(),
+            entered_shards: grants.entered_shards.iter().copied().collect(),
+        })
+    }
+
+    /// Returns the granted keys that `proof` lacks, and the grants that are new to this shard. An
+    /// older grant is not applied again, so a revocation in this shard stays in effect.
+    fn compare_grants(&self, proof: &EntryProof) -> (Vec<PublicKey>, Vec<Grant>) {
+        let grants = &proof.keys.grants;
+        let mut revoked_keys = self.describe_grants().granted_keys;
+        revoked_keys.retain(|key| grants.iter().all(|grant| grant.api_key.key != *key));
+        let entry_sequence = self.grants().map_or(0, |state| state.entry_sequence);
+        let new_grants = grants.iter().filter(|grant| grant.version > entry_sequence);
+        (revoked_keys, new_grants.copied().collect())
+    }
+}
+
+impl ShardEngine {
+    pub(super) fn grant_key(&mut self, index: AccountIndex, api_key: ApiKey) -> ActionResult {
+        reject_if(self.shard != ShardId::REGISTRY, RejectReason::NotRegistry)?;
+        self.set_key(index, api_key)?;
+        self.accounts[index].grants_mut().versions.insert(api_key.key, self.sequence);
+        Ok(Outcome::Applied)
+    }
+
+    /// In the registry, a change of a granted key is a new version of the grant.
+    pub(super) fn record_key_change(&mut self, index: AccountIndex, key: PublicKey) {
+        if self.shard == ShardId::REGISTRY && self.accounts[index].is_granted(&key) {
+            self.accounts[index].grants_mut().versions.insert(key, self.sequence);
+        }
+    }
+
+    pub(super) fn remove_grant(&mut self, index: AccountIndex, key: PublicKey) {
+        if self.accounts[index].is_granted(&key) {
+            self.accounts[index].grants_mut().versions.remove(&key);
+        }
+    }
+
+    /// Invalidates the proofs from before the replacement, even if it keeps the owner key.
+    pub(super) fn record_owner_replacement(&mut self, index: AccountIndex, proposed_at: Timestamp) {
+        if self.has_capability(Capability::Grants) {
+            let grants = self.accounts[index].grants_mut();
+            grants.versions.clear();
+            grants.owner_replacement = Some(proposed_at);
+        }
+    }
+
+    pub(super) fn authorize_entry(
+        &mut self,
+        index: AccountIndex,
+        destination: ShardId,
+    ) -> ActionResult {
+        reject_if(self.shard != ShardId::REGISTRY, RejectReason::NotRegistry)?;
+        self.check_destination(destination)?;
+        let account = &mut self.accounts[index];
+        let owner_key = account.owner_key.ok_or(RejectReason::UnknownAccount)?;
+        let state = account.grants_mut();
+        state.entered_shards.insert(destination);
+        let (versions, owner_replacement) = (state.versions.clone(), state.owner_replacement);
+        let grants = versions.into_iter().map(|(key, version)| Grant {
+            api_key: ApiKey { key, scopes: account.get_scopes(&key) },
+            version,
+        });
+        let controls = account.settings.controls.as_ref();
+        let owner_proposed_at =
+            controls.map_or(Timestamp::ZERO, |controls| controls.owner_key_proposal.get_time());
+        let keys = RegistryKeys {
+            owner_key,
+            owner_proposed_at,
+            owner_replacement,
+            grants: grants.collect(),
+        };
+        Ok(Outcome::EntryAuthorized(keys.into()))
+    }
+
+    /// A key that the shard lacks is authorized only for an entry that succeeds, so an outdated
+    /// proof cannot use the account's numbers.
+    pub(super) fn may_enter_shard(
+        &self,
+        request: &Request,
+        event: &Event,
+        proof: &EntryProof,
+    ) -> bool {
+        let account = self.find_account(request.account).map(|index| &self.accounts[index]);
+        account.is_some_and(|account| account.may_cross_shards(&request.key, event))
+            || (event.number.0 >= MIN_CLOCK_NUMBER
+                && proof.keys.has_signer(&request.key)
+                && self.check_entry(request.account, proof).is_ok())
+    }
+
+    fn check_entry(&self, id: AccountId, proof: &EntryProof) -> Result<(), RejectReason> {
+        let EntryProof { keys, certificate, signer_epoch, .. } = proof;
+        let is_valid = (self.find_signers(ShardId::REGISTRY, certificate, *signer_epoch))
+            .is_ok_and(|signers| {
+                self.has_current_signers(certificate, signers)
+                    && proof.verify(id, self.shard, signers)
+            });
+        reject_if(!is_valid, RejectReason::InvalidEntryProof)?;
+        let Some(account) = self.find_account(id).map(|index| &self.accounts[index]) else {
+            return Ok(());
+        };
+        let (replacement, entry_sequence) = (account.grants())
+            .map_or((None, 0), |state| (state.owner_replacement, state.entry_sequence));
+        reject_if(proof.sequence <= entry_sequence, RejectReason::AlreadyEntered)?;
+        let has_other_owner = account.owner_key.is_some_and(|key| key != keys.owner_key)
+            || (replacement.is_some() && replacement != keys.owner_replacement);
+        reject_if(has_other_owner, RejectReason::WrongOwner)?;
+        let (revoked_keys, new_grants) = account.compare_grants(proof);
+        let added = new_grants.iter().filter(|grant| account.find_key(&grant.api_key.key).is_err());
+        let key_count = account.api_keys().len() + added.count();
+        reject_if(key_count > MAX_API_KEYS + revoked_keys.len(), RejectReason::TooManyKeys)
+    }
+
+    pub(super) fn enter_shard(&mut self, index: AccountIndex, proof: &EntryProof) -> ActionResult {
+        self.meter.add_work(proof.certificate.signatures.len() as u64 * SIGNATURE_WORK);
+        self.check_entry(self.accounts[index].id, proof)?;
+        if self.accounts[index].owner_key.is_none() {
+            let RegistryKeys { owner_key, owner_proposed_at, .. } = proof.keys;
+            self.register_account(index, owner_key, Some(owner_proposed_at))?;
+        }
+        // The registry has validated each key, and `check_entry` their count.
+        let (revoked_keys, new_grants) = self.accounts[index].compare_grants(proof);
+        for key in revoked_keys {
+            self.revoke_key(index, key)?;
+        }
+        for Grant { api_key, version } in new_grants {
+            self.set_key(index, api_key)?;
+            self.accounts[index].grants_mut().versions.insert(api_key.key, version);
+        }
+        self.accounts[index].grants_mut().entry_sequence = proof.sequence;
+        Ok(Outcome::Applied)
+    }
+}

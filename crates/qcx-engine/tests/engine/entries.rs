@@ -1,0 +1,316 @@
+//! Grants and entries. Every event executes in the engine and in the reference matcher.
+
+use crate::custody::create_receipt;
+use crate::harness::*;
+use crate::reference::{compare_records, predict_records};
+use crate::reference_transfers::get_variant_name;
+use RejectReason::*;
+use qcx_protocol::entry::EntryProof;
+use qcx_protocol::funds::RECENT_TRANSFER_COUNT;
+use qcx_protocol::merkle::{MerkleTree, hash_leaf};
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::testing::append_test_change;
+use qcx_protocol::transfer::TransferProof;
+use qcx_reference::ReferenceShard;
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
+use std::collections::BTreeSet;
+
+const OWNER: PublicKey = PublicKey([0x41; 32]);
+const TRADER: PublicKey = PublicKey([0x51; 32]);
+const OTHER: PublicKey = PublicKey([0x52; 32]);
+const TRADE_SCOPES: Scopes = Scopes { read: true, trade: true, withdraw: false };
+const APPLIED: EventResult = Ok(Outcome::Applied);
+const UNAUTHORIZED: EventResult = Err(SkipCause::Unauthorized);
+
+type EventResult = Result<Outcome, SkipCause>;
+
+pub fn compare_account_query(
+    shard: &TestShard,
+    reference: &ReferenceShard,
+    account: AccountId,
+    query: AccountQuery,
+) {
+    let query = Query::Account { account, key: get_owner_key(account), query };
+    let mut answer = shard.engine.answer_query(&query);
+    if let Ok(QueryResult::Funds(funds)) = &mut answer {
+        funds.balances.retain(|balance| balance.available.0 + balance.reserved.0 > 0);
+    }
+    assert_eq!(answer, reference.answer_query(&query));
+}
+
+/// Three shards. Account A has 1,000 of `QUOTE` in the registry, and `TRADER` is granted.
+struct TestVenue {
+    shards: [(TestShard, ReferenceShard); 3],
+    chain: CommitteeChain,
+}
+
+impl TestVenue {
+    fn new() -> Self {
+        let shards = [0, 1, 2].map(|id| {
+            let mut shard = TestShard::new(&GENESIS, id);
+            shard.last_number = OrderNumber(MIN_CLOCK_NUMBER);
+            shard.time = Timestamp(MIN_CLOCK_NUMBER * 1000);
+            let mut reference = ReferenceShard::new(&GENESIS, ShardId(id));
+            reference.advance_time(shard.time);
+            (shard, reference)
+        });
+        let mut venue = Self { shards, chain: CommitteeChain::from_genesis(&GENESIS) };
+        let deposit = Action::Deposit { asset: QUOTE, amount: Amount(1000) };
+        for action in [Action::Register { owner_key: OWNER }, deposit, create_grant(TRADER)] {
+            assert_eq!(venue.execute_action(0, OWNER, action), APPLIED);
+        }
+        venue
+    }
+
+    fn execute_action(
+        &mut self,
+        index: usize,
+        key: PublicKey,
+        action: impl Into<Instruction>,
+    ) -> EventResult {
+        let (shard, reference) = &mut self.shards[index];
+        let request = Request { key, ..shard.create_request(A, [action]) };
+        let expected = predict_records(reference, &request);
+        compare_records(shard, &[request], expected);
+        for query in [AccountQuery::Grants, AccountQuery::Settings, AccountQuery::Funds(vec![])] {
+            compare_account_query(shard, reference, A, query);
+        }
+        match shard.list_records().last().unwrap().1 {
+            Record::Executed { outcome, .. } => Ok(outcome.clone()),
+            Record::Skipped { cause, .. } => Err(*cause),
+            record => panic!("unexpected {record:?}"),
+        }
+    }
+
+    fn certify_last_event(&self, index: usize) -> Receipt {
+        let shard = &self.shards[index].0;
+        let tree = MerkleTree::new(shard.leaves.iter().map(|leaf| hash_leaf(leaf.bytes)));
+        create_receipt(shard, shard.updates[0].clone(), &tree, 0, &self.chain)
+    }
+
+    fn authorize_entry(&mut self, key: PublicKey, destination: u16) -> Action {
+        self.execute_action(0, key, Action::AuthorizeEntry(ShardId(destination))).unwrap();
+        Action::EnterShard(EntryProof::from_receipt(&self.certify_last_event(0)).unwrap().into())
+    }
+
+    fn enter_shard(&mut self, key: PublicKey, destination: u16) -> EventResult {
+        let entry = self.authorize_entry(key, destination);
+        self.execute_action(destination.into(), key, entry)
+    }
+
+    fn can_read(&self, index: usize, key: PublicKey) -> bool {
+        self.shards[index].0.engine.can_read(A, &key)
+    }
+
+    fn replace_owner(&mut self, index: usize, owner_key: PublicKey, time: u64) -> EventResult {
+        let action = Action::SetOwnerKey { owner_key, proposed_at: Timestamp(time) };
+        self.execute_action(index, OWNER, action.with_condition(Condition::ExistingAccount))
+    }
+
+    fn replace_seat(&mut self) {
+        let seat = OperatorId::ALL[self.chain.epoch() as usize % OPERATOR_COUNT];
+        append_test_change(&mut self.chain, seat);
+        for (shard, reference) in &mut self.shards {
+            shard.committees = self.chain.list_committees(self.chain.epoch()).unwrap().into();
+            reference.set_committees(&shard.committees);
+        }
+    }
+}
+
+fn create_grant(key: PublicKey) -> Action {
+    Action::GrantKey(ApiKey { key, scopes: TRADE_SCOPES })
+}
+
+fn create_debit(destination: u16) -> Action {
+    Action::TransferOut { destination: ShardId(destination), asset: QUOTE, amount: Amount(1) }
+}
+
+#[test]
+fn granted_trading_key_enters_and_transfers_but_cannot_withdraw() {
+    let mut venue = TestVenue::new();
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+    venue.execute_action(0, TRADER, create_debit(1)).unwrap();
+    let (_, proof) = TransferProof::from_receipt(&venue.certify_last_event(0)).unwrap();
+    assert_eq!(venue.execute_action(1, TRADER, Action::TransferIn(proof.into())), APPLIED);
+    assert_eq!(venue.shards[1].0.get_balance(A, QUOTE), (1, 0));
+    let withdrawal = Action::Withdraw { asset: QUOTE, amount: Amount(1), address: "x".into() };
+    for index in [0, 1] {
+        for action in [withdrawal.clone(), create_grant(OTHER), Action::RevokeKey { key: TRADER }] {
+            assert_eq!(venue.execute_action(index, TRADER, action), UNAUTHORIZED);
+        }
+    }
+    assert!(!venue.can_read(2, OWNER));
+    venue.shards[0].0.last_number = OrderNumber(0);
+    assert_eq!(venue.execute_action(0, TRADER, create_debit(1)), UNAUTHORIZED);
+}
+
+#[test]
+fn local_key_neither_enters_nor_transfers() {
+    let mut venue = TestVenue::new();
+    let local_key = Action::SetKey(ApiKey { key: OTHER, scopes: TRADE_SCOPES });
+    assert_eq!(venue.execute_action(0, OWNER, local_key), APPLIED);
+    for action in [Action::AuthorizeEntry(ShardId(1)), create_debit(1)] {
+        assert_eq!(venue.execute_action(0, OTHER, action), UNAUTHORIZED);
+    }
+    assert_eq!(venue.enter_shard(OWNER, 1), APPLIED);
+    assert!(venue.can_read(1, TRADER) && !venue.can_read(1, OTHER));
+}
+
+#[test]
+fn later_entry_revokes_a_grant_in_either_order() {
+    for is_stale_entry_first in [false, true] {
+        let mut venue = TestVenue::new();
+        let stale_entry = venue.authorize_entry(TRADER, 1);
+        assert_eq!(venue.execute_action(0, OWNER, Action::RevokeKey { key: TRADER }), APPLIED);
+        let authorization = Action::AuthorizeEntry(ShardId(2));
+        assert_eq!(venue.execute_action(0, TRADER, authorization), UNAUTHORIZED);
+        assert_eq!(venue.execute_action(2, TRADER, stale_entry.clone()), UNAUTHORIZED);
+        if is_stale_entry_first {
+            assert_eq!(venue.execute_action(1, TRADER, stale_entry.clone()), APPLIED);
+        }
+        assert_eq!(venue.enter_shard(OWNER, 1), APPLIED);
+        assert_eq!(venue.execute_action(1, TRADER, stale_entry.clone()), UNAUTHORIZED);
+        let result = venue.execute_action(1, OWNER, stale_entry);
+        assert_eq!(result, Ok(Outcome::Rejected(AlreadyEntered)));
+        assert!(!venue.can_read(1, TRADER));
+    }
+}
+
+#[test]
+fn entry_does_not_undo_a_revocation_in_its_shard() {
+    let mut venue = TestVenue::new();
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+    assert_eq!(venue.execute_action(1, OWNER, Action::RevokeKey { key: TRADER }), APPLIED);
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+    assert!(!venue.can_read(1, TRADER));
+    assert_eq!(venue.execute_action(0, OWNER, create_grant(TRADER)), APPLIED);
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+    assert!(venue.can_read(1, TRADER));
+}
+
+#[test]
+fn owner_replacement_invalidates_earlier_proofs_even_with_the_same_key() {
+    for owner_key in [OWNER, OTHER] {
+        let mut venue = TestVenue::new();
+        // The harness reads balances with the first owner key.
+        let reversal = Action::ReverseDeposit { asset: QUOTE, amount: Amount(1000) };
+        assert_eq!(venue.execute_action(0, OWNER, reversal), APPLIED);
+        let stale_entry = venue.authorize_entry(TRADER, 1);
+        for index in [1, 0] {
+            assert_eq!(venue.replace_owner(index, owner_key, 50), APPLIED);
+        }
+        assert_eq!(venue.execute_action(1, TRADER, stale_entry.clone()), UNAUTHORIZED);
+        let result = venue.execute_action(1, owner_key, stale_entry);
+        assert_eq!(result, Ok(Outcome::Rejected(WrongOwner)));
+        for destination in [1, 2] {
+            assert_eq!(venue.enter_shard(owner_key, destination), APPLIED);
+        }
+        assert_eq!(venue.replace_owner(2, TRADER, 49), Ok(Outcome::Rejected(Superseded)));
+    }
+}
+
+#[test]
+fn entry_changes_no_shard_of_another_owner() {
+    let mut venue = TestVenue::new();
+    assert_eq!(venue.execute_action(1, OWNER, Action::Register { owner_key: OTHER }), APPLIED);
+    assert_eq!(venue.enter_shard(OWNER, 1), UNAUTHORIZED);
+    assert!(!venue.can_read(1, OWNER) && !venue.can_read(1, TRADER));
+}
+
+#[test]
+fn proof_of_retired_signers_enters_no_shard() {
+    let mut venue = TestVenue::new();
+    let entry = venue.authorize_entry(TRADER, 1);
+    (0..2).for_each(|_| venue.replace_seat());
+    assert_eq!(venue.execute_action(1, TRADER, entry), UNAUTHORIZED);
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+}
+
+#[test]
+fn entry_beyond_the_key_limit_changes_nothing() {
+    let mut venue = TestVenue::new();
+    assert_eq!(venue.execute_action(1, OWNER, Action::Register { owner_key: OWNER }), APPLIED);
+    for index in 0..MAX_API_KEYS as u64 {
+        let api_key =
+            ApiKey { key: derive_test_key("api", index).public_key(), scopes: Scopes::ALL };
+        assert_eq!(venue.execute_action(1, OWNER, Action::SetKey(api_key)), APPLIED);
+    }
+    assert_eq!(venue.enter_shard(OWNER, 1), Ok(Outcome::Rejected(TooManyKeys)));
+    assert!(!venue.can_read(1, TRADER));
+}
+
+#[test]
+fn shard_lists_a_bounded_number_of_debits() {
+    let mut venue = TestVenue::new();
+    for _ in 0..RECENT_TRANSFER_COUNT + 2 {
+        venue.execute_action(0, TRADER, create_debit(1)).unwrap();
+    }
+    let query = Query::Account { account: A, key: OWNER, query: AccountQuery::Funds(vec![]) };
+    let Ok(QueryResult::Funds(funds)) = venue.shards[0].0.engine.answer_query(&query) else {
+        panic!("the query failed");
+    };
+    let indexes = funds.transfers.debits.iter().map(|debit| debit.transfer_index);
+    assert!(indexes.eq((3..).take(RECENT_TRANSFER_COUNT)));
+}
+
+#[test]
+fn random_key_changes_and_entries_match_the_reference_matcher() {
+    let mut coverage = BTreeSet::new();
+    for seed in 0..24 {
+        println!("seed {seed}");
+        let (mut venue, mut rng) = (TestVenue::new(), ChaCha20Rng::seed_from_u64(seed));
+        let mut proofs: Vec<(usize, EntryProof)> = Vec::new();
+        for time in 1..150 {
+            let mut draw = |limit: usize| rng.next_u64() as usize % limit;
+            let keys = [OWNER, OWNER, OWNER, TRADER, OTHER];
+            let (signer, key, mut index) =
+                (keys[draw(5)], keys[2 + draw(3)], draw(5) % 3 * draw(2));
+            let scopes = Scopes { read: draw(2) == 0, trade: draw(3) > 0, withdraw: draw(4) == 0 };
+            let destination = draw(4);
+            let action: Instruction = match draw(40) {
+                0 => {
+                    venue.replace_seat();
+                    continue;
+                }
+                1 => Action::Register { owner_key: key }.into(),
+                2 => Action::SetOwnerKey { owner_key: OWNER, proposed_at: Timestamp(time / 30) }
+                    .with_condition(Condition::ExistingAccount),
+                3..8 => Action::GrantKey(ApiKey { key, scopes }).into(),
+                8..11 => Action::SetKey(ApiKey { key, scopes }).into(),
+                11..14 => Action::RevokeKey { key }.into(),
+                14..17 => create_debit(destination as u16).into(),
+                17..30 if !proofs.is_empty() => {
+                    let mut proof;
+                    (index, proof) = proofs[proofs.len() - 1 - draw(proofs.len().min(4))].clone();
+                    match draw(15) {
+                        0 => index = draw(3),
+                        1 => proof.keys.owner_key = key,
+                        2 => proof.sequence += 1,
+                        _ => {}
+                    }
+                    Action::EnterShard(proof.into()).into()
+                }
+                _ => Action::AuthorizeEntry(ShardId(destination as u16)).into(),
+            };
+            let kind = get_variant_name(&action.action);
+            let result = match venue.execute_action(index, signer, action) {
+                Ok(Outcome::Rejected(reason)) => get_variant_name(&reason),
+                Ok(outcome) => get_variant_name(&outcome),
+                Err(cause) => get_variant_name(&cause),
+            };
+            let proof = EntryProof::from_receipt(&venue.certify_last_event(index));
+            proofs.extend(proof.map(|proof| (destination, proof)));
+            coverage.insert(format!("{kind} {result}"));
+        }
+    }
+    for (kind, results) in [
+        ("GrantKey", "Applied NotRegistry InvalidKey Unauthorized"),
+        ("AuthorizeEntry", "EntryAuthorized NotRegistry InvalidDestination Unauthorized"),
+        ("EnterShard", "Applied AlreadyEntered InvalidEntryProof WrongOwner Unauthorized"),
+    ] {
+        for case in results.split(' ').map(|result| format!("{kind} {result}")) {
+            assert!(coverage.contains(&case), "no seed covers {case}");
+        }
+    }
+}

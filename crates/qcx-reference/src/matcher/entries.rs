@@ -1,0 +1,159 @@
+//! Grants, entries into a shard, and the lists of recent transfers.
+
+use super::ReferenceShard;
+use super::controls::Setting;
+use super::venue::{AccountKeys, require_that};
+use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, RegistryKeys};
+use qcx_protocol::event::{ApiKey, MAX_API_KEYS};
+use qcx_protocol::funds::*;
+use qcx_protocol::outcome::RejectReason::{self, *};
+use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
+use qcx_protocol::*;
+use std::collections::BTreeSet;
+
+/// What survives a replacement of the owner key.
+#[derive(Clone, Debug, Default)]
+pub struct EntryHistory {
+    pub owner_replacement: Option<Timestamp>,
+    destinations: BTreeSet<ShardId>,
+    last_proof_sequence: Sequence,
+    transfers: RecentTransfers,
+}
+
+impl ReferenceShard {
+    fn get_history(&self, account: AccountId) -> EntryHistory {
+        self.entry_histories.get(&account).cloned().unwrap_or_default()
+    }
+
+    /// Returns `None` under the rules that keep no history.
+    pub(super) fn get_history_mut(&mut self, account: AccountId) -> Option<&mut EntryHistory> {
+        (self.rules_version >= RulesVersion::V5)
+            .then(|| self.entry_histories.entry(account).or_default())
+    }
+
+    pub(super) fn grant_key(
+        &mut self,
+        account: AccountId,
+        api_key: ApiKey,
+    ) -> Result<(), RejectReason> {
+        require_that(self.shard.0 == 0, NotRegistry)?;
+        self.set_key(account, api_key)?;
+        let keys = self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
+        keys.grant_versions.insert(api_key.key, self.sequence);
+        Ok(())
+    }
+
+    pub(super) fn authorize_entry(
+        &mut self,
+        account: AccountId,
+        destination: ShardId,
+    ) -> Result<RegistryKeys, RejectReason> {
+        require_that(self.shard.0 == 0, NotRegistry)?;
+        let other_shards = 1..self.shard_groups.len();
+        require_that(other_shards.contains(&destination.0.into()), InvalidDestination)?;
+        let keys = self.accounts.get(&account).ok_or(UnknownAccount)?;
+        let history = self.entry_histories.entry(account).or_default();
+        history.destinations.insert(destination);
+        let grants = keys.api_keys.iter().filter_map(|(&key, &scopes)| {
+            Some(Grant {
+                api_key: ApiKey { key, scopes },
+                version: *keys.grant_versions.get(&key)?,
+            })
+        });
+        Ok(RegistryKeys {
+            owner_key: keys.owner_key,
+            owner_proposed_at: self.controls.find_latest_change(Setting::OwnerKey(account)),
+            owner_replacement: history.owner_replacement,
+            grants: grants.collect(),
+        })
+    }
+
+    /// Returns the keys that `account` has after the entry.
+    pub(super) fn compute_entered_keys(
+        &self,
+        account: AccountId,
+        proof: &EntryProof,
+    ) -> Result<AccountKeys, RejectReason> {
+        let signers = self.find_signers(ShardId(0), &proof.certificate, proof.signer_epoch);
+        let signers = signers.map_err(|_| InvalidEntryProof)?;
+        require_that(proof.verify(account, self.shard, signers), InvalidEntryProof)?;
+        let signer_count = self.count_current_signers(&proof.certificate, signers);
+        require_that(signer_count >= WEAK_QUORUM, InvalidEntryProof)?;
+        let history = self.get_history(account);
+        require_that(proof.sequence > history.last_proof_sequence, AlreadyEntered)?;
+        let RegistryKeys { owner_key, owner_replacement, ref grants, .. } = proof.keys;
+        let mut keys = self.accounts.get(&account).cloned().unwrap_or(AccountKeys::new(owner_key));
+        require_that(keys.owner_key == owner_key, WrongOwner)?;
+        require_that([None, owner_replacement].contains(&history.owner_replacement), WrongOwner)?;
+        for (key, version) in std::mem::take(&mut keys.grant_versions) {
+            if grants.iter().any(|grant| grant.api_key.key == key) {
+                keys.grant_versions.insert(key, version);
+            } else {
+                keys.api_keys.remove(&key);
+            }
+        }
+        for grant in grants.iter().filter(|grant| grant.version > history.last_proof_sequence) {
+            keys.api_keys.insert(grant.api_key.key, grant.api_key.scopes);
+            keys.grant_versions.insert(grant.api_key.key, grant.version);
+        }
+        require_that(keys.api_keys.len() <= MAX_API_KEYS, TooManyKeys).map(|()| keys)
+    }
+
+    pub(super) fn enter_shard(
+        &mut self,
+        account: AccountId,
+        proof: &EntryProof,
+    ) -> Result<(), RejectReason> {
+        let keys = self.compute_entered_keys(account, proof)?;
+        if self.accounts.insert(account, keys).is_none() && proof.keys.owner_proposed_at.0 > 0 {
+            self.record_change(Setting::OwnerKey(account), proof.keys.owner_proposed_at);
+        }
+        self.entry_histories.entry(account).or_default().last_proof_sequence = proof.sequence;
+        Ok(())
+    }
+
+    pub(super) fn record_debit(&mut self, account: AccountId, debit: RecentDebit) {
+        if let Some(history) = self.get_history_mut(account) {
+            let debits = &mut history.transfers.debits;
+            debits.push(debit);
+            debits.drain(..debits.len().saturating_sub(RECENT_TRANSFER_COUNT));
+        }
+    }
+
+    pub(super) fn record_credit(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        proof: &TransferProof,
+    ) {
+        let Some(history) = self.get_history_mut(account) else { return };
+        let RecentTransfers { debits, credits } = &mut history.transfers;
+        if proof.is_refund() {
+            debits.retain(|debit| REFUND_INDEX_OFFSET + debit.sequence != proof.transfer_index);
+        } else {
+            let (source, debit_sequence, amount) = (proof.source, proof.sequence, proof.amount);
+            credits.push(RecentCredit { source, debit_sequence, asset, amount });
+            credits.drain(..credits.len().saturating_sub(RECENT_TRANSFER_COUNT));
+        }
+    }
+
+    pub(super) fn describe_grants(&self, account: AccountId) -> AccountGrants {
+        AccountGrants {
+            granted_keys: self.accounts[&account].grant_versions.keys().copied().collect(),
+            entered_shards: self.get_history(account).destinations.into_iter().collect(),
+        }
+    }
+
+    pub(super) fn describe_funds(&self, account: AccountId, ids: &[TransferId]) -> ShardFunds {
+        let is_credited = |id: &TransferId| {
+            self.is_registered(account)
+                && self.received_transfers.contains(&(id.source, id.transfer_index))
+        };
+        ShardFunds {
+            balances: self.list_balances(account),
+            transfers: self.get_history(account).transfers,
+            credited_flags: ids.iter().map(is_credited).collect(),
+        }
+    }
+}
