@@ -94,6 +94,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 of the log's write and fsync exceeds 10 ms.
+      - alert: QcxHistoryCopyMissing
+        expr: qcx_operator_history_complete == 0 and qcx_operator_responsive == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Operator {{ $labels.operator }} votes in group {{ $labels.group }} while it copies history. Replace no other disk.
       - alert: QcxHistoryIncomplete
         expr: qcx_history_missing_batches > 0 and rate(qcx_history_backfilled_total[5m]) == 0
         for: 15m

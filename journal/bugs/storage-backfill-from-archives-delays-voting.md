@@ -1,3 +1,5 @@
+Superseded in part by [voting from a checkpoint](../voting-from-a-checkpoint.md), which ends the wait while all three peers hold all history.
+
 # A slow backfill kept a recovered group halted
 
 Found by a model-run test of the storage fixes; a regression of the [fix for K13](storage-four-disk-replacements-lose-outcomes.md).
@@ -43,7 +45,7 @@ timeout excluded it for a single lost message, which `retired_keys_cannot_forge_
 **Cost.** Each of the three peers reads ahead, so together they read up to three times the backfill from their archives. Headers of retired
 committees are read in descending order, without read-ahead.
 
-**Test.** `qcx`, `cli`: `recovered_group_trades_only_after_the_backfill`, `replaced_disk_finishes_its_backfill_first_if_a_peer_stops`.
+**Test.** `qcx`, `cli`: `recovered_group_trades_only_after_the_backfill`, `second_replaced_disk_votes_only_after_a_backfill`.
 `qcx-simulator`: `replaced_disk_votes_only_after_its_backfill_also_after_two_lost_disks`. `qcx-replica`: `backfill_after_two_lost_disks_ends_with_a_gap_only_if_both_survivors_lack_it`,
 `backfill_response_waits_for_the_archive_until_a_timeout`, `a_stopped_peer_is_skipped_until_the_other_peers_fail`. `qcx-archive`:
 `only_consecutive_reads_are_fetched_ahead`. The case of two timeouts with three responsive peers has no test.

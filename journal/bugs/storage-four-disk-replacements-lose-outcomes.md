@@ -1,3 +1,5 @@
+Superseded in part by [voting from a checkpoint](../voting-from-a-checkpoint.md), which lets the first replaced disk vote earlier.
+
 # Four disk replacements in turn lost old outcomes (K13)
 
 Found by a model-run test of storage. Each disk was replaced once the previous node served again.
@@ -14,5 +16,5 @@ under load. A restart with an intact log is not delayed.
 
 A start after `qcx recover` [waits too](storage-backfill-from-archives-delays-voting.md).
 
-**Test.** `qcx`, `cli`: `replaced_disk_votes_only_after_its_backfill`. `qcx-replica`, `storage`:
+**Test.** `qcx`, `cli`: `second_replaced_disk_votes_only_after_a_backfill`. `qcx-replica`, `storage`:
 `backfill_ends_with_a_gap_only_if_every_peer_lacks_it`.

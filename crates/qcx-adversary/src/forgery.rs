@@ -117,9 +117,9 @@ pub fn forge_snapshots(context: &ReplicaContext, effect: &mut Effect) -> Option<
         PeerMessage::Checkpoint(CheckpointMessage::Chunk { bytes, .. }) => {
             flip_middle_bit(bytes).map(|()| "forged checkpoint chunks")
         }
-        PeerMessage::History(HistoryMessage::Batches { records, .. }) => {
-            flip_middle_bit(records.last_mut()?).map(|()| "forged history batches")
-        }
+        PeerMessage::History(
+            HistoryMessage::Batches { records, .. } | HistoryMessage::StreamBatches { records, .. },
+        ) => flip_middle_bit(records.last_mut()?).map(|()| "forged history batches"),
         PeerMessage::Ordering(OrderingMessage::Chain { blocks, .. }) => {
             let block = blocks.iter_mut().find(|block| !block.requests.is_empty())?;
             Arc::make_mut(block).requests.swap_remove(0);

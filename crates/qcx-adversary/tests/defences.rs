@@ -460,6 +460,8 @@ fn wiped_replica_recovers_despite_forged_state_transfers() -> TestResult {
     // A long chain and a low transfer rate make a checkpoint the faster way to catch up.
     let mut config = create_config();
     config.replica.history.chain_bytes_per_second = (1 << 20).try_into().unwrap();
+    // Every peer then streams a part of the history, also the adversary.
+    config.replica.history.min_stream_batch_count = 16;
     let mut experiment = start_attack(Strategy::ForgeSnapshots, config)?;
     experiment.send_pairs(PairLoad {
         pair_count: 4000,

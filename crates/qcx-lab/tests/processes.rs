@@ -276,6 +276,11 @@ fn resubmissions_return_their_original_receipts_from_the_archive() {
 }
 
 #[test]
+fn lost_disk_and_crash() {
+    run_procedure("lost-disk-and-crash --groups 1 --no-liveness-check");
+}
+
+#[test]
 fn recovery_from_two_lost_disks_loses_no_receipt() {
     run_procedure("two-lost-disks");
 }

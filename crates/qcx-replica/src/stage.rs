@@ -79,7 +79,7 @@ pub enum JobKind {
     /// A committed block waits for it, so it precedes the queued `Normal` jobs.
     Urgent,
     Normal,
-    /// It waits for the disk, so it must not occupy a thread that orders depend on.
+    /// It waits for the disk or is background work, so it must not occupy a thread that orders depend on.
     Blocking,
 }
 
@@ -208,7 +208,10 @@ impl PeerMessage {
             Self::Ordering(message) => return message.is_within_limits(sender),
             Self::Execution(ExecutionMessage::Headers(headers)) => headers.len(),
             Self::Execution(ExecutionMessage::Attestations(digests)) => digests.len(),
-            Self::History(HistoryMessage::Batches { records, .. }) => records.len(),
+            Self::History(
+                HistoryMessage::Batches { records, .. }
+                | HistoryMessage::StreamBatches { records, .. },
+            ) => records.len(),
             Self::History(HistoryMessage::Headers { headers, .. }) => headers.len(),
             Self::Checkpoint(CheckpointMessage::Offers(offers)) => offers.len(),
             Self::Execution(_) | Self::History(_) | Self::Checkpoint(_) => 1,

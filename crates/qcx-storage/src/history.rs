@@ -14,8 +14,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// One for new batches, one for backfill and one for a repair.
-const MAX_WRITER_COUNT: usize = 3;
+/// One for new batches, one for each peer's stream, one for backfill and one for a repair.
+const MAX_WRITER_COUNT: usize = 6;
 /// A restart scans the open segments, and a light load may run on a slow disk. So a segment that
 /// has been synced this often is sealed at an eighth of `segment_bytes`.
 const EARLY_SEAL_SYNC_COUNT: u32 = 256;

@@ -11,7 +11,7 @@ use qcx_workload::driver::{EventSample, LoadOptions, LoadResult, Phase};
 use std::time::{Duration, Instant};
 
 /// The bound of the liveness promise.
-const MAX_WAIT_WITH_QUORUM_MS: f64 = 2000.0;
+pub(super) const MAX_WAIT_WITH_QUORUM_MS: f64 = 2000.0;
 
 #[derive(clap::Args)]
 #[command(mut_group("source", |group| group.required(false)))]

@@ -1,5 +1,6 @@
 //! `qcx-lab procedure`
 
+use super::chaos::MAX_WAIT_WITH_QUORUM_MS;
 use super::local_run::LocalRunOptions;
 use crate::report::Observations;
 use crate::testbed::Testbed;
@@ -23,12 +24,17 @@ pub struct Arguments {
     /// For rolling-upgrade, a `qcx` that was built with `--features next-rules`
     #[arg(long, value_name = "FILE", required_if_eq("procedure", "rolling-upgrade"))]
     next_executable: Option<PathBuf>,
+    /// For lost-disk-and-crash, do not fail if an event waits over 2 s, as on a busy machine
+    #[arg(long)]
+    no_liveness_check: bool,
     #[command(flatten)]
     common: LocalRunOptions,
 }
 
 /// The load runs for `WARM_UP_EVENT_COUNT` events before the procedure, and as many after it.
-pub fn run(Arguments { procedure, next_executable, common }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments { procedure, next_executable, no_liveness_check, common }: Arguments,
+) -> Result<()> {
     ensure!(
         common.cluster.get_conditions()? == Default::default(),
         "procedures do not support --rtt-ms and --loss-percent"
@@ -75,6 +81,18 @@ pub fn run(Arguments { procedure, next_executable, common }: Arguments) -> Resul
     let refused_count = result.count_samples(|sample| sample.is_refused);
     if refused_count > 0 && procedure != Procedure::TwoLostDisks {
         failures.push(format!("{refused_count} events were refused"));
+    }
+    let certified_samples = result.samples.iter().filter(|sample| sample.is_certified());
+    let max_wait_ms =
+        f64::from(certified_samples.map(|sample| sample.receipt_latency_us).max().unwrap_or(0))
+            / 1e3;
+    if procedure == Procedure::LostDiskAndCrash
+        && !no_liveness_check
+        && max_wait_ms > MAX_WAIT_WITH_QUORUM_MS
+    {
+        failures.push(format!(
+            "an event waited {max_wait_ms:.0} ms; the limit is {MAX_WAIT_WITH_QUORUM_MS} ms"
+        ));
     }
     let final_results = [
         upgrade.map_or(Ok(()), |upgrade| upgrade.execute_new_action(&testbed.cluster)),

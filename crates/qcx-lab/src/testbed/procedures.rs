@@ -22,6 +22,8 @@ use std::time::{Duration, Instant};
 pub const WARM_UP_EVENT_COUNT: u64 = 1000;
 const RESUBMITTED_ROW_COUNT: usize = 100;
 pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+const CRASH_DELAY: Duration = Duration::from_secs(10);
+const CRASH_DURATION: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -38,6 +40,8 @@ pub enum Procedure {
     ReplaceOperators,
     /// Resubmit order IDs whose batches are only in the archive
     ResubmitFromArchive,
+    /// Wipe one operator, and kill another 10 s later, while the first still copies history
+    LostDiskAndCrash,
     /// Wipe two operators at once, and resume with `qcx recover`
     TwoLostDisks,
 }
@@ -87,6 +91,7 @@ impl Procedure {
                 run_command(&cluster.nodes[0], "markets --cluster ../..")
             }
             Self::ResubmitFromArchive => resubmit_from_archive(cluster, workload),
+            Self::LostDiskAndCrash => crash_during_backfill(cluster),
             Self::TwoLostDisks => recover_two_lost_disks(cluster),
             Self::MoveShard => return move_busiest_shard(cluster, workload),
         }?;
@@ -204,6 +209,36 @@ fn restart_nodes(cluster: &mut Cluster) -> Result<()> {
         node.wait_until_ready(STEP_TIMEOUT)?;
     }
     Ok(())
+}
+
+/// A minimal rate makes the backfill as slow as that of a long history.
+fn crash_during_backfill(cluster: &mut Cluster) -> Result<()> {
+    let [survivor, _, crashing, replaced] = &mut cluster.nodes[..] else {
+        unreachable!("configure_nodes requires one node per operator")
+    };
+    let set_backfill_rate = |node: &Node, bytes_per_second: u64| {
+        let setting = format!("replica.history.backfill_bytes_per_second = {bytes_per_second}");
+        anyhow::Ok(node.override_config(&setting.parse()?)?)
+    };
+    let config = NodeConfig::load(&replaced.config_path())?;
+    wait_until(survivor, "past two checkpoints", || {
+        Ok(fetch_groups(survivor)?.iter().all(|group| group.checkpoints.written_count >= 2))
+    })?;
+    set_backfill_rate(replaced, 1)?;
+    replaced.wipe()?;
+    replaced.start()?;
+    std::thread::sleep(CRASH_DELAY);
+    wait_until(replaced, "serving", || Ok(is_serving(replaced)))?;
+    crashing.kill()?;
+    std::thread::sleep(CRASH_DURATION);
+    let missing_count: u64 =
+        fetch_groups(replaced)?.iter().map(|group| group.history.missing_batch_count).sum();
+    eprintln!("{} has voted in the quorum without {missing_count} batches", replaced.name());
+    crashing.start()?;
+    crashing.wait_until_ready(STEP_TIMEOUT)?;
+    set_backfill_rate(replaced, config.replica.history.backfill_bytes_per_second.get())?;
+    replaced.restart()?;
+    Ok(replaced.wait_until_ready(STEP_TIMEOUT)?)
 }
 
 fn move_replica(cluster: &mut Cluster, operator: OperatorId) -> Result<()> {

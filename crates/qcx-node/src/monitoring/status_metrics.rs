@@ -140,6 +140,11 @@ fn add_operator_metrics(
         + execution.conflicting_header_counts[operator.index()];
     let samples = [
         ("operator_responsive", "1 if the operator responds.", status.is_responsive.into()),
+        (
+            "operator_history_complete",
+            "1 if it has fetched all history.",
+            status.has_complete_history.into(),
+        ),
         ("operator_committed_height", "The height that it reports.", status.committed_height),
         ("operator_complaints", "Replicas that complain about it.", status.complaint_count.into()),
         ("operator_excluded", "1 if it is out of the leader rotation.", is_excluded.into()),

@@ -1,4 +1,5 @@
-//! Chooses which gap to request from which peer, one request at a time.
+//! Chooses which gap to request from which peer, one request at a time. `StreamCopy` does the bulk of
+//! a long gap.
 //!
 //! Each peer is charged the time that its responses take, and a whole timeout for a useless one.
 //! The next request goes to the peer with the lowest charge, so a Byzantine or stalling peer gets at
@@ -34,7 +35,7 @@ const PASS_RESTART_INTERVAL: Duration = Duration::from_secs(30);
 /// Bounds the signature verification that one response causes.
 const MAX_BATCHES_PER_REQUEST: u64 = 128;
 /// A batch that is larger, decompressed or decoded, needs two peers that send one of its size.
-const MAX_UNCONFIRMED_BATCH_BYTES: usize = 16 << 20;
+pub const MAX_UNCONFIRMED_BATCH_BYTES: usize = 16 << 20;
 /// If a peer lacks a large batch, one record suffices that expands by at most this factor.
 const MAX_UNCONFIRMED_EXPANSION: usize = 8;
 /// The longest time by which new batches postpone a request.

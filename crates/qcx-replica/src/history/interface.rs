@@ -44,6 +44,8 @@ pub enum HistoryInput {
     },
     /// From ordering: archived blocks to deallocate, which takes milliseconds under load.
     Free(Vec<std::sync::Arc<crate::ordering::CertifiedBlock>>),
+    /// From this stage's job.
+    Verified(Box<super::VerifiedResponse>),
     Peer(OperatorId, HistoryMessage),
 }
 
@@ -74,6 +76,12 @@ pub enum HistoryMessage {
     Headers { first_height: Height, headers: Vec<Header> },
     /// The sender has less than its `min_free_bytes`. It repeats this for as long as that holds.
     DiskFull,
+    /// Asks for the batches of a range as consecutive `StreamBatches`, and ends any earlier stream.
+    StreamRequest { first_height: Height, end_height: Height },
+    /// Allows one more `StreamBatches`, and may lower the stream's end.
+    StreamCredit { end_height: Height },
+    /// Like `Batches`. An empty one ends the stream, and proves nothing.
+    StreamBatches { first_height: Height, records: Vec<Bytes> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,8 +98,11 @@ pub struct HistoryConfig {
     pub min_free_bytes: u64,
     /// Limits the old blocks that one peer receives while it catches up.
     pub chain_bytes_per_second: NonZeroU64,
-    /// Limits the backfilled batches together with the new ones, and those served to one peer.
+    /// Limits the batches for gaps that one peer sends, and those that one peer receives.
     pub backfill_bytes_per_second: NonZeroU64,
+    /// A shorter gap is fetched one request at a time. It is not a setting: the simulator lowers it.
+    #[serde(skip)]
+    pub min_stream_batch_count: u64,
     /// From an append to its fsync. It is not a setting: a node scales it by its group count.
     #[serde(skip)]
     pub sync_delay_ms: u64,
@@ -110,6 +121,7 @@ impl Default for HistoryConfig {
             min_free_bytes: 1 << 30,
             chain_bytes_per_second: convert_mebibytes(400),
             backfill_bytes_per_second: convert_mebibytes(48),
+            min_stream_batch_count: 256,
             sync_delay_ms: 50,
             scrub_step_interval: None,
         }

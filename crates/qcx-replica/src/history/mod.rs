@@ -16,6 +16,8 @@ mod replay_reader;
 mod scrub;
 mod stage;
 mod store;
+mod stream_copy;
+mod stream_server;
 
 pub use batch::{BatchError, verify_batch};
 pub use interface::*;
@@ -24,3 +26,4 @@ pub use lookup_queue::{MAX_LOOKUP_JOB_COUNT, SearchedLookups};
 pub use lookup_stage::LookupStage;
 pub use record::{decode_batch, encode_batch};
 pub use stage::HistoryStage;
+pub use stream_copy::VerifiedResponse;

@@ -2,6 +2,7 @@
 
 use super::read_ahead::ReadAhead;
 use super::store::{BatchStore, MAX_READ_BYTES, StoredChain, ignore_read_error};
+use super::stream_server::StreamServer;
 use super::{HistoryConfig, HistoryMessage};
 use crate::execution::ExecutionMessage;
 use crate::ordering::OrderingMessage;
@@ -14,9 +15,9 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
-const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_millis(4);
+pub const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_millis(4);
 /// A request that has waited this long for the archive is dropped.
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Requests that wait for archive fetches, because an empty response means that a batch is absent.
 pub struct BackfillQueues {
@@ -76,6 +77,7 @@ pub struct PeerServer {
     read_aheads: [ReadAhead; OPERATOR_COUNT],
     omits_requests: [bool; OPERATOR_COUNT],
     pub batch_requests: BackfillQueues,
+    pub streams: [StreamServer; OPERATOR_COUNT],
     pub header_requests: BackfillQueues,
     pub certificate_requests: RequestQueues<Range<Height>>,
 }
@@ -88,6 +90,7 @@ impl PeerServer {
             read_aheads: Default::default(),
             omits_requests: Default::default(),
             batch_requests: BackfillQueues::new(config.backfill_bytes_per_second),
+            streams: std::array::from_fn(|_| StreamServer::new(config.backfill_bytes_per_second)),
             header_requests: BackfillQueues::new(config.backfill_bytes_per_second),
             certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
         }
@@ -113,7 +116,12 @@ impl PeerServer {
     ) -> Option<Timestamp> {
         self.serve_chains(store, now, outbox);
         self.serve_ranges(store, now, outbox);
+        for (peer, stream) in OperatorId::ALL.into_iter().zip(&mut self.streams) {
+            let message = stream.read_response(store, now).map(PeerMessage::History);
+            outbox.extend(message.map(|message| Effect::SendToPeer(self.group, peer, message)));
+        }
         let deadlines = [
+            self.streams.iter().filter_map(StreamServer::get_deadline).min(),
             self.batch_requests.get_deadline(),
             self.header_requests.get_deadline(),
             self.certificate_requests.get_deadline(),

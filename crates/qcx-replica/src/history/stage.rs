@@ -6,6 +6,7 @@ use super::peer_server::PeerServer;
 use super::replay_reader::ReplayReader;
 use super::scrub::Scrub;
 use super::store::{BatchStore, StoredChain, ignore_read_error};
+use super::stream_copy::StreamCopy;
 use super::*;
 use crate::checkpoints::CheckpointInput;
 use crate::committees::{read_stored_changes, store_new_changes};
@@ -50,6 +51,7 @@ pub struct HistoryStage {
     /// The highest header from execution or a checkpoint.
     latest_header: Option<Header>,
     backfill: Backfill,
+    stream_copy: StreamCopy,
     gap_markers: GapMarkers,
     local_chain_requests: Vec<Height>,
     replay_reader: ReplayReader,
@@ -80,6 +82,7 @@ impl HistoryStage {
             stored_epoch: read_stored_changes(&*disk)?.last().map_or(0, |last| last.change.epoch),
             scrub: config.scrub_step_interval.map(Scrub::new),
             backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
+            stream_copy: StreamCopy::new(context.clone(), &config),
             peer_server: PeerServer::new(context.group, &config),
             index_maintenance: IndexMaintenance::new(config.min_free_bytes),
             gap_markers: GapMarkers::open(&*disk)?,
@@ -183,6 +186,19 @@ impl HistoryStage {
             HistoryInput::Peer(peer, HistoryMessage::BatchRequest { first_height, end_height }) => {
                 self.peer_server.batch_requests.push_request(peer, first_height..end_height);
             }
+            HistoryInput::Peer(
+                peer,
+                HistoryMessage::StreamRequest { first_height, end_height },
+            ) => {
+                self.peer_server.streams[peer.index()].open_stream(first_height..end_height);
+            }
+            HistoryInput::Peer(peer, HistoryMessage::StreamCredit { end_height }) => {
+                self.peer_server.streams[peer.index()].add_credit(end_height);
+            }
+            HistoryInput::Peer(peer, HistoryMessage::StreamBatches { first_height, records }) => {
+                self.stream_copy.accept_response(peer, first_height, records);
+            }
+            HistoryInput::Verified(response) => self.store_stream_response(*response, now)?,
             HistoryInput::Peer(peer, HistoryMessage::DiskFull) => {
                 self.peer_full_until[peer.index()] = now + DISK_REPORT_LIFETIME;
             }
@@ -232,6 +248,27 @@ impl HistoryStage {
         self.sync_at.get_or_insert(now + self.sync_delay);
     }
 
+    fn record_invalid_batch(&mut self, peer: OperatorId, height: Height, error: &BatchError) {
+        tracing::warn!(%peer, height, %error, "peer sent an invalid batch");
+        self.status.invalid_response_count += 1;
+    }
+
+    fn store_stream_response(
+        &mut self,
+        response: VerifiedResponse,
+        now: Timestamp,
+    ) -> io::Result<()> {
+        if let Some((peer, height, error)) = response.find_invalid_batch() {
+            self.record_invalid_batch(peer, height, error);
+        }
+        let heights = self.stream_copy.store_response(response, &mut self.store, now)?;
+        if !heights.is_empty() {
+            self.status.backfilled_batch_count += heights.end - heights.start;
+            self.schedule_sync(heights.end - 1, now);
+        }
+        Ok(())
+    }
+
     /// Stores the verified prefix of `records`, encoded again so that no unverified byte is kept.
     fn store_backfill(
         &mut self,
@@ -247,8 +284,7 @@ impl HistoryStage {
                 Ok(Some(batch)) => batch,
                 Ok(None) => break,
                 Err(error) => {
-                    tracing::warn!(%peer, height, %error, "peer sent an invalid batch");
-                    self.status.invalid_response_count += 1;
+                    self.record_invalid_batch(peer, height, &error);
                     self.backfill.record_rejected_response(request, stored_end, now);
                     return Ok(());
                 }
@@ -464,8 +500,11 @@ impl HistoryStage {
         self.backfill.set_gaps(ordered_gaps);
         self.gap_markers.update_markers(&*self.disk, &gaps, self.backfill.is_exhausted())?;
         self.report_backfill_end(outbox)?;
-        if gaps.is_empty() || self.status.is_disk_full {
-            return Ok(None);
+        let gaps = if self.status.is_disk_full { &[] } else { &gaps[..] };
+        let stream_deadline = self.stream_copy.poll_streams(gaps, now, outbox);
+        let is_urgent = gaps.last().is_some_and(|gap| gap.end > next_height);
+        if gaps.is_empty() || (self.stream_copy.is_progressing() && !is_urgent) {
+            return Ok(stream_deadline);
         }
         if let Some((peer, message)) = self.backfill.create_request(now) {
             outbox.push(Effect::SendToPeer(
@@ -474,7 +513,7 @@ impl HistoryStage {
                 PeerMessage::History(message),
             ));
         }
-        Ok(Some(self.backfill.get_deadline()))
+        Ok(stream_deadline.into_iter().chain([self.backfill.get_deadline()]).min())
     }
 
     /// Returns whether it has notified the lookup stage.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 /// A range read ends with the record that reaches this size.
 pub const MAX_READ_BYTES: usize = 1 << 20;
-const MAX_READ_RECORD_COUNT: usize = MAX_HEADERS_PER_MESSAGE;
+pub const MAX_READ_RECORD_COUNT: usize = MAX_HEADERS_PER_MESSAGE;
 
 /// Consecutive blocks.
 #[derive(Default)]
@@ -132,8 +132,11 @@ impl BatchStore {
 
     /// Stores and indexes `batch`, unless that is already done.
     pub fn append_batch(&mut self, batch: &CertifiedBatch) -> io::Result<()> {
-        let height = batch.certificate.header.height;
-        let EncodedBatch { record, results_size, keys } = record::encode_batch_with_keys(batch);
+        self.append_encoded(batch.certificate.header.height, record::encode_batch_with_keys(batch))
+    }
+
+    pub fn append_encoded(&mut self, height: Height, encoded: EncodedBatch) -> io::Result<()> {
+        let EncodedBatch { record, results_size, keys } = encoded;
         if !self.records.contains_height(height) {
             self.appended_bytes += record.len() as u64;
             self.records.append_partly_cached(height, record.into(), results_size)?;

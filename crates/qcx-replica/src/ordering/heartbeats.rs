@@ -64,6 +64,7 @@ impl Heartbeats {
                 .cloned()
                 .collect(),
             can_lead: safety.is_voting() && !recovery.is_leadership_delayed(),
+            has_complete_history: recovery.has_complete_history(),
             height: chain.height(),
             log_clock: env.now + logs.clock_offset(),
             wall_clock: logs.clock().create_report(env.now),

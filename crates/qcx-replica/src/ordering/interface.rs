@@ -164,6 +164,9 @@ pub struct OrderingStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OperatorStatus {
     pub is_responsive: bool,
+    /// Whether it last reported that it has fetched all history. It may have stopped since.
+    #[serde(default)]
+    pub has_complete_history: bool,
     pub committed_height: Height,
     /// Smoothed duration of the views that it leads, including the age of its cuts.
     pub leader_delay_us: u64,

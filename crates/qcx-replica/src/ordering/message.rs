@@ -112,6 +112,8 @@ pub struct Heartbeat {
     /// The changes after the epoch that the recipient last reported.
     pub committee_changes: Vec<CertifiedCommitteeChange>,
     pub can_lead: bool,
+    /// Whether the sender has fetched every batch below its checkpoint that a peer has.
+    pub has_complete_history: bool,
     pub height: Height,
     pub log_clock: Timestamp,
     pub wall_clock: WallClockReport,

@@ -1,7 +1,9 @@
 //! Decides when a started replica has caught up enough to vote, to answer clients and to lead.
 //!
-//! `SafetyRules` decides when voting is safe.
+//! `SafetyRules` decides when voting is safe. A rejoining replica votes before it has the batches
+//! below its checkpoint only if all three peers hold them, so at most one voter lacks history.
 
+use super::chain_sync::ChainSync;
 use super::committed_chain::CommittedChain;
 use super::consensus::{Consensus, Dependencies};
 use super::environment::Environment;
@@ -27,13 +29,30 @@ pub(super) struct Recovery {
     ready_view: Option<View>,
     /// Set while a rejoined replica votes but asks not to lead.
     leads_at: Option<Timestamp>,
-    /// Set while a rejoining replica waits for history to hold every batch up to this height.
+    /// Set while a rejoining replica waits for history to reach this height.
     rejoin_height: Option<Height>,
+    /// Of the initial or the highest downloaded checkpoint.
+    checkpoint_height: Height,
+    /// Of the latest `OrderingInput::Backfilled`, which can precede its `OrderingInput::Install`.
+    backfilled_height: Height,
 }
 
 impl Recovery {
     pub fn is_leadership_delayed(&self) -> bool {
         self.leads_at.is_some()
+    }
+
+    pub fn record_checkpoint(&mut self, height: Height) {
+        self.checkpoint_height = self.checkpoint_height.max(height);
+    }
+
+    pub fn record_backfill(&mut self, height: Height) {
+        self.backfilled_height = height;
+    }
+
+    /// Whether history has every batch below the checkpoint that a peer has.
+    pub fn has_complete_history(&self) -> bool {
+        self.backfilled_height >= self.checkpoint_height
     }
 
     /// Returns whether history holds the chain up to the height at which the rejoining replica
@@ -43,11 +62,11 @@ impl Recovery {
         env: &mut Environment,
         chain: &CommittedChain,
         consensus: &mut Consensus,
-        backfilled_height: Option<Height>,
+        is_downloading: bool,
     ) -> bool {
         // Until its shard moves, a dedicated group executes none of its empty blocks.
         if chain.is_awaiting_final_state(env) && chain.count_unexecuted_events() == 0 {
-            return backfilled_height.is_some();
+            return self.has_complete_history() && !is_downloading;
         }
         if self.rejoin_height.is_none() && consensus.poll_resumption_safety(env) {
             // Order votes may have committed a later block only here. The peers sign its header only
@@ -58,18 +77,22 @@ impl Recovery {
             let input = HistoryInput::AwaitBackfill { height, lost_peer };
             env.deliver_input(ReplicaInput::History(input));
         }
-        self.rejoin_height.is_some_and(|height| Some(height) <= backfilled_height)
+        let mut peers = env.operator.peers().into_iter();
+        let may_lack_history = peers.all(|peer| consensus.safety().has_complete_history(peer));
+        // The stored height covers only the batches above the checkpoint.
+        let stored_height = if may_lack_history { chain.stored_height() } else { 0 };
+        let durable_height = stored_height.max(self.backfilled_height);
+        let is_durable = |height: Height| height.max(self.checkpoint_height) <= durable_height;
+        !is_downloading && self.rejoin_height.is_some_and(is_durable)
     }
 
-    /// Returns whether the replica has begun to vote. `backfilled_height` is that of the latest
-    /// `OrderingInput::Backfilled`, or `None` while a later checkpoint has outdated it.
+    /// Returns whether the replica has begun to vote.
     pub fn try_resume_voting(
         &mut self,
         dependencies: &mut Dependencies,
         consensus: &mut Consensus,
         chain: &CommittedChain,
-        has_replayed_history: bool,
-        backfilled_height: Option<Height>,
+        sync: &ChainSync,
     ) -> bool {
         let high_block = consensus.pacemaker().high_qc().block();
         // Once the anchor commits, no replica accepts the former committee's blocks from one peer. So
@@ -79,13 +102,18 @@ impl Recovery {
                 && !chain.is_awaiting_final_state(dependencies.env)
                 && consensus.has_uncommitted_anchor()
         };
-        let is_caught_up = has_replayed_history
+        let is_caught_up = sync.has_replayed_history()
             && dependencies.logs.clock().is_synchronized()
             && !may_lose_former_blocks()
             && consensus.get_view_lag() <= CAUGHT_UP_VIEW_LAG
             && consensus.tree().find_path(high_block).is_some()
             && (!consensus.safety().is_rejoining()
-                || self.poll_history(dependencies.env, chain, consensus, backfilled_height));
+                || self.poll_history(
+                    dependencies.env,
+                    chain,
+                    consensus,
+                    sync.is_downloading_checkpoint(),
+                ));
         let Some(resumption) = consensus.try_resume_voting(dependencies, is_caught_up) else {
             return false;
         };

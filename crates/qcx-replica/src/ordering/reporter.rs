@@ -6,6 +6,7 @@ use super::committed_chain::CommittedChain;
 use super::consensus::Consensus;
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
+use super::recovery::Recovery;
 use super::request_fetcher::RequestFetcher;
 use super::request_store::RequestStore;
 use super::{OperatorStatus, OrderingStatus};
@@ -136,6 +137,7 @@ impl Reporter {
         logs: &ArrivalLogs,
         consensus: &Consensus,
         fetcher: &RequestFetcher,
+        recovery: &Recovery,
     ) {
         if env.now < self.status_sent_at + STATUS_INTERVAL {
             return;
@@ -148,8 +150,14 @@ impl Reporter {
                 (health[operator].is_responsive(env.now), health[operator].height())
             };
             let leader_delay = health.reputation().get_delay(operator).unwrap_or_default();
+            let has_complete_history = if operator == env.operator {
+                recovery.has_complete_history() && !consensus.safety().is_rejoining()
+            } else {
+                consensus.safety().has_complete_history(operator)
+            };
             OperatorStatus {
                 is_responsive,
+                has_complete_history,
                 committed_height,
                 leader_delay_us: leader_delay.as_micros() as u64,
                 complaint_count: count_complaints(consensus.tree().root_cut(), operator) as u8,

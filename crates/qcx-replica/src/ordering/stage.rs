@@ -23,7 +23,7 @@ use crate::verification::RelayedRequest;
 use crate::wal_writer::{WalInput, WalRecord};
 use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::{Height, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{RequestKey, Segment, SignedSegment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -40,10 +40,6 @@ pub struct Ordering {
     fetcher: RequestFetcher,
     sync: ChainSync,
     recovery: Recovery,
-    /// Of the initial or the highest downloaded checkpoint.
-    checkpoint_height: Height,
-    /// Of the latest `OrderingInput::Backfilled`, which can precede its `OrderingInput::Install`.
-    backfilled_height: Height,
     heartbeats: Heartbeats,
     reporter: Reporter,
 }
@@ -71,7 +67,8 @@ impl Ordering {
         seed: [u8; 32],
     ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let checkpoint_height = snapshot.height;
+        let mut recovery = Recovery::default();
+        recovery.record_checkpoint(snapshot.height);
         let (incarnation, nonce) = (rng.next_u64(), rng.next_u64());
         let env = Environment::new(&context, config);
         let safety = SafetyRules::new(context, nonce, env.config.lost_peer);
@@ -85,7 +82,7 @@ impl Ordering {
             health.restore_evidence(record.evidence);
         }
         let chain = CommittedChain::new(&env, snapshot);
-        let (fetcher, sync, recovery, heartbeats, reporter) = Default::default();
+        let (fetcher, sync, heartbeats, reporter) = Default::default();
         Self {
             env,
             rng,
@@ -97,8 +94,6 @@ impl Ordering {
             fetcher,
             sync,
             recovery,
-            checkpoint_height,
-            backfilled_height: 0,
             heartbeats,
             reporter,
         }
@@ -411,7 +406,7 @@ impl Ordering {
 
     fn install_snapshot(&mut self, snapshot: OrderingSnapshot) {
         // Execution may have skipped to the checkpoint even if this stage has passed it.
-        self.checkpoint_height = self.checkpoint_height.max(snapshot.height);
+        self.recovery.record_checkpoint(snapshot.height);
         if snapshot.height > self.chain.height() {
             self.consensus.install_root(snapshot.block, snapshot.cut);
             self.chain.install_snapshot(&self.env, snapshot);
@@ -450,13 +445,7 @@ impl Ordering {
         }
     }
 
-    /// A replica that has lost its disk votes only once this is false.
-    fn is_backfill_pending(&self) -> bool {
-        self.backfilled_height < self.checkpoint_height || self.sync.is_downloading_checkpoint()
-    }
-
     fn poll_recovery(&mut self) {
-        let backfilled_height = (!self.is_backfill_pending()).then_some(self.backfilled_height);
         let Self { consensus, sync, recovery, .. } = self;
         if consensus.is_voting() {
             if recovery.poll_leadership_delay(&mut self.env, &self.health, &self.chain) {
@@ -466,8 +455,7 @@ impl Ordering {
             borrow_dependencies!(self),
             consensus,
             &self.chain,
-            sync.has_replayed_history(),
-            backfilled_height,
+            sync,
         ) {
             tracing::info!(group = %self.env.group, height = self.chain.height(), "voting");
             self.env.deliver_input(ReplicaInput::Checkpoint(CheckpointInput::RevokeSurvivorTrust));
@@ -569,7 +557,7 @@ impl Stage for Ordering {
                 chain.record_storage(env, height);
                 self.discard_wal_records();
             }
-            OrderingInput::Backfilled { height } => self.backfilled_height = height,
+            OrderingInput::Backfilled { height } => self.recovery.record_backfill(height),
             OrderingInput::LocalChain(blocks) => {
                 if let Some(range) = sync.handle_local_chain(env, health, chain, consensus, &blocks)
                 {
@@ -616,10 +604,12 @@ impl Stage for Ordering {
             self.consensus.write_state(borrow_dependencies!(self));
         }
         let is_accepting = self.is_accepting();
-        let Self { env, health, chain, store, logs, consensus, fetcher, reporter, .. } = self;
+        let Self {
+            env, health, chain, store, logs, consensus, fetcher, recovery, reporter, ..
+        } = self;
         health.poll_probes(env);
         reporter.poll_load(env, health, chain, store, logs, is_accepting);
-        reporter.poll_status(env, health, chain, store, logs, consensus, fetcher);
+        reporter.poll_status(env, health, chain, store, logs, consensus, fetcher, recovery);
         env.flush_effects(outbox);
         Some(env.next_poll_at())
     }
@@ -681,7 +671,9 @@ mod tests {
             (create_install(8), false),
         ] {
             ordering.handle(input, START_TIME, &mut Vec::new());
-            assert_eq!(ordering.is_backfill_pending(), expected);
+            let is_pending = !ordering.recovery.has_complete_history()
+                || ordering.sync.is_downloading_checkpoint();
+            assert_eq!(is_pending, expected);
         }
     }
 }

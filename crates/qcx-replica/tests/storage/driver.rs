@@ -35,10 +35,11 @@ impl<S: Stage<Input: 'static>> Driver<S> {
             assert!(deadline >= self.now);
             self.now = deadline;
             for job in std::mem::take(&mut self.jobs) {
-                let ReplicaInput::Lookup(input) = job.run(|_| unreachable!()) else {
-                    panic!("unexpected job")
+                let input: Box<dyn Any> = match job.run(|_| unreachable!()) {
+                    ReplicaInput::Lookup(input) => Box::new(StorageInput::Lookup(input)),
+                    ReplicaInput::History(input) => Box::new(StorageInput::History(input)),
+                    input => panic!("unexpected result of a job: {input:?}"),
                 };
-                let input: Box<dyn Any> = Box::new(StorageInput::Lookup(input));
                 self.send_input(*input.downcast::<S::Input>().unwrap());
             }
             self.deadline = self.stage.poll(deadline, &mut self.outbox);

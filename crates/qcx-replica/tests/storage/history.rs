@@ -923,6 +923,15 @@ fn digest_of_a_replaced_member_confirms_no_batch() {
                     HistoryMessage::HeaderRequest { first_height, .. } => {
                         HistoryMessage::Headers { first_height, headers: Vec::new() }
                     }
+                    HistoryMessage::StreamRequest { first_height, .. } => {
+                        let is_forged = peer == faulty_peer && first_height == 1;
+                        let records = is_forged.then(|| encode_batch(&forgery).into());
+                        HistoryMessage::StreamBatches {
+                            first_height,
+                            records: Vec::from_iter(records),
+                        }
+                    }
+                    HistoryMessage::StreamCredit { .. } => continue,
                     _ => panic!("the backfill sent a response"),
                 };
                 history.send_input(HistoryInput::Peer(peer, reply));

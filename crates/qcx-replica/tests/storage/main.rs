@@ -9,3 +9,4 @@ mod driver;
 mod history;
 mod history_records;
 mod recovered_history;
+mod stream_copy;

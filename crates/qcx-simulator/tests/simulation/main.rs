@@ -6,6 +6,7 @@ mod checkpoints;
 mod clocks;
 mod delays;
 mod disaster_recovery;
+mod disk_replacement;
 mod fair_order;
 mod full_disks;
 mod horizon;

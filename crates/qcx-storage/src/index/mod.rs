@@ -28,8 +28,8 @@ use std::sync::Arc;
 use summary::RunSummary;
 
 const TEMPORARY_NAME: &str = "index-flush.tmp";
-/// One for new batches, one for backfill, one for reindexing and one that is being flushed.
-const MAX_MEMTABLE_COUNT: usize = 4;
+/// One each for new batches, three peers' streams, backfill, reindexing and a flush in progress.
+const MAX_MEMTABLE_COUNT: usize = 7;
 const ENTRIES_PER_FLUSH_STEP: usize = BUFFER_SIZE / PAGE_SIZE * ENTRIES_PER_PAGE;
 
 pub(crate) fn verify_run(

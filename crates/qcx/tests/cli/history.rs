@@ -36,20 +36,6 @@ fn node_is_ready_only_with_the_batches_that_its_archive_has_lost() {
     assert_ne!(status["history"]["backfilled_batch_count"], 0);
 }
 
-fn restart_node(node: &mut qcx_cluster::Node, min_free_bytes: i64) {
-    let setting = format!("replica.history.min_free_bytes = {min_free_bytes}");
-    node.override_config(&setting.parse().unwrap()).unwrap();
-    node.restart().unwrap();
-}
-
-/// Node 0 is stopped, and has only its checkpoints.
-fn start_cluster_with_replaced_disk() -> (Workspace, qcx_cluster::Cluster) {
-    let (workspace, mut cluster) = start_cluster();
-    place_orders(&workspace, 1..20, false);
-    replace_disk(&mut cluster.nodes[0]);
-    (workspace, cluster)
-}
-
 fn replace_disk(node: &mut qcx_cluster::Node) {
     wait_for_status(node, |status| status["checkpoints"]["height"].as_u64() > Some(0));
     node.stop().unwrap();
@@ -88,27 +74,40 @@ fn recovered_group_trades_only_after_the_backfill() {
     workspace.run_command("deposit 1 BTC -a 1");
 }
 
-#[test]
-fn replaced_disk_finishes_its_backfill_first_if_a_peer_stops() {
+/// Node 0 has a replaced disk and votes. An outage of the peers' archive suspends its backfill.
+fn start_cluster_with_suspended_backfill() -> (Workspace, qcx_cluster::Cluster) {
     let (workspace, mut cluster) = start_cluster();
     archive_first_segments(&workspace, &mut cluster);
     replace_disk(&mut cluster.nodes[0]);
-    // An archive outage suspends the backfill, and ends without a restart, which would need all peers.
-    let [mounted, unmounted] = ["archive", "unmounted"].map(|name| workspace.get_path(name));
-    std::fs::rename(&mounted, &unmounted).unwrap();
+    std::fs::rename(workspace.get_path("archive"), workspace.get_path("unmounted")).unwrap();
     cluster.nodes[0].start().unwrap();
-    assert_follows_without_voting(&workspace, &cluster.nodes[0]);
+    wait_for_status(&cluster.nodes[0], |status| status["state"] == "backfilling");
+    (workspace, cluster)
+}
+
+fn resume_backfill(workspace: &Workspace) {
+    std::fs::rename(workspace.get_path("unmounted"), workspace.get_path("archive")).unwrap();
+}
+
+#[test]
+fn replaced_disk_replaces_a_stopped_peer_in_the_quorum_during_its_backfill() {
+    let (workspace, mut cluster) = start_cluster_with_suspended_backfill();
     cluster.nodes[3].stop().unwrap();
-    let deadline = Instant::now() + std::time::Duration::from_secs(13);
-    wait_for_status(&cluster.nodes[0], |status| {
-        assert_ne!(status["ordering"]["is_voting"], true);
-        Instant::now() > deadline
-    });
-    std::fs::rename(unmounted, mounted).unwrap();
-    let status =
-        wait_for_status(&cluster.nodes[0], |status| status["ordering"]["is_voting"] == true);
-    assert_eq!(status["connected_peers"], serde_json::json!([1, 2]));
     workspace.run_command("deposit 1 BTC -a 1");
+    let status = wait_for_status(&cluster.nodes[0], |status| status["is_serving"] == true);
+    assert_eq!(status["state"], "backfilling");
+    resume_backfill(&workspace);
+    cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
+}
+
+#[test]
+fn second_replaced_disk_votes_only_after_a_backfill() {
+    let (workspace, mut cluster) = start_cluster_with_suspended_backfill();
+    replace_disk(&mut cluster.nodes[1]);
+    cluster.nodes[1].start().unwrap();
+    assert_follows_without_voting(&workspace, &cluster.nodes[1]);
+    resume_backfill(&workspace);
+    cluster.nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
 }
 
 #[test]
@@ -132,12 +131,6 @@ fn audit_and_export_name_the_move_that_a_dedicated_group_awaits() {
     }
 }
 
-fn start_suspended_backfill(workspace: &Workspace, node: &mut qcx_cluster::Node) {
-    // A full disk suspends the backfill.
-    restart_node(node, i64::MAX);
-    assert_follows_without_voting(workspace, node);
-}
-
 fn assert_follows_without_voting(workspace: &Workspace, node: &qcx_cluster::Node) {
     wait_for_status(node, |status| status["connected_peers"].as_array().map(Vec::len) == Some(3));
     for _ in 0..10 {
@@ -147,15 +140,6 @@ fn assert_follows_without_voting(workspace: &Workspace, node: &qcx_cluster::Node
         });
         assert_eq!(status["ordering"]["is_voting"], false);
     }
-}
-
-#[test]
-fn replaced_disk_votes_only_after_its_backfill() {
-    let (workspace, mut cluster) = start_cluster_with_replaced_disk();
-    let node = &mut cluster.nodes[0];
-    start_suspended_backfill(&workspace, node);
-    restart_node(node, 0);
-    node.wait_until_ready(TIMEOUT).unwrap();
 }
 
 #[test]

@@ -245,6 +245,10 @@ impl CommittedChain {
         self.free_stale_blocks(env);
     }
 
+    pub fn stored_height(&self) -> Height {
+        self.stored_height
+    }
+
     pub fn record_storage(&mut self, env: &mut Environment, stored_height: Height) {
         self.stored_height = stored_height;
         self.free_stale_blocks(env);

@@ -86,6 +86,7 @@ struct SeatState {
     nonce: Option<u64>,
     /// Whether it has shown this replica's latest statements since this replica started.
     has_answered: bool,
+    has_complete_history: bool,
     /// The epoch of its `commit_qc`.
     committed_epoch: Option<Epoch>,
     order_vote: Option<(Epoch, BlockId)>,

@@ -73,6 +73,11 @@ impl SafetyRules {
         self.seats[peer.index()].nonce
     }
 
+    /// Whether the latest heartbeat of `peer` follows this replica's start, and reports all history.
+    pub fn has_complete_history(&self, peer: OperatorId) -> bool {
+        self.seats[peer.index()].has_complete_history
+    }
+
     /// Counts a heartbeat whose certificates have been processed. Returns whether it proves that
     /// the write-ahead log was rolled back, in which case the replica stops voting and rejoins.
     #[must_use]
@@ -82,11 +87,12 @@ impl SafetyRules {
         peer: OperatorId,
         heartbeat: &Heartbeat,
     ) -> bool {
+        let seat = &mut self.seats[peer.index()];
         // A peer that has lost its own disk cannot say what was certified.
-        if heartbeat.recipient_nonce != Some(self.nonce)
-            || heartbeat.rejoin_view.is_some()
-            || std::mem::replace(&mut self.seats[peer.index()].has_answered, true)
-        {
+        let is_answer =
+            heartbeat.recipient_nonce == Some(self.nonce) && heartbeat.rejoin_view.is_none();
+        seat.has_complete_history = is_answer && heartbeat.has_complete_history;
+        if !is_answer || std::mem::replace(&mut seat.has_answered, true) {
             return false;
         }
         let (operator, group) = (self.context.operator, self.context.group);

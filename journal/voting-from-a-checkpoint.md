@@ -1,0 +1,41 @@
+# A replaced disk votes from a checkpoint
+
+**Problem.** A replica with a new disk voted only after it had copied all history, one request at a time, at 11 to 36 MB/s. In a model-run test with 26 million events, a second fault 8 s after the replacement stopped trading for 60 s.
+After a month at 5 billion events a day, the copy would take 5 to 16 days. The wait had a reason: without it, [four replacements in turn lost old outcomes](bugs/storage-four-disk-replacements-lose-outcomes.md).
+
+## The rule
+
+| option | result |
+| --- | --- |
+| Always vote from the checkpoint, and rely on `/ready` | This was the bug: an operator who sees a node serve replaces the next disk. |
+| Consensus records the one voter that may lack history | It needs a new kind of block content, a rules version, and a way to release the record of a seat that never returns. |
+| Each heartbeat says whether its sender has all history | Chosen. A rejoin already needs answers from all three peers, and that excludes concurrent decisions as a record would. |
+
+A rejoining replica votes once it has all history, as before, or once the latest heartbeats of all three peers say that they have. A heartbeat counts only if it echoes the replica's nonce and its sender is not rejoining.
+A replica says so once it has fetched every batch below its checkpoint that a peer has. It derives that from its files, so a restart cannot forget a gap.
+
+**Consensus stays safe.** The conditions that prevent a second vote in one view are unchanged: all three peers answer, and a QC above C + 2 follows. None of them reads a batch below the checkpoint, which two peers have signed.
+The replica still waits until the batches from its checkpoint to the committed height are durable, so it can restart from its own disk. A replica that lagged and installed a checkpoint has always voted in this state.
+
+**No outcome is lost.** Suppose that X and Y both vote without history after a rejoin, and that Y began later. Y's new process has counted a heartbeat in which X reported all history.
+X's new process sends none: it is rejoining, or it reports its gap. So X's old process sent it, and Y's new process started before X's new one. Then the answer that X needed from Y came from Y's new process after its rejoin, so Y began first, which is a contradiction.
+So while all four vote, three hold all history, and a further lost disk leaves two. With one liar among them, one honest copy remains.
+
+**A liar gains nothing.** By denying its history, it makes the replica wait as every rejoin did before. It could already withhold its answer.
+
+## The copy
+
+| option | result |
+| --- | --- |
+| Copy segment files as they are | Operators seal at different heights, and every batch must be verified anyway, so it saves only the encoding. |
+| Keep several requests of the existing backfill in flight | A response's length is unknown until it arrives, so adjacent requests leave holes. That code also proves that no peer has a batch, and had needed five fixes. |
+| Each peer streams its own range, with credits for 8 responses | Chosen. Reads stay sequential, which the archive's read-ahead needs. A stream ends at anything unusual, and the old backfill does the rest. |
+
+A job decodes, verifies and encodes each response, so the history stage only appends. An idle peer takes half of the longest range. A stream that stores less than one full response in 4 s ends, and its peer backs off.
+
+In simulated time, with three links of 4 MB/s, a round trip of 200 ms and 28 MB of history, the first version used 59% of the links. It split the gap into a half and two quarters, and then took over heights that were already in flight.
+Equal shares, and leaving the last window to its stream, raised that to 88%. The start and the end are most of the rest.
+
+**Limits.** Batches of a committee that is two seats old need the header chain, which the streams do not follow. A stream verifies on one core.
+
+**Tests.** `disk_replacement.rs` in the simulator, `stream_copy.rs` in `qcx-replica`, `second_replaced_disk_votes_only_after_a_backfill` and `qcx-lab procedure lost-disk-and-crash` with real processes.
