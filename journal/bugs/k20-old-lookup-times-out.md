@@ -1,3 +1,5 @@
+Superseded by [index partitions](../index-partitions.md), which close what this entry left open.
+
 # A lookup of a very old ID could never finish (K20)
 
 **Found** as a known limit of the index. It was not reproduced on real nodes, which would need thousands of large index files.
@@ -15,4 +17,4 @@ without a bound, and the inputs would stay in the archive, where a node deletes 
 
 **Cost.** None.
 
-**Tests.** `search_for_an_outcome_times_out_only_without_progress` and `known_issue_index_file_count_grows_with_the_history`.
+**Tests.** `search_for_an_outcome_times_out_only_without_progress`.

@@ -2,7 +2,7 @@
 
 use crate::catalog::{Catalog, is_archive_imported, is_marker};
 use crate::mover::Mover;
-use crate::read_cache::{ArchivedFile, ReadCache};
+use crate::read_cache::{Access, ArchivedFile, ReadCache};
 use crate::{ObjectDirectory, StorageLocation};
 use qcx_storage::disk::{Disk, FileReader, FileWriter, SegmentChange};
 use qcx_storage::listing::Listing;
@@ -152,7 +152,12 @@ impl Disk for ArchivedDisk {
             self.reload_if_read_only()?;
         }
         let size = self.catalog.get_size(name).ok_or(error)?;
-        Ok(Box::new(ArchivedFile { cache: self.cache.clone(), name: name.to_owned(), size }))
+        Ok(Box::new(ArchivedFile::new(self.cache.clone(), name, size, Access::Records)))
+    }
+
+    fn open_speculative_reader(&self, name: &str) -> Option<Box<dyn FileReader>> {
+        let size = self.catalog.get_size(name)?;
+        Some(Box::new(ArchivedFile::new(self.cache.clone(), name, size, Access::Speculative)))
     }
 
     fn open_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {

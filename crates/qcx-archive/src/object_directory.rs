@@ -1,7 +1,7 @@
 //! A blocking interface to the objects under one prefix.
 
 use crate::legacy::PrefixCandidates;
-use crate::read_cache::{ArchivedFile, ReadCache};
+use crate::read_cache::{Access, ArchivedFile, ReadCache};
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
@@ -235,7 +235,7 @@ impl ObjectDirectory {
     /// Its reads wait for the object.
     pub(crate) fn open_reader(&self, name: &str, size: u64) -> ArchivedFile {
         let cache = Arc::new(ReadCache::new(self.clone(), true));
-        ArchivedFile { cache, name: name.to_owned(), size }
+        ArchivedFile::new(cache, name, size, Access::Records)
     }
 
     /// Returns at once, and passes the bytes of `range` to `complete`.
@@ -382,7 +382,9 @@ mod tests {
     #[test]
     fn absent_object_is_not_lost_before_a_listing() {
         let cache = ReadCache::new(open_store(InMemory::new()), false);
-        let mut errors = std::iter::repeat_with(|| cache.read_range("name", 1, 0..1).unwrap_err());
+        let mut errors = std::iter::repeat_with(|| {
+            cache.read_range("name", 1, 0..1, Access::Records).unwrap_err()
+        });
         let error = errors.find(|error| error.kind() != io::ErrorKind::WouldBlock).unwrap();
         assert!(!qcx_storage::is_data_loss(&error), "{error}");
         assert!(cache.is_listing_due.into_inner());

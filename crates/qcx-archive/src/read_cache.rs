@@ -15,6 +15,8 @@ const MAX_CACHED_BYTES: u64 = 64 << 20;
 const MAX_EXTENT_COUNT: usize = 1024;
 /// A reader that has received `WouldBlock` has this long to come back for the fetched bytes.
 const MIN_RETENTION: Duration = Duration::from_millis(250);
+/// A speculative read starts no fetch while this many extents cannot be evicted.
+const MAX_SPECULATIVE_EXTENT_COUNT: usize = MAX_EXTENT_COUNT / 2;
 const MAX_SCAN_COUNT: usize = 32;
 /// Read-ahead starts with the read that continues a scan of this size.
 const MIN_SCAN_BYTES: u64 = 128 << 10;
@@ -22,6 +24,16 @@ const MIN_SCAN_BYTES: u64 = 128 << 10;
 const READ_AHEAD_FACTOR: u64 = 8;
 const MAX_READ_AHEAD_BYTES: u64 = 8 << 20;
 const READ_AHEAD_EXTENT_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// Nearby bytes are fetched too, and consecutive reads start a read-ahead.
+    Records,
+    /// Little more than the range is fetched.
+    Pages,
+    /// Like `Pages`; see `Disk::open_speculative_reader`.
+    Speculative,
+}
 
 #[derive(Debug)]
 struct Extent {
@@ -34,6 +46,10 @@ struct Extent {
 }
 
 impl Extent {
+    fn is_evictable(&self, now: Instant) -> bool {
+        self.evictable_at.get().is_some_and(|&time| time <= now)
+    }
+
     /// A failed read-ahead contains nothing, so that no later read receives its error.
     fn contains_offset(&self, name: &str, offset: u64) -> bool {
         self.range.contains(&offset)
@@ -67,8 +83,14 @@ impl ReadCache {
     }
 
     /// `range` must be within `file_size`.
-    pub fn read_range(&self, name: &str, file_size: u64, range: Range<u64>) -> io::Result<Vec<u8>> {
-        let extents = self.get_extents(name, file_size, &range)?;
+    pub fn read_range(
+        &self,
+        name: &str,
+        file_size: u64,
+        range: Range<u64>,
+        access: Access,
+    ) -> io::Result<Vec<u8>> {
+        let extents = self.get_extents(name, file_size, &range, access)?;
         let (mut parts, mut offset) = (Vec::new(), range.start);
         for extent in &extents {
             let result =
@@ -86,7 +108,7 @@ impl ReadCache {
             parts.push(&bytes[(offset - extent.range.start) as usize..][..(end - offset) as usize]);
             offset = end;
         }
-        if !self.is_blocking {
+        if !self.is_blocking && access == Access::Records {
             let size = self.record_read(name, &range);
             self.start_read_ahead(name, file_size, range.end..range.end + size);
         }
@@ -138,6 +160,7 @@ impl ReadCache {
         name: &str,
         file_size: u64,
         range: &Range<u64>,
+        access: Access,
     ) -> io::Result<Vec<Arc<Extent>>> {
         let mut extents = self.extents.lock();
         let (mut parts, mut offset) = (Vec::new(), range.start);
@@ -152,9 +175,20 @@ impl ReadCache {
                 return Ok(parts);
             }
         }
+        let now = Instant::now();
+        if access == Access::Speculative
+            && extents.iter().filter(|extent| !extent.is_evictable(now)).count()
+                >= MAX_SPECULATIVE_EXTENT_COUNT
+        {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
         evict_extents(&mut extents)?;
         // An audit reads whole files in order. A node mostly reads single records.
-        let alignment: u64 = if self.is_blocking { 8 << 20 } else { 256 << 10 };
+        let alignment: u64 = match access {
+            _ if self.is_blocking => 8 << 20,
+            Access::Records => 256 << 10,
+            Access::Pages | Access::Speculative => 32 << 10,
+        };
         let range = range.start / alignment * alignment
             ..range.end.next_multiple_of(alignment).min(file_size);
         let extent = self.start_fetch(name, range, false);
@@ -188,18 +222,23 @@ fn evict_extents(extents: &mut VecDeque<Arc<Extent>>) -> io::Result<()> {
     while extents.len() >= MAX_EXTENT_COUNT
         || extents.iter().map(get_size).sum::<u64>() > MAX_CACHED_BYTES
     {
-        let index = extents
-            .iter()
-            .position(|extent| extent.evictable_at.get().is_some_and(|&time| time <= now));
+        let index = extents.iter().position(|extent| extent.is_evictable(now));
         extents.remove(index.ok_or(io::ErrorKind::WouldBlock)?);
     }
     Ok(())
 }
 
 pub struct ArchivedFile {
-    pub cache: Arc<ReadCache>,
-    pub name: String,
-    pub size: u64,
+    cache: Arc<ReadCache>,
+    name: String,
+    size: u64,
+    access: Mutex<Access>,
+}
+
+impl ArchivedFile {
+    pub fn new(cache: Arc<ReadCache>, name: &str, size: u64, access: Access) -> Self {
+        Self { cache, name: name.to_owned(), size, access: access.into() }
+    }
 }
 
 impl FileReader for ArchivedFile {
@@ -211,8 +250,16 @@ impl FileReader for ArchivedFile {
         match offset.saturating_add(size as u64) {
             end if end > self.size => Err(io::ErrorKind::UnexpectedEof.into()),
             end if end == offset => Ok(Vec::new()),
-            end => self.cache.read_range(&self.name, self.size, offset..end),
+            end => {
+                let access = *self.access.lock();
+                self.cache.read_range(&self.name, self.size, offset..end, access)
+            }
         }
+    }
+
+    fn disable_readahead(&self) -> io::Result<()> {
+        *self.access.lock() = Access::Pages;
+        Ok(())
     }
 }
 
@@ -235,7 +282,12 @@ mod tests {
             for offset in (0..FILE_SIZE).step_by(stride) {
                 let read_record = || {
                     cache.extents.lock().iter().for_each(|extent| _ = extent.result.wait());
-                    cache.read_range("file", FILE_SIZE, offset..offset + RECORD_SIZE)
+                    cache.read_range(
+                        "file",
+                        FILE_SIZE,
+                        offset..offset + RECORD_SIZE,
+                        Access::Records,
+                    )
                 };
                 let record =
                     read_record().inspect_err(|_| miss_count += 1).or_else(|_| read_record());

@@ -180,7 +180,7 @@ fn list_abandoned_files(disk: &dyn Disk, recoveries: &Recoveries) -> io::Result<
         }
     }
     let is_affected = |file: &&FileName| match file {
-        FileName::IndexRun { heights, .. } => {
+        FileName::IndexRun { heights, .. } | FileName::IndexPartition { heights, .. } => {
             ranges.iter().any(|range| range.start < heights.end && heights.start < range.end)
         }
         FileName::RetainedCheckpoint { height, .. } => {

@@ -5,14 +5,33 @@ use rangemap::RangeSet;
 use std::ops::Range;
 use std::{fmt, io};
 
-/// Index runs of at least this many pages (512 MiB) are not merged further.
+/// Index runs of at least this many pages (512 MiB) are not replaced by a merge.
 pub(crate) const FINAL_RUN_PAGE_COUNT: u64 = 1 << 17;
+
+/// Bounds the levels and the files that a name can make the index consider.
+const MAX_PARTITION_LEVEL: u64 = 8;
+const MAX_PARTITION_BIT_COUNT: u64 = 32;
+
+/// The fingerprints whose highest `bit_count` bits equal `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Partition {
+    /// 0 for an index run, and otherwise one more than that of the files that it was merged from.
+    pub level: u32,
+    pub bit_count: u32,
+    pub index: u64,
+}
+
+impl Partition {
+    /// That of an index run, which has all fingerprints.
+    pub const WHOLE: Self = Self { level: 0, bit_count: 0, index: 0 };
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FileName {
     OpenSegment { first_height: u64 },
     SealedSegment { heights: Range<u64> },
     IndexRun { heights: Range<u64>, page_count: u64 },
+    IndexPartition { heights: Range<u64>, partition: Partition, page_count: u64 },
     Checkpoint { height: u64, record_count: u64 },
     RetainedCheckpoint { height: u64, record_count: u64 },
     CommitteeChain { epoch: u64 },
@@ -31,6 +50,21 @@ impl FileName {
             }
             ("index", &[start, end, page_count]) if start < end => {
                 Self::IndexRun { heights: start..end, page_count }
+            }
+            (
+                "partition",
+                &[
+                    start,
+                    end,
+                    level @ 1..=MAX_PARTITION_LEVEL,
+                    bit_count @ ..=MAX_PARTITION_BIT_COUNT,
+                    index,
+                    page_count,
+                ],
+            ) if start < end && index >> bit_count == 0 => {
+                let partition =
+                    Partition { level: level as u32, bit_count: bit_count as u32, index };
+                Self::IndexPartition { heights: start..end, partition, page_count }
             }
             ("checkpoint", &[height, record_count]) => Self::Checkpoint { height, record_count },
             ("retained", &[height, record_count]) => {
@@ -57,10 +91,12 @@ impl FileName {
         Ok(heights.collect())
     }
 
-    /// Returns the heights of a sealed segment or an index run.
+    /// Returns the heights of a sealed segment or an index file.
     pub fn get_heights(&self) -> Option<&Range<u64>> {
         match self {
-            Self::SealedSegment { heights } | Self::IndexRun { heights, .. } => Some(heights),
+            Self::SealedSegment { heights }
+            | Self::IndexRun { heights, .. }
+            | Self::IndexPartition { heights, .. } => Some(heights),
             Self::OpenSegment { .. }
             | Self::Checkpoint { .. }
             | Self::RetainedCheckpoint { .. }
@@ -69,7 +105,7 @@ impl FileName {
         }
     }
 
-    /// Returns the height after a sealed segment, an index run or a retained checkpoint.
+    /// Returns the height after a sealed segment, an index file or a retained checkpoint.
     pub fn get_end_height(&self) -> Option<u64> {
         match self {
             Self::RetainedCheckpoint { height, .. } => Some(height.saturating_add(1)),
@@ -114,14 +150,19 @@ impl FileName {
     pub fn is_derived(&self) -> bool {
         matches!(
             self,
-            Self::IndexRun { .. } | Self::Checkpoint { .. } | Self::RetainedCheckpoint { .. }
+            Self::IndexRun { .. }
+                | Self::IndexPartition { .. }
+                | Self::Checkpoint { .. }
+                | Self::RetainedCheckpoint { .. }
         )
     }
 
     /// Whether the file is kept unchanged forever, so that it can move to an archive.
     pub fn is_permanent(&self) -> bool {
         match self {
-            Self::SealedSegment { .. } | Self::RetainedCheckpoint { .. } => true,
+            Self::SealedSegment { .. }
+            | Self::IndexPartition { .. }
+            | Self::RetainedCheckpoint { .. } => true,
             Self::IndexRun { page_count, .. } => *page_count >= FINAL_RUN_PAGE_COUNT,
             Self::OpenSegment { .. }
             | Self::Checkpoint { .. }
@@ -140,6 +181,13 @@ impl fmt::Display for FileName {
             }
             Self::IndexRun { heights: Range { start, end }, page_count } => {
                 write!(formatter, "{start:014}-{end:014}-{page_count}.index")
+            }
+            Self::IndexPartition { heights: Range { start, end }, partition, page_count } => {
+                let Partition { level, bit_count, index } = partition;
+                write!(
+                    formatter,
+                    "{start:014}-{end:014}-{level}-{bit_count}-{index}-{page_count}.partition"
+                )
             }
             Self::FinalState => write!(formatter, "{:014}.state", 0),
             Self::CommitteeChain { epoch } => write!(formatter, "{epoch:014}.committee"),

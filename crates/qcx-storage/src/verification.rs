@@ -41,8 +41,8 @@ pub fn verify_file(name: &FileName, file: Arc<dyn FileReader>) -> io::Result<Ver
             let numbers = find_intact_records(&RecordReader::new(file, 0..record_count)?)?;
             numbers.gaps(&(0..record_count)).next().is_none()
         }
-        FileName::IndexRun { ref heights, page_count } => {
-            is_readable(crate::index::verify_run(&*file, heights.clone(), page_count))?
+        FileName::IndexRun { .. } | FileName::IndexPartition { .. } => {
+            is_readable(crate::index::verify_run(&*file, name))?
         }
         FileName::CommitteeChain { epoch } => verify_frame(epoch)?,
         FileName::FinalState => verify_frame(crate::final_state::FRAME_NUMBER)?,

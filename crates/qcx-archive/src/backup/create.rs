@@ -128,14 +128,23 @@ impl BackupWriter<'_> {
             |file| matches!(file, FileName::Checkpoint { .. }),
             |file| matches!(file, FileName::OpenSegment { .. }),
             |file| matches!(file, FileName::SealedSegment { .. }),
-            |file| matches!(file, FileName::IndexRun { .. } | FileName::RetainedCheckpoint { .. }),
+            |file| {
+                matches!(
+                    file,
+                    FileName::IndexRun { .. }
+                        | FileName::IndexPartition { .. }
+                        | FileName::RetainedCheckpoint { .. }
+                )
+            },
             |file| matches!(file, FileName::CommitteeChain { .. } | FileName::FinalState),
         ];
         let mut has_committee_file = false;
         for is_in_phase in phases {
             for file in FileName::list_files(disk)?.into_iter().rev().filter(is_in_phase) {
                 let is_needed = match file {
-                    FileName::IndexRun { .. } | FileName::RetainedCheckpoint { .. } => {
+                    FileName::IndexRun { .. }
+                    | FileName::IndexPartition { .. }
+                    | FileName::RetainedCheckpoint { .. } => {
                         file.is_below(self.manifest.end_height)
                     }
                     // The newest one includes the others.

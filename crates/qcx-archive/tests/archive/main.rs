@@ -1,6 +1,7 @@
 //! Tests of archives and backups in a temporary directory.
 
 mod backup;
+mod long_history;
 
 use backup::{restore_backup, save_replica};
 use qcx_archive::*;

@@ -70,6 +70,12 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
         Some(Vec::new())
     }
 
+    /// Opens an archived file for reads that the caller will probably need soon. They fail with
+    /// `ResourceBusy` instead of delaying other reads. Returns `None` for any other file.
+    fn open_speculative_reader(&self, _name: &str) -> Option<Box<dyn FileReader>> {
+        None
+    }
+
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let reader = self.open_reader(name)?;
         reader.read_range(0, reader.get_size()? as usize)

@@ -1,11 +1,12 @@
 //! The memtables and runs of an index, which the writing thread shares with the searching ones.
 
 use super::memtable::Memtable;
+use super::partitions::{self, PartitionCatalog, PlannedFile, Unit};
 use super::run::{self, Entry, Run};
 use super::summary::RunSummary;
 use crate::disk::FileReader;
 use crate::listing::{ListingKind, UnreadListings};
-use crate::names::FileName;
+use crate::names::Partition;
 use crate::open_files::OpenFiles;
 use crate::{Disk, is_data_loss};
 use parking_lot::Mutex;
@@ -14,6 +15,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+
+/// While a search waits for one archived file, it also starts on this many earlier ones. That
+/// covers four levels, or a million final runs.
+const MAX_SPECULATIVE_FILE_COUNT: usize = 4 * partitions::FAN_IN;
 
 /// The order in which a search visits heights.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,13 +77,46 @@ impl IndexReader {
                     let next_height = direction.get_next_height(&run.heights);
                     match run.find_heights(&*file, fingerprint, first_page) {
                         Ok(candidates) => result = SearchResult { next_height, candidates },
-                        Err(error) => self.0.lock().handle_search_error(run, error)?,
+                        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                            if direction == Direction::Descending {
+                                self.prefetch_pages(fingerprint, next_height);
+                            }
+                            return Err(error);
+                        }
+                        Err(error) => {
+                            let is_partition = run.is_partition();
+                            catalog = self.0.lock();
+                            catalog.handle_search_error(run, error)?;
+                            // The level below has the same entries.
+                            if is_partition {
+                                continue;
+                            }
+                        }
                     }
                     break;
                 }
             }
         }
         Ok((result.next_height != height).then_some(result))
+    }
+
+    /// Advances the searches of the archived files from `height` down by one read each. The result
+    /// of each is in the archive's cache when `search_key` reaches its file.
+    fn prefetch_pages(&self, fingerprint: u64, mut height: u64) {
+        for _ in 0..MAX_SPECULATIVE_FILE_COUNT {
+            let mut catalog = self.0.lock();
+            let Ok(Some(run)) = catalog.find_file(height, run::select_partition(fingerprint))
+            else {
+                return;
+            };
+            let file = catalog.disk.open_speculative_reader(&run.to_file_name());
+            drop(catalog);
+            let error = file.and_then(|file| run.find_heights(&*file, fingerprint, None).err());
+            if error.is_some_and(|error| error.kind() != io::ErrorKind::WouldBlock) {
+                return;
+            }
+            height = Direction::Descending.get_next_height(&run.heights);
+        }
     }
 
     /// Returns 0 if there is none.
@@ -96,6 +134,7 @@ pub struct IndexCatalog {
     pub memtables: Vec<Memtable>,
     /// Ordered by height. No run contains another.
     pub runs: Vec<Run>,
+    pub partitions: PartitionCatalog,
     /// By the first and the end height of their runs.
     summaries: BTreeMap<(u64, u64), RunSummary>,
     unread_listings: UnreadListings,
@@ -117,6 +156,7 @@ impl IndexCatalog {
             unread_listings,
             memtables: Vec::new(),
             runs: Vec::new(),
+            partitions: PartitionCatalog::default(),
             summaries: BTreeMap::new(),
             open_runs: OpenFiles::new(),
             damaged_runs: Vec::new(),
@@ -176,17 +216,72 @@ impl IndexCatalog {
         self.summaries.remove(&get_summary_key(run));
     }
 
+    /// Returns the widest file that has the entries of `height` for all fingerprints of `target`.
+    fn find_file(&mut self, height: u64, target: Partition) -> io::Result<Option<Run>> {
+        if let Some(file) = self.partitions.find_file(height, target) {
+            return Ok(Some(file));
+        }
+        self.load_listing(height)?;
+        let run = self.runs.get(self.runs.partition_point(|run| run.heights.end <= height));
+        Ok(run.filter(|run| run.heights.contains(&height)).cloned())
+    }
+
+    /// Returns the next file to write, and its inputs.
+    pub fn plan_partition(
+        &mut self,
+        final_run_page_count: u64,
+    ) -> io::Result<Option<(PlannedFile, Vec<Run>)>> {
+        let (mut units, mut missing_files, mut height) = (Vec::new(), Vec::new(), 1);
+        while let Some(heights) = self.indexed_heights.overlapping(height..u64::MAX).next().cloned()
+        {
+            height = height.max(heights.start);
+            let unit = if let Some((unit, missing_file)) = self.partitions.find_unit(height) {
+                missing_files.extend(missing_file);
+                unit
+            } else if let Some(Run { heights, page_count, .. }) =
+                self.find_file(height, Partition::WHOLE)?
+            {
+                let level = (page_count >= final_run_page_count).then_some(0);
+                Unit { heights: height..heights.end, level, page_count }
+            } else {
+                height = self.find_memtable(height).map_or(height + 1, |table| table.heights.end);
+                continue;
+            };
+            height = unit.heights.end;
+            units.push(unit);
+        }
+        // A set takes the size of its inputs from their files, so they must be complete.
+        let target = missing_files
+            .into_iter()
+            .next()
+            .or_else(|| partitions::plan_set(&units, final_run_page_count));
+        let Some((heights, partition)) = target else { return Ok(None) };
+        let (mut inputs, mut height) = (Vec::new(), heights.start);
+        while height < heights.end {
+            // The heights of a damaged run are indexed again first.
+            let Some(input) = self.find_file(height, partition)? else { return Ok(None) };
+            height = input.heights.end;
+            inputs.push(input);
+        }
+        Ok(Some(((heights, partition), inputs)))
+    }
+
     /// Searches the memtable or run that covers `height`, as far as that needs no read.
     fn start_search(&mut self, fingerprint: u64, height: u64) -> io::Result<KeySearch> {
-        self.load_listing(height)?;
+        let run = self.find_file(height, run::select_partition(fingerprint))?;
         if let Some(table) = self.find_memtable(height) {
             let candidates = table.find_heights(fingerprint);
             return Ok(KeySearch::Finished { heights: table.heights.clone(), candidates });
         }
-        let run = self.runs.get(self.runs.partition_point(|run| run.heights.end <= height));
-        let Some(run) = run.filter(|run| run.heights.contains(&height)).cloned() else {
-            return Ok(KeySearch::NotIndexed);
-        };
+        let Some(run) = run else { return Ok(KeySearch::NotIndexed) };
+        if run.is_partition() {
+            return match run.open_file(&*self.disk) {
+                Ok(file) => Ok(KeySearch::InRun { run, file: file.into(), first_page: None }),
+                Err(error) => self
+                    .handle_read_error(run, error)
+                    .and_then(|()| self.start_search(fingerprint, height)),
+            };
+        }
         let summary = self.summaries.get(&get_summary_key(&run));
         let first_page = summary.and_then(|summary| summary.find_page(fingerprint));
         if summary.is_some() && first_page.is_none() {
@@ -210,18 +305,22 @@ impl IndexCatalog {
         self.indexed_heights.extend(self.runs.iter().map(|run| run.heights.clone()));
         self.indexed_heights.extend(self.memtables.iter().map(|table| table.heights.clone()));
         for file in files {
-            if let FileName::IndexRun { heights, page_count } = file
-                && !self.indexed_heights.overlaps(&heights)
+            if let Some(run) = Run::from_file_name(file)
+                && !self.indexed_heights.overlaps(&run.heights)
             {
-                self.add_run(Run { heights, page_count }, None);
+                self.add_run(run, None);
             }
         }
         Ok(())
     }
 
     /// Another search may have reported `run`, and its heights may be indexed again.
-    fn handle_search_error(&mut self, run: Run, error: io::Error) -> io::Result<()> {
-        if self.runs.contains(&run) { self.handle_read_error(run, error) } else { Err(error) }
+    pub fn handle_search_error(&mut self, run: Run, error: io::Error) -> io::Result<()> {
+        if run.is_partition() || self.runs.contains(&run) {
+            self.handle_read_error(run, error)
+        } else {
+            Err(error)
+        }
     }
 
     /// Stops using `run` if it is damaged, and returns any other error.
@@ -230,6 +329,10 @@ impl IndexCatalog {
             return Err(error);
         }
         tracing::warn!(file = run.to_file_name(), %error, "index run is damaged; rebuilding it");
+        if run.is_partition() {
+            self.damaged_runs.extend(self.partitions.remove_file(&run).then_some(run));
+            return Ok(());
+        }
         self.release_run(&run);
         self.runs.retain(|other| *other != run);
         self.indexed_heights.remove(run.heights.clone());

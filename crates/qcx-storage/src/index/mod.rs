@@ -7,6 +7,8 @@
 mod catalog;
 mod memtable;
 mod merge;
+mod partition_writer;
+mod partitions;
 mod run;
 mod summary;
 
@@ -14,16 +16,17 @@ pub use catalog::{Direction, IndexReader, SearchResult};
 
 use crate::Disk;
 use crate::disk::{FileReader, PAGE_SIZE};
-use crate::names::FileName;
+use crate::names::{FINAL_RUN_PAGE_COUNT, FileName, Partition};
 use crate::record_file::BUFFER_SIZE;
 use catalog::IndexCatalog;
 use memtable::BUCKET_COUNT;
 use merge::Merge;
 use parking_lot::Mutex;
+use partition_writer::PartitionWriter;
 use rangemap::RangeSet;
 use run::{ENTRIES_PER_PAGE, Run, RunWriter};
 use std::io;
-use std::ops::Range;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use summary::RunSummary;
 
@@ -32,13 +35,9 @@ const TEMPORARY_NAME: &str = "index-flush.tmp";
 const MAX_MEMTABLE_COUNT: usize = 7;
 const ENTRIES_PER_FLUSH_STEP: usize = BUFFER_SIZE / PAGE_SIZE * ENTRIES_PER_PAGE;
 
-pub(crate) fn verify_run(
-    file: &dyn FileReader,
-    heights: Range<u64>,
-    page_count: u64,
-) -> io::Result<()> {
-    let run = Run { heights, page_count };
-    (0..page_count).try_for_each(|index| run.read_pages(file, index..index + 1).map(drop))
+pub(crate) fn verify_run(file: &dyn FileReader, name: &FileName) -> io::Result<()> {
+    let run = Run::from_file_name(name.clone()).ok_or(io::ErrorKind::InvalidInput)?;
+    (0..run.page_count).try_for_each(|index| run.read_pages(file, index..index + 1).map(drop))
 }
 
 /// Writes a closed memtable, which stays in the catalog until its run replaces it.
@@ -58,6 +57,8 @@ pub struct HistoryIndex {
     flush: Option<Flush>,
     merge: Option<Merge>,
     is_merge_check_due: bool,
+    final_run_page_count: u64,
+    partition_writer: PartitionWriter,
 }
 
 impl HistoryIndex {
@@ -70,6 +71,7 @@ impl HistoryIndex {
     ) -> io::Result<Self> {
         disk.remove_file(TEMPORARY_NAME)?;
         disk.remove_file(merge::TEMPORARY_NAME)?;
+        disk.remove_file(partition_writer::TEMPORARY_NAME)?;
         let mut index = Self {
             catalog: Arc::new(IndexCatalog::new(disk.clone()).into()),
             disk,
@@ -78,13 +80,23 @@ impl HistoryIndex {
             flush: None,
             merge: None,
             is_merge_check_due: false,
+            final_run_page_count: FINAL_RUN_PAGE_COUNT,
+            partition_writer: PartitionWriter::default(),
         };
-        for name in index.disk.list_files()? {
-            if let Some(FileName::IndexRun { heights, page_count }) = FileName::parse(&name) {
-                index.add_run(Run { heights, page_count }, None)?;
+        for run in FileName::list_files(&*index.disk)?.into_iter().filter_map(Run::from_file_name) {
+            if run.is_partition() {
+                index.catalog.lock().partitions.insert_file(run);
+            } else {
+                index.add_run(run, None)?;
             }
         }
         Ok(index)
+    }
+
+    /// Scales the files down, so that a test can build the number that years of history have.
+    #[must_use]
+    pub fn with_final_run_page_count(self, page_count: NonZeroU64) -> Self {
+        Self { final_run_page_count: page_count.get(), ..self }
     }
 
     pub fn create_reader(&self) -> IndexReader {
@@ -125,7 +137,8 @@ impl HistoryIndex {
         self.remove_damaged_runs()?;
         let (first_height, summary) =
             (heights.start, RunSummary::new(entry_count, self.max_summary_bytes));
-        let output = RunWriter::create(&*self.disk, TEMPORARY_NAME, heights, summary)?;
+        let output =
+            RunWriter::create(&*self.disk, TEMPORARY_NAME, heights, Partition::WHOLE, summary)?;
         self.flush = Some(Flush { first_height, next_bucket: 0, output });
         self.continue_flush()
     }
@@ -139,14 +152,24 @@ impl HistoryIndex {
         self.flush.is_some()
             || self.merge.is_some()
             || self.is_merge_check_due
+            || self.partition_writer.has_pending_writes()
             || !self.catalog.lock().damaged_runs.is_empty()
     }
 
-    /// Flushes about 256 KiB and merges about 512 KiB. A merge starts only if its output leaves
+    /// Flushes about 256 KiB and merges about 512 KiB, or else 1 MiB for a partition. A merge starts only if its output leaves
     /// `min_free_bytes` available.
     pub fn write_step(&mut self, min_free_bytes: u64) -> io::Result<()> {
         self.remove_damaged_runs()?;
         self.continue_flush()?;
+        if self.merge.is_none() && !self.is_merge_check_due {
+            let (disk, page_count) = (&*self.disk, self.final_run_page_count);
+            return self.partition_writer.write_step(
+                disk,
+                &self.catalog,
+                page_count,
+                min_free_bytes,
+            );
+        }
         let Some(mut merge) = self.merge.take() else { return self.start_merge(min_free_bytes) };
         if let Err((run, error)) = merge.read_step(&*self.disk) {
             return self.catalog.lock().handle_read_error(run, error);
@@ -180,7 +203,8 @@ impl HistoryIndex {
 
     fn start_merge(&mut self, min_free_bytes: u64) -> io::Result<()> {
         self.is_merge_check_due = false;
-        let inputs = merge::select_inputs(&self.catalog.lock().runs).map(<[Run]>::to_vec);
+        let inputs = merge::select_inputs(&self.catalog.lock().runs, self.final_run_page_count)
+            .map(<[Run]>::to_vec);
         let Some(inputs) = inputs else { return Ok(()) };
         let output_bytes = merge::count_pages(&inputs) * PAGE_SIZE as u64;
         if self.disk.get_available_bytes()?.saturating_sub(min_free_bytes) > output_bytes {
@@ -194,6 +218,7 @@ impl HistoryIndex {
         let damaged_runs = std::mem::take(&mut self.catalog.lock().damaged_runs);
         for run in damaged_runs {
             (self.merge, self.is_merge_check_due) = (None, true);
+            self.partition_writer.is_check_due = true;
             self.disk.remove_file(&run.to_file_name())?;
             self.disk.remove_file(merge::TEMPORARY_NAME)?;
         }
@@ -207,7 +232,7 @@ impl HistoryIndex {
 
     /// Registers a durable run, and deletes the runs that another run contains.
     fn add_run(&mut self, run: Run, summary: Option<RunSummary>) -> io::Result<()> {
-        self.is_merge_check_due = true;
+        (self.is_merge_check_due, self.partition_writer.is_check_due) = (true, true);
         let obsolete_runs = {
             let mut catalog = self.catalog.lock();
             let obsolete_runs = catalog.add_run(run, summary);

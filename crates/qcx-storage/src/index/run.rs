@@ -1,9 +1,10 @@
-//! A run: an immutable file of sorted entries for a range of heights, one frame to a page.
+//! A run: an immutable file of sorted entries for a range of heights, one frame to a page. A
+//! partition has the same format, and only some of the fingerprints.
 
 use super::summary::RunSummary;
 use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
 use crate::frame::{self, FRAME_HEADER_SIZE};
-use crate::names::FileName;
+use crate::names::{FileName, Partition};
 use crate::record_file::BUFFER_SIZE;
 use std::io;
 use std::ops::Range;
@@ -21,6 +22,15 @@ pub struct Entry(u128);
 
 pub fn compute_fingerprint(key_hash: u64) -> u64 {
     key_hash >> (u64::BITS - FINGERPRINT_BITS)
+}
+
+/// Returns the smallest partition that has `fingerprint`.
+pub fn select_partition(fingerprint: u64) -> Partition {
+    Partition { level: 0, bit_count: FINGERPRINT_BITS, index: fingerprint }
+}
+
+pub fn list_fingerprints(Partition { bit_count, index, .. }: Partition) -> Range<u64> {
+    index << (FINGERPRINT_BITS - bit_count)..(index + 1) << (FINGERPRINT_BITS - bit_count)
 }
 
 impl Entry {
@@ -54,9 +64,26 @@ fn search_page(entries: &[[u8; ENTRY_SIZE]], fingerprint: u64) -> impl Iterator<
 pub struct Run {
     pub heights: Range<u64>,
     pub page_count: u64,
+    pub partition: Partition,
 }
 
 impl Run {
+    pub fn from_file_name(name: FileName) -> Option<Self> {
+        match name {
+            FileName::IndexRun { heights, page_count } => {
+                Some(Self { heights, page_count, partition: Partition::WHOLE })
+            }
+            FileName::IndexPartition { heights, partition, page_count } => {
+                Some(Self { heights, page_count, partition })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn is_partition(&self) -> bool {
+        self.partition != Partition::WHOLE
+    }
+
     /// Readahead on all inputs of a merge would occupy the device for tens of milliseconds.
     pub fn open_file(&self, disk: &dyn Disk) -> io::Result<Box<dyn FileReader>> {
         let file = disk.open_reader(&self.to_file_name())?;
@@ -65,19 +92,18 @@ impl Run {
     }
 
     pub fn to_file_name(&self) -> String {
-        FileName::IndexRun { heights: self.heights.clone(), page_count: self.page_count }
-            .to_string()
+        let Self { heights, page_count, partition } = self.clone();
+        if self.is_partition() {
+            return FileName::IndexPartition { heights, partition, page_count }.to_string();
+        }
+        FileName::IndexRun { heights, page_count }.to_string()
     }
 
-    /// Fingerprints are uniform, so interpolation finds the page if `first_page` is not known.
-    pub fn find_heights(
-        &self,
-        file: &dyn FileReader,
-        fingerprint: u64,
-        first_page: Option<u64>,
-    ) -> io::Result<Vec<u64>> {
-        let mut pages = first_page.map_or(0..self.page_count, |index| index..index);
-        let (mut bounds, mut probe_count) = (0..1 << FINGERPRINT_BITS, 0);
+    /// Returns the first page that can hold `fingerprint` or a higher one, which must be within the
+    /// run's partition. Fingerprints are uniform, so interpolation finds it in a few reads.
+    pub fn find_first_page(&self, file: &dyn FileReader, fingerprint: u64) -> io::Result<u64> {
+        let mut pages = 0..self.page_count;
+        let (mut bounds, mut probe_count) = (list_fingerprints(self.partition), 0);
         while !pages.is_empty() {
             let page_count = u128::from(pages.end - pages.start);
             let distance = if probe_count < MAX_INTERPOLATION_COUNT {
@@ -98,14 +124,22 @@ impl Run {
                 (pages.start, bounds.start) = (index + 1, last);
             } else if first >= fingerprint {
                 (pages.end, bounds.end) = (index, first + 1);
-            } else if last > fingerprint {
-                return Ok(search_page(entries, fingerprint).collect());
             } else {
-                pages = index..index;
+                return Ok(index);
             }
         }
+        Ok(pages.start)
+    }
+
+    pub fn find_heights(
+        &self,
+        file: &dyn FileReader,
+        fingerprint: u64,
+        first_page: Option<u64>,
+    ) -> io::Result<Vec<u64>> {
+        let first_page = first_page.map_or_else(|| self.find_first_page(file, fingerprint), Ok)?;
         let mut heights = Vec::new();
-        for index in pages.start..self.page_count {
+        for index in first_page..self.page_count {
             let page = file.read_range(index * PAGE_SIZE as u64, PAGE_SIZE)?;
             let entries = self.parse_page(&page, index)?;
             heights.extend(search_page(entries, fingerprint));
@@ -118,7 +152,7 @@ impl Run {
 
     /// Every page has at least one entry.
     fn parse_page<'a>(&self, page: &'a [u8], index: u64) -> io::Result<&'a [[u8; ENTRY_SIZE]]> {
-        Ok(frame::parse_frame(page, get_frame_number(&self.heights, index))?.as_chunks().0)
+        Ok(frame::parse_frame(page, self.get_frame_number(index))?.as_chunks().0)
     }
 
     pub fn read_pages(&self, file: &dyn FileReader, pages: Range<u64>) -> io::Result<Vec<Entry>> {
@@ -130,21 +164,22 @@ impl Run {
         }
         Ok(entries)
     }
-}
 
-/// Differs between runs, so that a page of another run does not verify.
-fn get_frame_number(heights: &Range<u64>, page_index: u64) -> u64 {
-    heights.end.rotate_left(32) ^ page_index
+    /// Differs between files, so that a page of another one does not verify.
+    fn get_frame_number(&self, page_index: u64) -> u64 {
+        let Partition { level, index, .. } = self.partition;
+        (self.heights.end ^ index).rotate_left(32) ^ u64::from(level) << 28 ^ page_index
+    }
 }
 
 pub struct RunWriter {
     temporary_name: &'static str,
     file: Box<dyn FileWriter>,
-    heights: Range<u64>,
+    /// With the pages so far.
+    pub run: Run,
     summary: Option<RunSummary>,
     payload: Vec<u8>,
     buffer: PageBuffer,
-    page_count: u64,
 }
 
 impl RunWriter {
@@ -152,12 +187,14 @@ impl RunWriter {
         disk: &dyn Disk,
         temporary_name: &'static str,
         heights: Range<u64>,
+        partition: Partition,
         summary: Option<RunSummary>,
     ) -> io::Result<Self> {
         disk.remove_file(temporary_name)?;
         let file = disk.open_caching_writer(temporary_name)?;
         let (payload, buffer) = Default::default();
-        Ok(Self { temporary_name, file, heights, summary, payload, buffer, page_count: 0 })
+        let run = Run { heights, page_count: 0, partition };
+        Ok(Self { temporary_name, file, run, summary, payload, buffer })
     }
 
     /// The entries of all calls must be in ascending order.
@@ -183,24 +220,23 @@ impl RunWriter {
         }
         self.write_buffer()?;
         self.file.sync_data()?;
-        let run = Run { heights: self.heights, page_count: self.page_count };
-        disk.rename_file(self.temporary_name, &run.to_file_name())?;
-        Ok((run, self.summary))
+        disk.rename_file(self.temporary_name, &self.run.to_file_name())?;
+        Ok((self.run, self.summary))
     }
 
     fn finish_page(&mut self) {
         if let (Some(summary), Some(last)) = (&mut self.summary, self.payload.last_chunk()) {
             summary.finish_page(Entry::decode(last).fingerprint());
         }
-        let number = get_frame_number(&self.heights, self.page_count);
+        let number = self.run.get_frame_number(self.run.page_count);
         frame::append_frame(&mut self.buffer, number, &self.payload);
         self.buffer.pad_to_page();
         self.payload.clear();
-        self.page_count += 1;
+        self.run.page_count += 1;
     }
 
     fn write_buffer(&mut self) -> io::Result<()> {
-        let offset = self.page_count * PAGE_SIZE as u64 - self.buffer.len() as u64;
+        let offset = self.run.page_count * PAGE_SIZE as u64 - self.buffer.len() as u64;
         self.file.write_pages(offset, &self.buffer)?;
         self.file.start_writeback();
         self.buffer.clear();
