@@ -6,6 +6,7 @@ mod commands;
 mod context;
 mod decimals;
 mod describe;
+mod diagnosis;
 mod failure;
 mod json_file;
 mod listing_names;

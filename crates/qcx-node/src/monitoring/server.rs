@@ -123,8 +123,7 @@ async fn serve_timeline(
 
 fn encode_metrics(shared: &Shared) -> impl IntoResponse {
     let mut families = shared.metrics.gather();
-    let committees = shared.identity.committees.get_chain();
-    families.extend(convert_status(&collect_status(shared), committees.latest()).gather());
+    families.extend(convert_status(&collect_status(shared)).gather());
     let text = TextEncoder.encode_to_string(&families).expect("gathered metrics are valid");
     ([(header::CONTENT_TYPE, TEXT_FORMAT)], text)
 }

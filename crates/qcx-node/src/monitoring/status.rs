@@ -26,6 +26,9 @@ pub struct NodeStatus {
     pub cluster_id: Digest,
     pub operator: OperatorId,
     pub operator_name: String,
+    /// Of all seats.
+    #[serde(default)]
+    pub operator_names: Vec<String>,
     /// All changes since genesis. They prove the keys that signed the groups' evidence.
     pub committee_changes: Vec<CertifiedCommitteeChange>,
     pub process_id: u32,
@@ -41,6 +44,9 @@ pub struct NodeStatus {
     pub disk_headroom_bytes: Option<u64>,
     /// The smallest free space among the file systems of the groups' directories.
     pub disk_free_bytes: Option<u64>,
+    /// False if a write has been pending for 5 s.
+    #[serde(default)]
+    pub is_disk_responsive: bool,
     pub client_count: usize,
     pub groups: Vec<GroupStatus>,
     pub frontends: Vec<FrontendStatus>,
@@ -82,6 +88,9 @@ pub struct GroupStatus {
     pub is_ready: bool,
     pub state: ReplicaState,
     pub connected_peers: Vec<OperatorId>,
+    /// The operators against whose current keys `ordering.evidence` has a proof, once per proof.
+    #[serde(default)]
+    pub equivocators: Vec<OperatorId>,
     pub ordering: OrderingStatus,
     pub execution: ExecutionStatus,
     pub history: HistoryStatus,
@@ -189,12 +198,17 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
     } else {
         ReplicaState::Ready
     };
+    let committees = shared.identity.committees.get_chain();
+    // Evidence against a former key of the seat does not verify.
+    let proofs =
+        ordering.evidence.iter().filter(|evidence| evidence.verify(committees.latest()).is_ok());
     GroupStatus {
         group: handle.group,
         is_serving,
         is_ready: state == ReplicaState::Ready,
         state,
         connected_peers,
+        equivocators: proofs.map(|evidence| evidence.operator).collect(),
         ordering,
         execution,
         history,
@@ -214,16 +228,17 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
     let (identity, state) = (&shared.identity, compute_node_state(shared));
     let disk_free_bytes = read_free_bytes(shared);
     let min_free_bytes = shared.config.replica.history.min_free_bytes;
+    let committees = identity.committees.get_chain();
+    let operator_names =
+        Vec::from_iter(committees.latest().operators.iter().map(|operator| operator.name.clone()));
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         latest_rules_version: Some(RulesVersion::LATEST.to_number()),
         cluster_id: identity.cluster_id,
         operator: identity.operator,
-        operator_name: identity.committees.get_chain().latest().operators
-            [identity.operator.index()]
-        .name
-        .clone(),
-        committee_changes: identity.committees.get_chain().changes().to_vec(),
+        operator_name: operator_names[identity.operator.index()].clone(),
+        operator_names,
+        committee_changes: committees.changes().to_vec(),
         process_id: std::process::id(),
         is_ready: state == ReplicaState::Ready,
         state,
@@ -232,6 +247,7 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
         memory_bytes: process_stat.map_or(0, |stat| stat.rss * procfs::page_size()),
         disk_headroom_bytes: disk_free_bytes.map(|free| free.saturating_sub(min_free_bytes)),
         disk_free_bytes,
+        is_disk_responsive: is_disk_responsive(shared),
         client_count: shared.count_clients(),
         groups: shared.groups.iter().map(|handle| collect_group_status(shared, handle)).collect(),
         frontends: shared.frontends.iter().map(|frontend| frontend.report.load()).collect(),

@@ -3,7 +3,7 @@
 use super::metrics::{MetricScope, Metrics};
 use super::status::{GroupStatus, NodeStatus};
 use prometheus::core::{AtomicF64, AtomicU64};
-use qcx_protocol::{Committee, OperatorId};
+use qcx_protocol::OperatorId;
 use qcx_replica::frontend::FrontendStatus;
 use std::collections::BTreeMap;
 
@@ -25,7 +25,7 @@ fn add_lead(scope: &MetricScope, name: &str, help: &str, lead_ms: Option<i64>) {
     scope.add_gauge::<AtomicF64>(name, help).set(lead_ms.unwrap_or(0) as f64 / 1e3);
 }
 
-pub(super) fn convert_status(status: &NodeStatus, committee: &Committee) -> Metrics {
+pub(super) fn convert_status(status: &NodeStatus) -> Metrics {
     let metrics = Metrics::default();
     add_process_metrics(&metrics, status);
     for group in &status.groups {
@@ -38,7 +38,7 @@ pub(super) fn convert_status(status: &NodeStatus, committee: &Committee) -> Metr
         let help = "How far the replica's timestamps are ahead of the median wall clock.";
         add_lead(&scope, "log_clock_lead_seconds", help, clock.log_clock_lead_ms);
         for operator in OperatorId::ALL {
-            add_operator_metrics(&metrics, group, committee, operator);
+            add_operator_metrics(&metrics, group, operator);
         }
     }
     for (index, frontend) in status.frontends.iter().enumerate() {
@@ -121,21 +121,12 @@ fn list_storage_samples(GroupStatus { history, checkpoints, .. }: &GroupStatus) 
     ]
 }
 
-fn add_operator_metrics(
-    metrics: &Metrics,
-    group: &GroupStatus,
-    committee: &Committee,
-    operator: OperatorId,
-) {
+fn add_operator_metrics(metrics: &Metrics, group: &GroupStatus, operator: OperatorId) {
     let GroupStatus { ordering, execution, .. } = group;
     let labels = [("group", group.group.to_string()), ("operator", operator.to_string())];
     let (scope, status) = (metrics.create_scope(&labels), &ordering.operators[operator.index()]);
     let is_excluded = ordering.excluded == Some(operator);
-    // Evidence against a former key of the seat does not verify.
-    let proofs = ordering
-        .evidence
-        .iter()
-        .filter(|evidence| evidence.operator == operator && evidence.verify(committee).is_ok());
+    let proofs = group.equivocators.iter().filter(|&&equivocator| equivocator == operator);
     let invalid_count = execution.invalid_signature_counts[operator.index()]
         + execution.conflicting_header_counts[operator.index()];
     let samples = [

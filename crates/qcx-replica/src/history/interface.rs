@@ -144,6 +144,8 @@ pub struct HistoryStatus {
     pub is_disk_full: bool,
     /// Two peers report a full disk, so this replica refuses orders too.
     pub are_peer_disks_full: bool,
+    #[serde(default)]
+    pub full_disk_peers: Vec<OperatorId>,
     /// The archive has not been listed since the start, so it may lack batches that count as stored.
     #[serde(default)]
     pub is_archive_unverified: bool,

@@ -432,7 +432,7 @@ impl HistoryStage {
         }
     }
 
-    /// An idle replica with free space sets no timer.
+    /// An idle replica sets no timer while all disks have free space.
     fn check_space(
         &mut self,
         now: Timestamp,
@@ -455,8 +455,9 @@ impl HistoryStage {
             }
         }
         // Every replica stores what any one admits, and the group needs one of two full peers.
-        let full_peer_count = self.peer_full_until.iter().filter(|&&time| time > now).count();
-        self.status.are_peer_disks_full = full_peer_count >= WEAK_QUORUM;
+        let is_full = |peer: &OperatorId| self.peer_full_until[peer.index()] > now;
+        self.status.full_disk_peers = OperatorId::ALL.into_iter().filter(is_full).collect();
+        self.status.are_peer_disks_full = self.status.full_disk_peers.len() >= WEAK_QUORUM;
         let is_refusing = self.status.is_refusing_orders();
         if is_refusing != was_refusing {
             let notice = FrontendNotice::DiskFull(is_refusing);
@@ -465,7 +466,8 @@ impl HistoryStage {
         if is_refusing {
             self.space_check_at = self.space_check_at.min(now + REFUSING_CHECK_INTERVAL);
         }
-        Ok(is_refusing.then_some(self.space_check_at))
+        let needs_timer = is_refusing || !self.status.full_disk_peers.is_empty();
+        Ok(needs_timer.then_some(self.space_check_at))
     }
 
     /// A block that is only in the archive ends the replay: a peer's checkpoint is then faster.

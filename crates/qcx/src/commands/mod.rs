@@ -17,6 +17,7 @@ mod dead_man_switch;
 mod demo;
 mod deposit;
 mod disaster_recovery;
+mod doctor;
 mod evidence;
 mod export;
 mod gateway;
@@ -106,6 +107,7 @@ define_commands! {
     Venue => venue,
     Init => init,
     Node => node,
+    Doctor => doctor,
     Evidence => evidence,
     Audit => audit,
     Export => export,

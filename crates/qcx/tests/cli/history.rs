@@ -75,7 +75,7 @@ fn recovered_group_trades_only_after_the_backfill() {
 }
 
 /// Node 0 has a replaced disk and votes. An outage of the peers' archive suspends its backfill.
-fn start_cluster_with_suspended_backfill() -> (Workspace, qcx_cluster::Cluster) {
+pub fn start_cluster_with_suspended_backfill() -> (Workspace, qcx_cluster::Cluster) {
     let (workspace, mut cluster) = start_cluster();
     archive_first_segments(&workspace, &mut cluster);
     replace_disk(&mut cluster.nodes[0]);
@@ -85,7 +85,7 @@ fn start_cluster_with_suspended_backfill() -> (Workspace, qcx_cluster::Cluster) 
     (workspace, cluster)
 }
 
-fn resume_backfill(workspace: &Workspace) {
+pub fn resume_backfill(workspace: &Workspace) {
     std::fs::rename(workspace.get_path("unmounted"), workspace.get_path("archive")).unwrap();
 }
 

@@ -8,6 +8,7 @@ mod committee;
 mod compatibility;
 mod controls;
 mod disaster_recovery;
+mod doctor;
 mod evidence;
 mod funds;
 mod harness;

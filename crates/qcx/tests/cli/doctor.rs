@@ -1,0 +1,80 @@
+//! `qcx doctor` asks one node, and names the causes at all four operators.
+
+use crate::harness::*;
+use crate::history::{resume_backfill, start_cluster_with_suspended_backfill};
+use qcx_cluster::{Cluster, Node};
+use serde_json::{Value, json};
+use std::time::Instant;
+
+/// Waits until `node` reports exactly the `expected` causes and operators, and `tolerance`: the
+/// tolerated faults, and whether a restart and a disk replacement are safe.
+#[track_caller]
+fn wait_for_diagnosis(
+    workspace: &Workspace,
+    cluster: &Cluster,
+    node: usize,
+    expected: &[(&str, usize)],
+    tolerance: Value,
+) {
+    let names = &cluster.genesis.operators;
+    let expected =
+        Vec::from_iter(expected.iter().map(|&(cause, index)| json!([cause, names[index].name])));
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let diagnosis = run_doctor(workspace, &cluster.nodes[node]);
+        // The free space of the test's volume is not under its control.
+        let problems = diagnosis["problems"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|problem| problem["cause"] != "disk_almost_full");
+        let actual =
+            Vec::from_iter(problems.map(|problem| json!([problem["cause"], problem["operator"]])));
+        let keys = ["tolerated_fault_count", "is_restart_safe", "is_disk_replacement_safe"];
+        if actual == expected && json!(keys.map(|key| &diagnosis[key])) == tolerance {
+            return;
+        }
+        assert!(Instant::now() < deadline, "the diagnosis after {TIMEOUT:?} is {diagnosis:#}");
+    }
+}
+
+fn run_doctor(workspace: &Workspace, node: &Node) -> Value {
+    let arguments = format!("doctor --json --config {}", node.config_path().display());
+    let output = workspace.create_command(&arguments).output().unwrap();
+    let diagnosis: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(if diagnosis["problems"] == json!([]) { 0 } else { 6 }));
+    diagnosis
+}
+
+#[test]
+fn doctor_names_stopped_operators_and_full_disks() {
+    let mut workspace = Workspace::start_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    wait_for_diagnosis(&workspace, &cluster, 0, &[], json!([1, true, true]));
+    cluster.nodes[2].stop().unwrap();
+    wait_for_diagnosis(&workspace, &cluster, 0, &[("unreachable", 2)], json!([0, false, false]));
+    assert_eq!(run_doctor(&workspace, &cluster.nodes[2])["problems"][0]["cause"], "node_down");
+    let text = workspace
+        .capture_output(&format!("doctor --node {}", cluster.nodes[0].info.status_address), 6);
+    assert!(text.contains("Safe to restart this node: no"), "{text}");
+
+    cluster.nodes[3].stop().unwrap();
+    let expected = [("unreachable", 2), ("unreachable", 3)];
+    wait_for_diagnosis(&workspace, &cluster, 0, &expected, json!([null, false, false]));
+
+    let full_disk = format!("replica.history.min_free_bytes = {}", i64::MAX);
+    cluster.nodes[3].override_config(&full_disk.parse().unwrap()).unwrap();
+    cluster.nodes[2..].iter_mut().for_each(|node| node.start().unwrap());
+    wait_for_diagnosis(&workspace, &cluster, 0, &[("disk_full", 3)], json!([0, false, false]));
+    wait_for_diagnosis(&workspace, &cluster, 3, &[("disk_full", 3)], json!([0, true, true]));
+}
+
+#[test]
+fn doctor_allows_a_restart_but_no_disk_replacement_during_a_backfill() {
+    let (workspace, cluster) = start_cluster_with_suspended_backfill();
+    let expected = [("history_incomplete", 0)];
+    wait_for_diagnosis(&workspace, &cluster, 1, &expected, json!([1, true, false]));
+    wait_for_diagnosis(&workspace, &cluster, 0, &expected, json!([1, true, true]));
+    resume_backfill(&workspace);
+    wait_for_diagnosis(&workspace, &cluster, 1, &[], json!([1, true, true]));
+}
