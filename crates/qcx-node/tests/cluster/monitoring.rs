@@ -1,14 +1,15 @@
-//! The HTTP endpoints, and the alert rules against a real Prometheus.
+//! The HTTP endpoints, and the alert rules and the dashboard against a real Prometheus.
 
 use crate::fixture::{TIMEOUT, TestCluster, Trader, fetch_endpoint, wait_until};
 use qcx_cluster::reserve_ports;
 use qcx_node::NodeStatus;
 use std::fs;
 use std::io::Read;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::process::{Child, Command, Stdio};
 
 const RULES_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/grafana-dashboard.json");
 
 #[test]
 fn endpoints_follow_trading_and_the_loss_of_quorum() {
@@ -38,6 +39,25 @@ struct KillOnDrop(Child);
 impl Drop for KillOnDrop {
     fn drop(&mut self) {
         self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+/// Every query of the dashboard must return a series.
+fn check_dashboard_queries(prometheus_address: SocketAddr) {
+    let dashboard: serde_json::Value = serde_json::from_str(DASHBOARD).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    for target in panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap()) {
+        let query = target["expr"]
+            .as_str()
+            .unwrap()
+            .replace("$instance", ".*")
+            .replace("$__rate_interval", "1m");
+        wait_until(&format!("{query} returns a series"), || {
+            let server = format!("http://{prometheus_address}");
+            let output =
+                Command::new("promtool").args(["query", "instant", &server, &query]).output();
+            String::from_utf8(output.unwrap().stdout).unwrap().contains("=>")
+        });
     }
 }
 
@@ -77,6 +97,7 @@ fn prometheus_accepts_the_metrics_and_raises_alerts() {
     command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
     let _server =
         KillOnDrop(command.arg(format!("--web.listen-address={}", port.address)).spawn().unwrap());
+    check_dashboard_queries(port.address);
     cluster.stop_node(3);
     wait_until("the alerts are active", || {
         fetch_endpoint(port.address, "/api/v1/alerts").is_ok_and(|alerts| {
