@@ -5,7 +5,8 @@ use qcx_storage::index::IndexReader;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 const KEYS_PER_RUN: u64 = 300;
-/// Exceeds the duration of any fetch from a directory, so each attempt stands for a round trip.
+/// The waits between attempts grow by this, so that they outlast a fetch even on a busy machine.
+/// Each attempt then stands for a round trip.
 const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 fn compute_hash(height: u64, index: u64) -> u64 {
@@ -41,7 +42,7 @@ fn search_history(reader: &IndexReader, hash: u64, mut height: u64) -> (Vec<u64>
         match reader.search_key(hash, height, Direction::Descending) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 round_trip_count += 1;
-                std::thread::sleep(ROUND_TRIP);
+                std::thread::sleep(ROUND_TRIP * round_trip_count as u32);
             }
             result => {
                 let result = result.unwrap().expect("every height is indexed");
