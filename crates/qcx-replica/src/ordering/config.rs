@@ -15,6 +15,9 @@ pub struct OrderingConfig {
     /// times the square root of the number of other ones.
     /// A single group is paced from 24,000 requests/s on, at 0.7 times this value.
     pub pacing_interval_us: u64,
+    /// The rounds of a single group are twice as long from 90,000 requests/s on, three times from
+    /// 180,000, and so on up to this factor. A node with idle cores has a lower latency with 1.
+    pub max_pacing_load_factor: u8,
     /// Minimum time between two batches of the verification stage.
     pub verification_interval_us: u64,
     /// A proposal with this many log entries names its segments by digest.
@@ -67,6 +70,7 @@ impl Default for OrderingConfig {
             segment_interval_us: 500,
             block_interval_us: 1500,
             pacing_interval_us: 2500,
+            max_pacing_load_factor: 3,
             verification_interval_us: 1000,
             min_compact_entry_count: 128,
             relay_delay_us: 1000,

@@ -86,7 +86,8 @@ impl Environment {
 
     pub fn begin_poll(&mut self, now: Timestamp) {
         (self.now, self.next_poll_at) = (now, Timestamp::MAX);
-        self.pacing.update_interval(Duration::from_micros(self.config.pacing_interval_us), now);
+        let interval = Duration::from_micros(self.config.pacing_interval_us);
+        self.pacing.update_interval(interval, self.config.max_pacing_load_factor, now);
     }
 
     pub fn next_poll_at(&self) -> Timestamp {

@@ -8,12 +8,19 @@
 
 use crate::channel::{CHANNEL_COUNT, select_channel};
 use qcx_protocol::{GroupId, Timestamp};
+use std::f64::consts::FRAC_1_SQRT_2;
 use std::time::Duration;
 
 /// A group is busy for `BUSY_PERIOD` after it has admitted this many requests within `LOAD_WINDOW`.
 const BUSY_REQUEST_COUNT: usize = 1200;
 const LOAD_WINDOW: Duration = Duration::from_millis(50);
 const BUSY_PERIOD: Duration = Duration::from_secs(1);
+/// The rounds of a busy group grow by their shortest length for each multiple of this count per
+/// `LOAD_WINDOW`, which is 90,000 requests/s. Signatures then take most of the CPU time, and a longer
+/// round has both larger verification batches and fewer fixed costs; see journal/round-length.md.
+const REQUEST_COUNT_PER_LOAD_FACTOR: usize = 4500;
+/// A window has this inverse weight in the average, so that a short burst lengthens no round.
+const AVERAGED_WINDOW_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Pacing {
@@ -22,6 +29,8 @@ pub(super) struct Pacing {
     active_group_count: usize,
     window_end: Timestamp,
     window_request_count: usize,
+    /// An exponential average of the finished windows' counts.
+    average_request_count: usize,
     busy_until: Timestamp,
     sealed_at: Timestamp,
     has_peer_started_round: bool,
@@ -36,10 +45,20 @@ impl Pacing {
         self.active_group_count = group_count;
     }
 
-    pub fn record_requests(&mut self, request_count: usize, now: Timestamp) {
-        if now >= self.window_end {
-            (self.window_end, self.window_request_count) = (now + LOAD_WINDOW, 0);
+    fn finish_window(&mut self, now: Timestamp) {
+        if now < self.window_end {
+            return;
         }
+        // The windows of a group that has been idle are not consecutive.
+        let previous_average = self.average_request_count * usize::from(now < self.busy_until);
+        self.average_request_count = (previous_average * (AVERAGED_WINDOW_COUNT - 1)
+            + self.window_request_count)
+            / AVERAGED_WINDOW_COUNT;
+        (self.window_end, self.window_request_count) = (now + LOAD_WINDOW, 0);
+    }
+
+    pub fn record_requests(&mut self, request_count: usize, now: Timestamp) {
+        self.finish_window(now);
         self.window_request_count += request_count;
         if self.window_request_count >= BUSY_REQUEST_COUNT {
             self.busy_until = now + BUSY_PERIOD;
@@ -48,8 +67,19 @@ impl Pacing {
 
     /// The square root minimizes the sum of the waiting time and the node's cost for blocks.
     /// Rounding keeps the interval constant while the count fluctuates.
-    pub fn update_interval(&mut self, base_interval: Duration, now: Timestamp) {
-        let factor = (self.active_group_count.next_power_of_two() as f64 - 1.0).max(0.5).sqrt();
+    pub fn update_interval(
+        &mut self,
+        base_interval: Duration,
+        max_load_factor: u8,
+        now: Timestamp,
+    ) {
+        if now < self.busy_until {
+            self.finish_window(now);
+        }
+        let load_factor = (1 + self.average_request_count / REQUEST_COUNT_PER_LOAD_FACTOR)
+            .min(max_load_factor.max(1).into());
+        let group_factor = (self.active_group_count.next_power_of_two() as f64 - 1.0).sqrt();
+        let factor = group_factor.max(FRAC_1_SQRT_2 * load_factor as f64);
         self.interval = (self.active_group_count > 1 || now < self.busy_until)
             .then(|| base_interval.mul_f64(factor));
     }
@@ -94,7 +124,7 @@ mod tests {
     fn create_pacing(group: u16, group_count: usize, sealed_at: u64) -> Pacing {
         let mut pacing = Pacing::new(GroupId(group));
         pacing.set_active_group_count(group_count);
-        pacing.update_interval(Duration::from_nanos(100), Timestamp::ZERO);
+        pacing.update_interval(Duration::from_nanos(100), 1, Timestamp::ZERO);
         pacing.record_seal(Timestamp(sealed_at));
         pacing
     }
@@ -122,12 +152,32 @@ mod tests {
         assert_eq!(find_seal_time(&pacing), Some(1200));
     }
 
+    /// Returns the round's length after each window, in multiples of the shortest.
+    fn list_load_factors(max_load_factor: u8, request_rates: &[usize]) -> Vec<u128> {
+        let mut pacing = create_pacing(0, 1, 0);
+        Vec::from_iter(request_rates.iter().zip(1..).map(|(rate, window_number)| {
+            let now = Timestamp::ZERO + LOAD_WINDOW * window_number;
+            pacing.record_requests(rate / 20, now);
+            pacing.update_interval(Duration::from_micros(1415), max_load_factor, now + LOAD_WINDOW);
+            pacing.interval().map_or(0, |interval| interval.as_millis())
+        }))
+    }
+
+    #[test]
+    fn only_a_sustained_request_rate_lengthens_the_rounds() {
+        assert_eq!(list_load_factors(3, &[50_000, 50_000, 200_000, 50_000]), [1; 4]);
+        let rates = [&[250_000; 5][..], &[0; 3]].concat();
+        assert_eq!(list_load_factors(3, &rates), [1, 2, 2, 2, 3, 2, 2, 1]);
+        assert_eq!(list_load_factors(3, &[1_000_000; 3]), [3; 3]);
+        assert_eq!(list_load_factors(1, &[1_000_000; 3]), [1; 3]);
+    }
+
     #[test]
     fn single_group_is_paced_only_while_it_is_busy() {
         let (mut pacing, start) = (create_pacing(0, 1, 0), Timestamp::ZERO);
         pacing.record_requests(BUSY_REQUEST_COUNT, start);
         for (now, is_paced) in [(start, true), (start + BUSY_PERIOD, false)] {
-            pacing.update_interval(LOAD_WINDOW, now);
+            pacing.update_interval(LOAD_WINDOW, 1, now);
             assert_eq!(pacing.interval().is_some(), is_paced);
         }
     }
