@@ -8,6 +8,8 @@ use qcx_protocol::prefetch::prefetch;
 use std::hash::{BuildHasher, Hash};
 
 const MIN_BUCKET_COUNT: usize = 64;
+/// Fewer buckets stay in the level 2 cache.
+const MIN_PREFETCHED_BYTES: usize = 64 << 10;
 /// About as many cache misses as a core can overlap.
 const PREFETCH_BATCH_SIZE: usize = 32;
 
@@ -109,9 +111,12 @@ impl<K: Eq + Hash, V> ArrivalMap<K, V> {
         Some(index)
     }
 
-    /// Loads what the lookups, insertions or removals of `keys` will read in a map that exceeds the
+    /// Loads what the lookups, insertions or removals of `keys` will read, if the map exceeds the
     /// cache. A cache miss costs 20 times as much alone as among the prefetches of a batch.
     pub fn prefetch_keys(&self, keys: impl IntoIterator<Item = K>) {
+        if size_of_val(&self.buckets[..]) < MIN_PREFETCHED_BYTES {
+            return;
+        }
         let (mut keys, mut hashes) = (keys.into_iter(), [0; PREFETCH_BATCH_SIZE]);
         loop {
             let batch = hashes.iter_mut().zip(&mut keys);

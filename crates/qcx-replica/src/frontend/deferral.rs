@@ -48,6 +48,10 @@ impl Deferral {
         limit.min(MAX_LIMIT).min(history.valid_count.saturating_add(INITIAL_LIMIT))
     }
 
+    pub fn prefetch_digests(&self, digests: impl Iterator<Item = Digest>) {
+        self.unverified.prefetch_keys(digests.map(|digest| digest.get_prefix()));
+    }
+
     /// Returns whether a request whose sender is `account` may be ordered without verification.
     pub fn defer_request(
         &mut self,
@@ -77,6 +81,7 @@ impl Deferral {
         verdicts: &Verdicts,
         senders: &mut Senders,
     ) -> Vec<(ConnectionId, Digest)> {
+        self.prefetch_digests(verdicts.iter().map(|(digest, _)| digest));
         let cursor = &mut Cursor::default();
         let mut completed = Vec::with_capacity(verdicts.valid.len().min(self.unverified.len()));
         verdicts.iter().for_each(|(digest, is_valid)| {

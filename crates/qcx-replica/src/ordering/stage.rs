@@ -139,7 +139,8 @@ impl Ordering {
         self.route_events();
         let Self { env, health, chain, store, logs, consensus, .. } = self;
         let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
-        chain.sequencer().prefetch_keys(keys);
+        chain.sequencer().prefetch_keys(keys.clone());
+        store.prefetch_keys(keys);
         let unwritten_count = store.count_unwritten_requests();
         // Requests of one socket read share a time. Distinct timestamps keep their order.
         for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {

@@ -48,6 +48,7 @@ impl VerdictTable {
 
     pub fn insert_own_verdicts(&mut self, verdicts: &Verdicts, now: Timestamp) {
         self.remove_stale_entries(now);
+        self.entries.prefetch_keys(verdicts.iter().map(|(digest, _)| digest));
         for (digest, is_valid) in verdicts.iter() {
             *self.entries.get_next_or_insert_with(digest, &mut self.cursor, Entry::default) =
                 Entry { own_verdict: Some(is_valid), ..Entry::default() };
@@ -57,7 +58,9 @@ impl VerdictTable {
     pub fn insert_attestations(&mut self, peer: OperatorId, digests: &[Digest], now: Timestamp) {
         self.remove_stale_entries(now);
         let count = &mut self.unmatched_counts[peer.index()];
-        for &digest in digests.iter().take(MAX_UNMATCHED_COUNT - *count) {
+        let digests = digests.iter().take(MAX_UNMATCHED_COUNT - *count).copied();
+        self.entries.prefetch_keys(digests.clone());
+        for digest in digests {
             let entry =
                 self.entries.get_next_or_insert_with(digest, &mut self.cursor, Entry::default);
             entry.has_attested[peer.index()] = true;

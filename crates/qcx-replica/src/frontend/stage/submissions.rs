@@ -85,6 +85,8 @@ impl Frontend {
         submissions: &mut Vec<Submission>,
         outbox: &mut Outbox,
     ) {
+        self.deferral
+            .prefetch_digests(submissions.iter().map(|submission| submission.request.digest()));
         let senders = &mut self.admission.senders;
         for Submission { connection, request, received_at, sender, verdict, .. } in
             submissions.iter_mut()

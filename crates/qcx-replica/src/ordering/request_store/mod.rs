@@ -98,6 +98,10 @@ impl RequestStore {
         self.pool.insert(request, state, wal_sequence)
     }
 
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        self.pool.prefetch_keys(keys);
+    }
+
     /// Returns each request with the sequence number of its WAL record.
     pub fn remove_requests(&mut self, keys: &[RequestKey]) -> Vec<Option<(SignedRequest, u64)>> {
         let removed = self.pool.remove_requests(keys).into_iter();

@@ -144,6 +144,10 @@ impl RequestPool {
         requests.collect()
     }
 
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        self.requests.prefetch_keys(keys);
+    }
+
     /// Makes the pool hold this copy of a pooled request.
     pub fn replace_request(&mut self, request: &SignedRequest) {
         if let Some(pooled) = self.requests.get_mut(&request.into()) {
