@@ -1,6 +1,6 @@
 # Resubmissions of events in flight
 
-Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+The first sections describe commit `62981b7`, which was reverted. The product has [a changed version](#the-reapplied-cache).
 
 ## Problem
 
@@ -32,3 +32,14 @@ Alternating runs of 6 s of `retail` on 32 cores, with the timestamps compiled in
 | before | 1.5% | 136,000 | 0.4, 6.9, 16.3 | 0.8 | 6.0, 27 | 82 |
 
 The p99 of all events varies more between runs than the change can explain; another run before it had 51 ms. `crash` and `listing` were not measured.
+
+## The reapplied cache
+
+Lookups were 4 to 5% of the nodes' samples on their own threads, and each also costs a socket write and up to three wake-ups. The first version kept
+updates only while their pipeline was busy, and saved a fifth of the lookups. A client now keeps its latest updates up to 1,024 records and fills, whatever their
+account. It starts to do so at its first duplicate, so a client that never resubmits pays nothing.
+
+Two conditions were missing from the first version. The resubmission must have the key that received the update, so that the cache shows a key nothing new.
+And the duplicate record must have the update's epoch, because a disaster recovery can replace an outcome.
+
+On `retail` at 60,000 events/s, one node received 6,000 lookups instead of 10,800, in one saturated run each. At the full rate, the same 1,024 records cover less of the run.
