@@ -1,6 +1,7 @@
 //! One framed TLS connection.
 
 use crate::frame_buffer::FrameBuffer;
+use crate::peeked_records::{PEEK_BYTES, PeekedRecords};
 use crate::send_queue::{SendQueue, SharedFrame};
 use crate::{TlsAcceptor, TlsConnector, TransportError};
 use mio::event::Event;
@@ -19,9 +20,6 @@ use std::time::Duration;
 
 /// The most bytes that one system call transfers.
 const IO_CHUNK_BYTES: usize = 256 * 1024;
-/// Its last two bytes are the size of the record's payload.
-const RECORD_HEADER_BYTES: usize = 5;
-const PEEK_BYTES: usize = 4096;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
@@ -51,6 +49,7 @@ pub struct Connection {
     tls: Box<rustls::Connection>,
     limits: ConnectionLimits,
     inbound: FrameBuffer,
+    peeked: PeekedRecords,
     outbound: SendQueue,
     /// An upper bound of the encrypted frames that `tls` holds.
     encrypted_size: usize,
@@ -103,6 +102,7 @@ impl Connection {
             tls: Box::new(tls),
             limits,
             inbound: FrameBuffer::default(),
+            peeked: PeekedRecords::default(),
             outbound: SendQueue::default(),
             encrypted_size: 0,
             sent_bytes: 0,
@@ -178,11 +178,13 @@ impl Connection {
         self.is_read_closed |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_read_closed;
         self.is_writable |= event.is_writable();
+        self.peeked.clear();
     }
 
     /// Reads and decrypts up to `max_bytes`, and returns the number of bytes read. A call that
     /// read data never reports the end of the stream, so the last frames are not lost.
     pub fn receive(&mut self, max_bytes: usize) -> Result<usize, TransportError> {
+        self.peeked.clear();
         CIPHERTEXT.with_borrow_mut(|ciphertext| {
             let mut total_size = 0;
             while self.is_readable && total_size < max_bytes {
@@ -219,12 +221,9 @@ impl Connection {
     /// Like `receive`, for one TLS record. Also returns the wall time at which the last byte that it
     /// read arrived, if that is known.
     pub fn receive_record(&mut self) -> Result<(usize, Option<Timestamp>), TransportError> {
-        let mut prefix = [0; PEEK_BYTES];
-        let Ok(peeked_size @ RECORD_HEADER_BYTES..) = self.socket.peek(&mut prefix) else {
+        let Some(record_size) = self.peeked.pop_size(&self.socket) else {
             return Ok((self.receive(PEEK_BYTES)?, None));
         };
-        let record_size =
-            RECORD_HEADER_BYTES + usize::from(u16::from_be_bytes([prefix[3], prefix[4]]));
         CIPHERTEXT.with_borrow_mut(|ciphertext| {
             let mut slices = [IoSliceMut::new(&mut ciphertext[..record_size])];
             let (descriptor, mut control) = (self.socket.as_raw_fd(), nix::cmsg_space!(TimeSpec));
@@ -242,8 +241,7 @@ impl Connection {
                 _ => None,
             };
             let size = message.bytes;
-            self.is_readable =
-                peeked_size > size || peeked_size == PEEK_BYTES || self.is_read_closed;
+            self.is_readable = self.peeked.has_more_data() || self.is_read_closed;
             self.decrypt_records(&ciphertext[..size])?;
             Ok((size, arrived_at))
         })

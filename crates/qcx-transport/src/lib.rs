@@ -17,6 +17,7 @@ mod dialer;
 mod error;
 mod frame_buffer;
 mod pacer;
+mod peeked_records;
 mod poller;
 mod send_queue;
 mod tls;

@@ -210,6 +210,35 @@ fn records_that_are_read_late_have_an_age_and_arrive_intact() {
 }
 
 #[test]
+fn late_reader_takes_one_record_per_call_and_misses_none_that_follows_its_peek() {
+    let mut loopback = Loopback::new_anonymous();
+    loopback.ends[CLIENT].queue_frame(b"first").unwrap();
+    loopback.receive_frame(usize::MAX).unwrap();
+    let Loopback { poller, clock, ends: [client, server] } = &mut loopback;
+    let deadline = clock.now() + Duration::from_secs(60);
+    let mut send_frame = |byte| client.queue_frame(&[byte]).and_then(|()| client.flush()).unwrap();
+    (0..40).for_each(&mut send_frame);
+    for expected in 0..=40 {
+        // The last record and its event arrive while the two before it have only been peeked.
+        if expected == 38 {
+            send_frame(40);
+        }
+        let mut needs_event = expected == 38;
+        while needs_event || !server.is_readable() {
+            assert!(clock.now() < deadline, "record {expected} is not reported as readable");
+            poller.wait(Some(deadline)).unwrap();
+            for event in poller.events().filter(|event| event.token().0 == SERVER) {
+                server.handle_event(event);
+                needs_event = false;
+            }
+        }
+        server.receive_record().unwrap();
+        assert_eq!(server.next_frame().unwrap(), Some(&[expected][..]));
+        assert_eq!(server.next_frame().unwrap(), None);
+    }
+}
+
+#[test]
 fn shared_frames_are_not_copied_and_keep_their_order_among_own_frames() {
     let mut loopback = Loopback::new_anonymous();
     let message = vec![9_u8; 1 << 20];
