@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use std::num::NonZeroU16;
 use std::sync::{Arc, OnceLock};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub const MAX_SEGMENT_ENTRIES: usize = 4096;
 /// The most entries by which one block extends one log.
@@ -24,7 +25,22 @@ const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
 const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
 
 /// Identifies a request in the logs. A false `expires_at` makes a different key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+)]
+#[repr(C)]
 pub struct RequestKey {
     pub digest: Digest,
     pub expires_at: Timestamp,
@@ -56,7 +72,8 @@ impl From<&SignedRequest> for RequestSize {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
 pub struct Entry {
     pub key: RequestKey,
     /// When the log's author received the request, by its log clock.
