@@ -317,6 +317,8 @@ fn open_replica(
         disk = Arc::new(ArchivedDisk::start(disk, objects, archive.clone(), report_failure)?);
     }
     let mut replica_config = config.replica.clone();
+    replica_config.execution.verification_time =
+        qcx_protocol::signature::estimate_verification_time();
     replica_config.ordering.lost_peer = lost_peer;
     replica_config.history.lookup_cache_bytes /= identity.groups.len();
     replica_config.history.sync_delay_ms *= identity.groups.len().min(8) as u64;

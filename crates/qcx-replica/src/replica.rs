@@ -102,6 +102,7 @@ impl Replica {
             None => WalWriter::new(&context, log, disk.clone(), stored_epoch),
         };
 
+        let verification_time = config.execution.verification_time;
         let restore_state = || -> Result<_, ReplicaError> {
             let (checkpoints, snapshot) =
                 CheckpointStage::open(context.clone(), config.checkpoints, disk.clone())?;
@@ -129,7 +130,7 @@ impl Replica {
         let height = header.map_or(0, |header| header.height);
         tracing::info!(%group, height, "loaded the newest checkpoint");
         let checkpoints = checkpoints.with_lost_peer(config.ordering.lost_peer);
-        let verification = Verification::new(&context);
+        let verification = Verification::new(&context, verification_time);
         Ok(Self {
             ordering: Box::new(Ordering::new(
                 context,

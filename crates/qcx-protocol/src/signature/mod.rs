@@ -14,6 +14,7 @@ use commonware_cryptography_curve25519::signing as ed25519;
 use rand::CryptoRng;
 use serde::Serialize;
 use std::sync::Arc;
+use std::time::Duration;
 
 define_byte_array!(
     /// An Ed25519 public key.
@@ -200,6 +201,18 @@ fn is_avx2_fastest() -> bool {
         target_arch = "x86_64" => is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma"),
         _ => false,
     }
+}
+
+/// The time per signature of a batch with AVX-512 IFMA.
+pub const MIN_VERIFICATION_TIME: Duration = Duration::from_micros(5);
+
+/// Roughly the time per signature of a batch on this processor.
+pub fn estimate_verification_time() -> Duration {
+    let has_ifma = cfg_select! {
+        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
+        _ => false,
+    };
+    MIN_VERIFICATION_TIME * if has_ifma { 1 } else { 4 }
 }
 
 /// Below this size, the fixed cost of batch verification exceeds its gain.

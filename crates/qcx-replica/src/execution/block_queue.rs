@@ -9,7 +9,8 @@ use qcx_protocol::{Digest, Height, SignedRequest, Timestamp};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-const WAIT_PER_REQUEST: Duration = Duration::from_micros(10);
+/// A request without a verdict waits this many times as long as its verification would take.
+const WAIT_FACTOR: u32 = 2;
 const MAX_WAIT: Duration = Duration::from_millis(20);
 /// An attestation does not wake the stage. A shorter wait is skipped.
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
@@ -34,10 +35,16 @@ pub struct BlockQueue {
     pub verdicts: VerdictTable,
     pub attested_count: u64,
     pub late_count: u64,
+    wait_per_request: Duration,
     blocks: VecDeque<WaitingBlock>,
 }
 
 impl BlockQueue {
+    /// `verification_time` is that of one signature.
+    pub fn new(verification_time: Duration) -> Self {
+        Self { wait_per_request: verification_time * WAIT_FACTOR, ..Self::default() }
+    }
+
     /// `stored_invalid_indexes` are the verdicts of a block that local history holds.
     pub fn push_block(
         &mut self,
@@ -90,7 +97,7 @@ impl BlockQueue {
                 unknown_indexes.clear();
                 continue;
             }
-            let wait = MAX_WAIT.min(WAIT_PER_REQUEST * unknown_count as u32);
+            let wait = MAX_WAIT.min(self.wait_per_request * unknown_count as u32);
             if waiting.queued_at + wait - now >= POLL_INTERVAL {
                 break;
             }

@@ -119,6 +119,10 @@ pub struct ExecutionConfig {
     pub min_events_per_thread: usize,
     pub max_waiting_reads: usize,
     pub max_waiting_reads_per_connection: usize,
+    /// Per signature. It sizes the verification jobs and the wait for attestations. A node sets it for
+    /// its processor, and a simulation does not depend on its host's.
+    #[serde(skip)]
+    pub verification_time: std::time::Duration,
 }
 
 impl Default for ExecutionConfig {
@@ -127,6 +131,7 @@ impl Default for ExecutionConfig {
             min_events_per_thread: 192,
             max_waiting_reads: 65_536,
             max_waiting_reads_per_connection: 4_096,
+            verification_time: qcx_protocol::signature::MIN_VERIFICATION_TIME,
         }
     }
 }

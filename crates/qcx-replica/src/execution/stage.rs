@@ -15,7 +15,7 @@ use crate::shard_move::{Exports, SourceInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::verification::{
-    MAX_BATCH_SIZE, Verdicts, VerifiedBlock, split_into_batches, verify_requests,
+    Verdicts, VerifiedBlock, compute_max_batch_size, split_into_batches, verify_requests,
 };
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
@@ -122,7 +122,7 @@ impl Execution {
         state: GroupState,
     ) -> Self {
         Self {
-            queue: BlockQueue::default(),
+            queue: BlockQueue::new(config.verification_time),
             committed_height: state.height(),
             executing_blocks: VecDeque::new(),
             ordering_snapshots: VecDeque::new(),
@@ -320,8 +320,9 @@ impl Execution {
             self.certifier.confirm_signatures(block.height, &block.certified.requests)
         });
         let ReplicaContext { cluster_id, group, .. } = self.context;
+        let max_batch_size = compute_max_batch_size(self.config.verification_time);
         for (height, requests) in overdue {
-            for batch in split_into_batches(&requests, MAX_BATCH_SIZE).map(<[_]>::to_vec) {
+            for batch in split_into_batches(&requests, max_batch_size).map(<[_]>::to_vec) {
                 let job = Job::new(move || {
                     let verdicts = verify_requests(&cluster_id, &batch);
                     ReplicaInput::Execution(ExecutionInput::LateVerdicts(height, verdicts))

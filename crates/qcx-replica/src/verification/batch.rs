@@ -5,10 +5,11 @@ use qcx_protocol::signature::{SignatureDomain, verify_batch};
 use qcx_protocol::{Digest, SignedRequest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+use std::time::Duration;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
-/// About 3 ms of work. A signature costs a sixth less than in a batch of 200.
-pub const MAX_BATCH_SIZE: usize = 640;
+/// A longer job would delay its block, and save at most a tenth of its time.
+const MAX_JOB_DURATION: Duration = Duration::from_micros(3200);
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
 
@@ -58,6 +59,11 @@ pub fn verify_requests(cluster_id: &Digest, requests: &[SignedRequest]) -> Verdi
         }
     }
     verdicts
+}
+
+/// `verification_time` is that of one signature.
+pub fn compute_max_batch_size(verification_time: Duration) -> usize {
+    (MAX_JOB_DURATION.as_nanos() / verification_time.as_nanos().max(1)).max(1) as usize
 }
 
 /// Divides `requests` into the fewest batches of equal size that do not exceed `max_size`.

@@ -1,13 +1,14 @@
 //! The verification stage. Ordering sends it the requests that this replica attests or relays.
 
 use super::relayed::{RelayedQueue, RelayedRequest};
-use super::{MAX_BATCH_SIZE, Verdicts, split_into_batches, verify_requests};
+use super::{Verdicts, compute_max_batch_size, split_into_batches, verify_requests};
 use crate::execution::{ExecutionInput, ExecutionMessage};
 use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, SignedRequest, Timestamp};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The cost per signature hardly falls between 64 and this size.
 const MIN_BATCH_SIZE_LIMIT: usize = 128;
@@ -30,6 +31,7 @@ pub struct Verification {
     /// Follows the 80th percentile of the sizes of `unverified`. So sustained load is verified in large
     /// batches, which cost least, and a burst in parallel ones, which finish first.
     batch_size_limit: usize,
+    max_batch_size: usize,
     unattested: Vec<Digest>,
     /// Those that execution has not been sent.
     verdicts: Verdicts,
@@ -38,15 +40,18 @@ pub struct Verification {
 }
 
 impl Verification {
-    pub fn new(context: &ReplicaContext) -> Self {
+    /// `verification_time` is that of one signature.
+    pub fn new(context: &ReplicaContext, verification_time: Duration) -> Self {
         let ReplicaContext { cluster_id, group, .. } = *context;
         let (unverified, unattested, verdicts, relayed_queues) = Default::default();
-        let batch_size_limit = MIN_BATCH_SIZE_LIMIT;
+        let max_batch_size = compute_max_batch_size(verification_time);
+        let batch_size_limit = MIN_BATCH_SIZE_LIMIT.min(max_batch_size);
         Self {
             cluster_id,
             group,
             unverified,
             batch_size_limit,
+            max_batch_size,
             unattested,
             verdicts,
             relayed_queues,
@@ -60,7 +65,7 @@ impl Verification {
         let Self { cluster_id, batch_size_limit: limit, .. } = *self;
         let next_limit =
             if self.unverified.len() > limit { limit + limit / 16 } else { limit - limit / 64 };
-        self.batch_size_limit = next_limit.clamp(MIN_BATCH_SIZE_LIMIT, MAX_BATCH_SIZE);
+        self.batch_size_limit = next_limit.max(MIN_BATCH_SIZE_LIMIT).min(self.max_batch_size);
         let sizes = Vec::from_iter(split_into_batches(&self.unverified, limit).map(<[_]>::len));
         // Cloning a request would write to its reference count, which other cores have in cache.
         let mut requests = self.unverified.drain(..);

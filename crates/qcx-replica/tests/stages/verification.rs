@@ -4,8 +4,11 @@ use crate::execution_harness::*;
 use crate::fixture::*;
 use crate::frontend_harness::*;
 use qcx_protocol::message::RefusalCause;
+use qcx_protocol::signature::MIN_VERIFICATION_TIME;
 use qcx_protocol::*;
-use qcx_replica::execution::{Execution, ExecutionInput, ExecutionMessage, GroupState};
+use qcx_replica::execution::{
+    Execution, ExecutionConfig, ExecutionInput, ExecutionMessage, GroupState,
+};
 use qcx_replica::frontend::{FrontendConfig, FrontendInput, FrontendNotice};
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::verification::{
@@ -31,7 +34,8 @@ fn list_deferred(
 }
 
 fn run_verification(harness: &FrontendHarness, input: VerificationInput) -> Outbox {
-    let mut stage = Verification::new(&harness.venue.create_replica_context(0));
+    let mut stage =
+        Verification::new(&harness.venue.create_replica_context(0), MIN_VERIFICATION_TIME);
     let mut outbox = Outbox::new();
     stage.handle(input, START_TIME, &mut outbox);
     let deadline = poll_until_idle(&mut stage, START_TIME, &mut outbox, |input| {
@@ -126,7 +130,8 @@ fn only_valid_signatures_are_attested() {
 #[test]
 fn burst_is_verified_in_parallel_and_sustained_load_in_one_batch() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
-    let mut stage = Verification::new(&harness.venue.create_replica_context(0));
+    let mut stage =
+        Verification::new(&harness.venue.create_replica_context(0), MIN_VERIFICATION_TIME);
     let requests = harness.sign_orders(1, 500);
     let mut count_jobs = |request_count: usize| {
         let (input, mut outbox) = (requests[..request_count].to_vec(), Outbox::new());
@@ -172,6 +177,33 @@ fn two_attestations_replace_verification_and_one_does_not() {
     let status = harness.replicas[0].stage.get_status();
     assert_eq!((status.attested_request_count, status.late_verification_count), (1, 1));
     assert_eq!(status.executed_event_count, valid.event_count() as u64);
+}
+
+#[test]
+fn slower_processor_waits_longer_before_it_repeats_a_peers_verification() {
+    for (factor, expected_late_count) in [(1, 200), (4, 0)] {
+        let mut harness = ExecutionHarness::new();
+        let config = ExecutionConfig {
+            verification_time: MIN_VERIFICATION_TIME * factor,
+            ..Default::default()
+        };
+        let context = harness.venue.create_replica_context(0);
+        harness.replicas[0].stage = Execution::new(context, config, None).unwrap();
+        harness.handle_input(0, ExecutionInput::SetReady(true));
+        let requests = Vec::from_iter((1..=200).map(|id| harness.venue.sign_registration(0, id)));
+        let digests = Vec::from_iter(requests.iter().map(SignedRequest::digest));
+        harness.execute_block(&[0], &create_block(1, requests));
+        harness.advance_time(5);
+        for sender in [1, 2] {
+            let message = ExecutionMessage::Attestations(digests.clone());
+            harness.handle_input(0, ExecutionInput::Peer(OperatorId::ALL[sender], message));
+        }
+        let status = harness.replicas[0].stage.get_status();
+        assert_eq!(
+            (status.executed_height, status.late_verification_count),
+            (1, expected_late_count)
+        );
+    }
 }
 
 #[test]
