@@ -44,3 +44,26 @@ An insertion now hashes and probes once instead of twice, and the merge reads th
 
 We first removed the prefetches of these tables. Under overload, when a table has 100,000 entries, the deferral's and the pool's insertions then took 1.0% of
 the samples instead of 0.5%. They are back for insertions, and skipped while a table's buckets are below 64 KiB.
+
+## Results
+
+`qcx-lab bench --profile retail --rate 150000 --resting-orders 1000000 --seconds 6` on a quiet 32-vCPU Zen 3 without AVX-512, three alternating runs. Both builds saturated it.
+The later one also has [the verification changes](verification-batches.md) and [the resubmission cache](resubmissions.md#the-reapplied-cache), and the same rounds.
+
+| µs per event, four nodes | before | after |
+| --- | --- | --- |
+| workers | 98.3 to 102.6 | 81.5 to 86.8 |
+| frontends | 21.0 to 21.9 | 23.0 to 23.8 |
+| ordering | 13.1 to 13.3 | 13.7 to 13.9 |
+| history | 4.2 to 4.4 | 4.2 to 4.3 |
+| lookups | 3.8 to 3.9 | 3.0 to 3.1 |
+| all threads | 146 to 153 | 132 to 136 |
+| blocks in 6 s | 273 to 335 | 425 to 461 |
+| p50 in ms | 40 to 57 | 25 to 33 |
+| p99 in ms | 92 to 148 | 80 to 103 |
+
+**This does not show a gain of the buffers and cursors by themselves.** The frontends and ordering did not get cheaper per event, but they handled 45% more blocks. With longer rounds and
+328 to 359 blocks, ordering took 12.0 to 12.1 µs, and the frontends 21.9 to 22.6. So ordering gained about 1 µs, and the frontends nothing.
+
+The frontends' time is mostly socket calls: 64 clients each send a packet per millisecond to each node, whatever the rate. A late read took two calls per TLS record. It now takes one, and one peek for all of
+them, which was not timed alone. A single call would need a timestamp for each record, and the kernel gives only the last one's. The first byte's time is no substitute, because a sender could choose the content later.

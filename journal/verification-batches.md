@@ -48,6 +48,13 @@ method at 192 signatures, and the cost falls from there on.
 
 - A client chooses its verifiers through `expires_at`. It could do that before, by signing six times. The worst case is that two replicas verify
   everything, which is also the case with two unresponsive peers.
-- A replica that withholds attestations now affects half of the blocks completely instead of a third of each block's requests. The wait is
-  still 10 µs per request.
+- A replica that withholds attestations now affects half of the blocks completely instead of a third of each block's requests. The wait per
+  request is unchanged with IFMA.
 - Replicas of 0.3.0 select other verifiers. While a group runs both releases, execution verifies the requests that lack two attestations.
+
+## Processors without AVX-512
+
+A job of 640 signatures takes 3 ms with IFMA, but 12 to 17 ms with AVX2. Execution waited 10 µs per missing verdict on both, which is half of the AVX2 cost.
+So it began to verify requests whose verifier, sometimes the replica itself, had not finished. Selecting one pair per period made that worse, because a whole block then lacks its verdicts.
+We inferred this from the workers' 85 to 100 µs per event, and did not count it. Both values now follow one estimate per processor: a job takes 3.2 ms, and the wait is twice the cost, up to
+20 ms as before. The node passes the estimate as a setting, so that a simulation does not depend on its host.
