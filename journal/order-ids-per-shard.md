@@ -1,5 +1,7 @@
 # Client order IDs per account and shard
 
+The carriers and the wait without `pair` have since changed: see [streams and fences](streams-and-fences.md).
+
 ## Problem
 
 Release 0.3.0 made a client order ID unique across shards. Shards share no transaction, so the gateway built one: it chose a home shard for each account,
