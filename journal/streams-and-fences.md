@@ -56,6 +56,7 @@ A target that is an `order_id` still has a read and a plain carrier. A client le
 
 `Dispatcher` reaches the clock, the SDK and the reads only through `Environment`. `crates/qcx-gateway/src/orders/simulation` runs two of them against real shard engines, under rules versions 4 and 5, with failovers,
 lost and reordered requests, partitions, restarts, lost caches and colliding numbers. It checks every answer, the call order and each carrier against the history. It models the SDK and has no consensus, so it is separate from `qcx-simulator`.
+Its 82nd seed found a wrong answer in the first fences: the SDK also reports a success if another program has used the event's number, and the gateway took that for its fence. It now waits for its own nonce in the feed.
 Debits, mass cancels and the FIX session layer are not in it.
 
 ## Not built

@@ -15,15 +15,19 @@ use qcx_client::{ClientError, SubmissionFailure};
 use qcx_protocol::ShardId;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::SkipCause::{DuplicateTag, StaleTagCount};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
+
+/// It is set when the cache has the fence. The SDK's result cannot tell that, because it is also a
+/// success if another program has used the event's number.
+pub type FenceReceipt = Arc<OnceLock<()>>;
 
 pub enum Fence {
     /// It is sent after a read of the feed that starts at this time or later, if there is one.
     Unsent(Option<Instant>),
-    Sent(PendingResult),
-    /// The update with this index has the fence.
-    Recorded(u64),
+    Sent(FenceReceipt, PendingResult),
+    /// The update with this index has the fence, or another event with its number.
+    Ended(FenceReceipt, u64),
     /// The refusal waits for the call's deadline instead.
     Failed,
 }
@@ -59,11 +63,11 @@ impl Dispatcher<'_> {
                 Fence::Failed
             };
         }
-        if let Fence::Sent(pending) = fence
+        if let Fence::Sent(receipt, pending) = fence
             && let Some(result) = pending.now_or_never()
         {
             *fence = match result {
-                Ok(index) => Fence::Recorded(index),
+                Ok(index) => Fence::Ended(receipt.clone(), index),
                 Err(ClientError::Submission {
                     failure: SubmissionFailure::TagRefused(DuplicateTag | StaleTagCount),
                     ..
@@ -71,22 +75,27 @@ impl Dispatcher<'_> {
                 Err(_) => Fence::Failed,
             };
         }
-        match *fence {
-            Fence::Recorded(index) if self.environment.get_feed(shard).get_index() >= index => {
+        match fence {
+            Fence::Sent(receipt, _) | Fence::Ended(receipt, _) if receipt.get().is_some() => {
                 return Ok(true);
             }
-            Fence::Failed => {}
-            _ => drop(self.poll_read(target, now)),
+            Fence::Ended(_, index) if self.environment.get_feed(shard).get_index() >= *index => {
+                *fence = Fence::Unsent(None)
+            }
+            Fence::Failed => return Ok(false),
+            _ => {}
         }
+        let _ = self.poll_read(target, now);
         Ok(false)
     }
 
     fn send_fence(&mut self, id: &Arc<str>, shard: ShardId, deadline: Instant) -> ApiResult<Fence> {
+        let number = self.environment.allocate_number();
+        let (nonce, receipt) = self.state.queues.register_fence(number);
         let label = Label::from_id(id.clone(), Some(Purpose::Reservation { shard: None }));
-        let action = self.state.add_tag(shard, label, Action::NoOperation)?;
-        let event = Event::new(self.environment.allocate_number(), action);
-        self.state.queues.own_fences.insert((event.number, id.clone()), deadline);
+        let label = Label { fingerprint: Some(nonce), ..label };
+        let event = Event::new(number, self.state.add_tag(shard, label, Action::NoOperation)?);
         let mut results = self.environment.submit_events(shard, vec![event], deadline, false);
-        Ok(results.pop().map_or(Fence::Failed, Fence::Sent))
+        Ok(results.pop().map_or(Fence::Failed, |pending| Fence::Sent(receipt, pending)))
     }
 }

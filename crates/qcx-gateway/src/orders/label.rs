@@ -39,7 +39,8 @@ pub fn is_part_id(id: &str) -> bool {
 pub struct Label {
     pub client_order_id: Arc<str>,
     pub source: Option<Source>,
-    /// See `Command::compute_fingerprint`. It is `None` if the label describes no request.
+    /// See `Command::compute_fingerprint`. It is `None` if the label describes no request, except
+    /// that a fence has a nonce here.
     pub fingerprint: Option<u64>,
     pub target_client_order_id: Option<Arc<str>>,
     /// It is `None` if the tagged event is the request's own.

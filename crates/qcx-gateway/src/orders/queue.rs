@@ -2,7 +2,7 @@
 
 use super::command::{Request, Source};
 use super::environment::PendingResult;
-use super::fences::Fence;
+use super::fences::{Fence, FenceReceipt};
 use super::report::{Completion, RequestInfo};
 use super::state::Draft;
 use crate::clients::{Principal, Protocol};
@@ -139,13 +139,13 @@ pub struct Queues {
     active_count: usize,
     /// The serials of the calls in `clients` whose ID another gateway has fenced.
     fenced_serials: foldhash::HashSet<u64>,
-    /// The deadline of each of this gateway's fences that the feed has not shown, by number and ID.
-    pub own_fences: foldhash::HashMap<(OrderNumber, Arc<str>), Instant>,
+    /// This gateway's fences that the feed has not shown, by their nonce.
+    pub own_fences: foldhash::HashMap<u64, FenceReceipt>,
     /// A queue that is built again gets a new stream, so its abandoned events delay no later one.
     pub stream_generation: u64,
     last_stream_index: u64,
-    /// Its random keys separate the streams of different processes.
-    stream_hasher: RandomState,
+    /// Its random keys separate the streams and fences of different processes.
+    process_hasher: RandomState,
 }
 
 impl Queues {
@@ -172,10 +172,18 @@ impl Queues {
         }
     }
 
-    /// Applies the fence `number` to the calls with `id`. A refusal of this gateway waits for those
-    /// calls instead.
-    pub fn apply_fence(&mut self, id: &Arc<str>, number: OrderNumber) {
-        if self.own_fences.remove(&(number, id.clone())).is_none() {
+    /// Returns the nonce that tells the fence `number` from those of other gateways, and its receipt.
+    pub fn register_fence(&mut self, number: OrderNumber) -> (u64, FenceReceipt) {
+        let nonce = self.process_hasher.hash_one(number);
+        (nonce, self.own_fences.entry(nonce).or_default().clone())
+    }
+
+    /// Applies another gateway's fence to the calls with `id`. A refusal of this gateway waits for
+    /// those calls instead.
+    pub fn apply_fence(&mut self, id: &Arc<str>, nonce: Option<u64>) {
+        if let Some(receipt) = nonce.and_then(|nonce| self.own_fences.remove(&nonce)) {
+            receipt.get_or_init(|| ());
+        } else {
             let calls = self.active_ids.range((id.clone(), 0)..=(id.clone(), u64::MAX));
             self.fenced_serials.extend(calls.map(|((_, serial), _)| serial));
         }
@@ -193,7 +201,7 @@ impl Queues {
     ) -> StreamPosition {
         self.last_stream_index += 1;
         let derive_stream =
-            || self.stream_hasher.hash_one((call.get_queue_key(), self.stream_generation));
+            || self.process_hasher.hash_one((call.get_queue_key(), self.stream_generation));
         StreamPosition {
             stream: previous.map_or_else(derive_stream, |previous| previous.stream),
             index: self.last_stream_index,

@@ -213,7 +213,7 @@ impl Dispatcher<'_> {
 
     pub fn expire_calls(&mut self) {
         let (now, mut expired) = (self.environment.read_clock(), Vec::new());
-        self.state.queues.own_fences.retain(|_, deadline| now < *deadline + TIMEOUT_MARGIN);
+        self.state.queues.own_fences.retain(|_, receipt| Arc::strong_count(receipt) > 1);
         for client in self.state.queues.clients.values_mut() {
             let queues = client.shards.values_mut().map(|queue| &mut queue.waiting);
             for calls in queues.chain([&mut client.unrouted]) {

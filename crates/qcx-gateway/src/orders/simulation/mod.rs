@@ -252,7 +252,7 @@ impl Simulation {
 fn run_seeds(format_version: u32, has_faults: bool, check_result: impl Fn(&Simulation)) {
     let directory = tempfile::tempdir().unwrap();
     let database = Arc::new(Database::open(directory.path()).unwrap());
-    let seed_count = std::env::var("QCX_GATEWAY_SEEDS").map_or(20, |text| text.parse().unwrap());
+    let seed_count = std::env::var("QCX_GATEWAY_SEEDS").map_or(100, |text| text.parse().unwrap());
     for seed in 0..seed_count {
         let simulation = Simulation::run_seed(seed, format_version, has_faults, &database);
         assert!(simulation.venue.shards.iter().all(|shard| !shard.executions.is_empty()));
