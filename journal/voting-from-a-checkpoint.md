@@ -36,6 +36,16 @@ A job decodes, verifies and encodes each response, so the history stage only app
 In simulated time, with three links of 4 MB/s, a round trip of 200 ms and 28 MB of history, the first version used 59% of the links. It split the gap into a half and two quarters, and then took over heights that were already in flight.
 Equal shares, and leaving the last window to its stream, raised that to 88%. The start and the end are most of the rest.
 
+## With real processes
+
+These runs used the optimized dev build on 32 vCPUs with a load average of 120 to 150 from other jobs, so they show only lower bounds.
+
+| run | result |
+| --- | --- |
+| `qcx-lab procedure lost-disk-and-crash --rate 3000 --groups 1` | The replaced disk was in the quorum without 379 batches. No event was refused, and the longest wait was 462 ms. |
+| The same with `--profile peak --rate 40000 --resting-orders 300000` | It voted after 4 s, and the group committed while the other node was down. But blocks took over 200 ms even before the faults, 23% of the events were refused, and one waited 15 s. That is a miss, and the run needs repeating on an idle machine. |
+| A wiped node of an idle venue with 331 MB of history, three times | It served after 2.3 to 3.1 s, and copied 52 to 57 MB/s. |
+
 **Limits.** Batches of a committee that is two seats old need the header chain, which the streams do not follow. A stream verifies on one core.
 
 **Tests.** `disk_replacement.rs` in the simulator, `stream_copy.rs` in `qcx-replica`, `second_replaced_disk_votes_only_after_a_backfill` and `qcx-lab procedure lost-disk-and-crash` with real processes.

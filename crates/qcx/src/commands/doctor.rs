@@ -2,7 +2,7 @@ use crate::context::Context;
 use crate::diagnosis::{Cause, Diagnosis, diagnose_node};
 use crate::failure::FailureKind;
 use crate::report::{Report, join_values};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use qcx_node::{NodeConfig, NodeStatus};
 use serde_json::json;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use std::time::Duration;
 /// Between the two samples that show whether commits and a backfill advance.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Say what is wrong, whose fault it is, and whether this node may restart
+/// Say what is wrong, which operator must act, and whether this node may restart
 ///
 /// It needs only this node's status port, and covers the groups that the node hosts. What it says
 /// about other operators is what they report to this node. The exit code is 6 if it finds a problem.
@@ -33,11 +33,20 @@ pub fn run(_: &Context, Arguments { config_path, status_address }: Arguments) ->
     let fetch_status = || -> Result<NodeStatus> {
         Ok(serde_json::from_str(&qcx_cluster::fetch_endpoint(&address, "/status")?)?)
     };
-    let result = fetch_status().and_then(|earlier| {
+    let samples = fetch_status().and_then(|earlier| {
         std::thread::sleep(SAMPLE_INTERVAL);
-        Ok(diagnose_node(&earlier, &fetch_status()?))
+        Ok((earlier, fetch_status()?))
     });
-    Ok(result.map_or_else(|error| report_silent_node(&address, &error), create_report))
+    let (earlier, status) = match samples {
+        Ok(samples) => samples,
+        Err(error) => return Ok(report_silent_node(&address, &error)),
+    };
+    ensure!(
+        !status.operator_names.is_empty(),
+        "the node at {address} runs release {}, whose status lacks what `qcx doctor` needs",
+        status.version
+    );
+    Ok(create_report(diagnose_node(&earlier, &status)))
 }
 
 /// Nothing is known about the other operators, so the report omits the fault tolerance.
