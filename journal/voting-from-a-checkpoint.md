@@ -43,7 +43,7 @@ These runs used the optimized dev build on 32 vCPUs with a load average of 120 t
 | run | result |
 | --- | --- |
 | `qcx-lab procedure lost-disk-and-crash --rate 3000 --groups 1` | The replaced disk was in the quorum without 379 batches. No event was refused, and the longest wait was 462 ms. |
-| The same with `--profile peak --rate 40000 --resting-orders 300000` | It voted after 4 s, and the group committed while the other node was down. But blocks took over 200 ms even before the faults, 23% of the events were refused, and one waited 15 s. That is a miss, and the run needs repeating on an idle machine. |
+| The same with `--profile peak --rate 40000 --resting-orders 300000` | It voted after 4 s, and the group committed while the other node was down. But even the generator lagged by up to 3 s, 23% of the events were refused, and one waited 15 s. That is a miss, and the run needs repeating on an idle machine. |
 | A wiped node of an idle venue with 331 MB of history, three times | It served after 2.3 to 3.1 s, and copied 52 to 57 MB/s. |
 
 **Limits.** Batches of a committee that is two seats old need the header chain, which the streams do not follow. A stream verifies on one core.
