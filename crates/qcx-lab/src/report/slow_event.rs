@@ -20,8 +20,9 @@ pub struct SlowEvent {
     send_time_seconds: f64,
     /// Until the receipt, also if the event was refused first.
     latency_ms: f64,
-    /// The part of `latency_ms` before the SDK's last send: its queueing and its retries.
-    last_send_delay_ms: f64,
+    /// The part of `latency_ms` before the SDK's last send: its queueing and its retries. It is
+    /// unknown if the outcome came from a lookup.
+    last_send_delay_ms: Option<f64>,
     refusal_count: u8,
     is_chain_refused: bool,
     is_resubmission: bool,
@@ -40,7 +41,8 @@ impl SlowEvent {
             order_id: row.number,
             send_time_seconds: row.time_us as f64 / 1e6,
             latency_ms,
-            last_send_delay_ms: latency_ms - f64::from(sample.admitted_latency_us) / 1000.0,
+            last_send_delay_ms: (sample.height > 0)
+                .then(|| latency_ms - f64::from(sample.admitted_latency_us) / 1000.0),
             refusal_count: sample.refusal_count,
             is_chain_refused: sample.is_chain_refused,
             is_resubmission: sample.is_resubmission,
@@ -72,8 +74,10 @@ impl fmt::Display for SlowEvent {
         write!(
             output,
             "row {row}, account {account}, shard {shard}, at {send_time_seconds:.3} s: \
-             {latency_ms:.0} ms, last sent after {:.0} ms, {refusal_count} refusals{}{}",
-            self.last_send_delay_ms,
+             {latency_ms:.0} ms, {}, {refusal_count} refusals{}{}",
+            self.last_send_delay_ms.map_or("send time unknown".to_owned(), |delay_ms| format!(
+                "last sent after {delay_ms:.0} ms"
+            )),
             if self.is_chain_refused { ", in a refused chain" } else { "" },
             if self.is_resubmission { ", resubmission" } else { "" },
         )
