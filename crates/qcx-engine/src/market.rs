@@ -19,11 +19,14 @@ pub(crate) type MarketIndex = u16;
 
 /// Returns `notional × rate_ppm / 1,000,000`, rounded down, without intermediate overflow.
 pub(crate) fn compute_fee(notional: u128, rate_ppm: u32) -> u128 {
-    const MILLION: u128 = 1_000_000;
-    match u128::from(rate_ppm) {
-        0 => 0,
-        rate => notional / MILLION * rate + notional % MILLION * rate / MILLION,
+    const MILLION: u64 = 1_000_000;
+    if rate_ppm == 0 {
+        return 0;
     }
+    // A division of 128 bits is a function call, so there is only one.
+    let millions = notional / u128::from(MILLION);
+    let remainder = (notional - millions * u128::from(MILLION)) as u64;
+    millions * u128::from(rate_ppm) + u128::from(remainder * u64::from(rate_ppm) / MILLION)
 }
 
 pub(crate) fn is_valid_text(text: &str) -> bool {

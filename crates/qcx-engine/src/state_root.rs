@@ -21,6 +21,8 @@ const ARITY: u32 = 4;
 /// Per tree and height. More would be evicted before they are used.
 const MAX_PREFETCH_COUNT: usize = 2048;
 const LANE_COUNT: usize = 16;
+const RECENT_LEAF_COUNT: usize = 16;
+const NO_LEAF: u32 = u32::MAX;
 
 pub(crate) type RecordVec<T> = PagedVec<T, 254>;
 pub(crate) type RecordBytes = [u8; 64];
@@ -44,7 +46,10 @@ impl Default for Node {
 /// A vector of records that tracks which of them have changed since the last `collect_changes`.
 pub(crate) struct MerkleVec<T> {
     records: RecordVec<T>,
+    /// It can have duplicates.
     dirty_leaves: Vec<u32>,
+    /// The latest of `dirty_leaves` with each remainder. A trade changes the same balances many times.
+    recent_leaves: [u32; RECENT_LEAF_COUNT],
 }
 
 impl<T> std::ops::Deref for MerkleVec<T> {
@@ -57,7 +62,7 @@ impl<T> std::ops::Deref for MerkleVec<T> {
 
 impl<T: MerkleRecord> MerkleVec<T> {
     pub fn new(records: RecordVec<T>) -> Self {
-        Self { records, dirty_leaves: Vec::new() }
+        Self { records, dirty_leaves: Vec::new(), recent_leaves: [NO_LEAF; _] }
     }
 
     pub fn push(&mut self, record: T) -> u32 {
@@ -65,7 +70,7 @@ impl<T: MerkleRecord> MerkleVec<T> {
         self.records.push(record)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, index: u32) -> &mut T {
         self.mark_dirty(index);
         &mut self.records[index]
@@ -98,13 +103,15 @@ impl<T: MerkleRecord> MerkleVec<T> {
     #[inline]
     fn mark_dirty(&mut self, index: u32) {
         let leaf = index / RECORDS_PER_LEAF;
-        if self.dirty_leaves.last() != Some(&leaf) {
+        let recent = &mut self.recent_leaves[leaf as usize % RECENT_LEAF_COUNT];
+        if std::mem::replace(recent, leaf) != leaf {
             self.dirty_leaves.push(leaf);
         }
     }
 
     fn copy_dirty_leaves(&mut self, changes: &mut StateChanges) -> TreeChange {
         let start = changes.leaf_indexes.len();
+        self.recent_leaves = [NO_LEAF; _];
         self.dirty_leaves.sort_unstable();
         self.dirty_leaves.dedup();
         changes.leaf_indexes.append(&mut self.dirty_leaves);

@@ -1,4 +1,4 @@
-//! Times the engine alone, on one thread, with 2,000,000 resting orders.
+//! Measures the CPU time of the engine alone, on one thread, with 2,000,000 resting orders.
 //!
 //! `cargo run --release -p qcx-engine --example engine_benchmark -- [SHARD_COUNT] [SEED]`
 //!
@@ -9,8 +9,9 @@ mod workload;
 use qcx_engine::{LeafBuffer, ShardEngine, ShardSnapshot, StateChanges, StateTree, Venue};
 use qcx_protocol::event::{Action, Side};
 use qcx_protocol::{Genesis, ShardId, SignedRequest, Timestamp};
+use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use workload::{MID_PRICE, Trader, Workload};
 
 #[global_allocator]
@@ -27,8 +28,9 @@ struct Replica {
 }
 
 fn measure<T>(function: impl FnOnce() -> T) -> (T, Duration) {
-    let start = Instant::now();
-    (function(), start.elapsed())
+    let read_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
+    let start = read_time();
+    (function(), read_time() - start)
 }
 
 impl Replica {

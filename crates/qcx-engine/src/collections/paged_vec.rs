@@ -4,6 +4,8 @@ use super::PrefetchQueue;
 use std::ops::{Index, IndexMut};
 use triomphe::{Arc, UniqueArc};
 
+const MAX_PREFETCHED_PAGE_COUNT: usize = 16;
+
 /// The variant tells a writer whether it may write, so that it reads no reference count.
 enum Page<T, const PAGE_LEN: usize> {
     Unique(UniqueArc<[T; PAGE_LEN]>),
@@ -89,9 +91,11 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
         (0..self.len).map(|index| &self[index])
     }
 
-    /// Prefetches the first page pointers.
+    /// Prefetches the page pointers, unless a batch would use few of them.
     pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
-        queue.push_prefix(&self.pages);
+        if self.pages.len() <= MAX_PREFETCHED_PAGE_COUNT {
+            queue.push_value(&self.pages[..]);
+        }
     }
 
     /// Returns the element without reading it.

@@ -72,8 +72,8 @@ impl BatchOutput {
 
     fn group_feed_records(&mut self, accounts: &mut Accounts) {
         let mut entries = std::mem::take(&mut self.feed_entries);
-        entries
-            .sort_unstable_by_key(|entry| u64::from(entry.account) << 32 | u64::from(entry.record));
+        // A stable sort keeps the execution order, and is fast when few accounts have most records.
+        entries.sort_by_key(|entry| entry.account);
         if entries.len() > CACHED_RECORD_COUNT {
             accounts.prefetch_elements(entries.iter().map(|entry| entry.account));
         }

@@ -15,8 +15,9 @@ use std::time::Duration;
 
 /// After this nominal duration of one shard's batch, another thread takes the rest of its job.
 const JOB_HANDOVER_DURATION: Duration = Duration::from_millis(1);
-/// A job takes no further block of a backlog beyond this, because lookups wait for the engine.
-const MAX_EVENTS_PER_MATCH_JOB: u32 = 4096;
+/// A job takes no further block of a backlog beyond this, because lookups wait for the engine. The
+/// shard is idle between two jobs, so a small limit lowers its capacity.
+const MAX_EVENTS_PER_MATCH_JOB: u32 = 32_768;
 
 pub struct Lane {
     pub shard: ShardId,

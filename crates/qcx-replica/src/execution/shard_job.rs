@@ -89,8 +89,17 @@ impl ShardJob {
                 JobResult { engines: vec![(lane, engine)], ..result }
             }
             ShardTask::Hash(tree, blocks) => {
-                let (mut trees, mut outputs) = (vec![tree], Vec::with_capacity(blocks.len()));
-                blocks.into_iter().for_each(|block| outputs.extend(block.hash_results(&mut trees)));
+                let (mut trees, mut outputs) = (vec![tree], Vec::new());
+                for block in blocks {
+                    if !outputs.is_empty() {
+                        report_early_result(JobResult {
+                            generation,
+                            outputs,
+                            ..JobResult::default()
+                        });
+                    }
+                    outputs = block.hash_results(&mut trees).collect();
+                }
                 JobResult { outputs, trees, ..JobResult::default() }
             }
         };
