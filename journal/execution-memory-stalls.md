@@ -1,3 +1,5 @@
+Its page layout, B+ trees and prefetch steps are superseded by [a hot shard on two threads](hot-shard.md).
+
 # Memory stalls in execution
 
 ## Problem
