@@ -50,7 +50,7 @@ pub enum LogFormat {
 }
 
 /// An absent count is derived from `core_count`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ThreadConfig {
     /// This node's share of the machine. The default is every core that the process may use.
@@ -58,20 +58,11 @@ pub struct ThreadConfig {
     pub frontend_count: Option<NonZeroU16>,
     /// Threads that verify signatures and execute blocks, for all groups.
     pub worker_count: Option<NonZeroU16>,
-    /// Whether the ordering thread polls while a request is in flight under light load.
-    pub busy_polling: bool,
     /// Ignored, like `idle_poll_ms`. Release 0.1.0 wrote both to the files that it generated.
     #[serde(skip_serializing)]
     pub cpus: IgnoredAny,
     #[serde(skip_serializing)]
     pub idle_poll_ms: IgnoredAny,
-}
-
-impl Default for ThreadConfig {
-    fn default() -> Self {
-        let (core_count, frontend_count, worker_count, cpus, idle_poll_ms) = Default::default();
-        Self { core_count, frontend_count, worker_count, busy_polling: true, cpus, idle_poll_ms }
-    }
 }
 
 impl ThreadConfig {

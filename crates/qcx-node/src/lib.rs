@@ -16,7 +16,6 @@ mod abandoned_history;
 mod acceptor;
 mod approvals;
 mod backup;
-mod busy_polling;
 mod clients;
 mod committee_watcher;
 mod config;

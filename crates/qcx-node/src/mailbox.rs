@@ -162,18 +162,6 @@ impl<T> Inbox<T> {
         Ok(())
     }
 
-    /// Collects the socket events without sleeping. Returns whether there is one, or a notification.
-    pub fn poll_input(&mut self) -> io::Result<bool> {
-        if let Some(woken_at) = self.woken_at.take() {
-            self.mailbox.record_iteration(woken_at.elapsed());
-        }
-        self.poller.wait(Some(Timestamp::ZERO))?;
-        let has_input = self.poller.events().next().is_some()
-            || self.mailbox.lock_state().notified_at.is_some();
-        self.woken_at = has_input.then(Instant::now);
-        Ok(has_input)
-    }
-
     /// Like `wait`, and calls `on_wake` before it consumes any socket event.
     pub fn wait_and_notify(
         &mut self,

@@ -2,7 +2,6 @@
 //! through no queue between the network and its stage, and all groups share each socket write.
 
 use crate::NodeError;
-use crate::busy_polling::BusyPolling;
 use crate::mailbox::Inbox;
 use crate::peers::{Lane, LinkCommand, PeerLinks, Recipients};
 use crate::router::{Delivery, Router};
@@ -50,7 +49,6 @@ struct OrderingThread<'a> {
     watermark: Timestamp,
     /// The latest `OrderingInput::WallClockOffset`.
     wall_clock_offset: ClockOffset,
-    busy_polling: BusyPolling,
 }
 
 pub(crate) fn run_ordering_thread(
@@ -69,7 +67,6 @@ pub(crate) fn run_ordering_thread(
         payload: Vec::new(),
         watermark: Timestamp::ZERO,
         wall_clock_offset: ClockOffset::ZERO,
-        busy_polling: BusyPolling::default(),
     };
     while !shared.lifecycle.is_stopped() {
         thread.follow_wall_clock();
@@ -137,7 +134,6 @@ impl OrderingThread<'_> {
                     if let OrderingInput::Admit(requests) = &input {
                         let times = requests.iter().map(|request| request.received_at);
                         stage.latest_received_at = times.fold(stage.latest_received_at, Ord::max);
-                        self.busy_polling.record_requests(requests.len(), clock.now());
                     }
                     stage.handle_input(input, clock.now(), &mut self.outbox);
                 }
@@ -219,17 +215,6 @@ impl OrderingThread<'_> {
         } else {
             self.stages.iter().map(|stage| stage.deadline).fold(self.links.get_deadline(), Ord::min)
         };
-        let may_poll =
-            self.shared.config.threads.busy_polling && self.shared.count_active_groups() <= 1;
-        let mut now = self.shared.clock.now();
-        while may_poll && now < deadline && self.busy_polling.is_active(now) {
-            let has_input = self.inbox.poll_input()?;
-            let started_at = std::mem::replace(&mut now, self.shared.clock.now());
-            self.busy_polling.record_poll(started_at, now);
-            if has_input {
-                return Ok(());
-            }
-        }
         Ok(self.inbox.wait(Some(deadline))?)
     }
 
