@@ -37,11 +37,7 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
         )
     }));
     writer.write_table(state.balances.iter().map(BalanceV1::from_state));
-    writer.write_value(state.order_slots.len());
-    state
-        .order_slots
-        .iter()
-        .for_each(|slot| SlotV1::from_state(slot, identity).write_record(writer));
+    writer.write_table(state.order_slots.iter().map(|slot| SlotV1::from_state(slot, identity)));
     writer.write_value(state.first_vacant);
     writer.write_value(TransfersV1::from_state(&state.transfers));
     writer.write_value(&state.returned_debits);

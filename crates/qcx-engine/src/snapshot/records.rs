@@ -5,7 +5,6 @@
 //! `NumberSet`, `ZoneState`, `RecentTags`, `ScanBudget`, `LatestProposal`, `GrantState` and the
 //! protocol's types.
 
-use super::stream::Writer;
 use crate::account::{Account, Settings};
 use crate::book::{RestingOrder, Slot};
 use crate::collections::NumberSet;
@@ -217,39 +216,6 @@ pub(super) struct OrderV1 {
     fee_ppm: u32,
     market: u16,
     side: Side,
-}
-
-impl SlotV1<u8> {
-    /// Writes the same bytes as `Writer::write_value`, faster.
-    #[inline]
-    pub fn write_record(self, writer: &mut Writer) {
-        let Self::Occupied(order, bot) = self else { return writer.write_value(self) };
-        let OrderV1 {
-            number,
-            sequence,
-            price,
-            quantity,
-            expires_at,
-            account,
-            funding_slot,
-            fee_ppm,
-            market,
-            side,
-        } = order;
-        writer.0.push(1);
-        writer.write_integers([
-            number.0,
-            sequence,
-            price,
-            quantity,
-            expires_at.0,
-            account.into(),
-            funding_slot.into(),
-            fee_ppm.into(),
-            market.into(),
-        ]);
-        writer.0.extend([side as u8, bot]);
-    }
 }
 
 impl<Bot> SlotV1<Bot> {
