@@ -29,7 +29,7 @@ The last had been tried and dropped, mainly because shard 0 would have become ev
 - A proposer has no custodian key, so owner keys became public, through `Query::AccountOwners`. A public key grants nothing, because a login proves possession. It does show which numbers share an owner.
 - Consecutive IDs come only from the clock. `--id` names exactly one ID, so no command uses an ID that its caller did not name. A file is repeated with `qcx submit` and renewed with `--renew`.
 
-Shard 0 now has every account and its current key. An account can therefore later enter a further shard by a proof from shard 0, without another change of who owns what.
+Shard 0 now has every account and its current key. An account can therefore [enter a further shard](one-balance.md) by a proof from shard 0.
 
 ## What went wrong on the way
 

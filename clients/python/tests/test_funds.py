@@ -30,8 +30,12 @@ async def test_withdrawal_executes_once_and_its_receipt_verifies(cluster, maker,
 
 
 async def test_interrupted_transfer_is_credited_once(cluster, client, maker):
+    key = qcx.SigningKey(bytes(range(32)))
+    cluster.run_command(
+        f"api-key add {key.public_key.hex()} --scopes read,withdraw --shard 0 --account 1"
+    )
     with pytest.raises(qcx.UnauthorizedError, match="to shard 1"):
-        await maker.transfer_escrow(SOURCE, DESTINATION, "USD", 100, number=1)
+        await client.open_account(1, key).transfer_escrow(SOURCE, DESTINATION, "USD", 100, number=1)
     assert await get_available_dollars(maker, SOURCE) == 1_000_000
     cluster.run_command(f"deposit 1 USD --pair {DESTINATION} --account 1")
     # The state after a crash between the debit and the credit.
@@ -113,3 +117,22 @@ async def test_trading_calls_withdrawals_and_transfers_share_one_call_order(clus
     reasons = [execution.reject_reason for execution in [*first_executions, *executions]]
     assert reasons == [None, "insufficient_escrow", None, None, "insufficient_escrow"]
     assert executions[-1].sequence < transfer.debit.sequence
+
+
+async def test_granted_trading_key_funds_orders_in_a_new_shard(cluster, client, maker):
+    key = qcx.SigningKey(bytes(range(32)))
+    cluster.run_command(f"api-key add {key.public_key.hex()} --scopes read,trade --account 1")
+    trader = client.open_account(1, key)
+    for _ in range(2):
+        orders = await asyncio.gather(
+            *(
+                trader.place_order(DESTINATION, "buy", 1, price=100, number=number, auto_fund=True)
+                for number in (1, 2)
+            )
+        )
+        assert [order.open_quantity for order in orders] == [1, 1]
+        totals = await trader.get_total_balances()
+        assert totals["USD"] == qcx.TotalBalance(999_800, 200, 0, 1_000_000)
+        assert await get_available_dollars(trader, DESTINATION) == 0
+    with pytest.raises(qcx.UnauthorizedError):
+        await trader.withdraw_funds(SOURCE, "USD", 1, "iban-1", number=trader.allocate_number())

@@ -6,6 +6,12 @@ use qcx_protocol::genesis::GenesisError;
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::query::QueryError;
 use qcx_protocol::{OrderNumber, ShardId};
+use std::collections::BTreeMap;
+
+fn describe_pending(causes: &BTreeMap<ShardId, String>) -> String {
+    Vec::from_iter(causes.iter().map(|(shard, cause)| format!("shard {shard} ({cause})")))
+        .join(", ")
+}
 
 /// A rejected order is not an error: it is a certified `Outcome::Rejected`.
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +44,19 @@ pub enum ClientError {
     TransferIncomplete { number: OrderNumber, cause: Box<ClientError> },
     #[error("the destination has returned the transfer, but the refund is not confirmed ({0})")]
     RefundIncomplete(Box<ClientError>),
-    #[error("the key lacks the withdraw scope in shard {0}, so it could not credit the transfer")]
+    #[error(
+        "this call did not send order {number}, because its funding is not confirmed ({cause}); \
+         repeat it with the same number"
+    )]
+    FundingIncomplete { number: OrderNumber, cause: Box<ClientError> },
+    #[error("shard {shard} rejected the change of the account's keys: {reason}")]
+    KeysRejected { shard: ShardId, reason: RejectReason },
+    /// Has the cause for each shard.
+    #[error("the change of the keys is pending in {}; repeat it", describe_pending(.0))]
+    KeyChangePending(BTreeMap<ShardId, String>),
+    #[error(
+        "the key is no trading grant and lacks the withdraw scope in shard {0}, so it could not credit the transfer"
+    )]
     MissingWithdrawScope(ShardId),
     #[error("the account has another owner key in shard {0}, so the transfer was not sent")]
     DifferentOwner(ShardId),
@@ -75,6 +93,8 @@ impl ClientError {
             Self::Stopped
                 | Self::TransferIncomplete { .. }
                 | Self::RefundIncomplete(_)
+                | Self::FundingIncomplete { .. }
+                | Self::KeyChangePending(_)
                 | Self::Submission {
                     failure: Unknown { .. } | OutcomeInaccessible | InsufficientApprovals { .. },
                     ..

@@ -308,6 +308,6 @@ impl Account {
                 .all(|(&authorizer, zones)| zones.is_valid(self.get_active_numbers(authorizer)))
             && self.api_keys().is_sorted_by(|left, right| left.key < right.key)
             && (self.settings.grants.iter())
-                .all(|grants| grants.versions.keys().all(|key| self.find_key(key).is_ok()))
+                .all(|grants| grants.by_key.keys().all(|key| self.find_key(key).is_ok()))
     }
 }

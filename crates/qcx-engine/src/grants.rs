@@ -1,13 +1,14 @@
 //! The replicated state behind `qcx_protocol::entry`, for one account in one shard.
 
+use qcx_protocol::entry::Grant;
 use qcx_protocol::{PublicKey, Sequence, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct GrantState {
-    /// The version of each API key that is a grant.
-    pub versions: BTreeMap<PublicKey, Sequence>,
+    /// The API keys that are grants. The shard's own scopes of such a key can differ.
+    pub by_key: BTreeMap<PublicKey, Grant>,
     /// The `proposed_at` of the last `Action::SetOwnerKey`.
     pub owner_replacement: Option<Timestamp>,
     /// Only in the registry. An entry can execute at any later time, so no shard is ever removed.

@@ -94,12 +94,21 @@ async function submitOrder(marketView, accountView) {
       : { price: readDecimal(price), time_in_force: orderType.value };
   const label = `${formatLabel(side)} ${size} ${pair} at ${terms.price ?? "market"}`;
   const { summary, warnings } = estimateTicket(marketView, accountView);
+  const isAutoFunded = new FormData(form).has("auto_fund");
+  // The estimate knows only this shard's balance.
+  if (isAutoFunded) warnings.push("The order can also spend the funds in your other shards.");
   if (warnings.length > 0 && !(await confirmAction(label, [summary, ...warnings]))) return;
   // The size is required, so a repeated click, tap or key press cannot submit a second order.
   quantity.value = "";
   const hadFocus = document.activeElement === submitButton;
   submitButton.disabled = true;
-  await placeOrder(label, { pair, side, quantity: size, ...terms });
+  await placeOrder(label, {
+    pair,
+    side,
+    quantity: size,
+    ...terms,
+    ...(isAutoFunded && { auto_fund: true }),
+  });
   submitButton.disabled = false;
   if (hadFocus && document.activeElement === document.body)
     submitButton.focus({ preventScroll: true });

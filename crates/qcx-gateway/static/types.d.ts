@@ -61,7 +61,7 @@ interface TradingRequest {
   method: "POST" | "DELETE";
   path: string;
   /** The body or the query, without `client_order_id` and `deadline`. */
-  parameters: Record<string, string | undefined>;
+  parameters: Record<string, string | boolean | undefined>;
   /** The `order_id` of the order that the request cancels. */
   targetId?: string;
   /** The deadline of the latest attempt, in Unix milliseconds by the gateway's clock. */

@@ -57,9 +57,9 @@ test("transfers that a kill interrupts are credited once when repeated", async (
   const body = { source_shard: 0, destination_shard: 1, asset: "USD", amount: "1" };
   const transferEscrow = (id) =>
     venue.sendRequest(BUYER, "POST", "transfers", { client_order_id: `${id}`, ...body });
-  assert.match((await transferEscrow("first")).error.message, /not registered in shard 1/);
-  venue.runCommand(`deposit 1000 USD --pair SOL-USD -a ${BUYER}`);
+  // This transfer enters the destination.
   await venue.verifyReceipt(BUYER, (await transferEscrow("first")).credit_receipt_id);
+  venue.runCommand(`deposit 1000 USD --pair SOL-USD -a ${BUYER}`);
 
   const ids = [...Array(20).keys()];
   const stream = await venue.openStream(BUYER);

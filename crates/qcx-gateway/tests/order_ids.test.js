@@ -126,15 +126,22 @@ test("a read_only client gets the outcome of an executed request", async (contex
   assertIncludes(await placeAsk(other, "new", 0), { httpStatus: 403 });
 });
 
-test("a client without can_withdraw is denied no executed debit, and sends no event", async (context) => {
+test("a client without the permission is denied no executed debit, and sends no event", async (context) => {
   const venue = await Venue.start(context);
   venue.runCommand(`deposit 10 USD --shard 1 -a ${SELLER}`);
   const permitted = await venue.addGateway(context, (config) =>
     config.replace("can_withdraw = false", "can_withdraw = true"),
   );
-  for (const [path, terms, createExpected] of [
-    ["withdrawals", { shard: 1, address: "a" }, (receipt_id) => ({ duplicate: true, receipt_id })],
+  const readOnly = await venue.addGateway(context, applySettings({ read_only: true }));
+  for (const [denied, path, terms, createExpected] of [
     [
+      venue,
+      "withdrawals",
+      { shard: 1, address: "a" },
+      (receipt_id) => ({ duplicate: true, receipt_id }),
+    ],
+    [
+      readOnly,
       "transfers",
       { source_shard: 1, destination_shard: 0 },
       (receipt_id) => ({ error: { code: "unknown", receipt_id } }),
@@ -149,8 +156,8 @@ test("a client without can_withdraw is denied no executed debit, and sends no ev
       });
     const { receipt_id } = await sendDebit(permitted, path);
     const records = await listRecords(venue);
-    assertIncludes(await sendDebit(venue, path), createExpected(receipt_id));
-    assertIncludes(await sendDebit(venue, "new"), { httpStatus: 403 });
+    assertIncludes(await sendDebit(denied, path), createExpected(receipt_id));
+    assertIncludes(await sendDebit(denied, "new"), { httpStatus: 403 });
     assert.deepEqual(await listRecords(venue), records);
   }
 });

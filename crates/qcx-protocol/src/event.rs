@@ -206,7 +206,7 @@ pub enum Action {
     /// and has no `Record::Executed`. The key needs the trade or the withdraw scope.
     NoOperation,
     /// A `SetKey` in the registry whose key is also valid in each shard that the account enters.
-    /// A later `SetKey` or `RevokeKey` of that key in the registry changes or ends the grant.
+    /// In the registry, a `RevokeKey` ends the grant, and a `SetKey` can only remove its scopes.
     GrantKey(ApiKey),
     /// Records in the registry that the account may enter this shard, and certifies its keys.
     AuthorizeEntry(ShardId),

@@ -87,6 +87,24 @@ async fn resolve_conflict(
     account.get_outcome(shard, authorizer, number).await.ok().flatten().ok_or(error)
 }
 
+async fn convert_result(
+    submission: impl Future<Output = Result<Execution, ClientError>>,
+    account: Account,
+    shard: ShardId,
+    authorizer: Authorizer,
+    bot: Option<NonZeroU8>,
+) -> Result<Output, ClientError> {
+    let (execution, is_conflict) = match submission.await {
+        Ok(execution) => {
+            let is_conflict = (execution.is_resubmission || execution.sent_at.is_none())
+                && has_other_bot(&account, &execution, bot).await?;
+            (execution, is_conflict)
+        }
+        Err(error) => (resolve_conflict(error, &account, shard, authorizer).await?, true),
+    };
+    Ok(Output::Execution((locate_execution(execution), is_conflict)))
+}
+
 async fn has_other_bot(
     account: &Account,
     execution: &Execution,
@@ -218,23 +236,40 @@ impl Client {
                     None => account.submit_action(shard, action),
                 };
                 let number = pending.number();
-                let token = state.add_operation(Operation::from_call(async move {
-                    let (execution, is_conflict) = match pending.await {
-                        Ok(execution) => {
-                            let is_conflict = (execution.is_resubmission
-                                || execution.sent_at.is_none())
-                                && has_other_bot(&account, &execution, bot).await?;
-                            (execution, is_conflict)
-                        }
-                        Err(error) => {
-                            (resolve_conflict(error, &account, shard, authorizer).await?, true)
-                        }
-                    };
-                    Ok(Output::Execution((locate_execution(execution), is_conflict)))
-                }));
+                let call = convert_result(pending, account, shard, authorizer, bot);
+                let token = state.add_operation(Operation::from_call(call));
                 started.push((token, number.0));
             }
             Ok(started)
+        })
+    }
+
+    /// Like `start_events` for one order, which first gets what it lacks from other shards.
+    fn start_funded_event(&self, submission: Submission) -> PyResult<(Token, u64)> {
+        let (account_index, shard, action, number, bot, timeout) = submission;
+        let action: Action = decode_argument(&action)?;
+        self.with_state(|state| {
+            let account = state.start_account_call(account_index, timeout);
+            let (shard, bot) = (ShardId(shard), NonZeroU8::new(bot));
+            let account = bot.map(|bot| account.with_bot(bot)).unwrap_or(account);
+            let number = number.map_or_else(|| state.client.allocate_number(), OrderNumber);
+            let (sender, event) = (account.clone(), Event::new(number, action));
+            let submission = async move { sender.submit_funded_event(shard, event).await };
+            let call = convert_result(submission, account, shard, Authorizer::Account, bot);
+            Ok((state.add_operation(Operation::from_call(call)), number.0))
+        })
+    }
+
+    fn start_totals_read(&self, account_index: usize, timeout: f64) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let account = state.start_account_call(account_index, timeout);
+            Operation::from_call(async move {
+                let rows = account.get_total_balances().await?.into_iter().map(|row| {
+                    let amounts = [row.available, row.reserved, row.in_transit, row.total];
+                    (row.asset, amounts.map(|amount| amount.to_string()).into())
+                });
+                Ok(Output::Totals(rows.collect()))
+            })
         })
     }
 

@@ -52,6 +52,9 @@ fn describe_cause(error: &ClientError) -> String {
             };
             format!("the debit is final, but the credit is not: {cause}")
         }
+        ClientError::FundingIncomplete { cause, .. } => {
+            format!("the funding of the order is not confirmed: {}", describe_cause(cause))
+        }
         _ => error.to_string(),
     }
 }

@@ -27,6 +27,8 @@ pub enum Output {
     /// The feed index, the update's time, the header's time and the encoded changes.
     MarketUpdate((u64, u64, u64, Vec<u8>)),
     Shard(u16),
+    /// Each asset's name, and its available, reserved, in-transit and total amounts as decimals.
+    Totals(Vec<(String, Vec<String>)>),
     ConnectionFailures(Vec<String>),
     /// A feed is open, and this is the index of its next update.
     FeedOpened(u64),

@@ -48,6 +48,9 @@ pub struct SenderArguments {
     pub account: AccountArguments,
     #[command(flatten)]
     pub event: EventArguments,
+    /// Set by the commands that offer --auto-fund.
+    #[arg(skip)]
+    pub is_auto_funded: bool,
 }
 
 impl SenderArguments {
@@ -113,6 +116,9 @@ impl SenderArguments {
         let mut submission = self.create_submission(session, market.shard, action)?;
         let receipt_file =
             self.event.receipt_path.as_deref().map(create_receipt_file).transpose()?;
+        if self.is_auto_funded {
+            submission.fund_order(session)?;
+        }
         let execution = submission.wait_for_execution(session)?;
         let executed = &execution.event().action;
         let mut actions = list_actions(Some(executed)).into_iter().map(T::into);
@@ -228,6 +234,14 @@ impl Submission {
     ) -> Result<(Report, Receipt)> {
         let receipt_file = receipt_path.map(create_receipt_file).transpose()?;
         self.report_execution(session, &self.wait_for_execution(session)?, receipt_file)
+    }
+
+    fn fund_order(&self, session: &Session) -> Result<()> {
+        session.connect_shard(self.shard)?;
+        let id = self.event.number;
+        print_notice(format_args!("If this command is interrupted, repeat it with --id {id}"));
+        let result = self.account.fund_event(self.shard, &self.event).wait();
+        Ok(result.map(drop).map_err(|error| self.create_unknown_outcome(error))?)
     }
 
     /// Returns `failure`, which keeps a new event from being sent. An executed one may be sent

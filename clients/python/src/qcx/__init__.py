@@ -28,6 +28,7 @@ from .results import (
     Market,
     OpenOrder,
     Removal,
+    TotalBalance,
     Transfer,
 )
 from .venue import Topology, Venue
@@ -64,6 +65,7 @@ __all__ = [
     "SigningKey",
     "StaleFeedCursorError",
     "Topology",
+    "TotalBalance",
     "Transfer",
     "UnauthorizedError",
     "UnavailableError",

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
 from copy import copy
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from typing import Literal, Self, TypeAlias, TypeVar
 
 from . import wire
@@ -15,7 +16,7 @@ from .amounts import DecimalLike, from_units, to_units
 from .codec import decode, encode
 from .errors import NumberConflictError, QcxError
 from .feed import AccountFeed, check_first_index
-from .results import Balance, Execution, Market, OpenOrder, SideLike, Transfer
+from .results import Balance, Execution, Market, OpenOrder, SideLike, TotalBalance, Transfer
 
 TimeInForce: TypeAlias = Literal["gtc", "ioc", "fok", "post_only"] | datetime
 SelfTrade: TypeAlias = Literal["cancel_maker", "cancel_taker", "cancel_both"]
@@ -74,14 +75,18 @@ class Account:
         time_in_force: TimeInForce = "gtc",
         self_trade: SelfTrade = "cancel_maker",
         number: int | None = None,
+        auto_fund: bool = False,
     ) -> Execution:
-        """Places an order. `price=None` is a market order, and a datetime is good-till-time."""
+        """Places an order. `price=None` is a market order, and a datetime is good-till-time.
+
+        With `auto_fund`, it first moves what the order lacks from the account's other shards.
+        """
 
         def build_action(market: Market) -> wire.Action:
             order = _build_order(market, side, quantity, price, time_in_force, self_trade)
             return wire.ActionPlace(order)
 
-        return await self._submit_action(pair, build_action, number)
+        return await self._submit_action(pair, build_action, number, auto_fund=auto_fund)
 
     async def buy_with_quote(
         self,
@@ -90,11 +95,15 @@ class Account:
         *,
         self_trade: SelfTrade = "cancel_maker",
         number: int | None = None,
+        auto_fund: bool = False,
     ) -> Execution:
         """Buys at market the lots that `amount` of the quote asset pays for, fees included."""
         terms = (from_units(to_units(amount)), wire.SelfTradePrevention(self_trade))
         return await self._submit_action(
-            pair, lambda market: wire.ActionBuyWithQuote(market.pair_id, *terms), number
+            pair,
+            lambda market: wire.ActionBuyWithQuote(market.pair_id, *terms),
+            number,
+            auto_fund=auto_fund,
         )
 
     async def replace_order(
@@ -239,6 +248,17 @@ class Account:
                 for row in (await self._read_summary(shard)).balances
             }
 
+    async def get_total_balances(self) -> dict[str, TotalBalance]:
+        """Reads the funds in all shards and in transit between them, by asset name."""
+        session = self._session
+        token = session.bridge.client.start_totals_read(
+            self._account_index, session.start_timeout()()
+        )
+        rows = await session.complete_call(
+            session.bridge.start_call(token), f"account {self.account_id}"
+        )
+        return {asset: TotalBalance(*map(Decimal, amounts)) for asset, amounts in rows}
+
     async def get_open_orders(self, pair: str) -> list[OpenOrder]:
         """Reads the open orders in `pair`. Each page of 10,000 is a separate verified read."""
         session = self._session
@@ -331,6 +351,7 @@ class Account:
         build_action: _ActionBuilder,
         number: int | None,
         running_timeout: Callable[[], float] | None = None,
+        auto_fund: bool = False,
     ) -> Execution:
         if number is not None:
             _check_number(number)
@@ -341,6 +362,9 @@ class Account:
             action = build_action(market)
             encoded = encode(action, wire.Action)
             submission = (self._account_index, market.shard, encoded, number, bot, get_timeout())
+            if auto_fund:
+                bridge.flush_events()  # Earlier calls precede the order.
+                return bridge.start_call(*bridge.client.start_funded_event(submission)), action
             return bridge.queue_event(submission), action
 
         try:
@@ -368,7 +392,7 @@ class Account:
             has_successor = session.catalog.get_known_market(pair) is not market
             # After a later call, a new event would break call order.
             if has_successor and session.latest_calls[self.account_id] is queue_event:
-                return await self._submit_action(pair, build_action, None, get_timeout)
+                return await self._submit_action(pair, build_action, None, get_timeout, auto_fund)
         return execution
 
     def _list_variants(self, market: Market, build_action: _ActionBuilder) -> list[wire.Action]:

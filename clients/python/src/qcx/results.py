@@ -130,6 +130,16 @@ class Balance:
 
 
 @dataclass(frozen=True, slots=True)
+class TotalBalance:
+    """One asset over all shards. `in_transit` has left one shard and not yet reached another."""
+
+    available: Decimal
+    reserved: Decimal
+    in_transit: Decimal
+    total: Decimal
+
+
+@dataclass(frozen=True, slots=True)
 class OpenOrder:
     number: int
     pair: str

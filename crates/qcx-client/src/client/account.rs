@@ -61,7 +61,7 @@ pub struct Account {
     id: AccountId,
     pub(super) key: Arc<SecretKey>,
     pub(super) options: SubmitOptions,
-    bot: Option<NonZeroU8>,
+    pub(super) bot: Option<NonZeroU8>,
 }
 
 impl Account {
@@ -279,6 +279,7 @@ impl Account {
         self.submit_action(shard, Action::SetKey(ApiKey { key, scopes }))
     }
 
+    /// Revokes an API key in one shard. `revoke_granted_key` covers all shards.
     pub fn revoke_api_key(&self, shard: ShardId, key: PublicKey) -> PendingEvent {
         self.submit_action(shard, Action::RevokeKey { key })
     }
@@ -289,7 +290,7 @@ impl Account {
         self.submit_action(shard, Action::SetDeadManSwitch { timeout_ms })
     }
 
-    async fn read_state(
+    pub(super) async fn read_state(
         &self,
         shard: ShardId,
         query: AccountQuery,

@@ -2,19 +2,24 @@
 
 mod account;
 mod feed_source;
+mod funding;
+mod grants;
 mod held_event;
 mod numbers;
 mod pair_feed;
 mod pair_names;
 mod refund;
 mod subscription;
+mod totals;
 mod transfer;
 mod worker;
 
 pub use account::{Account, PendingEvent};
 pub use feed_source::FeedCursor;
+pub use funding::{FundedOrder, FundingClaim};
 pub use pair_feed::PairFeed;
 pub use subscription::{AccountFeed, BookFeed, MarketFeed};
+pub use totals::TotalBalance;
 pub use transfer::Transfer;
 
 use crate::*;
@@ -89,6 +94,7 @@ struct Shared {
     cluster_id: Digest,
     markets: Mutex<Arc<MarketDirectory>>,
     numbers: Mutex<NumberAllocator>,
+    claims: Mutex<funding::ClaimTable>,
     subscription_queue_capacity: usize,
     worker: WorkerHandle,
 }
@@ -119,6 +125,7 @@ impl Client {
             cluster_id: core.committee().cluster_id,
             markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
             numbers: Mutex::default(),
+            claims: Mutex::default(),
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
         };
@@ -161,6 +168,10 @@ impl Client {
 
     pub fn genesis(&self) -> &Genesis {
         &self.shared.genesis
+    }
+
+    fn iter_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.genesis().shard_groups.len() as u16).map(ShardId)
     }
 
     pub fn cluster_id(&self) -> Digest {
@@ -363,8 +374,8 @@ impl Client {
 
     /// Reads the listings of all shards.
     pub async fn refresh_directory(&self) -> Result<Arc<MarketDirectory>, ClientError> {
-        let shards = (0..self.genesis().shard_groups.len() as u16).map(ShardId);
-        let results = futures_util::future::join_all(shards.map(|shard| self.get_markets(shard)));
+        let results =
+            futures_util::future::join_all(self.iter_shards().map(|shard| self.get_markets(shard)));
         results.await.into_iter().try_for_each(|result| result.map(drop))?;
         Ok(self.get_directory())
     }

@@ -20,7 +20,7 @@ impl Account {
         let action = Action::ReturnTransfer(Box::new(proof));
         let account = self.start_timeout();
         // The return needs no key, but only this scope can complete the refund.
-        account.check_withdraw_scope(receipt.update.shard).await?;
+        account.check_transfer_scope(receipt.update.shard).await?;
         let execution = account.without_chaining().submit_action(shard, action).await?;
         match *execution.outcome() {
             Outcome::Rejected(reason) => Err(ClientError::TransferRejected { shard, reason }),

@@ -91,11 +91,12 @@ impl Account {
     }
 
     /// Fails if this key could not credit `transfer`: the destination must have the account, the
-    /// key with the withdraw scope, and the asset. Its owner key must be that of the source.
+    /// asset, and the key as a grant or with the withdraw scope. Its owner key must be that of the
+    /// source. The account enters the destination if that is necessary and possible.
     pub async fn check_destination(&self, transfer: &Transfer) -> Result<(), ClientError> {
         let shard = transfer.destination;
-        let (owner_key, source) =
-            join(self.check_withdraw_scope(shard), self.get_settings(transfer.source)).await;
+        let destination = self.read_with_entry(shard, || self.check_transfer_scope(shard));
+        let (owner_key, source) = join(destination, self.get_settings(transfer.source)).await;
         if owner_key? != source?.value.owner_key {
             return Err(ClientError::DifferentOwner(shard));
         }
@@ -110,13 +111,17 @@ impl Account {
     }
 
     /// Returns the owner key.
-    pub(super) async fn check_withdraw_scope(
+    pub(super) async fn check_transfer_scope(
         &self,
         shard: ShardId,
     ) -> Result<PublicKey, ClientError> {
         let (key, settings) = (self.key.public_key(), self.get_settings(shard).await?.value);
-        let mut api_keys = settings.api_keys.iter();
-        if settings.owner_key != key && !api_keys.any(|api| api.key == key && api.scopes.withdraw) {
+        let api_key = settings.api_keys.iter().find(|api_key| api_key.key == key);
+        let scopes = api_key.map(|api_key| api_key.scopes).unwrap_or_default();
+        let may_transfer = settings.owner_key == key
+            || scopes.withdraw
+            || (scopes.trade && self.get_grants(shard).await?.value.granted_keys.contains(&key));
+        if !may_transfer {
             return Err(ClientError::MissingWithdrawScope(shard));
         }
         Ok(settings.owner_key)

@@ -6,7 +6,7 @@ use crate::grants::GrantState;
 use crate::metering::SIGNATURE_WORK;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, RegistryKeys};
-use qcx_protocol::event::{Action, ApiKey, Event, MAX_API_KEYS, MIN_CLOCK_NUMBER};
+use qcx_protocol::event::{Action, ApiKey, Event, MAX_API_KEYS, MIN_CLOCK_NUMBER, Scopes};
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::request::Request;
 use qcx_protocol::{AccountId, PublicKey, ShardId, Timestamp};
@@ -21,7 +21,7 @@ impl Account {
     }
 
     fn is_granted(&self, key: &PublicKey) -> bool {
-        self.grants().is_some_and(|grants| grants.versions.contains_key(key))
+        self.grants().is_some_and(|grants| grants.by_key.contains_key(key))
     }
 
     /// Whether `key` may sign `event`, which is a transfer or a step of an entry. The low numbers
@@ -36,7 +36,7 @@ impl Account {
 
     pub(super) fn describe_grants(&self) -> AccountGrants {
         self.grants().map_or_else(AccountGrants::default, |grants| AccountGrants {
-            granted_keys: grants.versions.keys().copied().collect(),
+            granted_keys: grants.by_key.keys().copied().collect(),
             entered_shards: grants.entered_shards.iter().copied().collect(),
         })
     }
@@ -57,20 +57,33 @@ impl ShardEngine {
     pub(super) fn grant_key(&mut self, index: AccountIndex, api_key: ApiKey) -> ActionResult {
         reject_if(self.shard != ShardId::REGISTRY, RejectReason::NotRegistry)?;
         self.set_key(index, api_key)?;
-        self.accounts[index].grants_mut().versions.insert(api_key.key, self.sequence);
+        let grant = Grant { api_key, version: self.sequence };
+        self.accounts[index].grants_mut().by_key.insert(api_key.key, grant);
         Ok(Outcome::Applied)
     }
 
-    /// In the registry, a change of a granted key is a new version of the grant.
-    pub(super) fn record_key_change(&mut self, index: AccountIndex, key: PublicKey) {
-        if self.shard == ShardId::REGISTRY && self.accounts[index].is_granted(&key) {
-            self.accounts[index].grants_mut().versions.insert(key, self.sequence);
+    /// A `SetKey` in the registry takes from a grant the scopes that it omits, and adds none.
+    pub(super) fn narrow_grant(&mut self, index: AccountIndex, ApiKey { key, scopes }: ApiKey) {
+        let grant = self.accounts[index].grants().and_then(|grants| grants.by_key.get(&key));
+        let Some(granted) = grant.map(|grant| grant.api_key.scopes) else { return };
+        let scopes = Scopes {
+            read: granted.read && scopes.read,
+            trade: granted.trade && scopes.trade,
+            withdraw: granted.withdraw && scopes.withdraw,
+        };
+        if self.shard != ShardId::REGISTRY || scopes == granted {
+            return;
         }
+        if scopes == Scopes::default() {
+            return self.remove_grant(index, key);
+        }
+        let grant = Grant { api_key: ApiKey { key, scopes }, version: self.sequence };
+        self.accounts[index].grants_mut().by_key.insert(key, grant);
     }
 
     pub(super) fn remove_grant(&mut self, index: AccountIndex, key: PublicKey) {
         if self.accounts[index].is_granted(&key) {
-            self.accounts[index].grants_mut().versions.remove(&key);
+            self.accounts[index].grants_mut().by_key.remove(&key);
         }
     }
 
@@ -78,7 +91,7 @@ impl ShardEngine {
     pub(super) fn record_owner_replacement(&mut self, index: AccountIndex, proposed_at: Timestamp) {
         if self.has_capability(Capability::Grants) {
             let grants = self.accounts[index].grants_mut();
-            grants.versions.clear();
+            grants.by_key.clear();
             grants.owner_replacement = Some(proposed_at);
         }
     }
@@ -94,20 +107,12 @@ impl ShardEngine {
         let owner_key = account.owner_key.ok_or(RejectReason::UnknownAccount)?;
         let state = account.grants_mut();
         state.entered_shards.insert(destination);
-        let (versions, owner_replacement) = (state.versions.clone(), state.owner_replacement);
-        let grants = versions.into_iter().map(|(key, version)| Grant {
-            api_key: ApiKey { key, scopes: account.get_scopes(&key) },
-            version,
-        });
+        let (grants, owner_replacement) =
+            (state.by_key.values().copied().collect(), state.owner_replacement);
         let controls = account.settings.controls.as_ref();
         let owner_proposed_at =
             controls.map_or(Timestamp::ZERO, |controls| controls.owner_key_proposal.get_time());
-        let keys = RegistryKeys {
-            owner_key,
-            owner_proposed_at,
-            owner_replacement,
-            grants: grants.collect(),
-        };
+        let keys = RegistryKeys { owner_key, owner_proposed_at, owner_replacement, grants };
         Ok(Outcome::EntryAuthorized(keys.into()))
     }
 
@@ -161,9 +166,9 @@ impl ShardEngine {
         for key in revoked_keys {
             self.revoke_key(index, key)?;
         }
-        for Grant { api_key, version } in new_grants {
-            self.set_key(index, api_key)?;
-            self.accounts[index].grants_mut().versions.insert(api_key.key, version);
+        for grant in new_grants {
+            self.set_key(index, grant.api_key)?;
+            self.accounts[index].grants_mut().by_key.insert(grant.api_key.key, grant);
         }
         self.accounts[index].grants_mut().entry_sequence = proof.sequence;
         Ok(Outcome::Applied)

@@ -101,7 +101,7 @@ impl ShardEngine {
         if can_sign(&api_key) != could_sign {
             self.report_key_change(index, api_key.key, !could_sign);
         }
-        self.record_key_change(index, api_key.key);
+        self.narrow_grant(index, api_key);
         Ok(Outcome::Applied)
     }
 

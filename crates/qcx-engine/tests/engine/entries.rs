@@ -158,6 +158,16 @@ fn local_key_neither_enters_nor_transfers() {
 }
 
 #[test]
+fn local_change_in_the_registry_narrows_a_grant_and_never_widens_it() {
+    let mut venue = TestVenue::new();
+    let scopes = Scopes { read: false, trade: true, withdraw: true };
+    let change = Action::SetKey(ApiKey { key: TRADER, scopes });
+    assert_eq!(venue.execute_action(0, OWNER, change), APPLIED);
+    let Action::EnterShard(proof) = venue.authorize_entry(TRADER, 1) else { unreachable!() };
+    assert_eq!(proof.keys.grants[0].api_key.scopes, Scopes { withdraw: false, ..scopes });
+}
+
+#[test]
 fn later_entry_revokes_a_grant_in_either_order() {
     for is_stale_entry_first in [false, true] {
         let mut venue = TestVenue::new();

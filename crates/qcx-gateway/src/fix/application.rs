@@ -148,7 +148,10 @@ impl Application {
         if matches!(echo.request_type, RequestType::NewOrder | RequestType::Replace) {
             self.unanswered_orders.add_order(&echo.client_order_id, shared_command);
         }
-        let request = Request::new(Some(echo.client_order_id.clone()), command);
+        let request = Request {
+            is_auto_funded: echo.is_auto_funded,
+            ..Request::new(Some(echo.client_order_id.clone()), command)
+        };
         let (target_order_id, sender) =
             (echo.order_id, Mutex::new(Some(self.reply_sender.downgrade())));
         let queue_reply = Arc::new(move |mut result: ApiResult<Completion>, is_last: bool| {

@@ -132,9 +132,12 @@ pub fn find_body_fields(message_type: &str) -> Option<&'static [FieldList]> {
         RESEND_REQUEST => &[&[(BEGIN_SEQ_NO, Number), (END_SEQ_NO, Number)]],
         SEQUENCE_RESET => &[&[(NEW_SEQ_NO, Number), (GAP_FILL_FLAG, FLAG)]],
         LOGON => &[LOGON_FIELDS],
-        NEW_ORDER_SINGLE => {
-            &[ORDER_FIELDS, REQUEST_FIELDS, PLACEMENT_FIELDS, &[(CASH_ORDER_QTY, Decimal)]]
-        }
+        NEW_ORDER_SINGLE => &[
+            ORDER_FIELDS,
+            REQUEST_FIELDS,
+            PLACEMENT_FIELDS,
+            &[(CASH_ORDER_QTY, Decimal), (AUTO_FUND, FLAG)],
+        ],
         ORDER_CANCEL_REQUEST => &[ORDER_FIELDS, TARGET_FIELDS, REQUEST_FIELDS],
         ORDER_CANCEL_REPLACE_REQUEST => {
             &[ORDER_FIELDS, TARGET_FIELDS, REQUEST_FIELDS, PLACEMENT_FIELDS]
@@ -199,7 +202,7 @@ pub fn find_id_tag(message_type: &str) -> Option<Tag> {
 
 /// Whether `tag` is in the range of FIX 4.4, or is the gateway's own.
 pub fn is_defined_tag(tag: Tag) -> bool {
-    matches!(tag, 1..=956 | SELF_TRADE_PREVENTION)
+    matches!(tag, 1..=956 | SELF_TRADE_PREVENTION | AUTO_FUND)
 }
 
 /// Whether FIX 4.4 defines `message_type`, or reserves it for private use.

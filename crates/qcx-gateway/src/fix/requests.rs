@@ -45,6 +45,7 @@ pub struct Echo {
     pub sequence: Option<u64>,
     /// Whether PossDupFlag or PossResend says that the request may have an earlier attempt.
     pub is_retransmission: bool,
+    pub is_auto_funded: bool,
     /// Counts the client's connections. It is set when the request executes.
     pub connection_number: u64,
     pub client_order_id: Arc<str>,
@@ -197,6 +198,7 @@ fn decode_fields(fields: &Fields) -> DecodeResult<(Echo, Instruction)> {
         request_type,
         sequence: fields.0.find_number(MSG_SEQ_NUM),
         is_retransmission: fields.0.has_flag(POSS_DUP_FLAG) || fields.0.has_flag(POSS_RESEND),
+        is_auto_funded: fields.0.has_flag(AUTO_FUND),
         connection_number: 0,
         client_order_id: fields.get_text(CL_ORD_ID)?,
         target_client_order_id: has_target.then(|| fields.get_text(ORIG_CL_ORD_ID)).transpose()?,

@@ -116,6 +116,7 @@ pub const LAST_LIQUIDITY_IND: Tag = 851;
 pub const QTY_TYPE: Tag = 854;
 /// User-defined.
 pub const SELF_TRADE_PREVENTION: Tag = 7928;
+pub const AUTO_FUND: Tag = 7929;
 
 // Values of MsgType.
 pub const HEARTBEAT: &str = "0";

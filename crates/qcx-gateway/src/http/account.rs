@@ -208,7 +208,12 @@ pub async fn list_balances(
     let summaries = filter.read_summaries(&services, principal.account).await?;
     let describe_shard = |(shard, summary): &_| describe_balances(&services, *shard, summary);
     let balances: Vec<_> = summaries.iter().flat_map(describe_shard).collect();
-    Ok(Json(json!({"account": principal.account.to_string(), "balances": balances})))
+    let mut body = json!({"account": principal.account.to_string(), "balances": balances});
+    if filter.pair.is_none() {
+        let totals = services.orders.get_account(principal.account).get_total_balances().await?;
+        body["totals"] = json!(totals);
+    }
+    Ok(Json(body))
 }
 
 pub async fn get_account(

@@ -31,6 +31,8 @@ pub struct PlaceOrder {
     expire_time: Option<jiff::Timestamp>,
     #[serde(default)]
     self_trade_prevention: SelfTradePrevention,
+    #[serde(default)]
+    auto_fund: bool,
 }
 
 impl PlaceOrder {
@@ -57,7 +59,11 @@ impl PlaceOrder {
                 ));
             }
         };
-        Ok(Request { deadline: self.deadline, ..Request::new(Some(self.client_order_id), command) })
+        Ok(Request {
+            deadline: self.deadline,
+            is_auto_funded: self.auto_fund,
+            ..Request::new(Some(self.client_order_id), command)
+        })
     }
 }
 
@@ -82,7 +88,7 @@ impl ReplaceOrder {
             }
             None => Command::Replace { target, price, quantity },
         };
-        Request { client_order_id: Some(client_order_id), command, target_pair: pair, deadline }
+        Request { target_pair: pair, deadline, ..Request::new(Some(client_order_id), command) }
     }
 }
 
@@ -103,6 +109,7 @@ impl ReduceOrder {
             command,
             target_pair: self.pair,
             deadline: self.deadline,
+            is_auto_funded: false,
         }
     }
 }
@@ -118,7 +125,7 @@ pub struct CancelOrder {
 impl CancelOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
         let Self { client_order_id, deadline, pair: target_pair } = self;
-        Request { client_order_id, command: Command::Cancel(target), target_pair, deadline }
+        Request { target_pair, deadline, ..Request::new(client_order_id, Command::Cancel(target)) }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::extractors::{Authenticated, Json, SharedServices};
 use crate::error::{ApiError, ApiResult, ErrorCode};
-use crate::orders::{Command, Key, OrderEntry, Request};
+use crate::orders::{Command, Key, OrderEntry, Request, check_permissions};
 use crate::services::Services;
 use crate::values::ReceiptId;
 use qcx_client::ClientError;
@@ -73,7 +73,7 @@ pub async fn transfer_escrow(
     let answer_deadline = services.orders.compute_answer_deadline(Instant::now());
     let command = Command::Transfer { source, destination, asset: asset.clone(), amount };
     let request = Request::new(Some(client_order_id), command);
-    let result = services.orders.execute_debit(&principal, request, check_shards).await;
+    let result = services.orders.execute_debit(&principal, request.clone(), check_shards).await;
     let (debit_id, duplicate) = match &result {
         Ok(debit) => (debit.receipt_id, debit.duplicate),
         &Err(ApiError { code: ErrorCode::Expired, receipt_id: Some(id), .. }) => (id, true),
@@ -96,7 +96,7 @@ pub async fn transfer_escrow(
         if is_pruned && !is_same_transfer {
             return Ok(None);
         }
-        principal.check_withdrawal_permission()?;
+        check_permissions(&principal, &request)?;
         credit_transfer(&services, account, &receipt).await
     });
     let credit = match timeout_at(answer_deadline.into(), credit).await {

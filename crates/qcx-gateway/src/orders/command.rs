@@ -24,11 +24,13 @@ pub struct Request {
     pub target_pair: Option<String>,
     /// The attempt expires at this time of the gateway's clock, if that precedes its timeout.
     pub deadline: Option<jiff::Timestamp>,
+    /// Whether an order first gets what it lacks from other shards. No fingerprint covers it.
+    pub is_auto_funded: bool,
 }
 
 impl Request {
     pub fn new(client_order_id: Option<Arc<str>>, command: Command) -> Self {
-        Self { client_order_id, command, target_pair: None, deadline: None }
+        Self { client_order_id, command, target_pair: None, deadline: None, is_auto_funded: false }
     }
 
     /// Returns the name of the request's pair, if the request states it.

@@ -3,6 +3,7 @@
 use super::command::{Command, Request, Source, check_client_order_id};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
+use super::funding::ClaimSlot;
 use super::label::is_part_id;
 use super::queue::{Call, Reply};
 use super::report::Completion;
@@ -12,7 +13,6 @@ use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
 use crate::values::OrderId;
 use futures_util::future::BoxFuture;
-use qcx_protocol::event::Authorizer;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -57,9 +57,17 @@ impl OrderEntry {
         principal: &Arc<Principal>,
         protocol: Protocol,
         request: Request,
-        options: RequestOptions,
+        mut options: RequestOptions,
         reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
     ) {
+        let claim = request.is_auto_funded.then(ClaimSlot::default);
+        if let Some(slot) = claim.clone() {
+            options.preparation = Some(self.prepare_funding(principal, &request, slot));
+        }
+        let reply = move |result| {
+            drop(claim);
+            reply(result);
+        };
         self.dispatch_calls(principal.account, |dispatcher| {
             dispatcher.submit_call(principal, protocol, request, options, reply);
         });
@@ -103,10 +111,8 @@ fn is_derived_transfer(request: &Request) -> bool {
 }
 
 /// This follows the lookup of the ID, so that no executed request is denied.
-pub(super) fn check_permissions(principal: &Principal, request: &Request) -> ApiResult<()> {
-    if request.command.get_authorizer() == Authorizer::AccountManagement
-        && !is_derived_transfer(request)
-    {
+pub fn check_permissions(principal: &Principal, request: &Request) -> ApiResult<()> {
+    if matches!(request.command, Command::Withdraw { .. }) {
         principal.check_withdrawal_permission()?;
     }
     if principal.is_read_only {

@@ -15,7 +15,7 @@ impl ReferenceShard {
         let is_owner = keys.is_some_and(|keys| keys.owner_key == request.key);
         let scopes =
             keys.and_then(|keys| keys.api_keys.get(&request.key).copied()).unwrap_or_default();
-        let is_granted = keys.is_some_and(|keys| keys.grant_versions.contains_key(&request.key));
+        let is_granted = keys.is_some_and(|keys| keys.grants.contains_key(&request.key));
         let has_high_number = event.number.0 >= MIN_CLOCK_NUMBER;
         let may_enter =
             is_owner || (is_granted && (scopes.withdraw || (scopes.trade && has_high_number)));

@@ -40,7 +40,7 @@ impl ReferenceShard {
         require_that(self.shard.0 == 0, NotRegistry)?;
         self.set_key(account, api_key)?;
         let keys = self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
-        keys.grant_versions.insert(api_key.key, self.sequence);
+        keys.grants.insert(api_key.key, (api_key.scopes, self.sequence));
         Ok(())
     }
 
@@ -55,12 +55,8 @@ impl ReferenceShard {
         let keys = self.accounts.get(&account).ok_or(UnknownAccount)?;
         let history = self.entry_histories.entry(account).or_default();
         history.destinations.insert(destination);
-        let grants = keys.api_keys.iter().filter_map(|(&key, &scopes)| {
-            Some(Grant {
-                api_key: ApiKey { key, scopes },
-                version: *keys.grant_versions.get(&key)?,
-            })
-        });
+        let grants = (keys.grants.iter())
+            .map(|(&key, &(scopes, version))| Grant { api_key: ApiKey { key, scopes }, version });
         Ok(RegistryKeys {
             owner_key: keys.owner_key,
             owner_proposed_at: self.controls.find_latest_change(Setting::OwnerKey(account)),
@@ -86,16 +82,16 @@ impl ReferenceShard {
         let mut keys = self.accounts.get(&account).cloned().unwrap_or(AccountKeys::new(owner_key));
         require_that(keys.owner_key == owner_key, WrongOwner)?;
         require_that([None, owner_replacement].contains(&history.owner_replacement), WrongOwner)?;
-        for (key, version) in std::mem::take(&mut keys.grant_versions) {
-            if grants.iter().any(|grant| grant.api_key.key == key) {
-                keys.grant_versions.insert(key, version);
+        for (key, grant) in std::mem::take(&mut keys.grants) {
+            if grants.iter().any(|other| other.api_key.key == key) {
+                keys.grants.insert(key, grant);
             } else {
                 keys.api_keys.remove(&key);
             }
         }
         for grant in grants.iter().filter(|grant| grant.version > history.last_proof_sequence) {
             keys.api_keys.insert(grant.api_key.key, grant.api_key.scopes);
-            keys.grant_versions.insert(grant.api_key.key, grant.version);
+            keys.grants.insert(grant.api_key.key, (grant.api_key.scopes, grant.version));
         }
         require_that(keys.api_keys.len() <= MAX_API_KEYS, TooManyKeys).map(|()| keys)
     }
@@ -140,7 +136,7 @@ impl ReferenceShard {
 
     pub(super) fn describe_grants(&self, account: AccountId) -> AccountGrants {
         AccountGrants {
-            granted_keys: self.accounts[&account].grant_versions.keys().copied().collect(),
+            granted_keys: self.accounts[&account].grants.keys().copied().collect(),
             entered_shards: self.get_history(account).destinations.into_iter().collect(),
         }
     }

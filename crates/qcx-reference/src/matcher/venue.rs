@@ -16,12 +16,12 @@ pub struct AccountKeys {
     pub owner_key: PublicKey,
     pub api_keys: BTreeMap<PublicKey, Scopes>,
     /// The members of `api_keys` that are grants.
-    pub grant_versions: BTreeMap<PublicKey, Sequence>,
+    pub grants: BTreeMap<PublicKey, (Scopes, Sequence)>,
 }
 
 impl AccountKeys {
     pub fn new(owner_key: PublicKey) -> Self {
-        Self { owner_key, api_keys: BTreeMap::new(), grant_versions: BTreeMap::new() }
+        Self { owner_key, api_keys: BTreeMap::new(), grants: BTreeMap::new() }
     }
 }
 
@@ -217,14 +217,23 @@ impl ReferenceShard {
         api_key: ApiKey,
     ) -> Result<(), RejectReason> {
         let ApiKey { key, scopes } = api_key;
-        let AccountKeys { owner_key, api_keys, grant_versions } =
+        let AccountKeys { owner_key, api_keys, grants } =
             self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
         require_that(key != *owner_key && scopes != Scopes::default(), InvalidKey)?;
         require_that(!key.has_small_order(), InvalidKey)?;
         require_that(api_keys.contains_key(&key) || api_keys.len() < MAX_API_KEYS, TooManyKeys)?;
         api_keys.insert(key, scopes);
-        if self.shard.0 == 0 {
-            grant_versions.entry(key).and_modify(|version| *version = self.sequence);
+        if self.shard.0 == 0
+            && let Some((granted, version)) = grants.get_mut(&key)
+        {
+            let previous = *granted;
+            granted.read &= scopes.read;
+            granted.trade &= scopes.trade;
+            granted.withdraw &= scopes.withdraw;
+            if *granted != previous {
+                *version = self.sequence;
+            }
+            grants.retain(|_, grant| grant.0 != Scopes::default());
         }
         Ok(())
     }
@@ -236,7 +245,7 @@ impl ReferenceShard {
     ) -> Result<(), RejectReason> {
         let keys = self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
         require_that(key != keys.owner_key, InvalidKey)?;
-        keys.grant_versions.remove(&key);
+        keys.grants.remove(&key);
         require_that(keys.api_keys.remove(&key).is_some(), UnknownKey)
     }
 

@@ -9,6 +9,7 @@ mod disaster_recovery;
 mod disk_replacement;
 mod fair_order;
 mod full_disks;
+mod grants;
 mod horizon;
 mod messages;
 mod operations;

@@ -1,21 +1,22 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
 use crate::describe::list_scopes;
-use crate::report::Report;
+use crate::failure::{Failure, FailureKind};
+use crate::report::{Report, print_notice};
 use crate::session::Session;
 use crate::submission::{SenderArguments, submit_to_shards};
 use anyhow::{Result, bail, ensure};
-use qcx_client::{Account, ClientError};
-use qcx_protocol::PublicKey;
+use qcx_client::{Account, ClientError, SubmissionFailure, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::event::{ApiKey, Scopes};
 use qcx_protocol::query::QueryError;
+use qcx_protocol::{PublicKey, ShardId};
 use serde_json::json;
 
 /// Add, revoke or list an account's API keys
 ///
-/// Keys are held per shard. Without --pair or --shard, a command applies to every shard in which
-/// the account is registered. Only the owner key may change keys.
+/// Without --pair or --shard, a key is a grant: it is valid in every shard that the account has or
+/// enters later. Only the owner key may change keys.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  qcx api-key add $(qcx keygen bot.key) --scopes read,trade --account 1"
@@ -60,7 +61,7 @@ struct ChangeArguments {
 enum Scope {
     /// Balances, orders, history and the account feed
     Read,
-    /// Orders, cancellations and the dead-man switch
+    /// Orders, cancellations and the dead-man switch. For a grant, also transfers
     Trade,
     /// Withdrawals and transfers
     Withdraw,
@@ -121,10 +122,46 @@ fn change_key(session: &Session, change: &ChangeArguments, action: Action) -> Re
         is_affected(shard)?
             .then(|| sender.submit_action(session, shard, action.clone()))
             .transpose()
-    })?;
+    });
+    // A failure in one shard must not keep the change from the others.
+    let grant_result = match shards.first() {
+        Some(&ShardId::REGISTRY) if session.list_shards().len() > 1 => {
+            update_grant(&account, &action, shards.len() > 1).wait()
+        }
+        _ => Ok(()),
+    };
+    let reports = reports?;
+    grant_result.map_err(|error| Failure::new(FailureKind::UnknownOutcome, error))?;
     if reports.is_empty() {
         sender.account.read_shards(session, shard, Account::get_settings)?;
         bail!("{public_key} is not an API key of account {}", sender.account.account);
     }
     Ok(Report::join("results", reports))
+}
+
+/// Extends the result of `action` in the registry to the shards that the account enters.
+async fn update_grant(
+    account: &Account,
+    action: &Action,
+    is_for_all_shards: bool,
+) -> Result<(), ClientError> {
+    let settings = match account.get_settings(ShardId::REGISTRY).await {
+        Err(ClientError::Query(QueryError::Unauthorized)) => return Ok(()),
+        result => result?.value,
+    };
+    match *action {
+        // A repeated command must not restore a key that was changed since.
+        Action::SetKey(api_key) if is_for_all_shards && settings.api_keys.contains(&api_key) => {
+            match account.grant_api_key(api_key.key, api_key.scopes).await {
+                Err(ClientError::Submission {
+                    failure: SubmissionFailure::TagRefused(_), ..
+                }) => {
+                    print_notice("Before rules version 5, the key is valid only in these shards");
+                    Ok(())
+                }
+                result => result,
+            }
+        }
+        _ => account.update_entered_shards().await,
+    }
 }

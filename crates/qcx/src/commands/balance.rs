@@ -1,14 +1,17 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
+use crate::failure::{Failure, FailureKind};
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::Result;
-use qcx_client::Account;
+use qcx_client::{Account, ClientError, Wait};
+use qcx_protocol::query::QueryError;
 use serde_json::json;
 
 /// Show an account's escrow
 ///
-/// Without --pair or --shard, it shows every shard in which the key may read the account.
+/// Without --pair or --shard, it shows every shard in which the key may read the account. If
+/// that is all of the account's shards, it also shows the totals and the amounts in transit.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -32,5 +35,17 @@ pub fn run(context: &Context, Arguments { shard, account }: Arguments) -> Result
             }));
         }
     }
-    Ok(Report::from_rows("balances", &["shard", "asset", "available", "reserved"], rows))
+    let report = Report::from_rows("balances", &["shard", "asset", "available", "reserved"], rows);
+    if shard.resolve_shards(session)?.len() == 1 {
+        return Ok(report);
+    }
+    let account = account.open_account(session)?;
+    let totals = match account.get_total_balances().wait() {
+        Ok(totals) if !totals.is_empty() => totals,
+        Ok(_) | Err(ClientError::Query(QueryError::Unauthorized)) => return Ok(report),
+        Err(error) => return Err(Failure::new(FailureKind::Unavailable, error).into()),
+    };
+    let rows = totals.iter().map(|total| json!(total)).collect();
+    let columns = ["asset", "available", "reserved", "in_transit", "total"];
+    Ok(report.merge("\n\n", Report::from_rows("totals", &columns, rows)))
 }

@@ -22,6 +22,9 @@ pub struct Arguments {
     sender: SenderArguments,
     #[command(flatten)]
     bot: BotArguments,
+    /// First move what the order lacks from the account's other shards
+    #[arg(long = "auto-fund")]
+    is_auto_funded: bool,
 }
 
 #[derive(clap::Args)]
@@ -141,8 +144,9 @@ impl OrderArguments {
     }
 }
 
-pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+pub fn run(context: &Context, mut arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
+    arguments.sender.is_auto_funded = arguments.is_auto_funded;
     arguments.sender.submit_pair_action(session, &arguments.order.pair, |market, executed| {
         let order = arguments.order.resolve_order(market, executed)?;
         Ok(arguments.bot.assign_bot(Action::Place(order)))

@@ -16,8 +16,8 @@ use serde_json::json;
 /// Move an account's escrow from one shard to another
 ///
 /// The source shard debits the amount, and its receipt makes the destination credit it, exactly
-/// once. Repeating an interrupted transfer with its --id completes it. An API key needs the read and
-/// withdraw scopes in both shards.
+/// once. Repeating an interrupted transfer with its --id completes it. An API key needs the read scope,
+/// and the withdraw scope unless it is a grant with the trade scope.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  qcx transfer 5000 USD --from BTC-USD --to SOL-USD --account 1")]
 pub struct Arguments {

@@ -25,7 +25,13 @@ SHARD  ASSET  AVAILABLE  RESERVED
     0  BTC         1.45       0.3
     0  USD    16000.125         0
 ";
-    assert_eq!(workspace.capture_output("balance -a 1", 0), expected);
+    assert_eq!(workspace.capture_output("balance -a 1 --shard 0", 0), expected);
+    let totals = "\
+ASSET  AVAILABLE  RESERVED  IN TRANSIT      TOTAL
+BTC         1.45       0.3           0       1.75
+USD    16000.125         0           0  16000.125
+";
+    assert_eq!(workspace.capture_output("balance -a 1", 0), format!("{expected}\n{totals}"));
 
     workspace
         .assert_rejection("order buy 1 BTC-USD -p 64002 --tif fok -a 2", "insufficient_liquidity");

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod listings;
+mod one_balance;
 mod repeats;
 mod stalled_transfer;
 mod trading;

@@ -164,7 +164,10 @@ fn transfer_to_an_unregistered_shard_is_never_denied_after_its_debit() {
     let fixture = Fixture::start();
     let (source, destination, amount) = (ShardId(0), ShardId(1), Amount::from_integer(100));
     let transfer = Transfer { number: OrderNumber(1), source, destination, asset: USD, amount };
-    let account = &fixture.taker;
+    // A local key cannot enter the destination.
+    let key = derive_test_key("api", 0);
+    fixture.taker.set_api_key(source, key.public_key(), Scopes::ALL).wait().unwrap();
+    let account = &fixture.client.open_account(fixture.taker.id(), key.clone());
     let error = account.transfer_escrow(transfer).wait().unwrap_err();
     assert!(!error.is_outcome_unknown(), "{error}");
     assert_eq!(get_available_usd(account, source), Amount::from_integer(INITIAL_BALANCE));
@@ -176,6 +179,7 @@ fn transfer_to_an_unregistered_shard_is_never_denied_after_its_debit() {
 
     let owner_key = derive_test_key("account", 2).public_key();
     fixture.execute_approved(account.id(), destination, vec![Action::Register { owner_key }]);
+    fixture.taker.set_api_key(destination, key.public_key(), Scopes::ALL).wait().unwrap();
     account.transfer_escrow(transfer).wait().unwrap();
     assert_eq!(get_available_usd(account, destination), amount);
 }

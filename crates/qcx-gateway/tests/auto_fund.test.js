@@ -1,0 +1,104 @@
+/** One registration, one grant and one deposit serve all shards. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { openConsole } from "./browser.js";
+import { FixClient } from "./fix_client.js";
+import { BUYER, Venue, assertIncludes, createOrder } from "./harness.js";
+
+const PAIR = "SOL-USD";
+
+const createBid = (id, options) =>
+  createOrder(id, "buy", "100", "1", { pair: PAIR, auto_fund: true, ...options });
+
+test("a trading key funds orders in a shard that its account has not used", async (context) => {
+  const venue = await Venue.start(context);
+  const apiKey = venue.runCommand("keygen qcx-local/gateway/api.key").public_key;
+  venue.runCommand(`api-key add ${apiKey} --scopes read,trade -a ${BUYER}`);
+  const useApiKey = (config) => config.replace(`account-${BUYER}.key`, "api.key");
+  const first = await venue.addGateway(context, useApiKey);
+  const second = await venue.addGateway(context, useApiKey);
+  const sendBid = (gateway, ...terms) =>
+    gateway.sendRequest(BUYER, "POST", "orders", createBid(...terms));
+  const assertReserved = async (reserved) =>
+    assertIncludes(await first.sendRequest(BUYER, "GET", "balances"), {
+      balances: [{ shard: 0 }, { shard: 1, available: "0", reserved }],
+      totals: [{ asset: "USD", reserved, in_transit: "0", total: "1000000" }],
+    });
+
+  await context.test("over REST, once for concurrent attempts on two gateways", async () => {
+    for (const answer of await Promise.all([first, second].map((one) => sendBid(one, "rest"))))
+      assertIncludes(answer, { order: { status: "open" } });
+    assertIncludes(await sendBid(second, "rest", { auto_fund: false }), { duplicate: true });
+    await assertReserved("100");
+  });
+
+  await context.test("and moves nothing for an order that it cannot pay", async () => {
+    const rejection = { error: { reason: "insufficient_escrow" } };
+    assertIncludes(await sendBid(first, "large", { quantity: "10000" }), rejection);
+    assertIncludes(await sendBid(first, "plain", { auto_fund: false }), rejection);
+    assertIncludes(await sendBid(first, "invalid", { auto_fund: "yes" }), { httpStatus: 400 });
+    await assertReserved("100");
+  });
+
+  await context.test("over WebSocket, before its own cancellation", async () => {
+    const stream = await first.openStream(BUYER);
+    stream.sendCall("place_order", createBid("stream"));
+    const cancellation = await stream.callMethod("cancel_order", { pair: PAIR }, "client:stream");
+    assert.match(JSON.stringify(cancellation), /"status":"cancelled"/);
+    stream.socket.close();
+  });
+
+  await context.test("over FIX", async () => {
+    const client = new FixClient(first, BUYER);
+    await client.assertLogon("141=Y", "35=A");
+    const order = `11=fix|55=${PAIR}|54=1|40=2|44=100|38=3|7929=Y`;
+    await client.assertExchange("D", order, "150=0");
+    await assertReserved("400");
+  });
+
+  await context.test("from the command line", async () => {
+    const options = `-a ${BUYER} --key qcx-local/gateway/api.key`;
+    for (const is_resubmission of [false, true]) {
+      const command = `order buy 1 ${PAIR} --price 100 --auto-fund --id 7 ${options}`;
+      assertIncludes(venue.runCommand(command), { status: "open", is_resubmission });
+    }
+    await assertReserved("500");
+    assertIncludes(venue.runCommand(`balance ${options}`), { totals: [{ total: "1000000" }] });
+  });
+
+  await context.test("and transfers, but does not withdraw", async () => {
+    const funds = { client_order_id: "t", asset: "USD", amount: "5" };
+    const transfer = { ...funds, source_shard: 0, destination_shard: 1 };
+    assertIncludes(await first.sendRequest(BUYER, "POST", "transfers", transfer), {
+      httpStatus: 200,
+    });
+    const withdrawal = { ...funds, client_order_id: "w", shard: 0, address: "x" };
+    assertIncludes(await first.sendRequest(BUYER, "POST", "withdrawals", withdrawal), {
+      httpStatus: 403,
+    });
+  });
+
+  await context.test("until one revocation removes it from every shard", async () => {
+    venue.runCommand(`api-key revoke ${apiKey} -a ${BUYER}`);
+    assertIncludes(venue.runCommand(`api-key list -a ${BUYER}`), {
+      keys: [0, 1].map((shard) => ({ shard, scopes: ["owner"] })),
+    });
+    const order = `order buy 1 ${PAIR} --price 100 --auto-fund -a ${BUYER}`;
+    assert.throws(() => venue.runCommand(`${order} --key qcx-local/gateway/api.key`), {
+      status: 1,
+    });
+  });
+});
+
+test("the console funds an order after a confirmation", async (context) => {
+  const venue = await Venue.start(context);
+  const { page, placeOrder, waitForText } = await openConsole(context, venue, undefined, BUYER);
+  await page.selectOption("#pair", PAIR);
+  await waitForText("#quantity-unit", "SOL");
+  await page.check("#auto-fund");
+  await placeOrder("Buy", "100", "1");
+  await waitForText("#confirmation", "funds in your other shards");
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await waitForText("#ticket-result", "Open: 0 of 1 traded");
+});

@@ -1,0 +1,131 @@
+//! Grants, entries, funded orders and totals. The taker is registered in shard 0 only.
+
+use crate::fixture::*;
+use futures_util::future::join_all;
+use qcx_protocol::entry::EntryProof;
+
+const SHARD: ShardId = ShardId(1);
+const TRADE_SCOPES: Scopes = Scopes { read: true, trade: true, withdraw: false };
+
+fn get_api_key() -> SecretKey {
+    derive_test_key("api", 0)
+}
+
+fn grant_trading_key(fixture: &Fixture) -> Account {
+    fixture.taker.grant_api_key(get_api_key().public_key(), TRADE_SCOPES).wait().unwrap();
+    fixture.client.open_account(fixture.taker.id(), get_api_key())
+}
+
+fn create_buy(fixture: &Fixture, number: u64, price: &str) -> Event {
+    let pair = fixture.client.find_pair("a1-usd").wait().unwrap();
+    let order = pair.create_limit_order(Side::Buy, price, "1").unwrap();
+    Event::new(OrderNumber(number), Action::Place(order))
+}
+
+/// Returns the reserved amount and the amount in transit, and asserts that the total is unchanged.
+#[track_caller]
+fn read_usd_totals(account: &Account) -> [String; 2] {
+    let totals = account.get_total_balances().wait().unwrap();
+    let usd = totals.iter().find(|total| total.asset.eq_ignore_ascii_case("usd")).unwrap();
+    assert_eq!(usd.total, Amount::from_integer(INITIAL_BALANCE).into());
+    [usd.reserved.to_string(), usd.in_transit.to_string()]
+}
+
+#[test]
+fn granted_trading_key_funds_each_order_once_and_cannot_withdraw() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    for _attempt in 0..2 {
+        let events = Vec::from_iter((1..=3).map(|number| create_buy(&fixture, number, "100")));
+        let orders = events.into_iter().map(|event| trader.submit_funded_event(SHARD, event));
+        for execution in join_all(orders).wait() {
+            assert!(matches!(execution.unwrap().outcome(), Outcome::Placed { .. }));
+        }
+        assert_eq!(read_usd_totals(&trader), ["300", "0"]);
+    }
+    let available = get_available_usd(&trader, ShardId(0));
+    let excessive = trader.submit_funded_event(SHARD, create_buy(&fixture, 4, "10000000"));
+    assert_eq!(
+        *excessive.wait().unwrap().outcome(),
+        Outcome::Rejected(RejectReason::InsufficientEscrow)
+    );
+    assert_eq!(get_available_usd(&trader, ShardId(0)), available);
+
+    let number = fixture.client.allocate_number();
+    let withdrawal = trader.withdraw_funds(number, ShardId(0), USD, Amount::ONE, "x".into());
+    assert!(matches!(
+        withdrawal.wait(),
+        Err(ClientError::Submission { failure: SubmissionFailure::Unauthorized, .. })
+    ));
+}
+
+#[test]
+fn funded_order_completes_an_interrupted_move_instead_of_repeating_it() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    let amount = Amount::from_integer(100);
+    let debit = Action::TransferOut { destination: SHARD, asset: USD, amount };
+    wait_for_outcome(trader.submit_action(ShardId(0), debit.clone()));
+    assert_eq!(read_usd_totals(&trader), ["0", "100"]);
+    trader.submit_funded_event(SHARD, create_buy(&fixture, 1, "100")).wait().unwrap();
+    assert_eq!(read_usd_totals(&trader), ["100", "0"]);
+    assert_eq!(get_available_usd(&trader, SHARD), Amount::ZERO);
+
+    wait_for_outcome(trader.submit_action(ShardId(0), debit));
+    trader.complete_transfers().wait().unwrap();
+    assert_eq!(get_available_usd(&trader, SHARD), amount);
+}
+
+#[test]
+fn total_is_constant_during_more_transfers_than_a_shard_lists() {
+    let fixture = Fixture::start();
+    let (account, client) = (&fixture.taker, &fixture.client);
+    let execute_transfer = |source| {
+        let (number, destination) = (client.allocate_number(), ShardId(1 - source));
+        let transfer = Transfer {
+            number,
+            source: ShardId(source),
+            destination,
+            asset: USD,
+            amount: Amount::ONE,
+        };
+        account.transfer_escrow(transfer)
+    };
+    std::thread::scope(|scope| {
+        let sender = scope.spawn(|| {
+            for source in [0, 0, 1, 0, 1, 0, 0, 1] {
+                for result in join_all((0..30).map(|_| execute_transfer(source))).wait() {
+                    result.unwrap();
+                }
+            }
+        });
+        while !sender.is_finished() {
+            read_usd_totals(account);
+        }
+    });
+    assert_eq!(read_usd_totals(account), ["0", "0"]);
+}
+
+#[test]
+fn revocation_names_a_pending_shard_and_then_invalidates_an_unused_proof() {
+    let mut fixture = Fixture::start();
+    let (trader, key) = (grant_trading_key(&fixture), get_api_key().public_key());
+    let authorization = trader.submit_action(ShardId(0), Action::AuthorizeEntry(SHARD));
+    let proof = EntryProof::from_receipt(&authorization.wait().unwrap().to_receipt()).unwrap();
+
+    fixture.disconnect_group(GroupId(1));
+    let client = connect_client(&fixture.cluster).with_timeout(Duration::from_secs(5));
+    match open_test_account(&client, 2).revoke_granted_key(key).wait() {
+        Err(ClientError::KeyChangePending(shards)) => assert!(shards.keys().eq([&SHARD])),
+        result => panic!("expected a pending shard, got {result:?}"),
+    }
+    fixture.taker.revoke_granted_key(key).wait().unwrap();
+
+    let entry = trader.submit_action(SHARD, Action::EnterShard(proof.into())).wait();
+    assert!(matches!(
+        entry,
+        Err(ClientError::Submission { failure: SubmissionFailure::Unauthorized, .. })
+    ));
+    assert!(trader.enter_shard(SHARD).wait().is_err());
+    assert_eq!(fixture.taker.get_settings(SHARD).wait().unwrap().value.api_keys, []);
+}

@@ -1,0 +1,62 @@
+# One balance: accounts enter shards by proof, and orders fund themselves
+
+## Problem
+
+A model-run evaluation of release 0.3.0 as a retail broker needed 4 approved registrations, 4 key grants and 4 transfers to buy five coins, and a key that could also withdraw.
+During transfers, 50 of 221 sums of the balances were short. Shards share no transaction, and that stays so.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Register every account in every shard | 64 times the memory, and a key change is 64 events. |
+| An entry only registers; keys then change per shard | No versions are needed. But a shard that the custodians register later never gets the keys, which was one of the findings. |
+| Each entry replaces all keys of the shard | It deletes local keys of released versions, and widens a key that was limited to shard 0. It also undoes a revocation that was made while shard 0 was down. |
+| **Grants are a separate kind of key, with versions** | Chosen. Keys of released versions keep their exact meaning. |
+
+At first, any `set_key` in shard 0 changed the grant. An existing test showed the flaw: `api-key add --shard 0 --scopes withdraw` gave that scope in every shard. It now can only remove scopes from a grant.
+
+## Safety argument
+
+Shard 0 executes `authorize_entry(S)` at sequence number *n*. It adds S to the account's permanent set of entered shards, and certifies the owner and each grant with the sequence number of its last change.
+S keeps the *n* of the last proof that it applied, *e*. It applies a proof only if *n* > *e*. It then removes the grants that the proof lacks, and installs those whose version exceeds *e*.
+
+- **Revocation against a concurrent entry.** Let shard 0 revoke K at *r*. Every proof with K has *n* < *r*, and its destination is in the set from before *r*. The client reads the set after *r*, and makes a
+  new entry, *n'* > *r*, in each member. Whether the old proof came first or not, K is then absent and *e* > *n*. A rejection with `already_entered` is as good, because it shows *e* ≥ *n'*.
+  After *r*, K cannot authorize an entry. A member without such an answer is reported as pending.
+- **Replayed proofs.** A proof binds the account, the destination and the venue, and applies at most once. A key that the shard lacks is authorized only for an entry that succeeds, so a stale proof cannot even use an event number.
+- **A revocation in one shard** needs no shard 0, and no later entry undoes it, because the grant's version is at most *e*.
+- **Owner changes.** `set_owner_key` goes to every shard and registers the account there, as before, so an old proof meets another owner. Replacing a key by itself, to remove all API keys, would pass that check.
+  A shard therefore also remembers the `proposed_at` of its last replacement, and a proof must name the same one. Comparing by order failed on paper: each shard limits the time to its own clock. A proof also carries
+  the registry's latest proposal time, so an entered shard rejects the same outdated replacements as shard 0.
+- **Accounts of released versions.** Their keys are local. They appear in no proof, and one with only the trade scope still cannot transfer. A shard with another owner rejects every entry, and the SDK checks the owner before a debit.
+  A hostile grant could send funds to that other owner, but it can equally lose them in trades.
+- **Blocking the owner.** Withdrawals have their own numbers so that a trading key cannot raise their floor. A grant now uses that space, but not its low zone. The floor of the clock zone cannot pass the current time, so automatic numbers always work.
+- **Shard moves.** The state is part of the account, and moves with it. The proof's group is checked like a transfer's.
+- **Disaster recovery.** It retires the signers, so a proof from the lost part enters no shard, and sequence numbers only grow, so new proofs exceed every *e*. If shard 0 loses the record of an entry that S kept, the revocation still
+  reaches S, because it also sends `revoke_key` to every shard that has the account. If shard 0 loses a revocation, the grant is back there, like any lost event, but not in a shard that had applied it.
+
+One gap remains during an upgrade. A shard that replaces an owner key by itself under rules version 4 keeps no record of it, so it would accept a proof that shard 0 had issued under version 5 before that replacement. Activate all shards together.
+
+## Totals
+
+| option | result |
+| --- | --- |
+| Count each account's sent and received amounts | One read, and exact. But shards activate rules separately, and a transfer across the activation would be counted on one side forever. |
+| Derive them from the gateway's feeds | Exact, but the SDKs and the command line would need a second mechanism. |
+| **List the last 128 debits and credits** | Chosen. It also gives the numbers with which anyone of the account can complete a transfer. |
+
+A credit whose debit is newer than the read of its source makes the client read that source again. A debit without a listed credit is looked up in the destination's permanent set.
+
+## Funding
+
+A number that is a hash of the client order ID would let the gateway use the SDK's debit unchanged. But a shard keeps 524,288 ranges of numbers, and beyond that a growing share of random numbers falls below the floor. The gateway therefore
+supplies tagged debits to the SDK's sequence, through `FundedOrder`. For the same reason, the reservation of a client's own transfer ID stays in the gateway, whose cache holds the tags. The checks, the entry, the credit and the refund are the SDK's.
+
+Reserving each move's ID in shard 0 would make every funded order depend on that shard. An ID per order and source suffices: the plan is a function of the snapshot, which counts what is in transit.
+
+Two concurrent orders both saw the same funds on paper, so each client keeps the costs of its unanswered funded orders, and counts them in the destination and in the sources.
+
+An ordinary order executes no new code. A snapshot has two more bytes for each account.
+
+**Tests.** `entries::` in the engine, against the reference matcher; `one_balance::` in the SDK; `auto_fund.test.js`.
