@@ -124,15 +124,18 @@ async def test_granted_trading_key_funds_orders_in_a_new_shard(cluster, client, 
     cluster.run_command(f"api-key add {key.public_key.hex()} --scopes read,trade --account 1")
     trader = client.open_account(1, key)
     for _ in range(2):
-        orders = await asyncio.gather(
-            *(
-                trader.place_order(DESTINATION, "buy", 1, price=100, number=number, auto_fund=True)
-                for number in (1, 2)
+        for number in (1, 2):
+            order = await trader.place_order(
+                DESTINATION, "buy", 1, price=100, number=number, auto_fund=True
             )
-        )
-        assert [order.open_quantity for order in orders] == [1, 1]
+            assert order.open_quantity == 1
         totals = await trader.get_total_balances()
         assert totals["USD"] == qcx.TotalBalance(999_800, 200, 0, 1_000_000)
         assert await get_available_dollars(trader, DESTINATION) == 0
+    orders = await asyncio.gather(
+        *(trader.place_order(DESTINATION, "buy", 1, price=100, auto_fund=True) for _ in range(3))
+    )
+    assert [order.open_quantity for order in orders] == [1, 1, 1]
+    assert (await trader.get_total_balances())["USD"] == qcx.TotalBalance(999_500, 500, 0, 10**6)
     with pytest.raises(qcx.UnauthorizedError):
         await trader.withdraw_funds(SOURCE, "USD", 1, "iban-1", number=trader.allocate_number())
