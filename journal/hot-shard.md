@@ -35,6 +35,22 @@ The first build of the last row lacks link-time optimization, which the second h
 Changes 1 and 3 save no CPU time. They move encoding and hashing to another thread, which is 24 to 28% of a job by the profiles of `listing`
 and `hot-shard`. With the other changes, the hot shard's own thread needs 0.6 to 0.67 times its former time per event.
 
+`engine_benchmark` ran with three seeds per build, all six at once, at a load average of 170. The figures are CPU time, and about 2.5 times those of a quiet machine.
+
+| | before | after |
+| --- | --- | --- |
+| Zipf accounts, µs per event | 5.1, 5.5, 5.4 | 4.4, 4.5, 4.4 |
+| of which execution, without leaves and state root | 3.4, 3.6, 3.5 | 2.5, 2.5, 2.5 |
+| uniform accounts | 6.5, 6.0, 6.2 | 5.0, 5.2, 5.4 |
+| Zipf, first 50,000 events while a snapshot is held | 8.4, 5.6, 6.5 | 8.5, 6.3, 6.9 |
+| the longest of those blocks, ms | 12, 10, 7 | 63, 10, 15 |
+| creating the snapshot, ms | 0.07 to 0.09 | 0.6 to 1.0 |
+| 20,000 fills, ms | 41, 39, 40 | 20, 20, 24 |
+| `cancel_all` of 100,000 orders, ms | 110, 70, 71 | 36, 39, 63 |
+| resident bytes per order | 301 | 284 |
+
+The events directly after a snapshot gained nothing, because they copy larger pages. Those copies are still on the shard's own thread.
+
 ### The pipeline
 
 A shard with a backlog gets a job that matches block after block and reports each one. The stage hands the reported blocks and the shard's
