@@ -58,12 +58,20 @@ The later one also has [the verification changes](verification-batches.md) and [
 | history | 4.2 to 4.4 | 4.2 to 4.3 |
 | lookups | 3.8 to 3.9 | 3.0 to 3.1 |
 | all threads | 146 to 153 | 132 to 136 |
-| blocks in 6 s | 273 to 335 | 425 to 461 |
+| blocks/s | 180 to 225 | 285 to 305 |
 | p50 in ms | 40 to 57 | 25 to 33 |
 | p99 in ms | 92 to 148 | 80 to 103 |
 
 **This does not show a gain of the buffers and cursors by themselves.** The frontends and ordering did not get cheaper per event, but they handled 45% more blocks. With longer rounds and
-328 to 359 blocks, ordering took 12.0 to 12.1 µs, and the frontends 21.9 to 22.6. So ordering gained about 1 µs, and the frontends nothing.
+220 to 240 blocks/s, ordering took 12.0 to 12.1 µs, and the frontends 21.9 to 22.6. So ordering gained about 1 µs, and the frontends nothing.
 
 The frontends' time is mostly socket calls: 64 clients each send a packet per millisecond to each node, whatever the rate. A late read took two calls per TLS record. It now takes one, and one peek for all of
 them, which was not timed alone. A single call would need a timestamp for each record, and the kernel gives only the last one's. The first byte's time is no substitute, because a sender could choose the content later.
+
+## What remains
+
+The frontends took 3.9 to 4.3 cores at both 110,000 and 150,000 events/s, so their cost is per packet: about 12 µs for each of 330,000 reads and writes per second on that machine.
+That is now the second largest cost, after signatures. Two ways to lower it are not built:
+
+- A node could read once per round. Its timestamps would then be up to a round late instead of 1 ms, unless it still makes a call per record.
+- An SDK with a high request rate could send once per round instead of once per millisecond, which widens the fairness window in the same way.

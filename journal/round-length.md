@@ -21,6 +21,15 @@ The lengths are multiples of the shortest, so replicas that measure different ra
 
 ## Measurements
 
-On a machine without AVX-512, `retail` at 150,000 events/s was still saturated, and its rounds took 13 to 18 ms with either setting. The factor could gain nothing there, and the
-first version lost: 137 to 142 µs per event against 132 to 136 with `max_pacing_load_factor = 1`, in three runs each. The workers had the whole difference.
-We attribute it to [repeated verification](verification-batches.md#processors-without-avx-512), which larger blocks made more likely.
+`qcx-lab bench --profile retail --rate 110000 --resting-orders 500000 --seconds 5` on a quiet 32-vCPU Zen 3 without AVX-512, one build, three alternating runs:
+
+| `max_pacing_load_factor` | blocks/s | µs per event, all threads | ordering | p50 in ms | p99 in ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 350 to 420 | 157 to 159 | 21.0 to 21.7 | 12.7 to 14.5 | 26 to 32 |
+| 3, the default, which is 2 at this rate | 270 to 285 | 150 to 154 | 17.9 to 18.5 | 13.5 to 15.7 | 27 to 28 |
+
+So it saved 6 µs per event at an equal p99. That is less than we had computed, for two reasons. This machine's rounds already took 2.5 ms instead of 1.8, and AVX2 gains little from larger batches.
+**The factor of 3, and any factor with AVX-512, have not been timed on a quiet machine.**
+
+The first version lost at 150,000 events/s, which saturated that machine: 137 to 142 µs per event against 132 to 136 with a factor of 1. The workers had the whole difference.
+Larger blocks made [repeated verification](verification-batches.md#processors-without-avx-512) more likely, which is now fixed.

@@ -58,3 +58,17 @@ A job of 640 signatures takes 3 ms with IFMA, but 12 to 17 ms with AVX2. Executi
 So it began to verify requests whose verifier, sometimes the replica itself, had not finished. Selecting one pair per period made that worse, because a whole block then lacks its verdicts.
 We inferred this from the workers' 85 to 100 µs per event, and did not count it. Both values now follow one estimate per processor: a job takes 3.2 ms, and the wait is twice the cost, up to
 20 ms as before. The node passes the estimate as a setting, so that a simulation does not depend on its host.
+
+That change alone, in three alternating runs of `retail` at 150,000 events/s with 500,000 resting orders, on a quiet 32-vCPU Zen 3:
+
+| | µs per event, workers | all threads | p50 in ms | p99 in ms |
+| --- | --- | --- | --- | --- |
+| before | 96 to 98 | 143 to 146 | 49 to 54 | 88 to 104 |
+| after | 72 to 74 | 125 to 126 | 19 to 24 | 43 to 60 |
+
+So our first guess was right for this processor, although the counters of another had refuted it.
+
+## Distance to the limit
+
+Two verifications per request are the least that tolerates one liar. With IFMA on an idle core, they cost 2 × 3.7 µs in batches of 1,024, and a batch of 640 costs about a tenth more.
+Less needs a faster library, or fewer signatures.
