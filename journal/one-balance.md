@@ -56,6 +56,7 @@ supplies tagged debits to the SDK's sequence, through `FundedOrder`. For the sam
 Reserving each move's ID in shard 0 would make every funded order depend on that shard. An ID per order and source suffices: the plan is a function of the snapshot, which counts what is in transit.
 
 Two concurrent orders both saw the same funds on paper, so each client keeps the costs of its unanswered funded orders, and counts them in the destination and in the sources.
+An order that executes during the reads then counts twice: two concurrent buys of 100 moved 300. Funding now reads again if an order was answered meanwhile. Waiting for the earlier orders would be exact, but one of them can be queued behind the waiting order.
 
 An ordinary order executes no new code. A snapshot has two more bytes for each account.
 

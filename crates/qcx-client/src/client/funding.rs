@@ -180,18 +180,22 @@ impl Account {
         let claims = account.get_claims(&requirement.asset_name);
         let _turn = claims.turn.lock().await;
         let claim = FundingClaim { claims: claims.clone(), cost: (shard, requirement.amount) };
-        // An order that ends after this copy counts twice, which moves too much but never too little.
-        let costs = {
-            let mut costs = claims.lock_costs();
-            costs.push(claim.cost);
-            costs.clone()
-        };
-        let funds = account.read_funds(shard, Vec::new()).await?;
-        if get_available(&funds.value, requirement.asset) < sum_claims(&costs, shard) {
+        claims.lock_costs().push(claim.cost);
+        loop {
+            let costs = claims.lock_costs().clone();
+            let funds = account.read_funds(shard, Vec::new()).await?;
+            if get_available(&funds.value, requirement.asset) >= sum_claims(&costs, shard) {
+                break;
+            }
             let snapshot = account.read_reachable_shards(shard).await?;
             // Otherwise a repetition would replace the escrow that the order has spent.
-            if !order.has_executed().await? {
+            if order.has_executed().await? {
+                break;
+            }
+            // An order that has ended since would count twice. No claim is added during a turn.
+            if claims.lock_costs().len() == costs.len() {
                 account.move_shortfall(&requirement, &costs, snapshot, order).await?;
+                break;
             }
         }
         Ok(Some(claim))
