@@ -1,6 +1,6 @@
 # The latency that checkpoints add
 
-Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+Superseded by [staggered checkpoints](staggered-checkpoints.md). Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
 
 ## Problem
 

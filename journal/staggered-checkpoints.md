@@ -16,7 +16,7 @@ The difficulty is catch-up. A replica downloads only a checkpoint that two opera
 | Own heights, and a common one on a peer's request | The request needs a further block. With one operator dead and the requester far behind, the group commits none, so the requester would have to replay everything. |
 | Own heights, and a common one every minute | The same requester replays up to 15,000,000 events. |
 | Own heights only while every peer is current (chosen) | A replica that needs a download has been absent, so the others already have common checkpoints. Turns would gain nothing then, because each receipt needs all three. |
-| Deltas of the changed records | Not built. Every shard changes in 3 s, so it needs dirty bits in the engine's inner loop, and a merge before a backup, an audit or a download. Turns hide the latency, and [a faster encoder](#the-encoder) removes part of the CPU. |
+| Deltas of the changed records | Not built. Every shard changes in 3 s, so it needs dirty bits in the engine's inner loop, and a merge before a backup, an audit or a download. Turns hide the latency, but not the CPU time. |
 
 ## The schedule
 
@@ -35,3 +35,17 @@ That decision replaced the execution stage's filter, which skipped by the local 
 that closely followed a postponed one.
 
 The cost is that a replica that loses its disk under heavy load waits up to 3 s and one write for the next common checkpoint.
+
+## What is measured
+
+The simulator shows four distinct heights under load, a common one afterwards, also after a power loss, and a rejoin in between.
+**The gain in latency is not measured.** [The prototype](checkpoint-latency.md) lowered `retail`'s p99 from 43 to 35 ms in single runs. Our one run without
+checkpoints had 9% steal time, so it bounds nothing. Checkpoints still take 0.4 to 0.5 cores at peak on a Zen 3, or about 2 µs per event.
+
+While a node received 1,000,000 resting orders and their funding, it wrote 192 MB of history and index, 157 MB of log and 114 MB of checkpoints,
+which is 2.4 times the first. Under light load the log's pages dominate, and no checkpoint schedule changes that.
+
+## A faster encoder that was not faster
+
+We took the mispredicted loop over each integer's bytes for most of the encoding time, and wrote the orders' integers without a loop (`0b63b457`).
+That was a guess. In `engine_benchmark`, `perf` gave the two encoders' functions about 620 samples each, so it was reverted.

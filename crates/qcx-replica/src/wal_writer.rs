@@ -154,3 +154,30 @@ impl Stage for WalWriter {
         self.end_marker_time
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ordering::{START_TIME, create_context};
+    use qcx_protocol::OperatorId;
+    use qcx_storage::{MemoryDisk, WriteAheadLog};
+
+    #[test]
+    fn record_is_confirmed_after_one_fsync_and_only_an_idle_log_is_marked() {
+        let (context, disk) = (create_context(OperatorId::ALL[0]), Arc::new(MemoryDisk::new()));
+        let log = WriteAheadLog::reset(disk.clone()).unwrap();
+        let mut writer = WalWriter::new(&context, log, disk.clone(), 0);
+        let (start_count, mut now, mut outbox) = (disk.get_sync_count(), START_TIME, Vec::new());
+        for sequence in 1..=3 {
+            now = now + END_MARKER_DELAY / 2;
+            assert_eq!(writer.poll(now, &mut outbox).is_some(), sequence > 1);
+            let record = Box::new(WalRecord::new(None, Certificates::genesis(context.group)));
+            writer.handle(WalInput::Append { sequence, record }, now, &mut outbox);
+            assert_eq!(writer.poll(now, &mut outbox), Some(now + END_MARKER_DELAY));
+            assert_eq!(outbox.len() as u64, sequence);
+            assert_eq!(disk.get_sync_count(), start_count + sequence);
+        }
+        assert_eq!(writer.poll(now + END_MARKER_DELAY, &mut outbox), None);
+        assert_eq!(disk.get_sync_count(), start_count + 4);
+    }
+}

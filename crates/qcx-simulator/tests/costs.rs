@@ -137,8 +137,8 @@ fn check_costs(load: Load, limits: Costs) -> Result<(), Violation> {
 fn isolated_orders_stay_within_their_costs() -> Result<(), Violation> {
     let load = Load { send_count: 400, events_per_send: 1, interval: Duration::from_millis(50) };
     let limits = Costs {
-        fsyncs: 37.0,
-        peer_messages: 134.0,
+        fsyncs: 21.7,
+        peer_messages: 106.0,
         peer_bytes: 30_000.0,
         client_messages: 14.7,
         client_bytes: 2140.0,

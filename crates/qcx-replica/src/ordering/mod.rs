@@ -44,6 +44,8 @@ pub use arrival_logs::{ClockStatus, MAX_CLOCK_SKEW_MS, WallClockReport};
 pub use committed_chain::CheckpointSchedule;
 pub use compaction::{CompactProposal, ProposalCompactor};
 pub use config::{Defence, OrderingConfig};
+#[cfg(test)]
+pub(crate) use fixture::{START_TIME, create_context};
 pub use hedging::HedgedMessage;
 pub use interface::*;
 pub use message::{Heartbeat, LatestStatements, OrderingMessage, Proposal};
