@@ -24,7 +24,8 @@ carrier; another gateway's attempt of the target executed in between. A proxy th
 | A stream with an index, for which a request waits in the shard | **Chosen.** A skipped event advances the index too, so its dependents are skipped in the same batch and not after 2 s. |
 | Streams for every chained request | Not built. Each request would cost an allocation and a map update in the shard. Automatic numbers keep `after`. |
 
-The SDK puts a position on the first and last event of a request, and a duplicate counts as progress. The gateway puts one on every event, together with `predecessor`, so the SDK may split and merge its requests freely.
+The SDK puts a position on the first and last event of a request, and a duplicate counts as progress. Such a duplicate must therefore wait for its own predecessor. The first version let it skip a wait for a number, as other duplicates do, and its successor could pass a lost request.
+The gateway puts one on every event, together with `predecessor`, so the SDK may split and merge its requests freely.
 
 **Safety.** An event with a predecessor executes only directly after that number in its own stream. Once the first event in flight can no longer execute, no later one can, so the gateway builds all of them
 again without waiting for their results. It then opens a new stream. An evicted stream has no index and no last number, which causes a skip and never an execution.

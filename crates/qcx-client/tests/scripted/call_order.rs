@@ -130,3 +130,19 @@ fn cancellation_follows_its_order_but_not_a_stalled_key_change() {
     let ids = [order, cancellation, key_change, later];
     assert!(ids.map(|id| venue.get_execution(id).sequence()).is_sorted());
 }
+
+#[test]
+fn resubmission_that_arrives_does_not_release_its_successor_before_a_lost_request() {
+    let mut venue = Venue::new();
+    venue.submit_event(create_buy(9));
+    venue.run_milliseconds(20);
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let lost = venue.submit_event(create_buy(1));
+    venue.flush_client();
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    venue.resubmit_event(create_buy(9));
+    venue.flush_client();
+    let successor = venue.submit_event(create_buy(10));
+    venue.run_milliseconds(5000);
+    assert!(venue.get_execution(lost).sequence() < venue.get_execution(successor).sequence());
+}

@@ -269,9 +269,12 @@ impl ShardEngine {
         match dependency {
             Dependency::Number(number) => {
                 !self.is_used(context, space.1, number)
-                    && events.any(|event| self.find_skip_cause(context, event).is_none())
+                    && events.any(|event| {
+                        // A duplicate in a stream waits too, because it releases its successor.
+                        event.envelope.stream.is_some()
+                            || self.find_skip_cause(context, event).is_none()
+                    })
             }
-            // A request of duplicates waits too, because its successor waits for its index.
             Dependency::Stream { stream, index } => !self.streams.has_reached(space, stream, index),
         }
     }

@@ -137,3 +137,15 @@ fn earlier_rules_skip_both_fields() {
     let results = send_events(&mut shard, &[create_event(2, NO_OP), absence]);
     assert_eq!(results, [const { Err(UnsupportedEvent) }; 2]);
 }
+
+#[test]
+fn duplicate_that_waits_for_a_number_holds_its_stream_back() {
+    let mut shard = TestShard::with_escrow(100);
+    assert_eq!(send_events(&mut shard, &[Event::new(OrderNumber(1001), NO_OP)]), [EXECUTED]);
+    let duplicate = shard.wrap_events(A, vec![create_event(1, NO_OP)]);
+    let duplicate = Request { after: Some(OrderNumber(900)), ..duplicate };
+    let successor = shard.wrap_events(A, vec![create_event(2, NO_OP)]);
+    assert_eq!(shard.execute_block(&[duplicate, successor]), []);
+    send_events(&mut shard, &[Event::new(OrderNumber(900), NO_OP)]);
+    assert_eq!(list_executed_numbers(&shard), [900, 1002]);
+}
