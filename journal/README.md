@@ -31,6 +31,10 @@ A superseded entry says in its first line what replaced it.
 - [Which ordering mechanisms stay](ordering-mechanisms.md)
 - [Requests that outlive a stall](request-expiry.md)
 - [Following a suspend and a step of the wall clock](wall-clock.md)
+- [Blocks and messages that no request needs](light-load-latency.md)
+- [Longer rounds under a high request rate](round-length.md)
+- [Larger verification batches, and cached keys](verification-batches.md)
+- [Requests in shared buffers, and tables with cursors](request-buffers.md)
 
 ## Execution and matching
 
@@ -41,13 +45,15 @@ A superseded entry says in its first line what replaced it.
 - [Executing one group on several threads](parallel-execution.md) (superseded)
 - [The cost of execution and the stalls around checkpoints](execution-cost.md) (partly superseded)
 - [Execution as a pipeline per shard](execution-pipeline.md)
-- [Memory stalls in execution](execution-memory-stalls.md)
+- [Memory stalls in execution](execution-memory-stalls.md) (partly superseded)
 - [Collecting header signatures](header-certification.md)
 - [One matching rule for execution and for its checks](one-matching-rule.md)
 - [A trade's time is when it matched](match-time.md)
 - [Snapshots have their own types](snapshot-records.md)
 - [A request format that only execution decodes](request-format.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [A hot shard on two threads, and a cheaper engine](hot-shard.md)
+- [One balance: accounts enter shards by proof, and orders fund themselves](one-balance.md)
 
 ## Admission and isolation
 
@@ -56,6 +62,7 @@ A superseded entry says in its first line what replaced it.
 - [One request for several shards](request-parts.md)
 - [The cost of a request from the socket to ordering](request-intake.md)
 - [Review of message costs](message-cost-review.md)
+- [One overload controller that admits bursts](overload-controller.md)
 
 ## Nodes, groups and scaling
 
@@ -88,6 +95,10 @@ A superseded entry says in its first line what replaced it.
 - [A crash during the first start after a recovery](first-start-after-recovery.md)
 - [Salvaging the only disk, and backups that must not end silently](salvage.md)
 - [What earlier releases stored: open it, or refuse it with a remedy](old-stored-data.md)
+- [Staggered checkpoints](staggered-checkpoints.md)
+- [A replaced disk votes from a checkpoint](voting-from-a-checkpoint.md)
+- [Index partitions bound the reads of an old lookup](index-partitions.md)
+- [Diagnosis from one node, and a package that never restarts](diagnosis-and-packaging.md)
 
 ## Committee changes
 
@@ -129,6 +140,9 @@ A superseded entry says in its first line what replaced it.
 - [A history page ends at a time that all shards have passed](history-cut.md)
 - [Totals have 256 bits](wide-amounts.md)
 - [The console resolves an unknown request by its deadline](console-deadlines.md)
+- [Streams and fences](streams-and-fences.md)
+- [Market data for many subscribers](market-data-fan-out.md)
+- [Health probes that commit no blocks](passive-health-probes.md)
 
 ## Measurements
 
@@ -139,6 +153,7 @@ A superseded entry says in its first line what replaced it.
 - [The latency at peak](peak-latency.md) (partly superseded)
 - [Operations other than bulk trading](other-operations.md)
 - [What the removal of the wrong answers cost](cost-of-the-redesigns.md)
+- [A latency budget in every report](latency-budget.md)
 
 ## Tests and reviews
 
