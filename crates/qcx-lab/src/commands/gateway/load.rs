@@ -118,7 +118,9 @@ impl Load {
                 _ => self.answers.try_recv().ok(),
             };
             if let Some((id, answered_at)) = answer {
-                let event = &sent[(id - first_id) as usize];
+                // A new FIX session first gets the unconfirmed reports of the previous run.
+                let Some(index) = id.checked_sub(first_id) else { continue };
+                let event = &sent[index as usize];
                 if let OperationKind::Place { .. } = event.operation.kind {
                     placed_orders.push_back((event.queue_index, event.operation));
                 }
