@@ -60,6 +60,19 @@ lost and reordered requests, partitions, restarts, lost caches and colliding num
 Its 82nd seed found a wrong answer in the first fences: the SDK also reports a success if another program has used the event's number, and the gateway took that for its fence. It now waits for its own nonce in the feed.
 Debits, mass cancels and the FIX session layer are not in it.
 
+## Measurements
+
+All come from a 32-vCPU machine at a load average of about 100, one run of 2 s each, so only the ratios mean anything. One account and shard, a 20 ms round trip, 4,096 events in flight:
+
+| interface | events/s before | after | stale fills of 20 before, with a taker 5 ms later | after, two runs |
+| --- | --- | --- | --- | --- |
+| SDK | 17,300 | 23,400 | 1 | 1, 1 |
+| WebSocket | 1,400 | 7,300 | 17 | 0, 1 |
+| FIX | 1,500 | 6,200 | 18 | 2, 0 |
+
+The gateway's CPU time per event stayed at 60 to 75 µs there. Its profile is flat: a quarter each in the WebSocket connection, the tracker and the SDK's thread, and 15% in the store. The SDK's one thread
+signs and verifies for all accounts, so it bounds a gateway with many accounts. A pool of SDK clients needs a shared directory whose reads are no older than any client's updates.
+
 ## Not built
 
 **A start that does not depend on history.** A new gateway needs the absence of an ID among all old tags. The shard could keep a Merkle set of ID hashes per account, which grows forever in replicated state. It is cheaper to let nodes index
