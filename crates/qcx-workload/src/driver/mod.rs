@@ -11,6 +11,7 @@ mod types;
 mod worker;
 
 pub use latency::{LatencySummary, to_latency_us};
+pub use plan::count_needed_threads;
 pub use types::*;
 
 use crate::{AccountKeys, Workload};
