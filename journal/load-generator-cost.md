@@ -74,3 +74,28 @@ Their p99 followed the load threads' page faults, which took 0.1 to 6% of the sa
 
 One run each on `peak`. With 4,096 clients, an event cost 22.7 µs and the p99 was 23 ms. With a client for each of 4,800 accounts and later nodes,
 they were 21.6 µs and 16 ms. The limit of 20,000 open files allowed no more clients.
+
+## A second attempt, after the overload controller
+
+A profile of `retail` was flat. Signing took about 30%, of which the field inversion is the largest part, and the signing library has no call that shares it.
+Outside signing, no function of the SDK had more than 2.5%. So we tried two changes of structure. **Both were reverted.** Their commits precede the one that added this section.
+
+The two builds alternated three times on 32 AMD vCPUs without AVX-512, with 300,000 resting orders and 8,000 accounts, for 3 to 6 s. Cells list the runs in order.
+The first run without the changes had 12 to 18% steal time in its profiles, and is in parentheses.
+
+| case | figure | before | with both changes |
+| --- | --- | --- | --- |
+| One client sends bursts for 2,000 accounts | p50 ms | 65, 54, 50 | 41, 49, 44 |
+| | p99 ms | 79, 70, 66 | 57, 55, 63 |
+| | node µs per event | 98, 69, 63 | 112, 110, 112 |
+| `crash` at 200,000/s, 8 and 16 threads | send lag p99 ms | (120), 46, 33 | 22, 30, 15 |
+| | p99 ms | (443), 209, 195 | 261, 408, 313 |
+| | generator µs per event | (21), 20, 20 | 26, 25, 26 |
+| `timers` at 150,000/s, 8 and 15 threads | p99 ms | (54), 36, 36 | 43, 39, 38 |
+| `peak`, 8 threads in both | p99 ms | (22), 13.8, 13.7 | 13.9, 13.1, 14.4 |
+
+**"Size the load generator by the workload's bursts"** halved the send lag in `crash`, and the p99 still rose. The added threads took another core, and the burst reached the nodes
+more steeply. We had guessed that the lag was a part of the latency that could simply be removed. On one shared machine it mostly moves to the nodes.
+
+**"Write a burst's requests while the rest is being signed"** writes to the sockets after every 64 signatures. Only this change affects the first case, where it saves about a fifth of the latency
+and raises the nodes' CPU time by over half, probably because the burst takes more rounds. It was not timed alone on `crash`, so it may share the blame there. It is worth that measurement.

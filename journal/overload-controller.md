@@ -34,6 +34,14 @@ Each rule was switched off in turn, against the closed-loop tests in `frontend/o
 In the model, the longest queue at the start of twice the capacity is 0.9 s, and light senders lose nothing. That is the price: an overload's first second cannot be told from a burst.
 In the simulator, a step of the one-way delay from 30 to 230 ms now causes no refusal in 16 seeds.
 
+## Real processes
+
+These runs used 32 AMD vCPUs without AVX-512, 300,000 resting orders and 8,000 accounts. The former rules were not run beside them.
+
+- Six runs of `crash` at 200,000 events/s refused nothing. The longest waits were 299, 334, 391, 392 and 589 ms, and 723 ms with 18% steal time.
+- Two runs of `overload` offered 1,600,000 events/s for 4 s. Goodput was 1,019,000/s, and 844,000/s with 2.7% steal time. Within 1 s, 99.8% and 98.7% of the cancels had a receipt,
+  as had 99.7% and 96.8% of the events of accounts with 10 to 100 events/s. That machine's capacity was not measured.
+
 ## Options
 
 | option | result |

@@ -32,7 +32,7 @@ mod update_lookups;
 pub use certificate::{Certificate, CertifiedUpdate, VerificationCache};
 pub use config::ClientConfig;
 pub(crate) use messages::decode_frame;
-pub(crate) use outputs::{OutputQueue, QueuedOutput};
+pub(crate) use outputs::QueuedOutput;
 pub(crate) use pipeline::HoldState;
 pub use types::*;
 pub(crate) use update_lookups::UpdateId;
@@ -415,16 +415,6 @@ impl ClientCore {
 
     /// Runs due timers, then signs and sends what is queued.
     pub fn flush(&mut self, now: Timestamp) {
-        self.flush_in_parts(now, |_| {});
-    }
-
-    /// Like `flush`, and offers the outputs so far to `write_outputs` while it signs a burst. The
-    /// first requests thus do not wait for the last signature.
-    pub(crate) fn flush_in_parts(
-        &mut self,
-        now: Timestamp,
-        write_outputs: impl FnMut(&mut OutputQueue),
-    ) {
         self.context.now = now;
         self.verify_lookup_replies();
         while let Some((node, challenge, time)) = self.context.sessions.send_paced_logins(now) {
@@ -453,7 +443,7 @@ impl ClientCore {
             self.on_tick();
         }
         self.delivery_modes.update_modes(now, &mut self.context.sessions);
-        self.submissions.send_queued(&mut self.context, write_outputs);
+        self.submissions.send_queued(&mut self.context);
         self.reads.send_reads(&mut self.context);
         self.lookups.send_lookups(&mut self.context, &self.feeds);
     }

@@ -14,7 +14,7 @@ pub(crate) enum QueuedOutput {
 }
 
 #[derive(Default)]
-pub(crate) struct OutputQueue(VecDeque<QueuedOutput>);
+pub(super) struct OutputQueue(VecDeque<QueuedOutput>);
 
 impl OutputQueue {
     pub fn is_empty(&self) -> bool {
@@ -46,16 +46,6 @@ impl OutputQueue {
 
     pub fn pop_entry(&mut self) -> Option<QueuedOutput> {
         pop_or_rewind(&mut self.0)
-    }
-
-    /// Like `pop_entry`, but stops at a reconnection, which only the core's owner can carry out.
-    pub fn pop_message(
-        &mut self,
-    ) -> Option<(SmallVec<[NodeIndex; OPERATOR_COUNT]>, ClientMessage)> {
-        match self.0.pop_front_if(|output| matches!(output, QueuedOutput::Send(..)))? {
-            QueuedOutput::Send(nodes, message) => Some((nodes, message)),
-            QueuedOutput::Reconnect(_) => None,
-        }
     }
 
     /// Removes the first entry's output for its first node.

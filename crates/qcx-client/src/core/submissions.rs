@@ -1,7 +1,6 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
-use super::outputs::OutputQueue;
 use super::pipeline::{DigestIndex, HoldState, Pipeline, SentSubmission, SignedPart, Submission};
 use super::retry_budget::RetryBudget;
 use super::sessions::THIRD_SESSION_TIMEOUT;
@@ -23,8 +22,6 @@ use std::time::Duration;
 const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
 /// The number of pipelines that are prefetched together.
 pub(super) const PREFETCH_COUNT: usize = 16;
-/// These take about 0.7 ms to sign, and writing them to four sockets adds about 3%.
-const SIGNATURES_PER_WRITE: usize = 64;
 const MAX_SPARE_PIPELINES: usize = 256;
 
 #[derive(Default)]
@@ -122,13 +119,7 @@ impl Submissions {
         self.update_pipeline(space, |pipeline, _| pipeline.set_hold_state(now, id, state));
     }
 
-    /// Calls `write_outputs` after every `SIGNATURES_PER_WRITE` requests.
-    pub fn send_queued(
-        &mut self,
-        context: &mut Context,
-        mut write_outputs: impl FnMut(&mut OutputQueue),
-    ) {
-        let mut signature_count = 0usize;
+    pub fn send_queued(&mut self, context: &mut Context) {
         // A request's `after` depends on its predecessor, so each round drafts one per pipeline.
         while !self.flush_queue.is_empty() {
             let mut drafts = self.draft_requests(context).into_iter();
@@ -137,10 +128,6 @@ impl Submissions {
                 let Submission { key, options, .. } = joined[0].submissions[0];
                 let parts = joined.iter_mut().map(Draft::take_request);
                 let signed = send_request(context, parts, key, options.recipients);
-                signature_count += 1;
-                if signature_count.is_multiple_of(SIGNATURES_PER_WRITE) {
-                    write_outputs(&mut context.sessions.outputs);
-                }
                 for Draft { space, request, submissions, .. } in drafts.by_ref().take(count) {
                     let (shard, after) = (request.shard, request.after);
                     let part = SignedPart { request: signed.clone(), shard, after };

@@ -41,8 +41,6 @@ pub(super) struct Link {
     is_authenticated: bool,
     dialer: Dialer,
     connection: Option<Connection>,
-    /// The next `flush` returns it, because the core is busy while it signs.
-    write_error: Option<TransportError>,
     opened_at: Timestamp,
     handshake_deadline: Timestamp,
     pub last_error: Option<ConnectionError>,
@@ -80,7 +78,6 @@ impl Link {
             dialer: Dialer::new(address, TlsConnector::with_deferred_key_check(), LIMITS)
                 .with_reno(),
             connection: None,
-            write_error: None,
             opened_at: Timestamp::ZERO,
             handshake_deadline: Timestamp::MAX,
             last_error: None,
@@ -114,7 +111,7 @@ impl Link {
         if self.connection.take().is_some() && now - self.opened_at >= STABLE_DURATION {
             self.dialer.reset_backoff();
         }
-        (self.last_error, self.write_error) = (Some(error), None);
+        self.last_error = Some(error);
         core.on_disconnected(self.node);
     }
 
@@ -144,19 +141,9 @@ impl Link {
         if self.handshake_deadline <= now { Err(ConnectionError::HandshakeTimeout) } else { Ok(()) }
     }
 
-    pub fn queue_frame(&mut self, frame: &[u8]) {
-        self.try_write(|connection| connection.queue_frame(frame));
-    }
-
-    pub fn write_frames(&mut self) {
-        self.try_write(Connection::flush);
-    }
-
-    /// Nothing follows a failed write, so a node never receives a later message without that one.
-    fn try_write(&mut self, write: impl FnOnce(&mut Connection) -> Result<(), TransportError>) {
-        if let (Some(connection), None) = (&mut self.connection, &self.write_error) {
-            self.write_error = write(connection).err();
-        }
+    pub fn queue_frame(&mut self, frame: &[u8]) -> Result<(), ConnectionError> {
+        let Some(connection) = &mut self.connection else { return Ok(()) };
+        Ok(connection.queue_frame(frame)?)
     }
 
     /// Writes the queued messages, or connects if the link is closed and `connect_budget` allows.
@@ -168,12 +155,9 @@ impl Link {
         connect_budget: &mut usize,
     ) -> Result<(), TransportError> {
         self.is_enabled = core.is_node_needed(self.node);
-        self.write_frames();
-        if let Some(error) = self.write_error.take() {
-            return Err(error);
-        }
-        if self.connection.is_none()
-            && self.is_enabled
+        if let Some(connection) = &mut self.connection {
+            connection.flush()?;
+        } else if self.is_enabled
             && *connect_budget > 0
             && let Some(mut connection) = self.dialer.poll_connect(now)?
         {

@@ -8,7 +8,6 @@ use crate::core::QueuedOutput;
 use crate::{ClientCore, ClientEvent, InputError, NodeIndex};
 use link::Link;
 use mio::{Registry, Token, Waker};
-use qcx_protocol::message::ClientMessage;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{Timestamp, codec};
 use qcx_transport::{Clock, Poller};
@@ -172,23 +171,17 @@ impl DrivenCore {
         frame: &mut Vec<u8>,
         connect_budget: &mut usize,
     ) {
-        let links = &mut self.links;
-        let mut queue_message =
-            |links: &mut [Link], nodes: &[NodeIndex], message: &ClientMessage| {
-                frame.clear();
-                codec::encode_into(message, frame);
-                nodes.iter().for_each(|&node| links[node].queue_frame(frame));
-            };
-        self.core.flush_in_parts(now, |outputs| {
-            while let Some((nodes, message)) = outputs.pop_message() {
-                queue_message(links, &nodes, &message);
-            }
-            links.iter_mut().for_each(Link::write_frames);
-        });
+        self.core.flush(now);
         while let Some(output) = self.core.pop_queued_output() {
             match output {
                 QueuedOutput::Send(nodes, message) => {
-                    queue_message(&mut self.links, &nodes, &message)
+                    frame.clear();
+                    codec::encode_into(&message, frame);
+                    for node in nodes {
+                        if let Err(error) = self.links[node].queue_frame(frame) {
+                            self.links[node].close(now, &mut self.core, error);
+                        }
+                    }
                 }
                 QueuedOutput::Reconnect(node) => {
                     self.links[node].close(now, &mut self.core, ConnectionError::Reset);

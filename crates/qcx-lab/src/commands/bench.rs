@@ -9,7 +9,7 @@ use crate::testbed::resources::ResourceMonitor;
 use crate::testbed::timelines::fetch_timelines;
 use anyhow::Result;
 use qcx_workload::Workload;
-use qcx_workload::driver::{LoadOptions, Phase, count_needed_threads};
+use qcx_workload::driver::{LoadOptions, Phase};
 use std::num::NonZeroUsize;
 
 #[derive(clap::Args)]
@@ -28,10 +28,12 @@ pub struct Arguments {
     isolation: IsolationOptions,
 }
 
-/// Sizes the load generator so that it is not the bottleneck, with up to twice the default threads.
+/// Sizes the load generator so that it is not the bottleneck.
 fn choose_thread_count(workload: &Workload, options: &LoadOptions) -> NonZeroUsize {
     let rows = &workload.rows[workload.count_preload_rows()..];
-    let needed_count = count_needed_threads(rows, options);
+    let seconds = rows.last().map_or(0.0, |row| row.time_us as f64 / 1e6).max(1.0);
+    let rate_per_thread = if options.max_events_per_request == 1 { 24_000.0 } else { 64_000.0 };
+    let needed_count = (rows.len() as f64 / seconds / rate_per_thread) as usize;
     let min_count = options.thread_count.get();
     options.thread_count.saturating_add(needed_count.saturating_sub(min_count).min(min_count))
 }

@@ -40,7 +40,6 @@ pub struct Performance {
     pub refusals: BTreeMap<String, u64>,
     pub client_count: u64,
     pub shared_verification_cache: Option<&'static str>,
-    pub generator_thread_count: usize,
     pub generator_cpu_cores: f64,
     pub generator_cpu_us_per_event: f64,
     pub busiest_generator_thread_cores: f64,
@@ -152,7 +151,6 @@ impl Performance {
             client_count: result.client_count,
             shared_verification_cache: (result.shares_verification_cache)
                 .then_some("header signatures, once per load generator process"),
-            generator_thread_count: result.thread_cpu_times.len(),
             generator_cpu_cores: thread_cores.clone().sum(),
             generator_cpu_us_per_event: generator_cpu_time.as_micros() as f64
                 / samples.len().max(1) as f64,

@@ -44,9 +44,8 @@ impl Display for Report {
         }
         writeln!(
             output,
-            "generator {:.1} cores in {} threads (busiest {:.2}), {} clients sharing {}, seed {}",
+            "generator {:.1} cores (busiest {:.2}), {} clients sharing {}, seed {}",
             run.generator_cpu_cores,
-            run.generator_thread_count,
             run.busiest_generator_thread_cores,
             run.client_count,
             run.shared_verification_cache.map_or("nothing", |_| "verified headers"),

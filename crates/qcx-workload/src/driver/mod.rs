@@ -11,7 +11,6 @@ mod types;
 mod worker;
 
 pub use latency::{LatencySummary, to_latency_us};
-pub use plan::count_needed_threads;
 pub use types::*;
 
 use crate::{AccountKeys, Workload};

@@ -1,7 +1,7 @@
 //! Divides a workload's accounts among processes, threads and clients.
 
 use super::{LoadOptions, LoadShare, LoadTarget};
-use crate::{Deposit, Row, Workload};
+use crate::{Deposit, Workload};
 use foldhash::HashMap;
 use qcx_protocol::*;
 use std::cmp::Reverse;
@@ -50,53 +50,10 @@ impl AccountPlan {
     }
 }
 
-/// A load thread's CPU time in nanoseconds. The preload only breaks ties, because it is not timed.
-const PRELOAD_ROW_COST: u64 = 250;
-const TIMED_ROW_COST: u64 = 4_000;
-const SIGNATURE_COST: u64 = 16_000;
-/// `count_needed_threads` compares the workload's cost in slots of this duration.
-const SLOT_DURATION: Duration = Duration::from_millis(10);
-
-/// Yields each row with its cost. An account's rows share a signature within `send_interval`.
-fn iter_row_costs<'a>(
-    rows: &'a [Row],
-    options: &LoadOptions,
-) -> impl Iterator<Item = (&'a Row, u64)> {
-    // For each account, the send time and the event count of its latest request.
-    let mut requests = HashMap::<AccountId, (Duration, usize)>::default();
-    rows.iter().map(move |row| {
-        if row.is_preload() {
-            return (row, PRELOAD_ROW_COST);
-        }
-        let due_at = Duration::from_micros(row.time_us.unsigned_abs());
-        let (send_at, event_count) = requests.entry(row.account).or_default();
-        if due_at >= *send_at || *event_count == options.max_events_per_request {
-            (*send_at, *event_count) = (due_at + options.send_interval, 1);
-            return (row, SIGNATURE_COST + TIMED_ROW_COST);
-        }
-        *event_count += 1;
-        (row, TIMED_ROW_COST)
-    })
-}
-
-/// Estimates the threads that keep the schedule of `timed_rows` for 99% of the rows. The mean rate
-/// does not show that, because the rows of a burst decide the p99.
-pub fn count_needed_threads(timed_rows: &[Row], options: &LoadOptions) -> usize {
-    let mut slots = HashMap::<i64, (u64, usize)>::default();
-    for (row, cost) in iter_row_costs(timed_rows, options) {
-        let (slot_cost, row_count) =
-            slots.entry(row.time_us / SLOT_DURATION.as_micros() as i64).or_default();
-        (*slot_cost, *row_count) = (*slot_cost + cost, *row_count + 1);
-    }
-    let mut slots = Vec::from_iter(slots.into_values());
-    slots.sort_unstable();
-    let mut covered_count = 0;
-    let slot = slots.into_iter().find(|(_, row_count)| {
-        covered_count += row_count;
-        100 * covered_count >= 99 * timed_rows.len()
-    });
-    slot.map_or(0, |(cost, _)| cost.div_ceil(SLOT_DURATION.as_nanos() as u64) as usize)
-}
+/// The relative CPU time of a load thread. The preload only breaks ties, because it is not timed.
+const PRELOAD_ROW_COST: u64 = 1;
+const TIMED_ROW_COST: u64 = 16;
+const SIGNATURE_COST: u64 = 64;
 
 fn list_accounts(
     workload: &Workload,
@@ -104,8 +61,22 @@ fn list_accounts(
     options: &LoadOptions,
 ) -> Vec<AccountPlan> {
     let mut costs = HashMap::<(AccountId, ShardId), u64>::default();
-    for (row, cost) in iter_row_costs(&workload.rows, options) {
-        *costs.entry((row.account, shards[&row.pair])).or_default() += cost;
+    // For each account, the send time and the event count of its latest request.
+    let mut requests = HashMap::<AccountId, (Duration, usize)>::default();
+    for row in &workload.rows {
+        let cost = costs.entry((row.account, shards[&row.pair])).or_default();
+        if row.is_preload() {
+            *cost += PRELOAD_ROW_COST;
+            continue;
+        }
+        let due_at = Duration::from_micros(row.time_us.unsigned_abs());
+        let (send_at, event_count) = requests.entry(row.account).or_default();
+        if due_at >= *send_at || *event_count == options.max_events_per_request {
+            (*send_at, *event_count) = (due_at + options.send_interval, 0);
+            *cost += SIGNATURE_COST;
+        }
+        *event_count += 1;
+        *cost += TIMED_ROW_COST;
     }
     let mut accounts = BTreeMap::<AccountId, AccountPlan>::new();
     for ((account, shard), cost) in costs {
