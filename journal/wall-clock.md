@@ -50,7 +50,8 @@ Heartbeats carry the wall clock beside the log clock, because a log clock that h
 - A long outage: the wall clocks agree, so each confirms the others.
 
 **Wrong guesses.** The first design started from two agreeing log clocks, or else waited. The simulator's runs with 60 s between all four clocks would never have started, which led to the last two rows. Taking the lowest of three instead of the median would have let the liar hold time back after an outage, so that expired orders trade.
+A peer's last wall clock first counted without a time limit. A model-run test then moved consensus time with only two wrong clocks at once, because a third node had been stopped with a wrong one. A report now counts for 2 s (`wall_clock_of_a_stopped_node_confirms_no_step`).
 
-**Limits.** Three clocks that are ahead together look like an outage. Two that are behind look like two that are ahead, and the group takes the earlier pair, because that error ends with its correction. With three nodes, a step takes effect only once all three have made it. The local clock's own rate is not checked.
+**Limits.** Three clocks that are ahead during the same 2 s look like an outage. Two that are behind look like two that are ahead, and the group takes the earlier pair, because that error ends with its correction. With three nodes, a step takes effect only once all three have made it. The local clock's own rate is not checked.
 
 **Tests.** `two_wrong_wall_clocks_are_reported_and_do_not_move_consensus_time`, `three_wall_clocks_move_consensus_time_by_a_step_or_an_outage` and `start_with_two_distant_times_waits_for_the_fourth_clock` in the simulator, `one_lying_peer_neither_moves_nor_blocks_a_right_clock`, and `clock_step.test.js` with real processes.

@@ -233,6 +233,22 @@ fn two_wrong_wall_clocks_are_reported_and_do_not_move_consensus_time() -> TestRe
 }
 
 #[test]
+fn wall_clock_of_a_stopped_node_confirms_no_step() -> TestResult {
+    let (mut simulation, start) = start_timed_simulation(0)?;
+    set_wall_clocks(&mut simulation, &[0], DAY);
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(Fault::Kill(0), 100 * SECOND);
+    set_wall_clocks(&mut simulation, &[0], Duration::ZERO);
+    simulation.run_for(3 * SECOND)?;
+    set_wall_clocks(&mut simulation, &[1, 2], DAY);
+    simulation.run_for(SECOND)?;
+    commit_orders(&mut simulation, 1)?;
+    simulation.heal_faults();
+    assert_time_lead(&mut simulation, start, 0);
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn three_wall_clocks_move_consensus_time_by_a_step_or_an_outage() -> TestResult {
     for restarted_nodes in [vec![], vec![0, 1, 2, 3]] {
         for is_fourth_stopped in [false, true] {

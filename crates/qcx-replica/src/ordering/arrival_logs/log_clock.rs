@@ -10,6 +10,9 @@ use std::time::Duration;
 
 /// How far a confirmed wall clock can be ahead of the third highest. It includes the network delay.
 const MAX_CONFIRMED_LEAD: Duration = Duration::from_secs(5);
+/// A peer's wall clock confirms others for this long after its heartbeat, because it may have been
+/// corrected since. The status keeps it, so that a stopped node does not shift the median.
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// How long a starting replica whose wall clock two peers do not confirm waits for the third.
 const THIRD_PEER_TIMEOUT: Duration = Duration::from_millis(500);
 /// After that timeout, it takes the median of three clocks unless the lowest is further behind.
@@ -64,6 +67,7 @@ pub struct LogClock {
     log_offsets: Offsets,
     /// By operator, including this one.
     wall_offsets: Offsets,
+    reported_at: [Timestamp; OPERATOR_COUNT],
     /// When two peers first failed to confirm the wall clock of this starting replica.
     unconfirmed_since: Option<Timestamp>,
     has_logged_skew: bool,
@@ -79,6 +83,7 @@ impl LogClock {
             is_synchronized: false,
             log_offsets: Offsets::default(),
             wall_offsets,
+            reported_at: Default::default(),
             unconfirmed_since: None,
             has_logged_skew: false,
         }
@@ -125,12 +130,17 @@ impl LogClock {
 
     pub fn record_wall_clock(&mut self, operator: OperatorId, offset: ClockOffset, now: Timestamp) {
         self.wall_offsets[operator.index()] = Some(offset);
+        self.reported_at[operator.index()] = now;
+        let recent_offsets: Offsets = std::array::from_fn(|index| {
+            let is_recent = now <= self.reported_at[index] + REPORT_LIFETIME;
+            self.wall_offsets[index].filter(|_| is_recent || index == self.operator.index())
+        });
         if !self.is_synchronized {
-            let initial_offset = self.select_initial_offset(now);
+            let initial_offset = self.select_initial_offset(recent_offsets, now);
             self.is_synchronized = initial_offset.is_some();
             self.floor = self.floor.max(initial_offset);
         }
-        self.floor = self.floor.max(self.confirm_wall_offset(self.wall_offsets));
+        self.floor = self.floor.max(self.confirm_wall_offset(recent_offsets));
     }
 
     /// Returns this replica's wall offset if two other `offsets` are not far below it.
@@ -140,10 +150,14 @@ impl LogClock {
     }
 
     /// Returns `None` while either of two distant times could be the right one.
-    fn select_initial_offset(&mut self, now: Timestamp) -> Option<ClockOffset> {
+    fn select_initial_offset(
+        &mut self,
+        wall_offsets: Offsets,
+        now: Timestamp,
+    ) -> Option<ClockOffset> {
         // A running peer's log clock has been confirmed, whatever its wall clock says by now.
         let offsets: Offsets =
-            std::array::from_fn(|index| self.log_offsets[index].or(self.wall_offsets[index]));
+            std::array::from_fn(|index| self.log_offsets[index].or(wall_offsets[index]));
         let (second, third) = (select_by_rank(offsets, 2)?, select_by_rank(offsets, QUORUM)?);
         if let Some(wall_offset) = self.confirm_wall_offset(offsets) {
             return Some(wall_offset);
