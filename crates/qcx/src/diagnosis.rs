@@ -21,6 +21,7 @@ pub enum Cause {
     Diverged,
     Equivocation,
     Unreachable,
+    BrokenLink,
     ClockUnconfirmed,
     DiskUnresponsive,
     NotVoting,
@@ -86,7 +87,9 @@ pub fn diagnose_node(earlier: &NodeStatus, status: &NodeStatus) -> Diagnosis {
             Cause::DiskUnresponsive,
             Cause::NotVoting,
         ];
-        let unsound = [&absent[..], &[Cause::Equivocation, Cause::DiskFull, Cause::Slow]].concat();
+        let unsound =
+            [&absent[..], &[Cause::Equivocation, Cause::BrokenLink, Cause::DiskFull, Cause::Slow]]
+                .concat();
         let has_quorum = count_operators(&absent, None) >= QUORUM;
         tolerated_fault_counts
             .push(has_quorum.then(|| count_operators(&unsound, None).saturating_sub(QUORUM)));
@@ -219,6 +222,13 @@ fn diagnose_operator(
     let is_slow = is_active && observed.leader_delay_us >= max_delay_us;
     let is_disk_full =
         if is_peer { history.full_disk_peers.contains(&operator) } else { history.is_disk_full };
+    // A link counts once, for its lower seat, which opens the connection.
+    let unlinked_peer = group.connected_peers.iter().find(|&&other| {
+        let is_silent = observed.silent_peers[other.index()]
+            || ordering.operators[other.index()].silent_peers[operator.index()];
+        is_peer && is_reachable && other > operator && is_silent
+    });
+    let unlinked_seat = unlinked_peer.map_or(0, |peer| peer.index());
     let skew_ms = ordering.clock.find_excessive_skew(operator).filter(|_| is_reachable);
     select_findings(Some(operator), [
         (group.equivocators.contains(&operator), Cause::Equivocation, "It has signed conflicting statements. Save the proof with `qcx evidence export`.".into()),
@@ -226,6 +236,7 @@ fn diagnose_operator(
         (is_peer && is_reachable && !is_voting, Cause::NotVoting, format!("It is connected but does not vote. It is at height {} of {}.", observed.committed_height, ordering.committed_height)),
         (is_disk_full, Cause::DiskFull, "Its disk is full, and two full disks make every node refuse orders. It must enlarge the volume.".into()),
         (is_voting && is_slow, Cause::Slow, format!("It is a slow leader, with views of {} ms. It should check its fsync time, CPU and network.", observed.leader_delay_us / 1000)),
+        (unlinked_peer.is_some(), Cause::BrokenLink, format!("It has no connection to the operator of seat {unlinked_seat}. Both should check their firewall and topology.toml.")),
         (skew_ms.is_some(), Cause::ClockSkew, format!("Its wall clock differs from the others' by {:+} ms.", skew_ms.unwrap_or(0))),
         (is_peer && is_voting && !observed.has_complete_history, Cause::HistoryIncomplete, "It votes, and is still copying history. Replace no other disk.".into()),
     ])

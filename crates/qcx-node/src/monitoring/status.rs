@@ -27,7 +27,6 @@ pub struct NodeStatus {
     pub operator: OperatorId,
     pub operator_name: String,
     /// Of all seats.
-    #[serde(default)]
     pub operator_names: Vec<String>,
     /// All changes since genesis. They prove the keys that signed the groups' evidence.
     pub committee_changes: Vec<CertifiedCommitteeChange>,

@@ -90,7 +90,7 @@ pub fn create_heartbeat() -> Heartbeat {
         epoch: 0,
         committee_changes: Vec::new(),
         can_lead: true,
-        has_complete_history: true,
+        health: HealthFlags::new(true, Default::default()),
         height: 0,
         log_clock: START_TIME,
         wall_clock: WallClockReport { time: START_TIME, is_log_clock_synchronized: true },

@@ -4,8 +4,9 @@ use super::arrival_logs::ArrivalLogs;
 use super::committed_chain::CommittedChain;
 use super::consensus::Consensus;
 use super::environment::Environment;
+use super::peer_health::PeerHealth;
 use super::recovery::Recovery;
-use super::{Heartbeat, OrderingMessage};
+use super::{HealthFlags, Heartbeat, OrderingMessage};
 use qcx_protocol::{Epoch, OPERATOR_COUNT, OperatorId, Timestamp};
 use std::time::Duration;
 
@@ -43,9 +44,11 @@ impl Heartbeats {
         is_due
     }
 
+    #[expect(clippy::too_many_arguments, reason = "a heartbeat covers every component")]
     pub fn send_heartbeat(
         &self,
         env: &mut Environment,
+        health: &PeerHealth,
         chain: &CommittedChain,
         logs: &ArrivalLogs,
         consensus: &Consensus,
@@ -54,6 +57,8 @@ impl Heartbeats {
     ) {
         let (committees, safety) = (env.committees(), consensus.safety());
         let known_change_count = self.peer_epochs[recipient.index()] as usize;
+        let silent_peers =
+            OperatorId::ALL.map(|peer| peer != env.operator && !health[peer].is_reachable(env.now));
         let heartbeat = Heartbeat {
             certificates: consensus.pacemaker().certificates().clone(),
             epoch: committees.epoch(),
@@ -64,7 +69,7 @@ impl Heartbeats {
                 .cloned()
                 .collect(),
             can_lead: safety.is_voting() && !recovery.is_leadership_delayed(),
-            has_complete_history: recovery.has_complete_history(),
+            health: HealthFlags::new(recovery.has_complete_history(), silent_peers),
             height: chain.height(),
             log_clock: env.now + logs.clock_offset(),
             wall_clock: logs.clock().create_report(env.now),

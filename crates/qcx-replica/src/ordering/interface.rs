@@ -167,6 +167,9 @@ pub struct OperatorStatus {
     /// Whether it last reported that it has fetched all history. It may have stopped since.
     #[serde(default)]
     pub has_complete_history: bool,
+    /// By operator: whether this peer last reported that it does not hear from that one.
+    #[serde(default)]
+    pub silent_peers: [bool; OPERATOR_COUNT],
     pub committed_height: Height,
     /// Smoothed duration of the views that it leads, including the age of its cuts.
     pub leader_delay_us: u64,

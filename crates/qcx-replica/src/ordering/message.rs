@@ -112,8 +112,7 @@ pub struct Heartbeat {
     /// The changes after the epoch that the recipient last reported.
     pub committee_changes: Vec<CertifiedCommitteeChange>,
     pub can_lead: bool,
-    /// Whether the sender has fetched every batch below its checkpoint that a peer has.
-    pub has_complete_history: bool,
+    pub health: HealthFlags,
     pub height: Height,
     pub log_clock: Timestamp,
     pub wall_clock: WallClockReport,
@@ -126,6 +125,27 @@ pub struct Heartbeat {
     pub recipient_statements: LatestStatements,
     /// A rejoining sender waits for a QC of at least this view.
     pub rejoin_view: Option<View>,
+}
+
+/// What a replica reports about itself, in one byte: a bit for each operator, then one for history.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HealthFlags(u8);
+
+impl HealthFlags {
+    pub fn new(has_complete_history: bool, silent_peers: [bool; OPERATOR_COUNT]) -> Self {
+        let flags = silent_peers.into_iter().chain([has_complete_history]);
+        Self((0..).zip(flags).map(|(index, flag)| u8::from(flag) << index).sum())
+    }
+
+    /// Whether the sender has fetched every batch below its checkpoint that a peer has.
+    pub fn has_complete_history(self) -> bool {
+        self.0 >> OPERATOR_COUNT & 1 == 1
+    }
+
+    /// By operator: whether the sender has not heard from it lately. Only the status shows this.
+    pub fn list_silent_peers(self) -> [bool; OPERATOR_COUNT] {
+        std::array::from_fn(|index| self.0 >> index & 1 == 1)
+    }
 }
 
 /// The highest vote and timeout received from a replica. They reveal a rollback of its disk.

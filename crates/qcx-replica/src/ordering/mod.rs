@@ -48,5 +48,5 @@ pub use config::{Defence, OrderingConfig};
 pub(crate) use fixture::{START_TIME, create_context};
 pub use hedging::HedgedMessage;
 pub use interface::*;
-pub use message::{Heartbeat, LatestStatements, OrderingMessage, Proposal};
+pub use message::{HealthFlags, Heartbeat, LatestStatements, OrderingMessage, Proposal};
 pub use stage::Ordering;

@@ -158,6 +158,7 @@ impl Reporter {
             OperatorStatus {
                 is_responsive,
                 has_complete_history,
+                silent_peers: health[operator].silent_peers,
                 committed_height,
                 leader_delay_us: leader_delay.as_micros() as u64,
                 complaint_count: count_complaints(consensus.tree().root_cut(), operator) as u8,

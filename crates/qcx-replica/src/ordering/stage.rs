@@ -327,9 +327,9 @@ impl Ordering {
     }
 
     fn send_heartbeats(&mut self, recipients: &[OperatorId]) {
-        let Self { env, chain, logs, consensus, recovery, heartbeats, .. } = self;
+        let Self { env, health, chain, logs, consensus, recovery, heartbeats, .. } = self;
         for &recipient in recipients {
-            heartbeats.send_heartbeat(env, chain, logs, consensus, recovery, recipient);
+            heartbeats.send_heartbeat(env, health, chain, logs, consensus, recovery, recipient);
         }
     }
 

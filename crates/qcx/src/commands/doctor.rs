@@ -2,7 +2,7 @@ use crate::context::Context;
 use crate::diagnosis::{Cause, Diagnosis, diagnose_node};
 use crate::failure::FailureKind;
 use crate::report::{Report, join_values};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use qcx_node::{NodeConfig, NodeStatus};
 use serde_json::json;
 use std::path::PathBuf;
@@ -30,22 +30,18 @@ pub fn run(_: &Context, Arguments { config_path, status_address }: Arguments) ->
         Some(address) => address,
         None => NodeConfig::load(&config_path)?.status_listen_address.to_string(),
     };
-    let fetch_status = || -> Result<NodeStatus> {
-        Ok(serde_json::from_str(&qcx_cluster::fetch_endpoint(&address, "/status")?)?)
-    };
+    let fetch_status = || qcx_cluster::fetch_endpoint(&address, "/status");
     let samples = fetch_status().and_then(|earlier| {
         std::thread::sleep(SAMPLE_INTERVAL);
-        Ok((earlier, fetch_status()?))
+        Ok([earlier, fetch_status()?])
     });
-    let (earlier, status) = match samples {
-        Ok(samples) => samples,
-        Err(error) => return Ok(report_silent_node(&address, &error)),
+    let statuses = match samples {
+        Ok(bodies) => bodies.map(|body| serde_json::from_str::<NodeStatus>(&body)),
+        Err(error) => return Ok(report_silent_node(&address, &error.into())),
     };
-    ensure!(
-        !status.operator_names.is_empty(),
-        "the node at {address} runs release {}, whose status lacks what `qcx doctor` needs",
-        status.version
-    );
+    let [Ok(earlier), Ok(status)] = statuses else {
+        bail!("the status at {address} has another format; use the `qcx` of the node's release");
+    };
     Ok(create_report(diagnose_node(&earlier, &status)))
 }
 

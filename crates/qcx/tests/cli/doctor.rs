@@ -70,6 +70,18 @@ fn doctor_names_stopped_operators_and_full_disks() {
 }
 
 #[test]
+fn doctor_names_a_broken_link_between_two_peers() {
+    let mut workspace = Workspace::start_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    let (mut topology, unused_port) =
+        (cluster.topology.clone(), qcx_cluster::reserve_ports(1).unwrap().remove(0));
+    topology.nodes[2].peer_address = unused_port.address.to_string().parse().unwrap();
+    cluster.nodes[1].override_topology(&topology).unwrap();
+    cluster.nodes[1].restart().unwrap();
+    wait_for_diagnosis(&workspace, &cluster, 0, &[("broken_link", 1)], json!([0, false, false]));
+}
+
+#[test]
 fn doctor_allows_a_restart_but_no_disk_replacement_during_a_backfill() {
     let (workspace, cluster) = start_cluster_with_suspended_backfill();
     let expected = [("history_incomplete", 0)];

@@ -3,7 +3,7 @@
 use super::probes::Probes;
 use crate::ordering::Heartbeat;
 use qcx_consensus::View;
-use qcx_protocol::{Height, Timestamp};
+use qcx_protocol::{Height, OPERATOR_COUNT, Timestamp};
 use std::time::Duration;
 
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
@@ -23,6 +23,8 @@ const MIN_SERVICE_COST: Duration = Duration::from_micros(150);
 #[derive(Default)]
 pub struct Peer {
     pub probes: Probes,
+    /// Of its latest heartbeat.
+    pub silent_peers: [bool; OPERATOR_COUNT],
     height: Height,
     rejoin_view: Option<View>,
     /// When one of its views timed out, if it has been silent since.
@@ -75,6 +77,7 @@ impl Peer {
     }
 
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, own_height: Height) {
+        self.silent_peers = heartbeat.health.list_silent_peers();
         (self.height, self.rejoin_view) = (heartbeat.height, heartbeat.rejoin_view);
         self.is_current =
             heartbeat.can_lead && heartbeat.height >= own_height.saturating_sub(MAX_HEIGHT_LAG);

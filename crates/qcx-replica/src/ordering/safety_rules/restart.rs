@@ -91,7 +91,7 @@ impl SafetyRules {
         // A peer that has lost its own disk cannot say what was certified.
         let is_answer =
             heartbeat.recipient_nonce == Some(self.nonce) && heartbeat.rejoin_view.is_none();
-        seat.has_complete_history = is_answer && heartbeat.has_complete_history;
+        seat.has_complete_history = is_answer && heartbeat.health.has_complete_history();
         if !is_answer || std::mem::replace(&mut seat.has_answered, true) {
             return false;
         }
