@@ -20,14 +20,17 @@ import { suppressRepeatedActivation } from "./repeated_input.js";
 import { listUnresolvedLabels, refreshRequests, restoreRequests } from "./requests.js";
 import { clearResult } from "./results.js";
 import { prepareTicket, renderEstimate, renderRules } from "./ticket.js";
+import { TotalsView } from "./totals.js";
 
 const PAIR_KEY = "qcx-pair";
 const RENDER_INTERVAL_MS = 100;
 const REFRESH_INTERVAL_MS = 500;
+const TOTALS_INTERVAL_MS = 1000;
 const LISTINGS_INTERVAL_MS = 10_000;
 
 const stream = new Stream();
 const accountView = new AccountView();
+const totalsView = new TotalsView();
 const activityView = new ActivityView(stream);
 /** @type {MarketView} */
 let marketView;
@@ -139,24 +142,31 @@ function startTrading() {
       stream.callMethod("subscribe", { channel: "status" });
       changeMarketSubscriptions("subscribe");
       accountView.invalidateData();
+      totalsView.invalidateData();
       activityView.subscribeFeed();
     },
     onClose() {
       marketView.hasCurrentBook = false;
       updateConnection({ isConnected: false, unavailableShards: [] });
+      totalsView.setUnavailableShards([]);
     },
     onMessage(message) {
       if (message.channel === "account") {
         activityView.applyUpdate(message);
         accountView.invalidateData();
+        totalsView.invalidateData();
       } else if (message.channel === "markets") applyRules(message.markets);
       else if (message.channel === "candles") applyCandles(message);
       else if (message.channel) marketView.applyMessage(message);
-      else updateConnection({ unavailableShards: message.unavailable_shards });
+      else {
+        updateConnection({ unavailableShards: message.unavailable_shards });
+        totalsView.setUnavailableShards(message.unavailable_shards);
+      }
     },
   });
   setInterval(renderMarket, RENDER_INTERVAL_MS);
   repeatTask(() => accountView.refreshChanges(), RENDER_INTERVAL_MS);
+  repeatTask(() => totalsView.refreshChanges(), TOTALS_INTERVAL_MS);
   getElement("interval").onchange = () => {
     changeCandleSubscription("unsubscribe");
     changeCandleSubscription("subscribe");

@@ -22,7 +22,8 @@ pub fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "text/html; charset=utf-8" => "index.html";
         "text/javascript; charset=utf-8" => "account.js", "activity.js", "api.js", "chart.js",
             "dom.js", "estimate.js", "format.js", "health.js", "main.js", "market.js", "outcomes.js",
-            "receipt.js", "repeated_input.js", "requests.js", "results.js", "ticket.js";
+            "receipt.js", "repeated_input.js", "requests.js", "results.js", "ticket.js",
+            "totals.js";
     };
     files.into_iter().fold(Router::new(), |router, (path, content_type, content)| {
         let headers = [
