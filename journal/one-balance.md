@@ -58,6 +58,14 @@ Reserving each move's ID in shard 0 would make every funded order depend on that
 Two concurrent orders both saw the same funds on paper, so each client keeps the costs of its unanswered funded orders, and counts them in the destination and in the sources.
 An order that executes during the reads then counts twice: two concurrent buys of 100 moved 300. Funding now reads again if an order was answered meanwhile. Waiting for the earlier orders would be exact, but one of them can be queued behind the waiting order.
 
+An order that has executed but is not answered yet still counts twice. To tell it from one that has not executed, each claim would need its order's outcome as of the read's sequence number, so it remains a limit: the surplus stays available.
+
+## Completion after a gateway's start
+
+A crash between a debit and its credit left the funds in transit until the next funded order. A list of pending moves in the gateway's store would be lost with its disk, so the gateway asks the shards.
+Reading all of them would take 640,000 reads for 10,000 accounts in 64 shards, and one stalled shard would block every completion. The gateway reads only the shards in which it found the account at its start,
+for 16 accounts at a time, and nothing for an account in one shard. It does not poll, because a read commits a block.
+
 An ordinary order executes no new code. A snapshot has two more bytes for each account.
 
-**Tests.** `entries::` in the engine, against the reference matcher; `one_balance::` in the SDK; `auto_fund.test.js`.
+**Tests.** `entries::` in the engine, against the reference matcher; `one_balance::` in the SDK; `auto_fund.test.js` and `funds.test.js`.

@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { openConsole } from "./browser.js";
 import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 
 /** Only `BUYER`, the last client, may withdraw. */
@@ -95,6 +97,42 @@ async function startIncompleteTransfer(context, editConfig = (text) => text) {
   const endOverflow = () => venue.runCommand(`withdraw 1000 USD --shard 1 --to a -a ${BUYER}`);
   return { venue, receipt_id, transferEscrow, refundTransfer, endOverflow };
 }
+
+test("a gateway completes a transfer in transit after its start, and is then idle", async (context) => {
+  const { venue, transferEscrow, endOverflow } = await startIncompleteTransfer(context);
+  await venue.gateway.sendSignal("SIGKILL");
+  endOverflow();
+  const getAmountInTransit = () => venue.runCommand(`balance -a ${BUYER}`).totals[0].in_transit;
+  assert.equal(getAmountInTransit(), "10");
+  await venue.startGateway();
+  await waitUntil(() => getAmountInTransit() === "0");
+  // The gateway answers from its last probe, so this request causes no read at the venue.
+  const readHeights = async () =>
+    (await venue.sendRequest(BUYER, "GET", "health")).shards.map(({ height }) => height).join();
+  await waitUntil(async () => {
+    const heights = await readHeights();
+    await sleep(5000);
+    return heights === (await readHeights());
+  });
+  assertIncludes(await transferEscrow(), { duplicate: true, credit_receipt_id: null });
+  assert.deepEqual(await listAvailableAmounts(venue), ["999990", "340282366920938462473"]);
+});
+
+test("the console shows each asset's total and the amount in transit", async (context) => {
+  const { venue, transferEscrow, endOverflow } = await startIncompleteTransfer(context);
+  endOverflow();
+  venue.runCommand(`deposit 2.5 BTC -a ${BUYER}`);
+  const { page, saveScreenshot } = await openConsole(context, venue, undefined, BUYER);
+  const waitForTotals = (inTransit) => {
+    const expected = `BTC 2.5 0 USD 340,282,366,920,939,462,463 ${inTransit}`;
+    const readCells = () => page.locator("#totals span").allTextContents();
+    return waitUntil(async () => (await readCells()).join(" ") === expected);
+  };
+  await waitForTotals("10");
+  await saveScreenshot("totals.png");
+  assertIncludes(await transferEscrow(), { httpStatus: 200 });
+  await waitForTotals("0");
+});
 
 async function startPrunedTransfer(context) {
   const transfer = await startIncompleteTransfer(context, (config) =>

@@ -94,10 +94,10 @@ impl Account {
         Ok(uncredited.map(|(debit, _)| debit).collect())
     }
 
-    async fn read_snapshot(&self) -> Result<FundsSnapshot, ClientError> {
-        let reads = self.client.iter_shards().map(|shard| self.read_funds(shard, Vec::new()));
+    async fn read_snapshot(&self, shards: &[ShardId]) -> Result<FundsSnapshot, ClientError> {
+        let reads = shards.iter().map(|&shard| self.read_funds(shard, Vec::new()));
         let funds = try_join_all(reads).await?;
-        self.complete_snapshot(self.client.iter_shards().zip(funds).collect()).await
+        self.complete_snapshot(shards.iter().copied().zip(funds).collect()).await
     }
 
     /// Returns the name, which identifies an asset across shards.
@@ -116,7 +116,8 @@ impl Account {
     /// The key needs the read scope in every shard in which the account is registered.
     pub async fn get_total_balances(&self) -> Result<Vec<TotalBalance>, ClientError> {
         let account = self.start_timeout();
-        let FundsSnapshot { shards, uncredited_debits } = account.read_snapshot().await?;
+        let FundsSnapshot { shards, uncredited_debits } =
+            account.read_snapshot(&Vec::from_iter(self.client.iter_shards())).await?;
         let mut parts = Vec::new();
         for (&shard, funds) in &shards {
             for balance in &funds.value.balances {
@@ -147,8 +148,13 @@ impl Account {
     /// Credits every transfer in transit, whoever started it, or completes its refund if its
     /// destination has returned it.
     pub async fn complete_transfers(&self) -> Result<(), ClientError> {
+        self.complete_transfers_between(&Vec::from_iter(self.client.iter_shards())).await
+    }
+
+    /// Like `complete_transfers`, for those whose source and destination are both in `shards`.
+    pub async fn complete_transfers_between(&self, shards: &[ShardId]) -> Result<(), ClientError> {
         let account = self.start_timeout();
-        let debits = account.read_snapshot().await?.uncredited_debits;
+        let debits = account.read_snapshot(shards).await?.uncredited_debits;
         let results = join_all(debits.into_iter().map(|debit| account.complete_transfer(debit)));
         results.await.into_iter().collect()
     }

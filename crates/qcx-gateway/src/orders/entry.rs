@@ -20,7 +20,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, broadcast, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, broadcast, mpsc, watch};
 
 /// The consensus time of a read, and the account's summary if it was registered by then.
 pub(super) type TimedSummary = (Timestamp, Option<AccountSummary>);
@@ -121,6 +121,8 @@ pub struct OrderEntry {
     pub(super) database: Arc<Database>,
     pub(super) receipts: Receipts,
     pub(super) commits: CommitRounds,
+    /// One for each account whose transfers are being completed in the background.
+    pub(super) completion_permits: Semaphore,
     pub(super) timeout: Duration,
     /// Holds the lock on the data directory.
     pub(super) _disk: Arc<DirectoryDisk>,

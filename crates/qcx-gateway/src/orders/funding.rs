@@ -6,17 +6,14 @@ use super::label::derive_part_id;
 use super::submission::RequestOptions;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ErrorCode};
+use crate::values::iter_shards;
 use futures_util::future::BoxFuture;
 use qcx_client::{ClientError, FundedOrder, FundingClaim, Pair, ReadTimeout, Transfer};
 use qcx_protocol::ShardId;
 use qcx_protocol::event::Action;
 use qcx_protocol::receipt::Receipt;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
-
-/// The delays between the attempts to complete an interrupted move double from this one.
-const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_RETRY_COUNT: u32 = 12;
+use std::time::Instant;
 
 /// The reply of the order holds it, so the claim ends with the order.
 pub type ClaimSlot = Arc<OnceLock<FundingClaim>>;
@@ -90,12 +87,8 @@ impl TaggedOrder {
             }
         }
         tokio::spawn(async move {
-            for attempt in 0..MAX_RETRY_COUNT {
-                tokio::time::sleep(FIRST_RETRY_DELAY * (1 << attempt)).await;
-                if account.complete_transfers().await.is_ok() {
-                    return;
-                }
-            }
+            let shards = Vec::from_iter(iter_shards(&self.orders.sdk));
+            self.orders.retry_transfers(account.id(), &shards).await;
         });
     }
 }

@@ -48,6 +48,7 @@ mod store;
 mod submission;
 mod synchronization;
 mod tracker;
+mod transit;
 mod writer;
 
 pub use admission::check_order_pair;

@@ -7,6 +7,7 @@ use super::keys::Key;
 use super::pruning::Pruner;
 use super::receipts::Receipts;
 use super::state::State;
+use super::transit::MAX_CONCURRENT_COMPLETIONS;
 use crate::clients::ClientRegistry;
 use crate::config::GatewayConfig;
 use crate::error::{ErrorCode, GatewayError, StoreError};
@@ -20,7 +21,7 @@ use qcx_storage::disk::{DirectoryDisk, make_private_directory};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{Semaphore, broadcast, mpsc, watch};
 
 const UPDATE_QUEUE_CAPACITY: usize = 256;
 const MIN_DISCOVERY_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,6 +55,7 @@ impl OrderEntry {
             database,
             receipts,
             commits: Default::default(),
+            completion_permits: Semaphore::new(MAX_CONCURRENT_COMPLETIONS),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
             _disk: disk,
         });
@@ -162,6 +164,7 @@ impl OrderEntry {
         }
         self.accounts[&account].is_started.send_replace(true);
         self.dispatch_calls(account, |_| ());
+        tokio::spawn(self.clone().complete_earlier_transfers(account));
         // A later withdrawal then depends only on its own shard and on shard 0.
         select_all(feeds.iter().map(|feed| Box::pin(feed.wait_until(|index| index > 0)))).await;
         while let Err(error) = self.read_earlier_ids(account).await
