@@ -15,8 +15,10 @@ use qcx_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-/// An order's number with this bit is the number of the debits that fund it.
-const FUNDING_NUMBER_FLAG: u64 = 1 << 63;
+/// The numbers of the debits that fund orders start here.
+const MIN_FUNDING_NUMBER: u64 = 1 << 63;
+/// It is below 2^63, and near no power of 2 or 10, so order numbers with prefixes do not collide.
+const FUNDING_NUMBER_MODULUS: u128 = 8_539_734_222_673_567_063;
 const MAX_PRICED_LEVELS: u32 = 1000;
 /// The book can move before a market buy executes.
 const MARKET_BUY_MARGIN_PPM: u32 = 10_000;
@@ -101,6 +103,17 @@ fn sum_ask_values(asks: &[DepthLevel], mut lot_count: u128) -> u128 {
     })
 }
 
+/// An order's number is unique only in its shard, so the debit's number includes `destination`.
+/// It grows with `order_number`, because a source refuses numbers below a rising floor.
+fn derive_debit_number(
+    order_number: OrderNumber,
+    destination: ShardId,
+    shard_count: usize,
+) -> OrderNumber {
+    let index = u128::from(order_number.0) * shard_count as u128 + u128::from(destination.0);
+    OrderNumber(MIN_FUNDING_NUMBER + (index % FUNDING_NUMBER_MODULUS) as u64)
+}
+
 struct NumberedOrder<'a> {
     account: &'a Account,
     shard: ShardId,
@@ -117,7 +130,8 @@ impl FundedOrder for NumberedOrder<'_> {
 
     async fn execute_debit(&self, transfer: Transfer) -> Result<Option<Receipt>, ClientError> {
         let Transfer { source, destination, asset, amount, .. } = transfer;
-        let number = OrderNumber(self.number.0 | FUNDING_NUMBER_FLAG);
+        let shard_count = self.account.client.iter_shards().count();
+        let number = derive_debit_number(self.number, destination, shard_count);
         let event = Event::new(number, Action::TransferOut { destination, asset, amount });
         let debit = self.account.without_chaining().submit_event(source, event).await?;
         Ok(matches!(debit.outcome(), Outcome::TransferredOut { .. }).then(|| debit.to_receipt()))
