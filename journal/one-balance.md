@@ -18,14 +18,15 @@ At first, any `set_key` in shard 0 changed the grant. An existing test showed th
 
 ## Safety argument
 
-Shard 0 executes `authorize_entry(S)` at sequence number *n*. It adds S to the account's permanent set of entered shards, and certifies the owner and each grant with the sequence number of its last change.
-S keeps the *n* of the last proof that it applied, *e*. It applies a proof only if *n* > *e*. It then removes the grants that the proof lacks, and installs those whose version exceeds *e*.
+Shard 0 executes `authorize_entry(S)` at sequence number *n*. It adds S to the account's permanent set of entered shards, and certifies the owner and each grant with the sequence number at which it was last granted, its version.
+S keeps the *n* of the last proof that it applied, *e*. It applies a proof only if *n* > *e*. It then removes the grants that the proof lacks, and installs those whose version exceeds *e*. An older grant that S still has loses the scopes that shard 0 has removed since.
 
 - **Revocation against a concurrent entry.** Let shard 0 revoke K at *r*. Every proof with K has *n* < *r*, and its destination is in the set from before *r*. The client reads the set after *r*, and makes a
   new entry, *n'* > *r*, in each member. Whether the old proof came first or not, K is then absent and *e* > *n*. A rejection with `already_entered` is as good, because it shows *e* ≥ *n'*.
   After *r*, K cannot authorize an entry. A member without such an answer is reported as pending.
 - **Replayed proofs.** A proof binds the account, the destination and the venue, and applies at most once. A key that the shard lacks is authorized only for an entry that succeeds, so a stale proof cannot even use an event number.
 - **A revocation in one shard** needs no shard 0, and no later entry undoes it, because the grant's version is at most *e*.
+  At first, narrowing a grant raised its version, and a review showed that this restored a key that one shard had revoked. Only a new grant raises it now.
 - **Owner changes.** `set_owner_key` goes to every shard and registers the account there, as before, so an old proof meets another owner. Replacing a key by itself, to remove all API keys, would pass that check.
   A shard therefore also remembers the `proposed_at` of its last replacement, and a proof must name the same one. Comparing by order failed on paper: each shard limits the time to its own clock. A proof also carries
   the registry's latest proposal time, so an entered shard rejects the same outdated replacements as shard 0.
@@ -53,7 +54,8 @@ A credit whose debit is newer than the read of its source makes the client read 
 A number that is a hash of the client order ID would let the gateway use the SDK's debit unchanged. But a shard keeps 524,288 ranges of numbers, and beyond that a growing share of random numbers falls below the floor. The gateway therefore
 supplies tagged debits to the SDK's sequence, through `FundedOrder`. For the same reason, the reservation of a client's own transfer ID stays in the gateway, whose cache holds the tags. The checks, the entry, the credit and the refund are the SDK's.
 
-Reserving each move's ID in shard 0 would make every funded order depend on that shard. An ID per order and source suffices: the plan is a function of the snapshot, which counts what is in transit.
+Reserving each move's ID in shard 0 would make every funded order depend on that shard. An ID per order, destination and source suffices: the plan is a function of the snapshot, which counts what is in transit.
+The SDK's first debit number omitted the destination, so the second of two orders with one number in different shards got the first one's debit, and was rejected. The destination is in the low digits of the number: in the high bits, one shard's debits would all fall below the floor.
 
 Two concurrent orders both saw the same funds on paper, so each client keeps the costs of its unanswered funded orders, and counts them in the destination and in the sources.
 An order that executes during the reads then counts twice: two concurrent buys of 100 moved 300. Funding now reads again if an order was answered meanwhile. Waiting for the earlier orders would be exact, but one of them can be queued behind the waiting order.

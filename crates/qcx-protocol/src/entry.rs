@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Grant {
     pub api_key: ApiKey,
-    /// The registry's sequence number of the event that last set the key's scopes.
+    /// The registry's sequence number of the key's last `Action::GrantKey`.
     pub version: Sequence,
 }
 

@@ -41,15 +41,35 @@ impl Account {
         })
     }
 
-    /// Returns the granted keys that `proof` lacks, and the grants that are new to this shard. An
-    /// older grant is not applied again, so a revocation in this shard stays in effect.
-    fn compare_grants(&self, proof: &EntryProof) -> (Vec<PublicKey>, Vec<Grant>) {
+    /// Returns the keys to revoke, and each changed grant with the key's scopes in this shard. A
+    /// grant from before the last entry can only lose scopes, so a local revocation stays in effect.
+    fn compare_grants(&self, proof: &EntryProof) -> (Vec<PublicKey>, Vec<(Grant, Scopes)>) {
         let grants = &proof.keys.grants;
         let mut revoked_keys = self.describe_grants().granted_keys;
         revoked_keys.retain(|key| grants.iter().all(|grant| grant.api_key.key != *key));
         let entry_sequence = self.grants().map_or(0, |state| state.entry_sequence);
-        let new_grants = grants.iter().filter(|grant| grant.version > entry_sequence);
-        (revoked_keys, new_grants.copied().collect())
+        let mut changes = Vec::new();
+        for &grant in grants {
+            let ApiKey { key, scopes } = grant.api_key;
+            let known_grant = self.grants().and_then(|state| state.by_key.get(&key));
+            if grant.version > entry_sequence {
+                changes.push((grant, scopes));
+            } else if known_grant.is_some_and(|known| *known != grant) {
+                match intersect_scopes(self.get_scopes(&key), scopes) {
+                    scopes if scopes == Scopes::default() => revoked_keys.push(key),
+                    scopes => changes.push((grant, scopes)),
+                }
+            }
+        }
+        (revoked_keys, changes)
+    }
+}
+
+fn intersect_scopes(left: Scopes, right: Scopes) -> Scopes {
+    Scopes {
+        read: left.read && right.read,
+        trade: left.trade && right.trade,
+        withdraw: left.withdraw && right.withdraw,
     }
 }
 
@@ -63,21 +83,18 @@ impl ShardEngine {
     }
 
     /// A `SetKey` in the registry takes from a grant the scopes that it omits, and adds none.
+    /// The version stays, or the next entry would restore the key in a shard that has revoked it.
     pub(super) fn narrow_grant(&mut self, index: AccountIndex, ApiKey { key, scopes }: ApiKey) {
         let grant = self.accounts[index].grants().and_then(|grants| grants.by_key.get(&key));
-        let Some(granted) = grant.map(|grant| grant.api_key.scopes) else { return };
-        let scopes = Scopes {
-            read: granted.read && scopes.read,
-            trade: granted.trade && scopes.trade,
-            withdraw: granted.withdraw && scopes.withdraw,
-        };
-        if self.shard != ShardId::REGISTRY || scopes == granted {
+        let Some(&Grant { api_key: granted, version }) = grant else { return };
+        let scopes = intersect_scopes(granted.scopes, scopes);
+        if self.shard != ShardId::REGISTRY || scopes == granted.scopes {
             return;
         }
         if scopes == Scopes::default() {
             return self.remove_grant(index, key);
         }
-        let grant = Grant { api_key: ApiKey { key, scopes }, version: self.sequence };
+        let grant = Grant { api_key: ApiKey { key, scopes }, version };
         self.accounts[index].grants_mut().by_key.insert(key, grant);
     }
 
@@ -148,8 +165,9 @@ impl ShardEngine {
         let has_other_owner = account.owner_key.is_some_and(|key| key != keys.owner_key)
             || (replacement.is_some() && replacement != keys.owner_replacement);
         reject_if(has_other_owner, RejectReason::WrongOwner)?;
-        let (revoked_keys, new_grants) = account.compare_grants(proof);
-        let added = new_grants.iter().filter(|grant| account.find_key(&grant.api_key.key).is_err());
+        let (revoked_keys, changes) = account.compare_grants(proof);
+        let added =
+            changes.iter().filter(|(grant, _)| account.find_key(&grant.api_key.key).is_err());
         let key_count = account.api_keys().len() + added.count();
         reject_if(key_count > MAX_API_KEYS + revoked_keys.len(), RejectReason::TooManyKeys)
     }
@@ -162,12 +180,12 @@ impl ShardEngine {
             self.register_account(index, owner_key, Some(owner_proposed_at))?;
         }
         // The registry has validated each key, and `check_entry` their count.
-        let (revoked_keys, new_grants) = self.accounts[index].compare_grants(proof);
+        let (revoked_keys, changes) = self.accounts[index].compare_grants(proof);
         for key in revoked_keys {
             self.revoke_key(index, key)?;
         }
-        for grant in new_grants {
-            self.set_key(index, grant.api_key)?;
+        for (grant, scopes) in changes {
+            self.set_key(index, ApiKey { scopes, ..grant.api_key })?;
             self.accounts[index].grants_mut().by_key.insert(grant.api_key.key, grant);
         }
         self.accounts[index].grants_mut().entry_sequence = proof.sequence;

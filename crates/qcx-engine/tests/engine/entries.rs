@@ -200,6 +200,26 @@ fn entry_does_not_undo_a_revocation_in_its_shard() {
 }
 
 #[test]
+fn narrowed_grant_adds_no_scope_in_any_shard() {
+    let set_key = |read, trade| {
+        Action::SetKey(ApiKey { key: TRADER, scopes: Scopes { read, trade, withdraw: false } })
+    };
+    for (local_change, is_key_kept) in [
+        (Action::RevokeKey { key: TRADER }, false),
+        (set_key(true, false), false),
+        (set_key(true, true), true),
+    ] {
+        let mut venue = TestVenue::new();
+        assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+        assert_eq!(venue.execute_action(1, OWNER, local_change), APPLIED);
+        assert_eq!(venue.execute_action(0, OWNER, set_key(false, true)), APPLIED);
+        assert_eq!(venue.enter_shard(OWNER, 1), APPLIED);
+        assert!(!venue.can_read(1, TRADER));
+        assert_eq!(venue.execute_action(1, TRADER, create_debit(0)).is_ok(), is_key_kept);
+    }
+}
+
+#[test]
 fn owner_replacement_invalidates_earlier_proofs_even_with_the_same_key() {
     for owner_key in [OWNER, OTHER] {
         let mut venue = TestVenue::new();

@@ -82,11 +82,20 @@ impl ReferenceShard {
         let mut keys = self.accounts.get(&account).cloned().unwrap_or(AccountKeys::new(owner_key));
         require_that(keys.owner_key == owner_key, WrongOwner)?;
         require_that([None, owner_replacement].contains(&history.owner_replacement), WrongOwner)?;
-        for (key, grant) in std::mem::take(&mut keys.grants) {
-            if grants.iter().any(|other| other.api_key.key == key) {
-                keys.grants.insert(key, grant);
-            } else {
-                keys.api_keys.remove(&key);
+        for (key, (known_scopes, version)) in std::mem::take(&mut keys.grants) {
+            let mut scopes = keys.api_keys.remove(&key).unwrap_or_default();
+            let Some(grant) = grants.iter().find(|grant| grant.api_key.key == key) else {
+                continue;
+            };
+            let granted = grant.api_key.scopes;
+            if granted != known_scopes {
+                scopes.read &= granted.read;
+                scopes.trade &= granted.trade;
+                scopes.withdraw &= granted.withdraw;
+            }
+            if scopes.read || scopes.trade || scopes.withdraw {
+                keys.api_keys.insert(key, scopes);
+                keys.grants.insert(key, (granted, version));
             }
         }
         for grant in grants.iter().filter(|grant| grant.version > history.last_proof_sequence) {

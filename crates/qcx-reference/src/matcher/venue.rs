@@ -224,15 +224,11 @@ impl ReferenceShard {
         require_that(api_keys.contains_key(&key) || api_keys.len() < MAX_API_KEYS, TooManyKeys)?;
         api_keys.insert(key, scopes);
         if self.shard.0 == 0
-            && let Some((granted, version)) = grants.get_mut(&key)
+            && let Some((granted, _)) = grants.get_mut(&key)
         {
-            let previous = *granted;
             granted.read &= scopes.read;
             granted.trade &= scopes.trade;
             granted.withdraw &= scopes.withdraw;
-            if *granted != previous {
-                *version = self.sequence;
-            }
             grants.retain(|_, grant| grant.0 != Scopes::default());
         }
         Ok(())
