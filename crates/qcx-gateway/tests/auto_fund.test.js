@@ -91,6 +91,33 @@ test("a trading key funds orders in a shard that its account has not used", asyn
   });
 });
 
+test("orders with one ID in two shards are both funded", async (context) => {
+  const rows = ["BTC", "SOL", "ETH"].map((base, shard) => `${base}-USD,${base},USD,1,1,${shard}`);
+  const markets = ["pair,base,quote,tick_size,lot_size,shard", ...rows].join("\n");
+  const venue = await Venue.start(context, undefined, markets);
+  for (const is_resubmission of [false, true]) {
+    for (const pair of ["SOL-USD", "ETH-USD"]) {
+      const command = `order buy 1 ${pair} --price 100 --auto-fund --id 1 -a ${BUYER}`;
+      assertIncludes(venue.runCommand(command), { status: "open", is_resubmission });
+    }
+  }
+  assertIncludes(venue.runCommand(`balance -a ${BUYER}`), {
+    balances: [{ available: "999800" }, { reserved: "100" }, { reserved: "100" }],
+  });
+});
+
+test("a narrowed grant stays revoked in the shard that revoked it", async (context) => {
+  const venue = await Venue.start(context);
+  const apiKey = venue.runCommand("keygen api.key").public_key;
+  venue.runCommand(`deposit 100 USD --shard 1 -a ${BUYER}`);
+  venue.runCommand(`api-key add ${apiKey} --scopes read,trade -a ${BUYER}`);
+  venue.runCommand(`api-key revoke ${apiKey} --shard 1 -a ${BUYER}`);
+  venue.runCommand(`api-key add ${apiKey} --scopes trade --shard 0 -a ${BUYER}`);
+  assertIncludes(venue.runCommand(`api-key list -a ${BUYER}`), {
+    keys: [{ shard: 0 }, { shard: 0, scopes: ["trade"] }, { shard: 1, scopes: ["owner"] }],
+  });
+});
+
 test("the console funds an order after a confirmation", async (context) => {
   const venue = await Venue.start(context);
   const { page, placeOrder, waitForText } = await openConsole(context, venue, undefined, BUYER);
