@@ -129,6 +129,7 @@ test("the console shows each asset's total and the amount in transit", async (co
     return waitUntil(async () => (await readCells()).join(" ") === expected);
   };
   await waitForTotals("10");
+  await page.locator("#totals").scrollIntoViewIfNeeded();
   await saveScreenshot("totals.png");
   assertIncludes(await transferEscrow(), { httpStatus: 200 });
   await waitForTotals("0");
