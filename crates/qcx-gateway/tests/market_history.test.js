@@ -101,3 +101,52 @@ test("every interface gives a trade the time of its match, also under a later he
     assert.deepEqual(earlier.fills, page.fills);
   }
 });
+
+test("a name that is listed again keeps its history only with the same assets", async (context) => {
+  const venue = await Venue.start(context);
+  const pair = "COIN";
+  const readField = async (target, field) => (await venue.sendRequest(BUYER, "GET", target))[field];
+  const listPair = async (base, quote) => {
+    venue.runCommand(
+      `admin list-pair ${base} ${quote} --name ${pair} --shard 0 --tick-size 1 --lot-size 1`,
+    );
+    await waitUntil(async () => {
+      const [market] = (await readField(`markets?pair=${pair}`, "markets")) ?? [];
+      return market?.is_delisted === false;
+    });
+  };
+  const executeTrade = (price) => {
+    venue.runCommand(`order sell 1 ${pair} --price ${price} -a ${SELLER}`);
+    venue.runCommand(`order buy 1 ${pair} --price ${price} -a ${BUYER}`);
+  };
+  const assertPrices = async (expected) => {
+    const candles = await readField(`markets/${pair}/candles?interval_seconds=60`, "candles");
+    const trades = await readField(`markets/${pair}/trades`, "trades");
+    const [{ last, volume }] = await readField(`tickers?pair=${pair}`, "tickers");
+    const candleVolume = candles.reduce((sum, candle) => sum + Number(candle.volume), 0);
+    assert.deepEqual(
+      [trades.map(({ price }) => price), candleVolume, last, Number(volume)],
+      [expected, expected.length, expected[0] ?? null, expected.length],
+    );
+  };
+  for (const account of [BUYER, SELLER]) {
+    for (const asset of ["BTC", "ETH", "USD"])
+      venue.runCommand(`deposit 100 ${asset} --shard 0 -a ${account}`);
+  }
+  await listPair("BTC", "USD");
+  executeTrade(1);
+  for (const [base, quote, price, earlierPrices] of [
+    ["BTC", "USD", "2", ["1"]],
+    ["ETH", "USD", "3", []],
+    ["ETH", "BTC", "4", []],
+  ]) {
+    venue.runCommand(`admin delist ${pair}`);
+    await listPair(base, quote);
+    await assertPrices(earlierPrices);
+    executeTrade(price);
+    await assertPrices([price, ...earlierPrices]);
+  }
+  await venue.gateway.sendSignal("SIGKILL");
+  await venue.startGateway();
+  await assertPrices(["4"]);
+});

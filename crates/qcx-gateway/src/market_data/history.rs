@@ -156,9 +156,14 @@ impl ShardHistory {
         let _ = timeout(self.reader.timeout, receiver.wait_for(is_ready)).await;
     }
 
+    /// Reads the listings of `name` that have the assets of its latest one. The prices and
+    /// quantities of the others are in other units.
     fn read_pair<T>(&self, name: &str, read: impl FnOnce(PairView) -> T) -> T {
         let directory = self.reader.sdk.get_directory();
-        let find_listing = |id| directory.get_pair(self.shard, id).filter(|pair| pair.name == name);
+        let assets = directory.find_listing(self.shard, name).map(|pair| (pair.base, pair.quote));
+        let is_selected =
+            |pair: &&Pair| pair.name == name && Some((pair.base, pair.quote)) == assets;
+        let find_listing = |id| directory.get_pair(self.shard, id).filter(is_selected);
         read(self.trades.lock().select_pair(find_listing))
     }
 
