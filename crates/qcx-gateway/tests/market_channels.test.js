@@ -204,3 +204,14 @@ test("a reader that has stalled skips to the newest state, and is told", async (
   assertIncludes(stalled.listMessages("depth").at(-1), { bids: [], asks: [["500", "1"]] });
   assert.deepEqual(listTrades(stalled), listTrades(current));
 });
+
+test("a new listing does not make tickers report its shard as unavailable", async (context) => {
+  const venue = await Venue.start(context);
+  const stream = await subscribeChannel(venue, { channel: "tickers" });
+  for (const name of ["FIRST", "SECOND"]) {
+    venue.runCommand(`admin list-pair BTC ETH --name ${name} --shard 0 --tick-size 1 --lot-size 1`);
+    await waitUntil(() => collectRows(stream, "tickers", "pair").some((row) => row.pair === name));
+  }
+  const shards = stream.listMessages("tickers").flatMap((message) => message.unavailable_shards);
+  assert.deepEqual(shards, []);
+});

@@ -26,6 +26,7 @@ pub struct Ticker<'a> {
 
 pub struct Market {
     pub name: String,
+    pub(super) created_at: Instant,
     /// Indexed by `BookChannel`, and changed only while `book` is locked.
     logs: [watch::Sender<MessageLog>; BookChannel::ALL.len()],
     pub history: Arc<ShardHistory>,
@@ -37,7 +38,7 @@ pub struct Market {
 impl Market {
     pub(super) fn new(name: String, history: Arc<ShardHistory>) -> Self {
         let (logs, book, position) = Default::default();
-        Self { name, logs, history, book, position }
+        Self { name, created_at: Instant::now(), logs, history, book, position }
     }
 
     pub(super) fn is_loaded(&self) -> bool {

@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use qcx_client::Pair;
 use qcx_protocol::ShardId;
 use sampling::Sampler;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -63,6 +63,8 @@ pub struct MarketData {
     sampler: Sampler,
     histories: Mutex<HashMap<ShardId, Arc<ShardHistory>>>,
     markets: Mutex<HashMap<String, Arc<Market>>>,
+    /// The shards whose pairs have all been loaded at some time. An unloaded pair of these is new.
+    loaded_shards: Mutex<BTreeSet<ShardId>>,
 }
 
 impl MarketData {
@@ -74,9 +76,10 @@ impl MarketData {
         sampling_runtime: Handle,
     ) -> Arc<Self> {
         let sampler = Sampler::new(sampling_runtime);
-        let (directory, (histories, markets)) = (reader.sdk.get_directory(), Default::default());
+        let (directory, reader) = (reader.sdk.get_directory(), Arc::new(reader));
+        let (histories, markets, loaded_shards) = Default::default();
         let market_data =
-            Self { reader: Arc::new(reader), health, runtime, sampler, histories, markets };
+            Self { reader, health, runtime, sampler, histories, markets, loaded_shards };
         for (index, pair) in directory.iter_pairs().enumerate() {
             if index < PRELOADED_PAIR_COUNT {
                 market_data.follow_pair(pair);

@@ -116,26 +116,35 @@ impl MarketData {
     }
 
     /// Returns the selected markets whose books the gateway has, and the shards of the others.
+    /// The list of all pairs omits a new one until its book is loaded or the timeout has passed.
     pub fn list_current_markets(
         &self,
         filter: Option<&str>,
     ) -> (Vec<Arc<Market>>, BTreeSet<ShardId>) {
         let outages = self.health.unavailable_shards.borrow().clone();
-        let directory = self.reader.sdk.get_directory();
         // A shard that has never answered may have pairs that the directory lacks.
         let unread_shards = self.health.iter_unread_shards(None).filter(|_| filter.is_none());
         let (mut markets, mut unavailable_shards) =
             (Vec::new(), BTreeSet::from_iter(unread_shards));
+        let directory = self.reader.sdk.get_directory();
+        let loaded_shards = self.loaded_shards.lock().clone();
         for pair in directory.iter_pairs().filter(|pair| matches_pair(filter, &pair.name)) {
             let market = self.follow_pair(pair);
-            if market.is_loaded()
-                && !outages.contains(&pair.shard)
-                && directory.find_pair(&pair.name).is_ok()
-            {
+            let is_available = !outages.contains(&pair.shard);
+            let may_omit = filter.is_none()
+                && loaded_shards.contains(&pair.shard)
+                && market.created_at.elapsed() < self.reader.timeout;
+            if is_available && market.is_loaded() {
                 markets.push(market);
-            } else {
+            } else if !is_available || !may_omit {
                 unavailable_shards.insert(pair.shard);
             }
+        }
+        if filter.is_none() {
+            let shards = iter_shards(&self.reader.sdk);
+            self.loaded_shards
+                .lock()
+                .extend(shards.filter(|shard| !unavailable_shards.contains(shard)));
         }
         (markets, unavailable_shards)
     }
