@@ -150,7 +150,7 @@ impl Session {
             Err(ClientError::Submission {
                 failure: SubmissionFailure::Unknown { last_refusal },
                 ..
-            }) => Err(ReadTimeout { last_refusal }.into()),
+            }) => Err(ReadTimeout { last_refusal, ..Default::default() }.into()),
             result => result,
         });
         let results = shards.iter().zip(results).map(|(shard, result)| match result {

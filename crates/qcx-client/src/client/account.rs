@@ -351,7 +351,7 @@ impl Account {
                     failure: SubmissionFailure::Unknown { last_refusal },
                     ..
                 }) => {
-                    return Err(crate::ReadTimeout { last_refusal }.into());
+                    return Err(crate::ReadTimeout { last_refusal, ..Default::default() }.into());
                 }
                 Err(error) => return Err(error),
             }

@@ -82,9 +82,7 @@ impl Account {
             Ok(()) => read().await,
             Err(error) if error.is_denial() => Err(denial),
             // The caller's own event has not been sent, so its outcome is not unknown.
-            Err(ClientError::Submission { .. }) => {
-                Err(crate::ReadTimeout { last_refusal: None }.into())
-            }
+            Err(ClientError::Submission { .. }) => Err(crate::ReadTimeout::default().into()),
             Err(error) => Err(error),
         }
     }

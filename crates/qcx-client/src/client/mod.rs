@@ -229,14 +229,18 @@ impl Client {
                 .iter()
                 .enumerate()
                 .filter(|(node, _)| core.is_node_needed(*node));
-            let disconnected =
-                nodes.filter(|(node, _)| !core.is_connected(*node)).map(|(node, address)| {
+            let disconnected = nodes.filter_map(|(node, address)| {
+                let cause = if !core.is_connected(node) {
                     let error = driver.get_connection_error(*core_index, node);
-                    (
-                        address.clone(),
-                        error.map_or("still connecting".to_owned(), ToString::to_string),
-                    )
-                });
+                    error.map_or("still connecting".to_owned(), ToString::to_string)
+                } else if core.is_node_outdated(node) {
+                    // Such a node sends a `Welcome` on each connection before it closes it.
+                    crate::NodeFault::OutdatedRelease.to_string()
+                } else {
+                    return None;
+                };
+                Some((address.clone(), cause))
+            });
             let status = ClientStatus {
                 is_ready: core.is_ready(),
                 committee: core.committee().clone(),

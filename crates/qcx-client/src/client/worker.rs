@@ -253,7 +253,7 @@ impl Worker {
         }
         for (id, update) in self.core_mut().take_update_results() {
             for reply in self.updates.remove(&id).into_iter().flatten() {
-                send_reply(reply, update.clone().ok_or(ReadTimeout { last_refusal: None }));
+                send_reply(reply, update.clone().ok_or(ReadTimeout::default()));
             }
         }
     }

@@ -19,6 +19,8 @@ use qcx_protocol::*;
 /// The first byte of an encoded `NodeMessage::CompactBatch`.
 const COMPACT_BATCH_VARIANT_INDEX: u8 = 9;
 const MAX_DESCRIPTION_CHARACTERS: usize = 256;
+/// Starts the `Error` with which a node answers a message that its release lacks.
+const UNDECODABLE_FRAME_PREFIX: &str = "frame is not a valid message";
 /// Over twice the size of the largest honest reply.
 const MAX_DECODED_BYTES: usize = 64 << 20;
 
@@ -114,6 +116,13 @@ impl ClientCore {
             NodeMessage::ShardMoved { shard } => self.on_shard_moved(node, shard),
             NodeMessage::Versions(versions) => context.sessions.set_versions(node, versions),
             NodeMessage::FinalStateChunk { .. } => {}
+            NodeMessage::Error { description }
+                if description.starts_with(UNDECODABLE_FRAME_PREFIX)
+                    && context.sessions.get_versions(node).is_none() =>
+            {
+                context.sessions.mark_outdated(node);
+                context.report_fault(node, NodeFault::OutdatedRelease);
+            }
             NodeMessage::Error { description } => {
                 let description = description.chars().take(MAX_DESCRIPTION_CHARACTERS).collect();
                 context.report_fault(node, NodeFault::Closed(description));
@@ -169,6 +178,11 @@ impl ClientCore {
     /// Reports input from `node`, so that a frame that arrives slowly is not taken for silence.
     pub fn on_bytes_received(&mut self, node: NodeIndex) {
         self.context.sessions.record_activity(node);
+    }
+
+    /// Whether `node` has failed to decode a `Hello`, and has answered none since.
+    pub(crate) fn is_node_outdated(&self, node: NodeIndex) -> bool {
+        self.context.sessions.is_outdated(node)
     }
 
     /// Must precede the `Welcome` of the next connection to `node`.

@@ -470,7 +470,7 @@ impl ClientCore {
             let id = EventId { space, number: sent.submission.event.number };
             self.start_expiry_check(id, sent, DetachCause::Deadline);
         }
-        self.reads.on_tick(self.context.now);
+        self.reads.on_tick(&self.context);
         self.dispatch_read_results();
         self.lookups.on_tick(self.context.now);
         self.time_out_detached();

@@ -213,11 +213,14 @@ impl Reads {
         }
     }
 
-    pub fn on_tick(&mut self, now: Timestamp) {
+    pub fn on_tick(&mut self, context: &Context) {
+        let now = context.now;
         let overdue = self.table.iter().filter(|(_, pending)| pending.deadline <= now);
         for call in overdue.map(|(&call, _)| call).collect::<Vec<_>>() {
-            if let Some(PendingRead { purpose, last_refusal, .. }) = self.table.remove(call) {
-                self.results.push_back((purpose, Err(ReadTimeout { last_refusal })));
+            if let Some(PendingRead { purpose, read, last_refusal, .. }) = self.table.remove(call) {
+                let has_outdated_nodes = context.sessions.has_outdated_nodes(read.shard);
+                self.results
+                    .push_back((purpose, Err(ReadTimeout { last_refusal, has_outdated_nodes })));
             }
         }
         self.table.requeue_due_calls(now);

@@ -60,6 +60,8 @@ struct Node {
     paced_logins: Option<PacedLogins>,
     /// From the current connection.
     versions: Option<NodeVersions>,
+    /// Whether the node has failed to decode a `Hello`, and has answered none since.
+    is_outdated: bool,
     has_reported_fault: bool,
     /// Since its last valid `Welcome`.
     has_sent_invalid_proof: bool,
@@ -165,6 +167,7 @@ impl Sessions {
             min_session_count: 0,
             paced_logins: None,
             versions: None,
+            is_outdated: false,
             has_reported_fault: false,
             has_sent_invalid_proof: false,
             has_disconnected: false,
@@ -389,6 +392,20 @@ impl Sessions {
 
     pub fn set_versions(&mut self, node: NodeIndex, versions: NodeVersions) {
         self.nodes[node].versions = Some(versions);
+        self.nodes[node].is_outdated = false;
+    }
+
+    pub fn mark_outdated(&mut self, node: NodeIndex) {
+        self.nodes[node].is_outdated = true;
+    }
+
+    pub fn is_outdated(&self, node: NodeIndex) -> bool {
+        self.nodes[node].is_outdated
+    }
+
+    /// One node does not suffice, because it may be Byzantine.
+    pub fn has_outdated_nodes(&self, shard: ShardId) -> bool {
+        self.iter_nodes(shard).filter(|node| node.is_outdated).count() >= WEAK_QUORUM
     }
 
     pub fn get_versions(&self, node: NodeIndex) -> Option<NodeVersions> {

@@ -305,10 +305,22 @@ pub enum SubmissionFailure {
     TagRecorded { feed_index: u64 },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("no two replicas gave the same answer before the deadline{}", describe_refusal(.last_refusal))]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, thiserror::Error)]
+#[error("{}", self.describe_cause())]
 pub struct ReadTimeout {
     pub last_refusal: Option<RefusalCause>,
+    /// Whether at least two of the shard's nodes have an earlier release than the client.
+    pub has_outdated_nodes: bool,
+}
+
+impl ReadTimeout {
+    fn describe_cause(&self) -> String {
+        if self.has_outdated_nodes {
+            return "the shard's nodes have an earlier release than this client; upgrade the nodes first".to_owned();
+        }
+        let refusal = describe_refusal(&self.last_refusal);
+        format!("no two replicas gave the same answer before the deadline{refusal}")
+    }
 }
 
 fn describe_refusal(cause: &Option<RefusalCause>) -> String {
@@ -340,6 +352,8 @@ pub enum NodeFault {
         "the venue's rules need client protocol {0}, which this release lacks; upgrade the client"
     )]
     WrongProtocolVersion(u32),
+    #[error("the node has an earlier release than this client; upgrade the nodes first")]
+    OutdatedRelease,
     #[error("the node has another genesis file, with cluster_id {0}")]
     WrongCluster(Digest),
     #[error("the node sent a committee change that does not verify")]

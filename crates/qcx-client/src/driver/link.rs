@@ -1,7 +1,7 @@
 //! The connection from one core to one node, reopened whenever it fails.
 
 use crate::core::decode_frame;
-use crate::{ClientCore, NodeIndex};
+use crate::{ClientCore, NodeFault, NodeIndex};
 use mio::event::Event;
 use mio::{Registry, Token};
 use qcx_protocol::codec::DecodeError;
@@ -30,6 +30,8 @@ pub enum ConnectionError {
     HandshakeTimeout,
     #[error("the node was silent, sent an invalid Welcome or used an unknown epoch")]
     Reset,
+    #[error("{}", NodeFault::OutdatedRelease)]
+    OutdatedRelease,
 }
 
 pub(super) struct Link {
@@ -111,7 +113,8 @@ impl Link {
         if self.connection.take().is_some() && now - self.opened_at >= STABLE_DURATION {
             self.dialer.reset_backoff();
         }
-        self.last_error = Some(error);
+        let is_outdated = core.is_connected(self.node) && core.is_node_outdated(self.node);
+        self.last_error = Some(if is_outdated { ConnectionError::OutdatedRelease } else { error });
         core.on_disconnected(self.node);
     }
 

@@ -75,7 +75,7 @@ fn repeated_answers_of_one_operator_and_invalid_signatures_do_not_count() {
     venue.run_milliseconds(1500);
     venue.replicas[2].is_delayed = false;
     venue.run_milliseconds(1600);
-    assert_eq!(get_read_result(&venue, read), Err(ReadTimeout { last_refusal: None }));
+    assert_eq!(get_read_result(&venue, read), Err(ReadTimeout::default()));
     assert_eq!(venue.list_faults(), [(1, NodeFault::InvalidSignature)]);
 }
 
@@ -179,4 +179,29 @@ fn passive_read_needs_three_answers_of_which_two_agree() {
     assert_ne!(run_passive_read(&mut venue).unwrap().height, Height::MAX);
     venue.replicas[2].is_delayed = true;
     assert!(run_passive_read(&mut venue).is_err());
+}
+
+#[test]
+fn timeout_names_outdated_nodes_until_they_are_upgraded() {
+    let mut venue = Venue::new();
+    let read_error = |venue: &mut Venue, outdated_count| {
+        for node in 0..venue.replicas.len() {
+            venue.replicas[node].set_filter(move |message| match message {
+                // Release 0.3.0 answers a `Hello` with this error.
+                NodeMessage::Versions(_) if node < outdated_count => Some(NodeMessage::Error {
+                    description: "frame is not a valid message: malformed encoding".to_owned(),
+                }),
+                NodeMessage::ReadReply { .. } => None,
+                message => Some(message),
+            });
+            venue.disconnect_node(node);
+        }
+        let read = start_summary_read(venue, 500);
+        venue.run_milliseconds(600);
+        get_read_result(venue, read).unwrap_err().to_string()
+    };
+    for (outdated_count, expected) in [(4, "upgrade the nodes first"), (1, "no two replicas")] {
+        let message = read_error(&mut venue, outdated_count);
+        assert!(message.contains(expected), "{message}");
+    }
 }

@@ -28,7 +28,7 @@ struct TaggedOrder {
 
 /// The SDK only has to stop. The order's own submission gives the client its answer.
 fn to_timeout(_: ApiError) -> ClientError {
-    ReadTimeout { last_refusal: None }.into()
+    ReadTimeout::default().into()
 }
 
 impl FundedOrder for TaggedOrder {

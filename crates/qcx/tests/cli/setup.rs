@@ -3,6 +3,8 @@
 use crate::harness::*;
 use qcx_cluster::{PortReservation, reserve_ports};
 use serde_json::json;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::Stdio;
 
 const OPERATORS: [&str; 4] = ["alpha", "beta", "gamma", "delta"];
@@ -94,4 +96,20 @@ fn independent_operators_and_custodians_run_a_venue() {
     );
     workspace
         .assert_result("balance -a 7 --key trader.key", json!({"balances": [{"available": "5"}]}));
+}
+
+#[test]
+fn cluster_status_names_a_node_of_another_release() {
+    let workspace = Workspace::new();
+    let cluster_id = create_venue(&workspace, &reserve_ports(12).unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+        let body = json!({"cluster_id": cluster_id}).to_string();
+        write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+    });
+    let output = workspace.capture_output(&format!("cluster status --node {address}"), 6);
+    assert!(output.contains("other_release") && output.contains("Upgrade the nodes"), "{output}");
 }

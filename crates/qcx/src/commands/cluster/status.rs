@@ -8,6 +8,9 @@ use qcx_protocol::{Committee, Digest, Genesis, GroupId, OperatorId, QUORUM};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 
+/// The state of a node of this venue whose status has another format.
+const OTHER_RELEASE_STATE: &str = "other_release";
+
 /// Show each node's health, and each operator's leader delay, complaints and exclusion
 ///
 /// The figures come from the nodes' HTTP status endpoints and are not certified. For a local cluster,
@@ -62,8 +65,13 @@ pub fn run(context: &Context, Arguments { status_addresses }: Arguments) -> Resu
     ];
     let operator_columns =
         ["operator", "responsive", "leader_delay_us", "complaints", "excluded_in_groups"];
-    let report = Report::from_rows("nodes", &node_columns, rows)
+    let has_other_release = rows.iter().any(|row| row["state"] == OTHER_RELEASE_STATE);
+    let mut report = Report::from_rows("nodes", &node_columns, rows)
         .merge("\n\n", Report::from_rows("operators", &operator_columns, operators.into()));
+    if has_other_release {
+        report.text += "\n\nA node has another release than this `qcx`, and counts as not ready. \
+                        Upgrade the nodes first, or use the `qcx` of their release.";
+    }
     if is_whole_cluster {
         let topology = context.open_local_cluster()?.topology;
         return Ok(report.merge("\n\n", describe_availability(&genesis, &topology, &statuses)));
@@ -76,12 +84,16 @@ pub fn run(context: &Context, Arguments { status_addresses }: Arguments) -> Resu
 }
 
 fn update_node_row(row: &mut Value, cluster_id: Digest) -> Option<NodeStatus> {
-    let result = qcx_cluster::fetch_endpoint(row["status_address"].as_str()?, "/status")
-        .and_then(|body| Ok(serde_json::from_str::<NodeStatus>(&body)?));
+    let body = qcx_cluster::fetch_endpoint(row["status_address"].as_str()?, "/status");
+    let is_own_node =
+        (body.as_ref().ok().and_then(|body| serde_json::from_str::<Value>(body).ok()))
+            .is_some_and(|status| status["cluster_id"] == json!(cluster_id));
+    let result = body.and_then(|body| Ok(serde_json::from_str::<NodeStatus>(&body)?));
     row["error"] = json!(result.as_ref().err().map(ToString::to_string));
     row["state"] = match &result {
         Ok(status) if status.cluster_id != cluster_id => json!("wrong_cluster"),
         Ok(status) => json!(status.state),
+        Err(_) if is_own_node => json!(OTHER_RELEASE_STATE),
         Err(_) if row.get("pid") == Some(&Value::Null) => json!("stopped"),
         Err(_) => json!("unreachable"),
     };
