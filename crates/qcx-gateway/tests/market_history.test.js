@@ -58,7 +58,8 @@ test("a list of 1,000 trades is complete while more trades arrive", async (conte
 });
 
 test("every interface gives a trade the time of its match, also under a later header", async (context) => {
-  const ORDER_COUNT = 30_000;
+  // Their cancellation has a nominal duration of 10 ms, and a shard lags from 8 ms on.
+  const ORDER_COUNT = 50_000;
   const venue = await Venue.start(context);
   venue.runCommand(`deposit 1000 ETH -a ${SELLER}`);
   await venue.placeOrder("bid", "buy", "100", "1");
