@@ -60,7 +60,9 @@ The SDK's first debit number omitted the destination, so the second of two order
 Two concurrent orders both saw the same funds on paper, so each client keeps the costs of its unanswered funded orders, and counts them in the destination and in the sources.
 An order that executes during the reads then counts twice: two concurrent buys of 100 moved 300. Funding now reads again if an order was answered meanwhile. Waiting for the earlier orders would be exact, but one of them can be queued behind the waiting order.
 
-An order that has executed but is not answered yet still counts twice. To tell it from one that has not executed, each claim would need its order's outcome as of the read's sequence number, so it remains a limit: the surplus stays available.
+Orders first took their turns as their reads ended. In a burst of 300, funds moved for about 25 arbitrary orders, which expired behind the unfunded first one. Each order now reserves a position in its shard when it is submitted, and waits for its predecessor's funding.
+
+An order that has executed but is not answered yet still counts twice. To tell it from one that has not executed, each claim would need its order's outcome as of the read's sequence number, so it remains a limit.
 
 ## Completion after a gateway's start
 

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { openConsole } from "./browser.js";
 import { FixClient } from "./fix_client.js";
 import { BUYER, Venue, assertIncludes, createOrder } from "./harness.js";
+import { waitForAnswers } from "./proxy.js";
 
 const PAIR = "SOL-USD";
 
@@ -89,6 +90,22 @@ test("a trading key funds orders in a shard that its account has not used", asyn
       status: 1,
     });
   });
+});
+
+test("a burst of orders is funded in call order", async (context) => {
+  const venue = await Venue.start(context);
+  const stream = await venue.openStream(BUYER);
+  // The deposit pays for one order, and the funds of a later one do not suffice for the first.
+  const quantities = ["7000", ...Array(15).fill("6000")];
+  const ids = quantities.map((quantity, index) =>
+    stream.sendCall("place_order", createBid(`${index}`, { quantity })),
+  );
+  const answers = await waitForAnswers(stream, ids);
+  stream.socket.close();
+  assert.deepEqual(
+    answers.map(({ result, error }) => result?.order.status ?? error.reason),
+    ["open", ...Array(15).fill("insufficient_escrow")],
+  );
 });
 
 test("orders with one ID in two shards are both funded", async (context) => {

@@ -4,7 +4,9 @@ use super::held_event::HeldEvent;
 use super::totals::FundsSnapshot;
 use super::{Account, Transfer};
 use crate::{ClientError, Execution, Pair};
-use futures_util::future::{join, join_all, try_join};
+use futures_channel::oneshot;
+use futures_util::FutureExt;
+use futures_util::future::{Shared, join, join_all, try_join};
 use qcx_protocol::event::{Action, Authorizer, Event, Side};
 use qcx_protocol::funds::ShardFunds;
 use qcx_protocol::market_data::DepthLevel;
@@ -47,6 +49,18 @@ pub(super) struct AssetClaims {
 }
 
 pub(super) type ClaimTable = BTreeMap<(AccountId, String), Weak<AssetClaims>>;
+
+/// Resolves when the last `FundingPosition` of an account in a shard is dropped.
+pub(super) type PositionTable = BTreeMap<(AccountId, ShardId), oneshot::Receiver<()>>;
+
+/// An order's position among the account's funded orders in its shard. Orders execute in call
+/// order, so one that is funded early could expire behind the others, or take their funds.
+/// Drop it once the funding has ended.
+pub struct FundingPosition {
+    shard: ShardId,
+    predecessor_end: Option<Shared<oneshot::Receiver<()>>>,
+    _end: oneshot::Sender<()>,
+}
 
 /// Keeps other funded orders from counting on an order's escrow. Drop it once the order has ended.
 pub struct FundingClaim {
@@ -166,19 +180,29 @@ impl Account {
     ) -> Result<Option<FundingClaim>, ClientError> {
         let (account, number) = (self.start_timeout(), event.number);
         let order = NumberedOrder { account: &account, shard, number };
-        (account.fund_order(shard, &event.action, &order).await)
+        let position = account.reserve_funding_position(shard);
+        (account.fund_order(&position, &event.action, &order).await)
             .map_err(|cause| ClientError::FundingIncomplete { number, cause: Box::new(cause) })
+    }
+
+    /// Call it in the order in which the orders were submitted to `shard`.
+    pub fn reserve_funding_position(&self, shard: ShardId) -> FundingPosition {
+        let (sender, receiver) = oneshot::channel();
+        let positions = &self.client.shared.funding_positions;
+        let mut table = positions.lock().unwrap_or_else(PoisonError::into_inner);
+        let predecessor_end = table.insert((self.id(), shard), receiver).map(FutureExt::shared);
+        FundingPosition { shard, predecessor_end, _end: sender }
     }
 
     /// Like `fund_event`, for an order with another kind of ID. It moves nothing if the account
     /// cannot pay for a limit order or a sell in full, and returns `None` if `action` spends nothing.
     pub async fn fund_order(
         &self,
-        shard: ShardId,
+        position: &FundingPosition,
         action: &Action,
         order: &impl FundedOrder,
     ) -> Result<Option<FundingClaim>, ClientError> {
-        let account = self.start_timeout();
+        let (account, shard) = (self.start_timeout(), position.shard);
         let entry = async {
             match account.read_with_entry(shard, || account.get_summary(shard)).await {
                 // The order itself gets the shard's answer.
@@ -186,11 +210,12 @@ impl Account {
                 result => result.map(|_| true),
             }
         };
-        let (true, Some(requirement)) =
-            try_join(entry, account.compute_requirement(shard, action)).await?
-        else {
-            return Ok(None);
-        };
+        let reads = try_join(entry, account.compute_requirement(shard, action)).await?;
+        let (true, Some(requirement)) = reads else { return Ok(None) };
+        if let Some(predecessor_end) = position.predecessor_end.clone() {
+            // Nothing is sent on the channel, so its result is always `Canceled`.
+            let _ = predecessor_end.await;
+        }
         let claims = account.get_claims(&requirement.asset_name);
         let _turn = claims.turn.lock().await;
         let claim = FundingClaim { claims: claims.clone(), cost: (shard, requirement.amount) };

@@ -16,7 +16,7 @@ mod worker;
 
 pub use account::{Account, PendingEvent};
 pub use feed_source::FeedCursor;
-pub use funding::{FundedOrder, FundingClaim};
+pub use funding::{FundedOrder, FundingClaim, FundingPosition};
 pub use pair_feed::PairFeed;
 pub use subscription::{AccountFeed, BookFeed, MarketFeed};
 pub use totals::TotalBalance;
@@ -95,6 +95,7 @@ struct Shared {
     markets: Mutex<Arc<MarketDirectory>>,
     numbers: Mutex<NumberAllocator>,
     claims: Mutex<funding::ClaimTable>,
+    funding_positions: Mutex<funding::PositionTable>,
     subscription_queue_capacity: usize,
     worker: WorkerHandle,
 }
@@ -126,6 +127,7 @@ impl Client {
             markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
             numbers: Mutex::default(),
             claims: Mutex::default(),
+            funding_positions: Mutex::default(),
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
         };

@@ -8,7 +8,9 @@ use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ErrorCode};
 use crate::values::iter_shards;
 use futures_util::future::BoxFuture;
-use qcx_client::{ClientError, FundedOrder, FundingClaim, Pair, ReadTimeout, Transfer};
+use qcx_client::{
+    ClientError, FundedOrder, FundingClaim, FundingPosition, Pair, ReadTimeout, Transfer,
+};
 use qcx_protocol::ShardId;
 use qcx_protocol::event::Action;
 use qcx_protocol::receipt::Receipt;
@@ -74,12 +76,12 @@ fn create_action(command: &Command, pair: &Pair) -> Option<Action> {
 }
 
 impl TaggedOrder {
-    async fn fund_order(self, action: Action, slot: ClaimSlot) {
+    async fn fund_order(self, position: FundingPosition, action: Action, slot: ClaimSlot) {
         let account = self.orders.get_account(self.principal.account);
         // A second attempt credits a debit that another gateway made concurrently with another amount.
         for _ in 0..2 {
             let timeout = self.orders.timeout.saturating_sub(self.received_at.elapsed());
-            match account.with_timeout(timeout).fund_order(self.shard, &action, &self).await {
+            match account.with_timeout(timeout).fund_order(&position, &action, &self).await {
                 Ok(claim) => return claim.into_iter().for_each(|claim| _ = slot.set(claim)),
                 Err(error) => {
                     tracing::debug!(account = %account.id(), %error, "cannot fund an order")
@@ -103,15 +105,25 @@ impl OrderEntry {
     ) -> BoxFuture<'static, ()> {
         let (orders, principal, request) = (self.clone(), principal.clone(), request.clone());
         let received_at = Instant::now();
+        let account = self.get_account(principal.account);
+        // The tasks of the preparations start in any order.
+        let directory = self.sdk.get_directory();
+        let listing = directory.find_pair(request.get_pair().unwrap_or_default()).ok();
+        let position =
+            listing.map(|pair| (pair.shard, account.reserve_funding_position(pair.shard)));
         Box::pin(async move {
             let Ok(pair) = orders.sdk.find_pair(request.get_pair().unwrap_or_default()).await
             else {
                 return;
             };
             if let Some(action) = create_action(&request.command, &pair) {
+                let position = match position {
+                    Some((shard, position)) if shard == pair.shard => position,
+                    _ => account.reserve_funding_position(pair.shard),
+                };
                 let order =
                     TaggedOrder { orders, principal, request, shard: pair.shard, received_at };
-                order.fund_order(action, slot).await;
+                order.fund_order(position, action, slot).await;
             }
         })
     }
