@@ -99,7 +99,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Operator {{ $labels.operator }} votes in group {{ $labels.group }} while it copies history. Replace no other disk.
+          summary: Operator {{ $labels.operator }} votes in group {{ $labels.group }} while it copies or verifies history. Replace no other disk.
       - alert: QcxHistoryIncomplete
         expr: qcx_history_missing_batches > 0 and rate(qcx_history_backfilled_total[5m]) == 0
         for: 15m

@@ -12,7 +12,10 @@ After a month at 5 billion events a day, the copy would take 5 to 16 days. The w
 | Each heartbeat says whether its sender has all history | Chosen. A rejoin already needs answers from all three peers, and that excludes concurrent decisions as a record would. |
 
 A rejoining replica votes once it has all history, as before, or once the latest heartbeats of all three peers say that they have. A heartbeat counts only if it echoes the replica's nonce and its sender is not rejoining.
-A replica says so once it has fetched every batch below its checkpoint that a peer has. It derives that from its files, so a restart cannot forget a gap.
+A replica says so while it has no gap, and has listed its archive and read its local batches since its start: what `/ready` requires of its copy. So a restart cannot forget a gap.
+
+The first version said so once its backfill had ended, which only means that nothing more can be fetched. A model-run test restarted three nodes whose archives were gone. They still reported all history,
+`qcx doctor` approved the replacement of the fourth disk, and the last copy of an old outcome was lost. The stricter report has a cost: a disk that is replaced during a peer's first scrub pass, or beside a gap that nobody can fill, waits for its backfill.
 
 **Consensus stays safe.** The conditions that prevent a second vote in one view are unchanged: all three peers answer, and a QC above C + 2 follows. None of them reads a batch below the checkpoint, which two peers have signed.
 The replica still waits until the batches from its checkpoint to the committed height are durable, so it can restart from its own disk. A replica that lagged and installed a checkpoint has always voted in this state.

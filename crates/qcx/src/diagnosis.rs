@@ -238,6 +238,6 @@ fn diagnose_operator(
         (is_voting && is_slow, Cause::Slow, format!("It is a slow leader, with views of {} ms. It should check its fsync time, CPU and network.", observed.leader_delay_us / 1000)),
         (unlinked_peer.is_some(), Cause::BrokenLink, format!("It has no connection to the operator of seat {unlinked_seat}. Both should check their firewall and topology.toml.")),
         (skew_ms.is_some(), Cause::ClockSkew, format!("Its wall clock differs from the others' by {:+} ms.", skew_ms.unwrap_or(0))),
-        (is_peer && is_voting && !observed.has_complete_history, Cause::HistoryIncomplete, "It votes, and is still copying history. Replace no other disk.".into()),
+        (is_peer && is_voting && !observed.has_complete_history, Cause::HistoryIncomplete, "It votes, and is still copying or verifying history. Replace no other disk.".into()),
     ])
 }

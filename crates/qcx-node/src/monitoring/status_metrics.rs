@@ -133,7 +133,7 @@ fn add_operator_metrics(metrics: &Metrics, group: &GroupStatus, operator: Operat
         ("operator_responsive", "1 if the operator responds.", status.is_responsive.into()),
         (
             "operator_history_complete",
-            "1 if it has fetched all history.",
+            "1 if it holds all history, verified.",
             status.has_complete_history.into(),
         ),
         ("operator_committed_height", "The height that it reports.", status.committed_height),

@@ -43,6 +43,8 @@ pub struct HistoryStage {
     checkpoint_height: Height,
     /// Of the latest `OrderingInput::Backfilled`.
     backfilled_height: Height,
+    /// Of the latest `OrderingInput::SetHistoryInDoubt`.
+    is_in_doubt: bool,
     /// Both are of the latest `HistoryInput::AwaitBackfill`.
     awaited_height: Height,
     lost_peer: Option<OperatorId>,
@@ -94,6 +96,7 @@ impl HistoryStage {
             certified_height: stored_height,
             checkpoint_height: 0,
             backfilled_height: 0,
+            is_in_doubt: false,
             awaited_height: 0,
             lost_peer: None,
             latest_header: None,
@@ -381,6 +384,17 @@ impl HistoryStage {
         }
     }
 
+    /// Precedes `report_backfill_end`, so that no heartbeat claims batches that nothing has verified.
+    fn report_doubt(&mut self, outbox: &mut Outbox) {
+        let is_in_doubt = self.status.missing_batch_count > 0
+            || self.status.is_archive_unverified
+            || self.status.is_first_scrub_pending;
+        if std::mem::replace(&mut self.is_in_doubt, is_in_doubt) != is_in_doubt {
+            let input = ReplicaInput::Ordering(OrderingInput::SetHistoryInDoubt(is_in_doubt));
+            outbox.push(Effect::Deliver(self.context.group, input));
+        }
+    }
+
     /// A gap that no peer can fill must not keep a rejoining replica from voting forever.
     fn report_backfill_end(&mut self, outbox: &mut Outbox) -> io::Result<()> {
         let height = self.checkpoint_height.max(self.awaited_height);
@@ -501,6 +515,7 @@ impl HistoryStage {
         }
         self.backfill.set_gaps(ordered_gaps);
         self.gap_markers.update_markers(&*self.disk, &gaps, self.backfill.is_exhausted())?;
+        self.report_doubt(outbox);
         self.report_backfill_end(outbox)?;
         let gaps = if self.status.is_disk_full { &[] } else { &gaps[..] };
         let stream_deadline = self.stream_copy.poll_streams(gaps, now, outbox);

@@ -56,6 +56,8 @@ pub enum OrderingInput {
     Backfilled {
         height: Height,
     },
+    /// From history: whether it has a gap, or has yet to list its archive or to read its local batches.
+    SetHistoryInDoubt(bool),
     /// From history, in answer to `HistoryInput::ReadChain` by this replica. Empty if absent.
     LocalChain(Vec<Arc<CertifiedBlock>>),
     /// From checkpoints: whether a download is in progress, until a few seconds after the first.
@@ -164,7 +166,7 @@ pub struct OrderingStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OperatorStatus {
     pub is_responsive: bool,
-    /// Whether it last reported that it has fetched all history. It may have stopped since.
+    /// Whether it last reported that it holds all history, verified. It may have stopped since.
     #[serde(default)]
     pub has_complete_history: bool,
     /// By operator: whether this peer last reported that it does not hear from that one.

@@ -137,7 +137,7 @@ impl HealthFlags {
         Self((0..).zip(flags).map(|(index, flag)| u8::from(flag) << index).sum())
     }
 
-    /// Whether the sender has fetched every batch below its checkpoint that a peer has.
+    /// Whether the sender holds all history, and has verified that since its start.
     pub fn has_complete_history(self) -> bool {
         self.0 >> OPERATOR_COUNT & 1 == 1
     }

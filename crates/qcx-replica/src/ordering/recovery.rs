@@ -35,6 +35,7 @@ pub(super) struct Recovery {
     checkpoint_height: Height,
     /// Of the latest `OrderingInput::Backfilled`, which can precede its `OrderingInput::Install`.
     backfilled_height: Height,
+    is_history_in_doubt: bool,
 }
 
 impl Recovery {
@@ -50,9 +51,18 @@ impl Recovery {
         self.backfilled_height = height;
     }
 
+    pub fn set_history_in_doubt(&mut self, is_in_doubt: bool) {
+        self.is_history_in_doubt = is_in_doubt;
+    }
+
     /// Whether history has every batch below the checkpoint that a peer has.
-    pub fn has_complete_history(&self) -> bool {
+    fn has_ended_backfill(&self) -> bool {
         self.backfilled_height >= self.checkpoint_height
+    }
+
+    /// Whether the peers may count on this replica's copy of every batch.
+    pub fn has_complete_history(&self) -> bool {
+        self.has_ended_backfill() && !self.is_history_in_doubt
     }
 
     /// Returns whether history holds the chain up to the height at which the rejoining replica
@@ -66,7 +76,7 @@ impl Recovery {
     ) -> bool {
         // Until its shard moves, a dedicated group executes none of its empty blocks.
         if chain.is_awaiting_final_state(env) && chain.count_unexecuted_events() == 0 {
-            return self.has_complete_history() && !is_downloading;
+            return self.has_ended_backfill() && !is_downloading;
         }
         if self.rejoin_height.is_none() && consensus.poll_resumption_safety(env) {
             // Order votes may have committed a later block only here. The peers sign its header only

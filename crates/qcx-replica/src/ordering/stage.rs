@@ -559,6 +559,7 @@ impl Stage for Ordering {
                 self.discard_wal_records();
             }
             OrderingInput::Backfilled { height } => self.recovery.record_backfill(height),
+            OrderingInput::SetHistoryInDoubt(value) => self.recovery.set_history_in_doubt(value),
             OrderingInput::LocalChain(blocks) => {
                 if let Some(range) = sync.handle_local_chain(env, health, chain, consensus, &blocks)
                 {

@@ -1,7 +1,8 @@
 //! `qcx doctor` asks one node, and names the causes at all four operators.
 
+use crate::backup::{archive_first_segments, start_cluster};
 use crate::harness::*;
-use crate::history::{resume_backfill, start_cluster_with_suspended_backfill};
+use crate::history::{resume_backfill, start_cluster_with_suspended_backfill, wait_for_status};
 use qcx_cluster::{Cluster, Node};
 use serde_json::{Value, json};
 use std::time::Instant;
@@ -89,4 +90,19 @@ fn doctor_allows_a_restart_but_no_disk_replacement_during_a_backfill() {
     wait_for_diagnosis(&workspace, &cluster, 0, &expected, json!([1, true, true]));
     resume_backfill(&workspace);
     wait_for_diagnosis(&workspace, &cluster, 1, &[], json!([1, true, true]));
+}
+
+#[test]
+fn doctor_allows_no_disk_replacement_until_a_restarted_peer_has_listed_its_archive() {
+    let (workspace, mut cluster) = start_cluster();
+    archive_first_segments(&workspace, &mut cluster);
+    wait_for_diagnosis(&workspace, &cluster, 0, &[], json!([1, true, true]));
+    cluster.nodes[1].stop().unwrap();
+    std::fs::rename(workspace.get_path("archive"), workspace.get_path("unmounted")).unwrap();
+    cluster.nodes[1].start().unwrap();
+    wait_for_status(&cluster.nodes[1], |status| status["state"] == "verifying_history");
+    let expected = [("history_incomplete", 1)];
+    wait_for_diagnosis(&workspace, &cluster, 0, &expected, json!([1, true, false]));
+    resume_backfill(&workspace);
+    wait_for_diagnosis(&workspace, &cluster, 0, &[], json!([1, true, true]));
 }

@@ -7,7 +7,7 @@ use crate::shard_move::start_dedicated_nodes;
 use serde_json::Value;
 use std::time::Instant;
 
-fn wait_for_status(node: &qcx_cluster::Node, condition: impl Fn(&Value) -> bool) -> Value {
+pub fn wait_for_status(node: &qcx_cluster::Node, condition: impl Fn(&Value) -> bool) -> Value {
     let deadline = Instant::now() + TIMEOUT;
     loop {
         let response =
@@ -78,6 +78,7 @@ fn recovered_group_trades_only_after_the_backfill() {
 pub fn start_cluster_with_suspended_backfill() -> (Workspace, qcx_cluster::Cluster) {
     let (workspace, mut cluster) = start_cluster();
     archive_first_segments(&workspace, &mut cluster);
+    cluster.nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
     replace_disk(&mut cluster.nodes[0]);
     std::fs::rename(workspace.get_path("archive"), workspace.get_path("unmounted")).unwrap();
     cluster.nodes[0].start().unwrap();
