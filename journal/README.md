@@ -154,6 +154,7 @@ A superseded entry says in its first line what replaced it.
 - [Operations other than bulk trading](other-operations.md)
 - [What the removal of the wrong answers cost](cost-of-the-redesigns.md)
 - [A latency budget in every report](latency-budget.md)
+- [The load generator's share of the machine](load-generator-cost.md)
 
 ## Tests and reviews
 
@@ -170,3 +171,4 @@ A superseded entry says in its first line what replaced it.
 - [Tests that survive a redesign](tests-that-survive-a-redesign.md)
 - [A review of recovery, the request format and the replaced tests](review-of-recovery-and-formats.md)
 - [Record checks after the redesigns](record-checks-after-the-redesigns.md)
+- [Review of the speed and funding changes](review-of-the-speed-and-funding-changes.md)

@@ -3,11 +3,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { openConsole } from "./browser.js";
+import { stallShard, startCluster } from "./cells.js";
 import { FixClient } from "./fix_client.js";
-import { BUYER, Venue, assertIncludes, createOrder } from "./harness.js";
+import { BUYER, FREE_PORTS, Venue, assertIncludes, createOrder } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 import { waitForAnswers } from "./proxy.js";
 
 const PAIR = "SOL-USD";
+const THREE_SHARD_MARKETS = [
+  "pair,base,quote,tick_size,lot_size,shard",
+  ...["BTC", "SOL", "ETH"].map((base, shard) => `${base}-USD,${base},USD,1,1,${shard}`),
+].join("\n");
 
 const createBid = (id, options) =>
   createOrder(id, "buy", "100", "1", { pair: PAIR, auto_fund: true, ...options });
@@ -109,9 +115,7 @@ test("a burst of orders is funded in call order", async (context) => {
 });
 
 test("orders with one ID in two shards are both funded", async (context) => {
-  const rows = ["BTC", "SOL", "ETH"].map((base, shard) => `${base}-USD,${base},USD,1,1,${shard}`);
-  const markets = ["pair,base,quote,tick_size,lot_size,shard", ...rows].join("\n");
-  const venue = await Venue.start(context, undefined, markets);
+  const venue = await Venue.start(context, undefined, THREE_SHARD_MARKETS);
   for (const is_resubmission of [false, true]) {
     for (const pair of ["SOL-USD", "ETH-USD"]) {
       const command = `order buy 1 ${pair} --price 100 --auto-fund --id 1 -a ${BUYER}`;
@@ -146,3 +150,35 @@ test("the console funds an order after a confirmation", async (context) => {
   await page.getByRole("button", { name: "Confirm" }).click();
   await waitForText("#ticket-result", "Open: 0 of 1 traded");
 });
+
+testKnownIssue(
+  "a funded order with a conflicting ID moves nothing",
+  /the refused order moved funds/,
+  async (context) => {
+    const venue = await Venue.start(context);
+    const sendOrder = (order) => venue.sendRequest(BUYER, "POST", "orders", order);
+    assertIncludes(await sendOrder(createBid("entry")), { order: { status: "open" } });
+    await sendOrder(createBid("used", { pair: "BTC-USD" }));
+    assertIncludes(await sendOrder(createBid("used")), { httpStatus: 409 });
+    const { balances } = await venue.sendRequest(BUYER, "GET", `balances?pair=${PAIR}`);
+    assert.equal(balances[0].available, "0", "the refused order moved funds");
+  },
+);
+
+testKnownIssue(
+  "a stalled shard without funds delays no funded order",
+  /the order waited for the stalled shard/,
+  async (context) => {
+    const venue = startCluster(context, THREE_SHARD_MARKETS, 3);
+    venue.runCommand(`deposit 1000 USD --shard 0 -a ${BUYER}`);
+    venue.runCommand(`gateway init -a ${BUYER} ${FREE_PORTS}`);
+    await venue.startGateway();
+    const sendBid = (id) => venue.sendRequest(BUYER, "POST", "orders", createBid(id));
+    assertIncludes(await sendBid("entry"), { order: { status: "open" } });
+    await stallShard(venue, 2, async () => {
+      const start = performance.now();
+      await sendBid("delayed");
+      assert(performance.now() - start < 2000, "the order waited for the stalled shard");
+    });
+  },
+);

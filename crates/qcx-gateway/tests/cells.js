@@ -11,7 +11,7 @@ export function placeAsk(venue, id, shard) {
 }
 
 /** Nodes 0 to 3 run shard 0, and nodes 4 to 7 run shard 1. */
-export function startCluster(context, markets = undefined) {
+export function startCluster(context, markets = undefined, cellCount = 2) {
   const venue = new Venue();
   context.after(async () => {
     await venue.gateway?.sendSignal("SIGKILL");
@@ -19,7 +19,7 @@ export function startCluster(context, markets = undefined) {
     fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
   });
   if (markets) fs.writeFileSync(`${venue.directory}/markets.csv`, markets);
-  venue.runCommand(`cluster up --cells 2${markets ? " --markets markets.csv" : ""}`);
+  venue.runCommand(`cluster up --cells ${cellCount}${markets ? " --markets markets.csv" : ""}`);
   return venue;
 }
 

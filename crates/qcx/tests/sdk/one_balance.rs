@@ -129,3 +129,33 @@ fn revocation_names_a_pending_shard_and_then_invalidates_an_unused_proof() {
     assert!(trader.enter_shard(SHARD).wait().is_err());
     assert_eq!(fixture.taker.get_settings(SHARD).wait().unwrap().value.api_keys, []);
 }
+
+#[test]
+#[should_panic(expected = "the repetition ended as Rejected(InsufficientEscrow)")]
+fn known_issue_repetition_of_a_funded_order_is_rejected_once_its_funds_are_spent() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    drop(trader.fund_event(SHARD, &create_buy(&fixture, 1, "100")).wait().unwrap());
+    let spender = wait_for_outcome(trader.submit_event(SHARD, create_buy(&fixture, 2, "100")));
+    assert!(matches!(spender, Outcome::Placed { .. }));
+    let repetition = trader.submit_funded_event(SHARD, create_buy(&fixture, 1, "100")).wait();
+    let outcome = repetition.unwrap().outcome().clone();
+    assert!(matches!(outcome, Outcome::Placed { .. }), "the repetition ended as {outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "the funded order was not sent")]
+fn known_issue_later_call_drops_an_order_whose_funding_is_slow() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    trader.submit_funded_event(SHARD, create_buy(&fixture, 1, "100")).wait().unwrap();
+    // No later order is funded while this position exists.
+    let position = trader.reserve_funding_position(SHARD);
+    let (order, later_order) = (create_buy(&fixture, 2, "100"), create_buy(&fixture, 3, "100"));
+    let mut funded_order = Box::pin(trader.submit_funded_event(SHARD, order));
+    assert!(futures_util::FutureExt::now_or_never(&mut funded_order).is_none());
+    let _later_call = trader.submit_event(SHARD, later_order);
+    std::thread::sleep(Duration::from_secs(5));
+    drop(position);
+    funded_order.wait().expect("the funded order was not sent");
+}
