@@ -154,6 +154,7 @@ A superseded entry says in its first line what replaced it.
 - [Operations other than bulk trading](other-operations.md)
 - [What the removal of the wrong answers cost](cost-of-the-redesigns.md)
 - [A latency budget in every report](latency-budget.md)
+- [Where the time goes after the first structural changes](remaining-latency.md)
 - [The load generator's share of the machine](load-generator-cost.md)
 
 ## Tests and reviews
