@@ -1,5 +1,6 @@
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::harness::*;
+use crate::history::wait_for_status;
 use crate::storage::has_archived_file;
 use qcx_cluster::Cluster;
 use serde_json::json;
@@ -214,6 +215,15 @@ fn backup_of_a_killed_node_changes_no_file_of_the_node() {
     let expected = list_files();
     workspace.run_command(&format_command(&cluster, "backup backups"));
     assert_eq!(list_files(), expected);
+}
+
+/// A receipt needs only three nodes, so the fourth may not have stored its batch yet.
+fn wait_until_stored(cluster: &Cluster, height: u64) {
+    for node in &cluster.nodes {
+        wait_for_status(node, |status| {
+            status["history"]["archived_height"].as_u64() >= Some(height)
+        });
+    }
 }
 
 /// Restores all nodes below `lost_height`, and recovers the venue.
@@ -467,6 +477,7 @@ fn recovery_without_a_backup_keeps_the_archived_batches() {
 #[test]
 fn audit_and_export_refuse_the_directory_of_an_abandoned_chain() {
     let (workspace, mut cluster) = start_cluster();
+    wait_until_stored(&cluster, 1);
     cluster.stop().unwrap();
     run_on_nodes(&workspace, &cluster.nodes, "backup backups");
     let (directory, old_directory) = (cluster.nodes[0].data_directory(), workspace.get_path("old"));
@@ -492,6 +503,7 @@ fn later_committee_file_restores_no_abandoned_batch_of_a_backup_without_a_manife
     let (workspace, mut cluster) = start_cluster();
     let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
     place_orders(&workspace, 2..4, false);
+    wait_until_stored(&cluster, lost_height);
     cluster.stop().unwrap();
     run_on_nodes(&workspace, &cluster.nodes, "backup backups");
     let cluster_id = cluster.genesis.compute_cluster_id();
@@ -600,6 +612,8 @@ fn audit_and_export_accept_batches_whose_epoch_only_the_committee_file_names() {
 fn first_restore_from_an_archive_that_missed_a_recovery_succeeds() {
     let (workspace, mut cluster) = start_cluster();
     archive_first_segments(&workspace, &mut cluster);
+    let status = wait_for_status(&cluster.nodes[0], |status| status["history"].is_object());
+    wait_until_stored(&cluster, status["history"]["archived_height"].as_u64().unwrap());
     cluster.stop().unwrap();
     // The recovery abandons the last archived batch of node 0, and keeps the rest of its segment.
     let prefix = format!("archive/{}/operator-0/group-0", cluster.genesis.compute_cluster_id());
