@@ -34,6 +34,7 @@ from .codec import (
     OperatorId,
     PublicKey,
     RulesNumber,
+    SealingKey,
     Signature,
 )
 '''
@@ -46,6 +47,8 @@ DECORATOR = "@dataclass(frozen=True, slots=True)"
 def translate_type(name: str) -> str:
     if name.endswith("?"):
         return f"{translate_type(name[:-1])} | None"
+    if name.endswith("+"):
+        return f"{name[:-1]} | None = None"
     if name.startswith("["):
         element, _, count = name[1:-1].partition(";")
         element = translate_type(element)

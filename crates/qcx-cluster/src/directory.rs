@@ -14,6 +14,8 @@ use std::path::{Path, PathBuf};
 pub(crate) const MANIFEST_FILE: &str = "cluster.toml";
 const AUTHORITY_KEY_COUNT: usize = 3;
 pub(crate) const AUTHORITY_THRESHOLD: u8 = 2;
+/// Whether a new venue seals its orders. See journal/sealing-in-clients.md.
+pub const IS_SEALED_BY_DEFAULT: bool = false;
 
 /// What `Cluster::create` writes.
 #[derive(Clone, Debug)]
@@ -31,6 +33,8 @@ pub struct ClusterSpec {
     pub checkpoint_interval: u64,
     /// It selects the rules version under which the venue begins.
     pub genesis_format_version: u32,
+    /// Whether the operators get sealing keys.
+    pub is_sealed: bool,
     /// Merged into every node's configuration file.
     pub config_overrides: toml::Table,
 }
@@ -52,6 +56,7 @@ impl ClusterSpec {
             cell_count: 1,
             genesis_format_version: GENESIS_FORMAT_VERSION,
             checkpoint_interval: DEFAULT_CHECKPOINT_INTERVAL,
+            is_sealed: IS_SEALED_BY_DEFAULT,
             config_overrides: toml::Table::new(),
         }
     }
@@ -121,18 +126,22 @@ fn create_genesis(directory: &Path, spec: &ClusterSpec) -> (Genesis, Vec<(PathBu
     let mut generate_key = |path| {
         let key = KeyFile::generate();
         keys.push((path, key.clone()));
-        key.public_key()
+        key.to_secret_key()
     };
-    let operators = OperatorId::ALL.map(|operator| Operator {
-        name: format!("operator-{operator}"),
-        signing_key: generate_key(directory.join(format_key_path(operator, "signing"))),
-        tls_key: generate_key(directory.join(format_key_path(operator, "tls"))),
+    let operators = OperatorId::ALL.map(|operator| {
+        let signing_key = generate_key(directory.join(format_key_path(operator, "signing")));
+        Operator {
+            name: format!("operator-{operator}"),
+            signing_key: signing_key.public_key(),
+            tls_key: generate_key(directory.join(format_key_path(operator, "tls"))).public_key(),
+            sealing_key: spec.is_sealed.then(|| signing_key.derive_sealing_key().public_key()),
+        }
     });
     let mut create_authority = |role| Authority {
         threshold: AUTHORITY_THRESHOLD,
         keys: list_authority_key_paths(directory, role)
             .into_iter()
-            .map(&mut generate_key)
+            .map(|path| generate_key(path).public_key())
             .collect(),
     };
     let genesis = Genesis {

@@ -42,6 +42,14 @@ impl NodeIdentity {
             let cause = format!("the key is not the tls_key of {} in {source}", seat.name);
             return Err(ConfigError::new_invalid(&config.tls_key_file, cause).into());
         }
+        let own_sealing_key = || signing_key.derive_sealing_key().public_key();
+        if let Some(invalid) = (chain.latest().operators.iter())
+            .find(|member| member.has_invalid_sealing_key())
+            .or(seat.sealing_key.filter(|key| *key != own_sealing_key()).map(|_| seat))
+        {
+            let cause = format!("the sealing_key of {} in {source} is not valid", invalid.name);
+            return Err(ConfigError::new_invalid(&config.genesis_file, cause).into());
+        }
         let mut groups = if config.groups.is_empty() {
             genesis.list_groups()
         } else {

@@ -1,18 +1,9 @@
 //! The four operators of an epoch, and the quorum rule that every certificate shares.
 
+pub use crate::operator::Operator;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
 use serde::{Deserialize, Serialize};
-
-/// An operator's public identity.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Operator {
-    pub name: String,
-    pub signing_key: PublicKey,
-    /// The Ed25519 key that the operator's nodes present in TLS handshakes.
-    pub tls_key: PublicKey,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OperatorSignature {
@@ -34,6 +25,10 @@ pub enum CertificateError {
     ReusedKey,
     #[error("key {0} has small order, so anyone can sign for it")]
     SmallOrderKey(PublicKey),
+    #[error("the new operator has no sealing_key, but the seat has had one")]
+    MissingSealingKey,
+    #[error("the new operator's sealing_key is not valid for its signing_key")]
+    InvalidSealingKey,
     #[error("the committee of epoch {0} is unknown")]
     UnknownEpoch(Epoch),
 }
@@ -113,15 +108,16 @@ impl Committee {
         seats.filter(|&seat| self.operators[seat] == current.operators[seat]).count() >= WEAK_QUORUM
     }
 
-    /// Verifies `certified` and returns the committee of the next epoch.
-    pub fn apply_change(
-        &self,
-        certified: &CertifiedCommitteeChange,
-    ) -> Result<Self, CertificateError> {
-        let CommitteeChange { epoch, seat, operator } = &certified.change;
-        if *epoch != self.epoch + 1 {
-            return Err(CertificateError::WrongEpoch { expected: self.epoch + 1, actual: *epoch });
-        }
+    /// Checks all that a signer of `change` must check. The sealing key takes milliseconds, so
+    /// `apply_change` relies on the two honest signers for it.
+    pub fn check_proposed_keys(&self, change: &CommitteeChange) -> Result<(), CertificateError> {
+        self.check_new_keys(change)?;
+        let is_invalid = change.operator.has_invalid_sealing_key();
+        if is_invalid { Err(CertificateError::InvalidSealingKey) } else { Ok(()) }
+    }
+
+    fn check_new_keys(&self, change: &CommitteeChange) -> Result<(), CertificateError> {
+        let CommitteeChange { seat, operator, .. } = change;
         let mut keys =
             self.operators.iter().flat_map(|member| [member.signing_key, member.tls_key]);
         if keys.any(|key| key == operator.signing_key || key == operator.tls_key) {
@@ -131,6 +127,22 @@ impl Committee {
         if let Some(key) = new_keys.find(PublicKey::has_small_order) {
             return Err(CertificateError::SmallOrderKey(key));
         }
+        if self.operators[seat.index()].sealing_key.is_some() && operator.sealing_key.is_none() {
+            return Err(CertificateError::MissingSealingKey);
+        }
+        Ok(())
+    }
+
+    /// Verifies `certified` and returns the committee of the next epoch.
+    pub fn apply_change(
+        &self,
+        certified: &CertifiedCommitteeChange,
+    ) -> Result<Self, CertificateError> {
+        let CommitteeChange { epoch, seat, operator } = &certified.change;
+        if *epoch != self.epoch + 1 {
+            return Err(CertificateError::WrongEpoch { expected: self.epoch + 1, actual: *epoch });
+        }
+        self.check_new_keys(&certified.change)?;
         self.verify_quorum(&certified.change, &certified.signatures)?;
         let mut next = Self { epoch: *epoch, ..self.clone() };
         next.operators[seat.index()] = operator.clone();

@@ -10,6 +10,7 @@ use crate::merkle::MerkleProof;
 use crate::open_enum::impl_open_unit_enum;
 use crate::query::{Read, ReadAnswer};
 use crate::rules::{RulesNumber, RulesVersion};
+use crate::sealing::Subkey;
 use crate::shard_move::SourceRequest;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
@@ -65,6 +66,10 @@ pub enum ClientMessage {
     /// States the client's latest protocol. The node answers with `NodeMessage::Versions`.
     Hello {
         protocol_version: u32,
+    },
+    /// A node answers with `NodeMessage::Subkeys` if `key` is logged in and its committee seals.
+    GetSubkeys {
+        key: PublicKey,
     },
 }
 
@@ -195,6 +200,12 @@ pub enum NodeMessage {
     },
     /// Answers `ClientMessage::Hello`.
     Versions(NodeVersions),
+    /// The subkeys of `key` in the node's latest epoch, in the order of its operator's `peers`.
+    Subkeys {
+        key: PublicKey,
+        epoch: Epoch,
+        subkeys: Box<[Subkey; OPERATOR_COUNT - 1]>,
+    },
 }
 
 /// What a node's release supports. The node does not sign it.
@@ -250,6 +261,8 @@ pub enum RefusalCause {
     DiskFull,
     #[error("the key is not logged in, or not authorized for the account")]
     Unauthorized,
+    #[error("the request is sealed for an epoch that this node does not accept")]
+    InvalidSeal,
     #[error("refusal cause {0} of a later release")]
     #[serde(skip)]
     Unrecognized(u32),

@@ -48,11 +48,21 @@ pub fn create_test_genesis(shard_count: u16, group_count: u16) -> Genesis {
             name: format!("operator-{index}"),
             signing_key: derive_test_key("operator", index as u64).public_key(),
             tls_key: derive_test_key("tls", index as u64).public_key(),
+            sealing_key: None,
         }),
         custodians: create_authority("custodian"),
         administrators: create_authority("administrator"),
         markets: (0..shard_count).map(create_market).collect(),
     }
+}
+
+/// Gives each operator of a genesis from `create_test_genesis` its sealing key.
+pub fn add_test_sealing_keys(mut genesis: Genesis) -> Genesis {
+    for (operator, index) in genesis.operators.iter_mut().zip(0..) {
+        let signing_key = derive_test_key("operator", index);
+        operator.sealing_key = Some(signing_key.derive_sealing_key().public_key());
+    }
+    genesis
 }
 
 /// Signs with the keys that `seats` hold in the latest epoch of a chain from `append_test_change`.
@@ -73,11 +83,24 @@ pub fn sign_as_test_committee(
 }
 
 /// Gives `seat` the keys of the roles `successor` and `successor-tls`, indexed by the new epoch.
+/// The successor has a sealing key if the seat has had one.
 pub fn append_test_change(chain: &mut CommitteeChain, seat: OperatorId) {
+    let has_sealing_key = chain.latest().operators[seat.index()].sealing_key.is_some();
+    append_test_change_with(chain, seat, has_sealing_key);
+}
+
+pub fn append_test_change_with(
+    chain: &mut CommitteeChain,
+    seat: OperatorId,
+    has_sealing_key: bool,
+) {
     let epoch = chain.epoch() + 1;
     let [signing_key, tls_key] =
         ["successor", "successor-tls"].map(|role| derive_test_key(role, epoch.into()).public_key());
-    let operator = Operator { name: format!("successor-{epoch}"), signing_key, tls_key };
+    let sealing_key = has_sealing_key
+        .then(|| derive_test_key("successor", epoch.into()).derive_sealing_key().public_key());
+    let operator =
+        Operator { name: format!("successor-{epoch}"), signing_key, tls_key, sealing_key };
     let change = CommitteeChange { epoch, seat, operator };
     let signatures = sign_as_test_committee(chain, &seat.peers(), &change);
     let certified = CertifiedCommitteeChange { change, signatures };

@@ -67,6 +67,7 @@ Amount: TypeAlias = Decimal
 Bytes: TypeAlias = bytes
 Digest: TypeAlias = Annotated[bytes, FixedLength(32)]
 PublicKey: TypeAlias = Annotated[bytes, FixedLength(32)]
+SealingKey: TypeAlias = Annotated[bytes, FixedLength(192)]
 Signature: TypeAlias = Annotated[bytes, FixedLength(64)]
 
 
@@ -171,6 +172,24 @@ def _build_struct_codec(struct: Any) -> _Codec:
                 raise ValueError(f"{name}: {error}") from None
 
     return _Codec(write, lambda source: struct(*[read(source) for read in readers]))
+
+
+def _build_operator_codec(operator: Any) -> _Codec:
+    """The optional sealing key extends the bytes of the TLS key."""
+    check_tls_key, check_sealing_key = (
+        get_args(key_type)[1].check_value for key_type in (PublicKey, SealingKey)
+    )
+
+    def join_keys(value: Any) -> tuple[str, bytes, bytes]:
+        suffix = b"" if value.sealing_key is None else check_sealing_key(value.sealing_key)
+        return value.name, value.signing_key, check_tls_key(value.tls_key) + suffix
+
+    def split_keys(values: tuple[str, bytes, bytes]) -> Any:
+        name, signing_key, keys = values
+        sealing_key = check_sealing_key(keys[32:]) if keys[32:] else None
+        return operator(name, signing_key, check_tls_key(keys[:32]), sealing_key)
+
+    return _map_codec(_build_tuple_codec((str, PublicKey, bytes)), join_keys, split_keys)
 
 
 def _build_list_codec(element_type: Any) -> _Codec:
@@ -304,5 +323,6 @@ def _build_codec(wire_type: Any) -> _Codec:
     if wire_type is Decimal:
         return _map_codec(_build_constrained_codec(Unsigned(128)), to_units, from_units)
     if is_dataclass(wire_type):
-        return _build_struct_codec(wire_type)
+        is_operator = "sealing_key" in get_field_types(wire_type)
+        return (_build_operator_codec if is_operator else _build_struct_codec)(wire_type)
     return _build_enum_codec(wire_type)

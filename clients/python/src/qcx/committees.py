@@ -39,6 +39,8 @@ class CommitteeHistory:
             raise VerificationError(f"committee change {change.epoch} reuses an operator's key")
         if any(map(has_small_order, new_keys)):
             raise VerificationError(f"committee change {change.epoch} has a key of small order")
+        if operators[change.seat].sealing_key and not change.operator.sealing_key:
+            raise VerificationError(f"committee change {change.epoch} has no sealing_key")
         self._verify_quorum(Domain.COMMITTEE_CHANGE, change, certified.signatures)
         operators[change.seat] = change.operator
         self.changes.append(certified)

@@ -8,7 +8,7 @@ from typing import Annotated, Any, get_args, get_origin
 
 from .amounts import from_units, to_units
 from .codec import RulesNumber, get_field_types
-from .wire import Receipt
+from .wire import Operator, Receipt
 
 
 def to_text(value: Any, wire_type: Any = None) -> Any:
@@ -30,6 +30,8 @@ def to_text(value: Any, wire_type: Any = None) -> Any:
     }
     if isinstance(value, Receipt) and value.update.time is None:
         del content["update"]["time"]
+    if isinstance(value, Operator) and value.sealing_key is None:
+        del content["sealing_key"]
     if "tag" in content or not hasattr(struct, "tag"):
         return content
     return {struct.tag: content.get("value", content)} if content else struct.tag

@@ -23,6 +23,7 @@ from .codec import (
     OperatorId,
     PublicKey,
     RulesNumber,
+    SealingKey,
     Signature,
 )
 
@@ -55,6 +56,7 @@ class Operator:
     name: str
     signing_key: PublicKey
     tls_key: PublicKey
+    sealing_key: SealingKey | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -134,6 +136,12 @@ class ClientMessageHello:
     protocol_version: U32
 
 
+@dataclass(frozen=True, slots=True)
+class ClientMessageGetSubkeys:
+    tag: ClassVar[str] = "GetSubkeys"
+    key: PublicKey
+
+
 ClientMessage: TypeAlias = (
     ClientMessageSubmit
     | ClientMessageLogin
@@ -144,6 +152,7 @@ ClientMessage: TypeAlias = (
     | ClientMessageSetDelivery
     | ClientMessageCallSource
     | ClientMessageHello
+    | ClientMessageGetSubkeys
 )
 
 
@@ -331,6 +340,14 @@ class NodeMessageVersions:
     value: NodeVersions
 
 
+@dataclass(frozen=True, slots=True)
+class NodeMessageSubkeys:
+    tag: ClassVar[str] = "Subkeys"
+    key: PublicKey
+    epoch: U32
+    subkeys: tuple[Digest, Digest, Digest]
+
+
 NodeMessage: TypeAlias = (
     NodeMessageWelcome
     | NodeMessageBatch
@@ -346,6 +363,7 @@ NodeMessage: TypeAlias = (
     | NodeMessageShardMoved
     | NodeMessageFinalStateChunk
     | NodeMessageVersions
+    | NodeMessageSubkeys
 )
 
 
@@ -365,6 +383,7 @@ class RefusalCause(OpenEnum):
     UNAVAILABLE = "unavailable"
     DISK_FULL = "disk_full"
     UNAUTHORIZED = "unauthorized"
+    INVALID_SEAL = "invalid_seal"
 
 
 @dataclass(frozen=True, slots=True)

@@ -115,7 +115,7 @@ impl ClientCore {
             }
             NodeMessage::ShardMoved { shard } => self.on_shard_moved(node, shard),
             NodeMessage::Versions(versions) => context.sessions.set_versions(node, versions),
-            NodeMessage::FinalStateChunk { .. } => {}
+            NodeMessage::FinalStateChunk { .. } | NodeMessage::Subkeys { .. } => {}
             NodeMessage::Error { description }
                 if description.starts_with(UNDECODABLE_FRAME_PREFIX)
                     && context.sessions.get_versions(node).is_none() =>

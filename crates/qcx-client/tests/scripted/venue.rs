@@ -355,6 +355,7 @@ impl Venue {
         let replica = &mut self.replicas[node];
         match message {
             ClientMessage::CallSource { .. } => panic!("a client sent CallSource"),
+            ClientMessage::GetSubkeys { .. } => panic!("the venue does not seal"),
             ClientMessage::Hello { .. } => {
                 connection.outbox.push_back(NodeMessage::Versions(NodeVersions::OWN))
             }

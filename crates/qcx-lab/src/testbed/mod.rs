@@ -45,6 +45,12 @@ pub struct ClusterOptions {
     /// The genesis file's checkpoint_interval
     #[arg(long, value_name = "N", default_value_t = DEFAULT_CHECKPOINT_INTERVAL)]
     checkpoint_interval: u64,
+    /// Give the operators sealing keys, so that clients seal their orders
+    #[arg(long, conflicts_with = "unsealed")]
+    sealed: bool,
+    /// Give the operators no sealing keys
+    #[arg(long)]
+    unsealed: bool,
     /// Override a node setting, such as threads.frontend_count=2. Repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub overrides: Vec<String>,
@@ -79,6 +85,7 @@ impl ClusterOptions {
             group_count: self.groups.unwrap_or(base.group_count.max(cell_count)),
             cell_count,
             checkpoint_interval: self.checkpoint_interval,
+            is_sealed: self.sealed || (base.is_sealed && !self.unsealed),
             config_overrides: self.overrides.join("\n").parse().context("invalid --set")?,
             ..base
         })

@@ -106,10 +106,13 @@ impl<'a> Recovery<'a> {
         let committee = self.chain.get_committee(self.plan.previous_epoch)?;
         let previous = self.plan.participants.remove(&seat);
         let new_keys = self.node.load_new_keys(previous.is_none())?;
+        let former = &committee.operators[seat.index()];
         let operator = Operator {
-            name: committee.operators[seat.index()].name.clone(),
+            name: former.name.clone(),
             signing_key: new_keys.signing_key.public_key(),
             tls_key: new_keys.tls_key,
+            sealing_key: (former.sealing_key)
+                .map(|_| new_keys.signing_key.derive_sealing_key().public_key()),
         };
         // The entries of the operator's other nodes remain.
         let (mut tips, mut debits, tip_signatures) =

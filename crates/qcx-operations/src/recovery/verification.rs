@@ -2,7 +2,7 @@
 
 use super::plan::{AnchorSignatures, FORMAT_VERSION, create_key_claim};
 use super::{Participant, Plan, PlanError};
-use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
+use qcx_protocol::committee::CertificateError;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::{CommitteeChain, GroupId, OperatorId};
 use qcx_replica::disaster_recovery::create_anchor_timeout;
@@ -43,11 +43,7 @@ impl Plan {
             return Err(PlanError::OtherChanges(self.previous_epoch));
         }
         for (index, change) in self.list_changes().into_iter().enumerate() {
-            let unsigned =
-                CertifiedCommitteeChange { change: change.clone(), signatures: Vec::new() };
-            if let Err(cause @ (CertificateError::ReusedKey | CertificateError::SmallOrderKey(_))) =
-                committee.apply_change(&unsigned)
-            {
+            if let Err(cause) = committee.check_proposed_keys(&change) {
                 return Err(PlanError::InvalidKeys { seat: change.seat, cause });
             }
             self.change_signatures.retain(|&signer, signatures| {

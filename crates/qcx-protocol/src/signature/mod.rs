@@ -7,6 +7,7 @@ mod key_cache;
 
 use crate::Digest;
 use crate::codec::{self, define_byte_array};
+use crate::hash::HashDomain;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -15,6 +16,9 @@ use rand::CryptoRng;
 use serde::Serialize;
 use std::sync::Arc;
 use std::time::Duration;
+use zeroize::Zeroizing;
+
+const DERIVATION_DOMAIN: HashDomain = HashDomain::new("qcx/1/derivation-key");
 
 define_byte_array!(
     /// An Ed25519 public key.
@@ -64,6 +68,8 @@ pub trait Statement: Serialize {
 pub struct SecretKey {
     signing_key: SigningKey,
     public_key: PublicKey,
+    /// A hash of the seed, and the key of `derive_secret`.
+    derivation_key: Zeroizing<[u8; 32]>,
 }
 
 /// Signing is deterministic, so both libraries produce the same signatures.
@@ -87,18 +93,27 @@ fn convert_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {
 
 impl SecretKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self::from_signing_key(match is_avx2_fastest() {
+        let signing_key = match is_avx2_fastest() {
             true => SigningKey::create_aws_lc_key(seed),
             false => SigningKey::Commonware(convert_bytes(seed)),
-        })
+        };
+        Self::from_signing_key(signing_key, seed)
     }
 
-    fn from_signing_key(signing_key: SigningKey) -> Self {
+    fn from_signing_key(signing_key: SigningKey, seed: &[u8; 32]) -> Self {
         let public_key = match &signing_key {
             SigningKey::Commonware(key) => key.verifying_key().as_ref().try_into(),
             SigningKey::AwsLc(key) => key.public_key().as_ref().try_into(),
         };
-        Self { public_key: PublicKey(public_key.expect("public keys have 32 bytes")), signing_key }
+        let public_key = PublicKey(public_key.expect("public keys have 32 bytes"));
+        let derivation_key = Zeroizing::new(DERIVATION_DOMAIN.hash_bytes(seed).0);
+        Self { signing_key, public_key, derivation_key }
+    }
+
+    /// Returns a pseudorandom function of `input` that only the holder of this key can compute.
+    pub fn derive_secret(&self, domain: &HashDomain, input: [u64; 4]) -> Digest {
+        let input: [u8; 32] = zerocopy::transmute!(input.map(u64::to_le_bytes));
+        domain.hash_bytes([*self.derivation_key, input].as_flattened())
     }
 
     pub fn public_key(&self) -> PublicKey {
@@ -287,7 +302,8 @@ mod tests {
                 SigningKey::Commonware(convert_bytes(&seed)),
                 SigningKey::create_aws_lc_key(&seed),
             ];
-            let [expected, actual] = keys.map(SecretKey::from_signing_key).map(|key| {
+            let [expected, actual] = keys.map(|key| {
+                let key = SecretKey::from_signing_key(key, &seed);
                 (
                     key.public_key(),
                     key.sign_bytes(SignatureDomain::Request, &Digest(seed), &message),

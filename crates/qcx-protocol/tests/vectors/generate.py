@@ -20,7 +20,7 @@ DOMAINS = [
     "ReadAnswer",
     "CommitteeChange",
 ]
-HEX_SIZES = {"Digest": 32, "PublicKey": 32, "Signature": 64}
+HEX_SIZES = {"Digest": 32, "PublicKey": 32, "Signature": 64, "SealingKey+": 192}
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 FIELD_PRIME = 2**255 - 19
 # For each open enum's variant list, by its identity.
@@ -61,6 +61,10 @@ def encode_varint(value):
 
 
 def encode_value(kind, value):
+    if kind is SCHEMA["Operator"]:
+        keys = bytes.fromhex(value["tls_key"] + value.get("sealing_key", ""))
+        fields = {"name": "string", "signing_key": "PublicKey", "tls_key": "bytes"}
+        return encode_value(fields, value | {"tls_key": keys})
     if isinstance(kind, dict):
         return b"".join(encode_value(field, value[name]) for name, field in kind.items())
     if isinstance(kind, list):

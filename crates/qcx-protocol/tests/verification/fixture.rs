@@ -31,6 +31,7 @@ pub fn create_committee_change(key_indices: &[u64]) -> CertifiedCommitteeChange 
         name: "successor".to_owned(),
         signing_key: derive_test_key("operator", 4).public_key(),
         tls_key: derive_test_key("tls", 4).public_key(),
+        sealing_key: None,
     };
     let change = CommitteeChange { epoch: 1, seat: OperatorId::ALL[0], operator };
     CertifiedCommitteeChange { signatures: sign_statement(&change, key_indices), change }

@@ -6,4 +6,5 @@ mod envelope;
 mod fixture;
 mod merkle;
 mod receipt;
+mod sealing_keys;
 mod signature;

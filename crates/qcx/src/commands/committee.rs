@@ -6,9 +6,7 @@ use crate::report::{Report, join_values};
 use anyhow::{Context as _, Result, ensure};
 use qcx_node::NodeStatus;
 use qcx_operations::signing_record::{Signer, SigningRound};
-use qcx_protocol::committee::{
-    CertificateError, CertifiedCommitteeChange, CommitteeChange, OperatorSignature,
-};
+use qcx_protocol::committee::{CertifiedCommitteeChange, CommitteeChange, OperatorSignature};
 use qcx_protocol::{Committee, CommitteeChain, Digest, OperatorId, QUORUM};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -46,6 +44,12 @@ enum Command {
         /// The descriptor that `qcx operator` wrote for the new keys
         #[arg(long = "operator", value_name = "FILE")]
         descriptor_path: PathBuf,
+        /// Give the seat its first sealing key. Orders are sealed once all four seats have one
+        ///
+        /// Clients and receipt verifiers of release 0.3.0 cannot read such a change. Once any seat has
+        /// a sealing key, every successor gets one.
+        #[arg(long = "seal")]
+        starts_sealing: bool,
     },
     /// Add an operator's signature to a proposal, offline
     ///
@@ -124,12 +128,7 @@ impl Proposal {
             "committee.toml has a different change for epoch {}",
             change.epoch
         );
-        let unsigned = CertifiedCommitteeChange { change: change.clone(), signatures: Vec::new() };
-        if let Err(error @ (CertificateError::ReusedKey | CertificateError::SmallOrderKey(_))) =
-            committee.apply_change(&unsigned)
-        {
-            return Err(error.into());
-        }
+        committee.check_proposed_keys(change)?;
         for share in signatures {
             committee.verify_signature(share.operator, change, &share.signature)?;
         }
@@ -146,9 +145,11 @@ impl Proposal {
         let CommitteeChange { epoch, seat, operator } = &self.change;
         let previous = &self.get_signing_committee(chain)?.operators[seat.index()];
         let signature_count = self.signatures.len();
+        let sealing_line = (operator.sealing_key)
+            .map_or(String::new(), |key| format!("Sealing key {key:.64}...\n"));
         let text = format!(
             "Epoch {epoch}: seat {seat} changes from {:?} to {:?}\nSigning key {}\nTLS key     {}\n\
-             Signatures: {signature_count} of {QUORUM} required",
+             {sealing_line}Signatures: {signature_count} of {QUORUM} required",
             previous.name, operator.name, operator.signing_key, operator.tls_key
         );
         let fields = json!({"change": self.change, "signature_count": signature_count});
@@ -160,9 +161,12 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
     let chain = context.load_committees(&context.load_genesis()?)?;
     match command {
         Command::Show => Ok(describe_committee(chain.latest())),
-        Command::Propose { path, seat, descriptor_path } => {
+        Command::Propose { path, seat, descriptor_path, starts_sealing } => {
             ensure!(!path.exists(), "{} already exists", path.display());
-            let OperatorDescriptor { operator, .. } = qcx_config::load_toml(&descriptor_path)?;
+            let has_sealing_key = starts_sealing
+                || chain.latest().operators.iter().any(|member| member.sealing_key.is_some());
+            let OperatorDescriptor { operator, .. } =
+                OperatorDescriptor::load(&descriptor_path, has_sealing_key)?;
             let proposal = Proposal {
                 format_version: FORMAT_VERSION,
                 cluster_id: chain.latest().cluster_id,
@@ -196,12 +200,17 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
     }
 }
 
-fn describe_committee(Committee { epoch, operators, .. }: &Committee) -> Report {
+fn describe_committee(committee @ Committee { epoch, operators, .. }: &Committee) -> Report {
     let rows = operators.iter().enumerate().map(|(seat, operator)| {
-        json!({"seat": seat, "name": operator.name, "signing_key": operator.signing_key})
+        json!({"seat": seat, "name": operator.name, "signing_key": operator.signing_key,
+            "has_sealing_key": operator.sealing_key.is_some()})
     });
-    let table = Report::from_rows("operators", &["seat", "name", "signing_key"], rows.collect());
-    Report::new(format!("Epoch {epoch}"), json!({"epoch": epoch})).merge("\n", table)
+    let columns = ["seat", "name", "signing_key", "has_sealing_key"];
+    let table = Report::from_rows("operators", &columns, rows.collect());
+    let is_sealing = committee.is_sealing();
+    let text =
+        format!("Epoch {epoch}\nOrders are {}", if is_sealing { "sealed" } else { "not sealed" });
+    Report::new(text, json!({"epoch": epoch, "is_sealing": is_sealing})).merge("\n", table)
 }
 
 fn update_proposal(

@@ -47,16 +47,34 @@ pub struct Arguments {
     #[arg(long = "groups", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     group_count: u16,
+    #[command(flatten)]
+    sealing: SealingArguments,
     /// The directory for the two files
     #[arg(long = "output", short, value_name = "DIR", default_value = ".")]
     output_directory: PathBuf,
+}
+
+#[derive(Default, PartialEq, clap::Args)]
+pub struct SealingArguments {
+    /// Seal orders, so that no operator can read one before its position is final
+    #[arg(long = "sealed", conflicts_with = "is_unsealed")]
+    is_sealed: bool,
+    /// Let each operator read every order as it arrives
+    #[arg(long = "unsealed")]
+    is_unsealed: bool,
+}
+
+impl SealingArguments {
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed || (qcx_cluster::IS_SEALED_BY_DEFAULT && !self.is_unsealed)
+    }
 }
 
 pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
     let paths = ["genesis.toml", "topology.toml"]
         .map(|file_name| arguments.output_directory.join(file_name));
     check_absent(&paths)?;
-    let descriptors = load_descriptors(&arguments.descriptor_paths)?;
+    let descriptors = load_descriptors(&arguments.descriptor_paths, arguments.sealing.is_sealed())?;
     let listing = Listing::read(&arguments.markets_path)?;
     let (shard_loads, group_count) = (listing.compute_shard_loads(), arguments.group_count);
     ensure!(
@@ -92,10 +110,10 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
     Ok(report)
 }
 
-fn load_descriptors(paths: &[PathBuf]) -> Result<Vec<OperatorDescriptor>> {
+fn load_descriptors(paths: &[PathBuf], is_sealed: bool) -> Result<Vec<OperatorDescriptor>> {
     let mut descriptors = Vec::<OperatorDescriptor>::new();
     for path in paths {
-        let descriptor: OperatorDescriptor = qcx_config::load_toml(path)?;
+        let descriptor = OperatorDescriptor::load(path, is_sealed)?;
         let name = &descriptor.operator.name;
         let is_unique = descriptors.iter().all(|other| other.operator.name != *name);
         ensure!(is_unique, "{}: operator name {name:?} occurs more than once", path.display());

@@ -5,7 +5,7 @@ use qcx_config::KeyFile;
 use qcx_protocol::committee::Operator;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Generate an operator's private keys and its public descriptor for `qcx genesis`
 ///
@@ -33,6 +33,26 @@ pub struct OperatorDescriptor {
     pub nodes: Vec<NodeDescriptor>,
 }
 
+impl OperatorDescriptor {
+    /// The result has a valid sealing key if `has_sealing_key`, and otherwise none.
+    pub fn load(path: &Path, has_sealing_key: bool) -> Result<Self> {
+        let mut descriptor: Self = qcx_config::load_toml(path)?;
+        let operator = &mut descriptor.operator;
+        operator.sealing_key.take_if(|_| !has_sealing_key);
+        ensure!(
+            operator.sealing_key.is_some() == has_sealing_key,
+            "{}: sealing_key is absent; run `qcx operator` of this release",
+            path.display()
+        );
+        ensure!(
+            !operator.has_invalid_sealing_key(),
+            "{}: sealing_key is not valid for signing_key",
+            path.display()
+        );
+        Ok(descriptor)
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeDescriptor {
@@ -54,12 +74,14 @@ pub fn run(_: &Context, Arguments { name, nodes, output_directory }: Arguments) 
     let [signing_key_path, tls_key_path, descriptor_path] = paths;
     let generate_key = |path| {
         let key = KeyFile::generate();
-        key.save(path).map(|()| key.public_key())
+        key.save(path).map(|()| key.to_secret_key())
     };
+    let signing_key = generate_key(&signing_key_path)?;
     let operator = Operator {
         name,
-        signing_key: generate_key(&signing_key_path)?,
-        tls_key: generate_key(&tls_key_path)?,
+        signing_key: signing_key.public_key(),
+        tls_key: generate_key(&tls_key_path)?.public_key(),
+        sealing_key: Some(signing_key.derive_sealing_key().public_key()),
     };
     let descriptor = OperatorDescriptor { operator, nodes };
     qcx_config::save_toml(&descriptor_path, &descriptor)?;

@@ -27,12 +27,15 @@ pub fn describe_genesis(genesis: &Genesis) -> Report {
             &operators.each_ref().map(|operator| json!(operator))
         )
     );
+    let is_sealing = qcx_protocol::Committee::from_genesis(genesis).is_sealing();
+    text += if is_sealing { "\n\nOrders are sealed" } else { "" };
     text += &format_authorities(custodians, administrators);
     let json = json!({
         "name": name,
         "cluster_id": cluster_id,
         "pair_count": pair_count,
         "shard_groups": genesis.shard_groups,
+        "is_sealing": is_sealing,
         "operators": operators,
         "custodians": custodians,
         "administrators": administrators,

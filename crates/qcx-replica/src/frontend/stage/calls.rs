@@ -34,6 +34,7 @@ impl Frontend {
             }
             ClientMessage::Submit(_)
             | ClientMessage::Login { .. }
+            | ClientMessage::GetSubkeys { .. }
             | ClientMessage::Hello { .. }
             | ClientMessage::SetDelivery(_)
             | ClientMessage::SubscribeMarket { .. } => return,

@@ -1,3 +1,4 @@
+use crate::commands::genesis::SealingArguments;
 use crate::context::Context;
 use crate::report::{Report, join_values};
 use anyhow::{Result, ensure};
@@ -25,6 +26,8 @@ pub struct Arguments {
     /// Node processes per operator, at most one per group [default: 1]
     #[arg(long = "cells", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     cell_count: Option<u16>,
+    #[command(flatten)]
+    sealing: SealingArguments,
 }
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
@@ -32,7 +35,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let mut cluster = if context.is_local_cluster() {
         ensure!(
             arguments == Arguments::default(),
-            "{directory} already holds a cluster, whose markets, groups and cells are fixed; \
+            "{directory} already holds a cluster, whose markets, groups, cells and sealing are fixed; \
              omit those options or choose another --cluster directory"
         );
         context.open_local_cluster()?
@@ -76,7 +79,7 @@ fn create_spec(arguments: &Arguments) -> Result<ClusterSpec> {
     let cell_count = arguments.cell_count.unwrap_or(1);
     let group_count =
         arguments.group_count.unwrap_or(cell_count.saturating_mul(DEFAULT_GROUP_COUNT));
-    Ok(ClusterSpec { group_count, cell_count, ..spec })
+    Ok(ClusterSpec { group_count, cell_count, is_sealed: arguments.sealing.is_sealed(), ..spec })
 }
 
 pub fn create_sample_spec() -> ClusterSpec {
