@@ -47,8 +47,8 @@ pub(crate) struct Client {
     /// By operator. Replaces the network's `min_delay` on this client's connections.
     pub delays: Option<[Duration; OPERATOR_COUNT]>,
     pub has_crashed: bool,
-    /// The highest `expires_at` that the SDK has signed.
-    pub max_expiry: Timestamp,
+    /// The highest `expires_at` that the SDK has signed for each shard.
+    pub max_expiries: BTreeMap<ShardId, Timestamp>,
     key: KeyId,
     flush_task: Option<TaskId>,
 }
@@ -93,14 +93,13 @@ impl Simulation {
             last_number: 0,
             delays: None,
             has_crashed: false,
-            max_expiry: Timestamp::ZERO,
+            max_expiries: BTreeMap::new(),
             flush_task: None,
         });
         for operator in OperatorId::ALL {
-            let has_twin = self
-                .nodes
-                .get(OPERATOR_COUNT)
-                .is_some_and(|twin| twin.context.operator == operator);
+            let has_twin = self.nodes.get(OPERATOR_COUNT).is_some_and(|twin| {
+                (twin.context.group, twin.context.operator) == (GROUP, operator)
+            });
             let node = if has_twin && client % 2 == 1 { OPERATOR_COUNT } else { operator.index() };
             self.open_connection(client, node);
         }
@@ -222,8 +221,11 @@ impl Simulation {
             match output {
                 ClientOutput::Send(node, message) => {
                     if let ClientMessage::Submit(request) = &message {
-                        let max_expiry = &mut self.clients[client].max_expiry;
-                        *max_expiry = request.expires_at.max(*max_expiry);
+                        let max_expiries = &mut self.clients[client].max_expiries;
+                        for part in request.iter_part_summaries() {
+                            let max_expiry = max_expiries.entry(part.shard).or_default();
+                            *max_expiry = request.expires_at.max(*max_expiry);
+                        }
                     }
                     self.send_client_message(client, node, &message)
                 }

@@ -100,9 +100,11 @@ impl Simulation {
             {
                 return Duration::ZERO;
             }
-            if let Some(record) = pending.first() {
+            // Each group has its own clock, so an expiry is compared only with its shard's time.
+            for record in pending {
+                let expiry = client.max_expiries.get(&record.shard).copied().unwrap_or_default();
                 let time = self.estimate_shard_time(index, record.shard);
-                timeout = timeout.max(client.max_expiry + LIVENESS_LIMIT - time);
+                timeout = timeout.max(expiry + LIVENESS_LIMIT - time);
             }
         }
         timeout

@@ -1,7 +1,9 @@
 //! A shard moves to its dedicated group, on nodes 4 to 7.
 
 use crate::*;
-use qcx_protocol::ShardId;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::testing::derive_test_key;
+use qcx_protocol::{AccountId, PairId, ShardId};
 use qcx_replica::audit::audit_group;
 use std::sync::Arc;
 
@@ -179,4 +181,57 @@ fn backoff_from_the_source_group_does_not_delay_an_order_after_the_move() -> Tes
         simulation.finish()?;
     }
     Ok(())
+}
+
+/// A power loss takes back a step of each group's clocks, so the denial of an event that was signed
+/// after the step waits until the clocks reach its expiry again. The moved shard's clock is far ahead,
+/// and its denial comes first.
+#[test]
+fn denials_in_two_groups_end_when_their_own_clocks_pass_the_expiry() -> TestResult {
+    let mut simulation = start_with_dedicated_group()?;
+    commit_orders_across_move(&mut simulation)?;
+    let advance_clocks = |simulation: &mut Simulation, nodes: std::ops::Range<NodeIndex>, step| {
+        nodes.for_each(|node| {
+            simulation.inject_fault(Fault::AdvanceClock(node, step), Duration::ZERO)
+        });
+    };
+    advance_clocks(&mut simulation, 4..8, 100 * SECOND);
+    commit_orders(&mut simulation, 1)?;
+    simulation.set_message_filter(|_, _, _| false);
+    advance_clocks(&mut simulation, 0..4, 45 * SECOND);
+    advance_clocks(&mut simulation, 4..8, 25 * SECOND);
+    let client = simulation.add_client_with_key(AccountId(0), derive_test_key("api", 0));
+    simulation.run_for(SECOND)?;
+    let submissions = [SHARD, ShardId(1)].map(|shard| {
+        let pair = PairId(shard.0.into());
+        let event = Event::new(simulation.reserve_number(0), Action::CancelAll { pair });
+        simulation.submit_unauthorized_event(client, shard, event)
+    });
+    // The requests are signed, and reach no node.
+    simulation.set_client_delays(client, Some([SECOND; 4]));
+    simulation.run_for(SECOND / 10)?;
+    simulation.inject_fault(Fault::LosePower((0..8).collect()), SECOND / 10);
+    simulation.set_client_delays(client, None);
+    simulation.heal_faults();
+    let healed_at = simulation.now();
+    simulation.wait_for_clients()?;
+    let [moved_wait, source_wait] = submissions
+        .map(|submission| simulation.get_record(submission).completed_at.unwrap() - healed_at);
+    assert!((20 * SECOND..35 * SECOND).contains(&moved_wait), "{moved_wait:?}");
+    assert!((40 * SECOND..55 * SECOND).contains(&source_wait), "{source_wait:?}");
+    simulation.finish().map(drop)
+}
+
+/// The simulator once took node 4 for a twin of node 0, and so never connected an odd client to node 0.
+#[test]
+fn every_client_reaches_operator_0_in_both_groups() -> TestResult {
+    let mut simulation = start_with_dedicated_group()?;
+    simulation.inject_fault(Fault::LosePower(vec![3, 7]), LONG_DOWNTIME);
+    let in_source = simulation.submit_order(1, OperatorSet::ALL);
+    simulation.wait_for_receipt(in_source, LIVENESS_LIMIT)?;
+    commit_orders_across_move(&mut simulation)?;
+    let in_destination = simulation.submit_order(1, OperatorSet::ALL);
+    simulation.wait_for_receipt(in_destination, LIVENESS_LIMIT)?;
+    simulation.heal_faults();
+    simulation.finish().map(drop)
 }
