@@ -57,12 +57,36 @@ supplies tagged debits to the SDK's sequence, through `FundedOrder`. For the sam
 Reserving each move's ID in shard 0 would make every funded order depend on that shard. An ID per order, destination and source suffices: the plan is a function of the snapshot, which counts what is in transit.
 The SDK's first debit number omitted the destination, so the second of two orders with one number in different shards got the first one's debit, and was rejected. The destination is in the low digits of the number: in the high bits, one shard's debits would all fall below the floor.
 
-Two concurrent orders both saw the same funds on paper, so each client keeps the costs of its unanswered funded orders, and counts them in the destination and in the sources.
-An order that executes during the reads then counts twice: two concurrent buys of 100 moved 300. Funding now reads again if an order was answered meanwhile. Waiting for the earlier orders would be exact, but one of them can be queued behind the waiting order.
+Two concurrent orders both saw the same funds on paper, so each client keeps a claim for each unanswered funded order, and counts it in the destination and in the sources.
+Orders first took their turns as their reads ended. In a burst of 300, funds moved for about 25 arbitrary orders, which expired behind the unfunded first one. So each order reserves a position in its shard when it is submitted.
 
-Orders first took their turns as their reads ended. In a burst of 300, funds moved for about 25 arbitrary orders, which expired behind the unfunded first one. Each order now reserves a position in its shard when it is submitted, and waits for its predecessor's funding.
+### Rounds
 
-An order that has executed but is not answered yet still counts twice. To tell it from one that has not executed, each claim would need its order's outcome as of the read's sequence number, so it remains a limit.
+The first design made one plan per order, executed it, and sent the order whatever had happened. A model-run test found five faults in it:
+
+| fault | cause |
+| --- | --- |
+| A repetition got a final `insufficient_escrow` although the source could pay. | One debit ID per source. Its funds had been spent by another order. |
+| An order that had executed but was not answered counted twice. | Nothing told whether a read included it. |
+| Only 14 to 29 orders of a burst of 300 were funded in 10 s. | Each order read every shard and made its own move, in turn. |
+| A stalled shard without funds cost each order a third of the timeout. | The same, and every shard was awaited. |
+| An order whose ID conflicted in another shard moved funds. | The check for an outcome ignored that conflict. |
+
+| option | result |
+| --- | --- |
+| The shard skips an unfunded order and reports its shortfall. | No reads and no pricing in the client. But a skip breaks the order's stream, and all later calls must be signed again. |
+| The credit and the order travel in one request. | Nobody can spend between them. But anyone completes an interrupted move, so a second debit is still needed. |
+| Each waiting order makes its own move from a shared read. | A burst exceeds the 128 debits that a shard lists, and totals would miss the rest. |
+| **Read, then either release orders or move, and repeat** | Chosen. It costs one more read after a move. |
+
+The first order of a shard's queue now funds all waiting orders of its asset. An order is released only by a read that shows its escrow, or shows that the account cannot pay. That one rule replaces the gateway's second attempt,
+and also covers a source that was drained between the read and the debit. A debit ID has an index. A funding starts at index 0 and credits whatever that ID has debited, so concurrent repetitions still meet in one debit.
+It reaches the next index only if a later read still shows the shortfall and the order has no outcome.
+
+The double count went with the same check: after the read, a round asks for the outcome of every claim, and starts again if any has one. With indexes, a repetition on the same client would have counted as a second order and caused a
+second debit, so claims are counted by order ID. A gateway used to send an order whose funding had timed out, if the call had microseconds left. Such a call now expires.
+
+Taking the first shards that answer would avoid the 500 ms, but two gateways would then choose different sources, and move the funds twice.
 
 ## Completion after a gateway's start
 

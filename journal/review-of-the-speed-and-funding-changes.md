@@ -16,7 +16,7 @@ Four smaller points come from reading alone.
 - Scopes combine across shards. A trading grant that also has `withdraw` in one shard can move the funds of all shards there, and withdraw them.
 - A revocation in one shard holds only if that shard has received the latest grant. If the grant's entry is still pending there, the key can make that entry itself. A revocation in all shards has no such gap.
 - The SDK's funding debits start at 2^63, in the zone whose floor has no upper limit. A trading grant that fills the zone's 524,288 ranges can raise the floor above them, and the floor outlasts its revocation. Funding from that shard then fails in the SDK.
-- A `FundingPosition` waits only for its direct predecessor. An order that the gateway refuses drops its position at once, so its successor can be funded before an earlier order.
+- A `FundingPosition` waits only for its direct predecessor. An order that the gateway refuses drops its position at once, so its successor can be funded before an earlier order. The [rounds](one-balance.md#rounds) have since fixed that.
 
 A model-run test found further faults of funded orders during stalls and after timeouts, which this review had missed. [One balance](one-balance.md) covers them.
 

@@ -6,7 +6,6 @@ import { openConsole } from "./browser.js";
 import { stallShard, startCluster } from "./cells.js";
 import { FixClient } from "./fix_client.js";
 import { BUYER, FREE_PORTS, Venue, assertIncludes, createOrder } from "./harness.js";
-import { testKnownIssue } from "./known_issues.js";
 import { waitForAnswers } from "./proxy.js";
 
 const PAIR = "SOL-USD";
@@ -151,34 +150,39 @@ test("the console funds an order after a confirmation", async (context) => {
   await waitForText("#ticket-result", "Open: 0 of 1 traded");
 });
 
-testKnownIssue(
-  "a funded order with a conflicting ID moves nothing",
-  /the refused order moved funds/,
-  async (context) => {
-    const venue = await Venue.start(context);
-    const sendOrder = (order) => venue.sendRequest(BUYER, "POST", "orders", order);
-    assertIncludes(await sendOrder(createBid("entry")), { order: { status: "open" } });
-    await sendOrder(createBid("used", { pair: "BTC-USD" }));
-    assertIncludes(await sendOrder(createBid("used")), { httpStatus: 409 });
-    const { balances } = await venue.sendRequest(BUYER, "GET", `balances?pair=${PAIR}`);
-    assert.equal(balances[0].available, "0", "the refused order moved funds");
-  },
-);
+test("a funded order with a conflicting ID moves nothing", async (context) => {
+  // The refusal waits for `request_timeout_ms`.
+  const venue = await Venue.start(context, (text) => text.replace("= 60000", "= 15000"));
+  const sendOrder = (order) => venue.sendRequest(BUYER, "POST", "orders", order);
+  assertIncludes(await sendOrder(createBid("entry")), { order: { status: "open" } });
+  await sendOrder(createBid("used", { pair: "BTC-USD" }));
+  assertIncludes(await sendOrder(createBid("used")), { httpStatus: 409 });
+  const { balances } = await venue.sendRequest(BUYER, "GET", `balances?pair=${PAIR}`);
+  assert.equal(balances[0].available, "0", "the refused order moved funds");
+});
 
-testKnownIssue(
-  "a stalled shard without funds delays no funded order",
-  /the order waited for the stalled shard/,
-  async (context) => {
-    const venue = startCluster(context, THREE_SHARD_MARKETS, 3);
-    venue.runCommand(`deposit 1000 USD --shard 0 -a ${BUYER}`);
-    venue.runCommand(`gateway init -a ${BUYER} ${FREE_PORTS}`);
-    await venue.startGateway();
-    const sendBid = (id) => venue.sendRequest(BUYER, "POST", "orders", createBid(id));
-    assertIncludes(await sendBid("entry"), { order: { status: "open" } });
-    await stallShard(venue, 2, async () => {
-      const start = performance.now();
-      await sendBid("delayed");
-      assert(performance.now() - start < 2000, "the order waited for the stalled shard");
-    });
-  },
-);
+test("a stalled shard without funds delays no funded order", async (context) => {
+  const venue = startCluster(context, THREE_SHARD_MARKETS, 3);
+  venue.runCommand(`deposit 1000 USD --shard 0 -a ${BUYER}`);
+  venue.runCommand(`gateway init -a ${BUYER} ${FREE_PORTS}`);
+  await venue.startGateway();
+  const sendBid = (id) => venue.sendRequest(BUYER, "POST", "orders", createBid(id));
+  assertIncludes(await sendBid("entry"), { order: { status: "open" } });
+  await stallShard(venue, 2, async () => {
+    const start = performance.now();
+    await sendBid("delayed");
+    assert(performance.now() - start < 2000, "the order waited for the stalled shard");
+  });
+});
+
+test("concurrent orders and their repetitions move exactly what they need", async (context) => {
+  const venue = await Venue.start(context);
+  const first = await venue.addGateway(context);
+  const sendBid = (id, options) =>
+    first.sendRequest(BUYER, "POST", "orders", createBid(id, options));
+  const bids = Array.from({ length: 100 }, (_, index) => sendBid(`${index % 50}`));
+  for (const answer of await Promise.all(bids)) assertIncludes(answer, { httpStatus: 200 });
+  assertIncludes(await first.sendRequest(BUYER, "GET", `balances?pair=${PAIR}`), {
+    balances: [{ available: "0", reserved: "5000" }],
+  });
+});

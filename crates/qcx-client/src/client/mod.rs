@@ -16,7 +16,7 @@ mod worker;
 
 pub use account::{Account, PendingEvent};
 pub use feed_source::FeedCursor;
-pub use funding::{FundedOrder, FundingClaim, FundingPosition};
+pub use funding::{DebitResult, FundedOrder, FundingClaim, FundingPosition};
 pub use pair_feed::PairFeed;
 pub use subscription::{AccountFeed, BookFeed, MarketFeed};
 pub use totals::TotalBalance;
@@ -94,8 +94,7 @@ struct Shared {
     cluster_id: Digest,
     markets: Mutex<Arc<MarketDirectory>>,
     numbers: Mutex<NumberAllocator>,
-    claims: Mutex<funding::ClaimTable>,
-    funding_positions: Mutex<funding::PositionTable>,
+    funding: funding::FundingTables,
     subscription_queue_capacity: usize,
     worker: WorkerHandle,
 }
@@ -126,8 +125,7 @@ impl Client {
             cluster_id: core.committee().cluster_id,
             markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
             numbers: Mutex::default(),
-            claims: Mutex::default(),
-            funding_positions: Mutex::default(),
+            funding: funding::FundingTables::default(),
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
         };

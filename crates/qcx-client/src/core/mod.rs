@@ -282,7 +282,7 @@ impl ClientCore {
             options,
             send_deadline,
             is_held: false,
-            hold_deadline: Timestamp::MAX,
+            queued_at: Timestamp::ZERO,
             was_expired_early: false,
             approved,
         };

@@ -69,8 +69,10 @@ impl Submissions {
     fn cancel_overdue_holds(&mut self, now: Timestamp, space: NumberSpace) {
         if let Some(pipeline) = self.pipelines.get(&space).filter(|pipeline| pipeline.is_held())
             && let linked = self.get_linked_pipeline(space)
-            && let linked_id = linked.and_then(|linked| linked.find_last_delayed_id(now))
-            && let Some(end_id) = pipeline.find_last_delayed_id(now).max(linked_id)
+            && let linked_id =
+                linked.and_then(|linked| linked.find_last_delayed_id(now, space.authorizer))
+            && let Some(end_id) =
+                pipeline.find_last_delayed_id(now, space.authorizer).max(linked_id)
         {
             self.update_pipeline(space, |pipeline, _| pipeline.cancel_holds_before(now, end_id));
         }

@@ -9,11 +9,12 @@ use crate::error::{ApiError, ErrorCode};
 use crate::values::iter_shards;
 use futures_util::future::BoxFuture;
 use qcx_client::{
-    ClientError, FundedOrder, FundingClaim, FundingPosition, Pair, ReadTimeout, Transfer,
+    Account, ClientError, DebitResult, FundedOrder, FundingClaim, FundingPosition, Pair,
+    ReadTimeout, Transfer,
 };
 use qcx_protocol::ShardId;
 use qcx_protocol::event::Action;
-use qcx_protocol::receipt::Receipt;
+use qcx_protocol::outcome::RejectReason;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -34,34 +35,59 @@ fn to_timeout(_: ApiError) -> ClientError {
 }
 
 impl FundedOrder for TaggedOrder {
-    async fn has_executed(&self) -> Result<bool, ClientError> {
-        let (orders, account) = (&self.orders, self.principal.account);
-        orders.synchronize_shard(account, self.shard).await.map_err(to_timeout)?;
-        let directory = orders.sdk.get_directory();
-        Ok(orders.lock_state(account).find_original_result(&directory, &self.request).is_some())
+    fn get_id(&self) -> &str {
+        self.request.client_order_id.as_deref().unwrap_or_default()
     }
 
-    async fn execute_debit(&self, transfer: Transfer) -> Result<Option<Receipt>, ClientError> {
-        let Transfer { source, destination, asset, amount, .. } = transfer;
-        let order_id = self.request.client_order_id.as_deref().unwrap_or_default();
+    fn has_executed<'a>(
+        &'a self,
+        account: &'a Account,
+    ) -> BoxFuture<'a, Result<bool, ClientError>> {
+        let Self { orders, request, shard, .. } = self;
+        Box::pin(async move {
+            orders.synchronize_shard(account.id(), *shard).await.map_err(to_timeout)?;
+            let (directory, mut state) =
+                (orders.sdk.get_directory(), orders.lock_state(account.id()));
+            Ok(state.find_original_result(&directory, request).is_some()
+                || state.check_other_shards(self.get_id(), *shard, &request.command).is_err())
+        })
+    }
+
+    fn execute_debit<'a>(
+        &'a self,
+        account: &'a Account,
+        Transfer { source, destination, asset, amount, .. }: Transfer,
+        debit_index: u8,
+    ) -> BoxFuture<'a, Result<DebitResult, ClientError>> {
         // No pair name has a control character, so no part of a mass cancel has this ID.
-        let id = derive_part_id(order_id, &format!("\0{source} {destination}"));
+        let id = derive_part_id(self.get_id(), &format!("\0{source} {destination} {debit_index}"));
         let asset = self.orders.sdk.get_directory().format_asset(source, asset);
         let request =
             Request::new(Some(id), Command::Transfer { source, destination, asset, amount });
         // The order has passed the rate limit.
         let (received_at, admission) = (Some(self.received_at), Some(Ok(())));
         let options = RequestOptions { received_at, admission, ..Default::default() };
-        match self.orders.execute_request(&self.principal, Protocol::Rest, request, options).await {
-            Ok(debit) => {
-                let receipt = self.orders.get_receipt(self.principal.account, debit.receipt_id);
-                receipt.await.map(Some).map_err(to_timeout)
+        let debit = self.orders.execute_request(&self.principal, Protocol::Rest, request, options);
+        Box::pin(async move {
+            let error = match debit.await {
+                Ok(debit) => {
+                    let receipt = self.orders.get_receipt(account.id(), debit.receipt_id).await;
+                    return Ok(DebitResult::Executed(receipt.map_err(to_timeout)?.into()));
+                }
+                Err(error) => error,
+            };
+            match error.code {
+                ErrorCode::ClientOrderIdConflict => Ok(DebitResult::Outdated),
+                ErrorCode::Rejected
+                    if error.duplicate
+                        || error.reason == Some(RejectReason::InsufficientEscrow) =>
+                {
+                    Ok(DebitResult::Outdated)
+                }
+                ErrorCode::Rejected | ErrorCode::Forbidden => Ok(DebitResult::Refused),
+                _ => Err(to_timeout(error)),
             }
-            Err(error) if matches!(error.code, ErrorCode::Rejected | ErrorCode::Forbidden) => {
-                Ok(None)
-            }
-            Err(error) => Err(to_timeout(error)),
-        }
+        })
     }
 }
 
@@ -76,22 +102,25 @@ fn create_action(command: &Command, pair: &Pair) -> Option<Action> {
 }
 
 impl TaggedOrder {
-    async fn fund_order(self, position: FundingPosition, action: Action, slot: ClaimSlot) {
-        let account = self.orders.get_account(self.principal.account);
-        // A second attempt credits a debit that another gateway made concurrently with another amount.
-        for _ in 0..2 {
-            let timeout = self.orders.timeout.saturating_sub(self.received_at.elapsed());
-            match account.with_timeout(timeout).fund_order(&position, &action, &self).await {
-                Ok(claim) => return claim.into_iter().for_each(|claim| _ = slot.set(claim)),
-                Err(error) => {
-                    tracing::debug!(account = %account.id(), %error, "cannot fund an order")
-                }
+    /// Returns whether the order may be sent. Without its funds it would get a final rejection.
+    async fn fund_order(self, position: FundingPosition, action: Action, slot: ClaimSlot) -> bool {
+        let orders = self.orders.clone();
+        let timeout = orders.timeout.saturating_sub(self.received_at.elapsed());
+        let account = orders.get_account(self.principal.account).with_timeout(timeout);
+        match account.fund_order(position, &action, self).await {
+            Ok(claim) => claim.into_iter().for_each(|claim| _ = slot.set(claim)),
+            // No later attempt of this key could move the funds.
+            Err(ClientError::MissingWithdrawScope(_) | ClientError::Query(_)) => {}
+            Err(error) => {
+                tracing::debug!(account = %account.id(), %error, "cannot fund an order");
+                tokio::spawn(async move {
+                    let shards = Vec::from_iter(iter_shards(&orders.sdk));
+                    orders.retry_transfers(account.id(), &shards).await;
+                });
+                return false;
             }
         }
-        tokio::spawn(async move {
-            let shards = Vec::from_iter(iter_shards(&self.orders.sdk));
-            self.orders.retry_transfers(account.id(), &shards).await;
-        });
+        true
     }
 }
 
@@ -102,7 +131,7 @@ impl OrderEntry {
         principal: &Arc<Principal>,
         request: &Request,
         slot: ClaimSlot,
-    ) -> BoxFuture<'static, ()> {
+    ) -> BoxFuture<'static, bool> {
         let (orders, principal, request) = (self.clone(), principal.clone(), request.clone());
         let received_at = Instant::now();
         let account = self.get_account(principal.account);
@@ -114,7 +143,7 @@ impl OrderEntry {
         Box::pin(async move {
             let Ok(pair) = orders.sdk.find_pair(request.get_pair().unwrap_or_default()).await
             else {
-                return;
+                return true;
             };
             if let Some(action) = create_action(&request.command, &pair) {
                 let position = match position {
@@ -123,8 +152,9 @@ impl OrderEntry {
                 };
                 let order =
                     TaggedOrder { orders, principal, request, shard: pair.shard, received_at };
-                order.fund_order(position, action, slot).await;
+                return order.fund_order(position, action, slot).await;
             }
+            true
         })
     }
 }

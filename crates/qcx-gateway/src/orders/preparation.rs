@@ -13,11 +13,12 @@ impl Call {
 }
 
 impl Dispatcher<'_> {
-    pub fn start_preparation(&self, call: &mut Call, preparation: BoxFuture<'static, ()>) {
+    pub fn start_preparation(&self, call: &mut Call, preparation: BoxFuture<'static, bool>) {
         let end = call.preparation_end.insert(Arc::new(OnceLock::new())).clone();
         self.environment.start_task(Box::pin(async move {
-            preparation.await;
-            end.get_or_init(|| ());
+            if preparation.await {
+                end.get_or_init(|| ());
+            }
         }));
     }
 }

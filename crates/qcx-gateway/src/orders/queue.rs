@@ -30,7 +30,7 @@ pub struct Call {
     /// `None` once the client has been told that the outcome is unknown.
     pub reply: Option<Reply>,
     pub late_reply: Option<Reply>,
-    /// It is set when `RequestOptions::preparation` has ended.
+    /// It is set when `RequestOptions::preparation` has succeeded.
     pub preparation_end: Option<Arc<OnceLock<()>>>,
     pub received_at: Instant,
     /// No event of the call executes after this time.

@@ -35,8 +35,9 @@ pub struct RequestOptions {
     /// Replaces the check of the client's rate limit. A repetition gets its outcome regardless.
     pub admission: Option<ApiResult<()>>,
     /// Runs if the call is admitted and has no outcome yet. Until it ends, the call and the client's
-    /// later calls in its shard wait, except for cancellations of other orders.
-    pub preparation: Option<BoxFuture<'static, ()>>,
+    /// later calls in its shard wait, except for cancellations of other orders. If it returns
+    /// `false`, the call is never sent, and expires.
+    pub preparation: Option<BoxFuture<'static, bool>>,
 }
 
 impl OrderEntry {
@@ -175,7 +176,7 @@ impl Dispatcher<'_> {
         &mut self,
         mut call: Call,
         admission: Option<ApiResult<()>>,
-        preparation: Option<BoxFuture<'static, ()>>,
+        preparation: Option<BoxFuture<'static, bool>>,
     ) {
         self.state.queues.register_call(&call);
         if !self.state.queues.late_replies.is_empty() {

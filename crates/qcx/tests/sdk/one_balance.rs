@@ -130,32 +130,85 @@ fn revocation_names_a_pending_shard_and_then_invalidates_an_unused_proof() {
     assert_eq!(fixture.taker.get_settings(SHARD).wait().unwrap().value.api_keys, []);
 }
 
-#[test]
-#[should_panic(expected = "the repetition ended as Rejected(InsufficientEscrow)")]
-fn known_issue_repetition_of_a_funded_order_is_rejected_once_its_funds_are_spent() {
-    let fixture = Fixture::start();
-    let trader = grant_trading_key(&fixture);
-    drop(trader.fund_event(SHARD, &create_buy(&fixture, 1, "100")).wait().unwrap());
-    let spender = wait_for_outcome(trader.submit_event(SHARD, create_buy(&fixture, 2, "100")));
-    assert!(matches!(spender, Outcome::Placed { .. }));
-    let repetition = trader.submit_funded_event(SHARD, create_buy(&fixture, 1, "100")).wait();
-    let outcome = repetition.unwrap().outcome().clone();
-    assert!(matches!(outcome, Outcome::Placed { .. }), "the repetition ended as {outcome:?}");
+#[track_caller]
+fn assert_placed(result: Result<Execution, ClientError>) {
+    let outcome = result.unwrap().outcome().clone();
+    assert!(matches!(outcome, Outcome::Placed { .. }), "the order ended as {outcome:?}");
 }
 
 #[test]
-#[should_panic(expected = "the funded order was not sent")]
-fn known_issue_later_call_drops_an_order_whose_funding_is_slow() {
+fn repetition_of_a_funded_order_replaces_only_the_funds_that_others_have_spent() {
     let fixture = Fixture::start();
     let trader = grant_trading_key(&fixture);
-    trader.submit_funded_event(SHARD, create_buy(&fixture, 1, "100")).wait().unwrap();
+    for spender_number in [2, 3] {
+        for _attempt in 0..2 {
+            drop(trader.fund_event(SHARD, &create_buy(&fixture, 1, "100")).wait().unwrap());
+        }
+        assert_eq!(get_available_usd(&trader, SHARD), Amount::from_integer(100));
+        assert_placed(
+            trader.submit_event(SHARD, create_buy(&fixture, spender_number, "100")).wait(),
+        );
+    }
+    assert_placed(trader.submit_funded_event(SHARD, create_buy(&fixture, 1, "100")).wait());
+    assert_eq!(read_usd_totals(&trader), ["300", "0"]);
+    assert_eq!(get_available_usd(&trader, SHARD), Amount::ZERO);
+}
+
+#[test]
+fn executed_order_whose_claim_remains_is_not_paid_for_twice() {
+    let fixture = Fixture::start();
+    let (trader, order) = (grant_trading_key(&fixture), create_buy(&fixture, 1, "100"));
+    let _claim = trader.fund_event(SHARD, &order).wait().unwrap();
+    let _repeated_claim = trader.fund_event(SHARD, &order).wait().unwrap();
+    assert_placed(trader.submit_event(SHARD, order).wait());
+    assert_placed(trader.submit_funded_event(SHARD, create_buy(&fixture, 2, "100")).wait());
+    assert_eq!(get_available_usd(&trader, SHARD), Amount::ZERO);
+}
+
+#[test]
+fn burst_of_funded_orders_shares_its_moves_and_skips_those_that_cannot_be_paid() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    let get_price = |number| if number % 100 == 1 { "20000000" } else { "10" };
+    let events =
+        Vec::from_iter((1..=300).map(|number| create_buy(&fixture, number, get_price(number))));
+    let orders = events.into_iter().map(|event| trader.submit_funded_event(SHARD, event));
+    for (number, result) in (1..).zip(join_all(orders).wait()) {
+        if number % 100 == 1 {
+            assert_eq!(
+                *result.unwrap().outcome(),
+                Outcome::Rejected(RejectReason::InsufficientEscrow)
+            );
+        } else {
+            assert_placed(result);
+        }
+    }
+    assert_eq!(read_usd_totals(&trader), ["2970", "0"]);
+    assert_eq!(get_available_usd(&trader, SHARD), Amount::ZERO);
+    let debit = Action::TransferOut { destination: SHARD, asset: USD, amount: Amount::ONE };
+    let outcome = wait_for_outcome(trader.submit_action(ShardId(0), debit));
+    assert!(matches!(outcome, Outcome::TransferredOut { transfer_index: ..30, .. }), "{outcome:?}");
+}
+
+#[test]
+fn later_order_waits_for_a_slow_funding_and_another_cancellation_passes_it() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    let first_order = create_buy(&fixture, 1, "100");
+    let pair = first_order.action.get_trading_operands().unwrap().pair;
+    assert_placed(trader.submit_funded_event(SHARD, first_order).wait());
     // No later order is funded while this position exists.
     let position = trader.reserve_funding_position(SHARD);
     let (order, later_order) = (create_buy(&fixture, 2, "100"), create_buy(&fixture, 3, "100"));
     let mut funded_order = Box::pin(trader.submit_funded_event(SHARD, order));
     assert!(futures_util::FutureExt::now_or_never(&mut funded_order).is_none());
-    let _later_call = trader.submit_event(SHARD, later_order);
+    let later_call = trader.submit_event(SHARD, later_order);
+    let cancellation = Action::Cancel { pair, target: OrderNumber(1) };
+    let outcome = wait_for_outcome(trader.submit_action(SHARD, cancellation));
+    assert!(!matches!(outcome, Outcome::Rejected(_)), "{outcome:?}");
     std::thread::sleep(Duration::from_secs(5));
     drop(position);
-    funded_order.wait().expect("the funded order was not sent");
+    assert_placed(funded_order.wait());
+    // The funded order has executed first, and spent the escrow of the cancelled one.
+    assert_eq!(wait_for_outcome(later_call), Outcome::Rejected(RejectReason::InsufficientEscrow));
 }

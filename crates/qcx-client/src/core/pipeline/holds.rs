@@ -15,11 +15,14 @@ pub(crate) enum HoldState {
     Cancelled,
 }
 
-/// Returns the `hold_deadline` of a new submission, which keeps half of its time for sending.
-pub(super) fn compute_hold_deadline(now: Timestamp, submission: &Submission) -> Timestamp {
-    let delay = (submission.send_deadline - now) / 2;
-    let is_trading = submission.event.action.authorizer() == Authorizer::Account;
-    now + if is_trading { delay.min(MAX_TRADING_DELAY) } else { delay }
+/// Returns when `submission` stops waiting for a held event whose authorizer is `holder`. It keeps
+/// half of its time for sending. Only an order behind a funded order waits that long to trade.
+fn compute_hold_deadline(submission: &Submission, holder: Authorizer) -> Timestamp {
+    let (action, queued_at) = (&submission.event.action, submission.queued_at);
+    let delay = (submission.send_deadline - queued_at) / 2;
+    let is_urgent = action.authorizer() == Authorizer::Account
+        && (holder != Authorizer::Account || action.is_cancellation());
+    queued_at + if is_urgent { delay.min(MAX_TRADING_DELAY) } else { delay }
 }
 
 impl Pipeline {
@@ -27,10 +30,10 @@ impl Pipeline {
         self.chained_queue.iter().next().is_some_and(|submission| submission.is_held)
     }
 
-    /// Returns the last queued event that could be sent and whose `hold_deadline` has passed.
-    pub fn find_last_delayed_id(&self, now: Timestamp) -> Option<SubmissionId> {
-        let queued = self.chained_queue.iter();
-        queued.filter(|item| !item.is_held && item.hold_deadline <= now).map(|item| item.id).max()
+    /// Returns the last queued event that could be sent and whose hold deadline has passed.
+    pub fn find_last_delayed_id(&self, now: Timestamp, holder: Authorizer) -> Option<SubmissionId> {
+        let queued = self.chained_queue.iter().filter(|item| !item.is_held);
+        queued.filter(|item| compute_hold_deadline(item, holder) <= now).map(|item| item.id).max()
     }
 
     pub fn cancel_holds_before(&mut self, now: Timestamp, end_id: SubmissionId) {

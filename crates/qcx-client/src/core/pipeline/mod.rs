@@ -47,8 +47,8 @@ pub(super) struct Submission {
     pub is_held: bool,
     /// Whether the client's own stream orders it. `Pipeline::push` clears it where `after` suffices.
     pub is_streamed: bool,
-    /// When the held events that still precede it are cancelled.
-    pub hold_deadline: Timestamp,
+    /// Set by `Pipeline::push` for a chained event.
+    pub queued_at: Timestamp,
     /// Set by `expire_submissions`. Its request can then outlive its deadline.
     pub was_expired_early: bool,
     pub approved: Option<Arc<ApprovedEvents>>,
@@ -267,7 +267,7 @@ impl Pipeline {
         if submission.options.is_chained {
             self.has_deadline_inversion |= submission.get_deadline() < self.max_chained_deadline;
             self.max_chained_deadline = self.max_chained_deadline.max(submission.get_deadline());
-            submission.hold_deadline = holds::compute_hold_deadline(now, &submission);
+            submission.queued_at = now;
             self.chained_queue.push(submission);
         } else {
             self.unchained_queue.push(submission);

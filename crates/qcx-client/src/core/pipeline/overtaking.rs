@@ -67,6 +67,7 @@ impl Pipeline {
         let is_candidate = submission.options.can_overtake
             && matches!(submission.event.action, Action::Cancel { .. })
             && (self.is_chain_refused()
+                || self.is_held()
                 || (is_delayed_by_link && self.chained_queue.iter().any(is_order)));
         if is_candidate && self.overtaking.reference_counts.is_none() {
             let counts = self.overtaking.reference_counts.insert(Default::default());
