@@ -17,6 +17,10 @@ A replica says so while it has no gap, and has listed its archive and read its l
 The first version said so once its backfill had ended, which only means that nothing more can be fetched. A model-run test restarted three nodes whose archives were gone. They still reported all history,
 `qcx doctor` approved the replacement of the fourth disk, and the last copy of an old outcome was lost. The stricter report has a cost: a disk that is replaced during a peer's first scrub pass, or beside a gap that nobody can fill, waits for its backfill.
 
+A review by someone who had not written that change found one hole. Ordering assumed that history was verified until the history stage said otherwise, so a replica without a checkpoint could claim all history in a heartbeat
+that preceded the stage's first poll. Both now start in doubt. The order of the reports around an installed checkpoint is sound: the claim needs `Backfilled`, which follows the report of the gap. The same review read
+the waits that were added to three backup tests afterwards. They only establish that the fourth node has the batch that the test restores, and weaken no assertion.
+
 **Consensus stays safe.** The conditions that prevent a second vote in one view are unchanged: all three peers answer, and a QC above C + 2 follows. None of them reads a batch below the checkpoint, which two peers have signed.
 The replica still waits until the batches from its checkpoint to the committed height are durable, so it can restart from its own disk. A replica that lagged and installed a checkpoint has always voted in this state.
 

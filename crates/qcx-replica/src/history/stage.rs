@@ -96,7 +96,7 @@ impl HistoryStage {
             certified_height: stored_height,
             checkpoint_height: 0,
             backfilled_height: 0,
-            is_in_doubt: false,
+            is_in_doubt: true,
             awaited_height: 0,
             lost_peer: None,
             latest_header: None,

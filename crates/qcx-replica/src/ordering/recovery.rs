@@ -35,7 +35,8 @@ pub(super) struct Recovery {
     checkpoint_height: Height,
     /// Of the latest `OrderingInput::Backfilled`, which can precede its `OrderingInput::Install`.
     backfilled_height: Height,
-    is_history_in_doubt: bool,
+    /// False until history first reports, which can follow the first heartbeat.
+    is_history_verified: bool,
 }
 
 impl Recovery {
@@ -52,7 +53,7 @@ impl Recovery {
     }
 
     pub fn set_history_in_doubt(&mut self, is_in_doubt: bool) {
-        self.is_history_in_doubt = is_in_doubt;
+        self.is_history_verified = !is_in_doubt;
     }
 
     /// Whether history has every batch below the checkpoint that a peer has.
@@ -62,7 +63,7 @@ impl Recovery {
 
     /// Whether the peers may count on this replica's copy of every batch.
     pub fn has_complete_history(&self) -> bool {
-        self.has_ended_backfill() && !self.is_history_in_doubt
+        self.has_ended_backfill() && self.is_history_verified
     }
 
     /// Returns whether history holds the chain up to the height at which the rejoining replica
@@ -178,5 +179,18 @@ impl Recovery {
     fn set_readiness(&mut self, env: &mut Environment, is_ready: bool) {
         self.ready_view = None;
         env.deliver_input(ReplicaInput::Execution(ExecutionInput::SetReady(is_ready)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_without_a_checkpoint_claims_no_history_before_the_first_report() {
+        let mut recovery = Recovery::default();
+        assert!(!recovery.has_complete_history());
+        recovery.set_history_in_doubt(false);
+        assert!(recovery.has_complete_history());
     }
 }
