@@ -25,6 +25,26 @@ async def create_proxied_client(cluster, proxy, timeout=60):
     return qcx.Client(venue, await proxy.start_servers(topology), timeout=timeout)
 
 
+@pytest.mark.usefixtures("maker")
+async def test_client_dials_a_listed_follower_and_reads_without_it(cluster, tmp_path):
+    is_dialed = asyncio.Event()
+
+    def close_connection(_, writer):
+        is_dialed.set()
+        writer.close()
+
+    async with await asyncio.start_server(close_connection, "127.0.0.1", 0) as server:
+        address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        path = tmp_path / "followed.toml"
+        key = "01" * 32
+        entry = f'[[followers]]\ngroups = [0]\nclient_address = "{address}"\ntls_key = "{key}"\n'
+        path.write_text((cluster.directory / "topology.toml").read_text() + entry)
+        venue = qcx.Venue.from_file(cluster.directory / "genesis.toml")
+        async with qcx.Client(venue, qcx.Topology.from_file(path), timeout=60) as client:
+            assert not (await client.get_depth(PAIR)).bids
+            await asyncio.wait_for(is_dialed.wait(), 60)
+
+
 @pytest.mark.parametrize("cluster", ["--groups 2"], indirect=True)
 @pytest.mark.usefixtures("maker")
 async def test_trading_in_two_groups_closes_no_connection(cluster, proxy):

@@ -37,7 +37,7 @@ fn create_clients() -> Vec<(ClientCore, KeyId)> {
     };
     let create_client = |index| {
         let core =
-            ClientCore::new(&genesis, &Topology { nodes: nodes.to_vec() }, ClientConfig::default());
+            ClientCore::new(&genesis, &Topology::new(nodes.to_vec()), ClientConfig::default());
         let mut core = core.unwrap().with_verification_cache(cache.clone());
         (0..OPERATOR_COUNT).for_each(|node| core.on_message(NOW, node, welcome.clone()));
         let key = core.add_key(derive_test_key("account", index));

@@ -150,6 +150,35 @@ impl Cluster {
         Ok(self.nodes.push_mut(node))
     }
 
+    /// Configures a stopped follower of all groups, with the settings of node 0. It is not one of
+    /// `nodes`, and no operator has authorized `tls_key_file` yet.
+    pub fn create_follower(
+        &mut self,
+        name: &str,
+        tls_key_file: &Path,
+        follower: toml::Table,
+    ) -> Result<Node, ClusterError> {
+        let ports = reserve_ports(3)?;
+        let [client_address, peer_address, status_address] =
+            [0, 1, 2].map(|index| ports[index].address);
+        self.port_reservations.extend(ports);
+        let (source, groups) = (&self.nodes[0], self.genesis.list_groups());
+        let info = NodeInfo { groups, client_address, peer_address, status_address, ..source.info };
+        let directory = source.directory.with_file_name(name);
+        let node = Node::new(info, directory, &source.command.executable, source.mode);
+        let mut config: toml::Table = qcx_config::load_toml(&source.config_path())?;
+        config.retain(|key, _| key != "signing_key_file" && key != "groups");
+        config.extend(toml::toml! {
+            tls_key_file = (tls_key_file.display().to_string())
+            client_listen_address = (client_address.to_string())
+            peer_listen_address = (peer_address.to_string())
+            status_listen_address = (status_address.to_string())
+            follower = (follower)
+        });
+        qcx_config::save_toml(&node.config_path(), &config)?;
+        Ok(node)
+    }
+
     /// For example, `cluster.iter_operator_nodes(operator).try_for_each(Node::kill)`.
     pub fn iter_operator_nodes(&mut self, operator: OperatorId) -> impl Iterator<Item = &mut Node> {
         self.nodes.iter_mut().filter(move |node| node.info.operator == operator)

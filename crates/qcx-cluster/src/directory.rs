@@ -106,7 +106,7 @@ pub(crate) fn create_files(
 
     keys.iter().try_for_each(|(path, key)| key.save(path))?;
     qcx_config::save_genesis(&directory.join("genesis.toml"), &genesis)?;
-    let topology = Topology { nodes: nodes.iter().map(NodeInfo::to_address).collect() };
+    let topology = Topology::new(nodes.iter().map(NodeInfo::to_address).collect());
     qcx_config::save_topology(&directory.join("topology.toml"), &topology)?;
     // The clients run on the same machine, and need about a quarter of it.
     let core_count = std::thread::available_parallelism().map_or(1, usize::from) * 3 / 4;

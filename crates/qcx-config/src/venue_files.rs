@@ -42,6 +42,10 @@ fn validate_topology(topology: &Topology) -> Result<(), String> {
             return Err(format!("operator {operator} hosts group {group} more than once"));
         }
     }
+    let mut addresses = topology.followers.iter().map(|follower| &follower.client_address);
+    if let Some(address) = addresses.find(|address| split_address(address).is_none()) {
+        return Err(format!("address {address:?} of a follower is not host:port"));
+    }
     Ok(())
 }
 

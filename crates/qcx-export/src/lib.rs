@@ -92,10 +92,21 @@ pub fn export_group(
     request: &ExportRequest,
     mut report_progress: impl FnMut(Height),
 ) -> Result<GroupExport, ExportError> {
+    let latest = replay_history(history, history.last_height(), |_| {})?;
+    export_with_state(history, &latest, request, &mut report_progress)
+}
+
+/// Like `export_group`. `latest` has replayed at least the requested heights.
+pub fn export_with_state(
+    history: &mut CertifiedHistory,
+    latest: &Audit,
+    request: &ExportRequest,
+    mut report_progress: impl FnMut(Height),
+) -> Result<GroupExport, ExportError> {
     let mut encoding = Encoding { format: request.format, text_columns: Vec::new() };
     loop {
         // A Parquet file has one schema, so a change of a column's type restarts the export.
-        match write_tables(history, request, &encoding, &mut report_progress) {
+        match write_tables(history, latest, request, &encoding, &mut report_progress) {
             Err(ExportError::DecimalOverflow { column }) => encoding.text_columns.push(column),
             result => return result,
         }
@@ -104,23 +115,23 @@ pub fn export_group(
 
 fn write_tables(
     history: &mut CertifiedHistory,
+    latest: &Audit,
     request: &ExportRequest,
     encoding: &Encoding,
     mut report_progress: impl FnMut(Height),
 ) -> Result<GroupExport, ExportError> {
     let create_writer = |table| TableWriter::create(request.output_directory, table, encoding);
-    let latest = replay_history(history, history.last_height(), |_| {})?;
-    let markets = collect_markets(history, &latest);
+    let markets = collect_markets(history, latest);
     let (mut files, mut coverage) = (Vec::new(), None);
     let end_height = *request.heights.end();
-    let audit = Some(latest).filter(|latest| latest.state().height() == end_height);
     if request.tables.contains(&Table::Balances) {
-        let audit =
-            audit.map_or_else(|| replay_history(history, end_height, &mut report_progress), Ok)?;
+        let earlier = (latest.state().height() != end_height)
+            .then(|| replay_history(history, end_height, &mut report_progress))
+            .transpose()?;
         let mut writer = create_writer(Table::Balances)?;
         coverage = Some(balances::write_balances(
             history,
-            &audit,
+            earlier.as_ref().unwrap_or(latest),
             request,
             &markets,
             encoding,

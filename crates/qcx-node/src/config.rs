@@ -2,11 +2,12 @@
 
 use qcx_archive::{ArchiveConfig, StorageLocation};
 use qcx_config::ConfigError;
-use qcx_protocol::GroupId;
+use qcx_protocol::{GroupId, OperatorId, WEAK_QUORUM};
 use qcx_replica::ReplicaConfig;
 use qcx_replica::frontend::FrontendConfig;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
@@ -16,7 +17,8 @@ use std::path::{Path, PathBuf};
 pub struct NodeConfig {
     pub genesis_file: PathBuf,
     pub topology_file: PathBuf,
-    /// Determines the node's operator seat.
+    /// Determines the node's operator seat. A follower does not read it.
+    #[serde(default = "get_default_signing_key_file")]
     pub signing_key_file: PathBuf,
     pub tls_key_file: PathBuf,
     pub data_directory: PathBuf,
@@ -24,6 +26,7 @@ pub struct NodeConfig {
     #[serde(default)]
     pub groups: Vec<GroupId>,
     pub client_listen_address: SocketAddr,
+    /// A follower does not listen on it.
     pub peer_listen_address: SocketAddr,
     /// Serves `/health`, `/ready`, `/status` and `/metrics` over unauthenticated HTTP.
     pub status_listen_address: SocketAddr,
@@ -39,6 +42,39 @@ pub struct NodeConfig {
     pub replica: ReplicaConfig,
     /// Without an archive, all history stays on the local disk.
     pub archive: Option<ArchiveConfig>,
+    /// Makes the node a follower, which has no seat.
+    pub follower: Option<FollowerConfig>,
+}
+
+fn get_default_signing_key_file() -> PathBuf {
+    "signing.key".into()
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FollowerConfig {
+    /// The seats from whose nodes it copies. With `seat`, the default is the other three.
+    pub sources: BTreeSet<OperatorId>,
+    /// The seat that this node will take. Its data directory and archive then carry over.
+    pub seat: Option<OperatorId>,
+}
+
+impl FollowerConfig {
+    /// Returns `ReplicaContext::operator` and `ReplicaContext::follower_sources`.
+    pub(crate) fn select_seats(&self) -> Result<(OperatorId, Vec<OperatorId>), &'static str> {
+        let sources = Vec::from_iter(self.sources.iter().copied());
+        let unused_seat = OperatorId::ALL.into_iter().find(|seat| !sources.contains(seat));
+        match (self.seat, unused_seat) {
+            (Some(seat), _) if sources.is_empty() => Ok((seat, seat.peers().into())),
+            // A voter must not start from a checkpoint that only one operator has signed.
+            (Some(seat), _) if sources.len() < WEAK_QUORUM || sources.contains(&seat) => Err(
+                "with follower.seat, follower.sources must list two or three of the other seats",
+            ),
+            (Some(seat), _) => Ok((seat, sources)),
+            (None, Some(seat)) if !sources.is_empty() => Ok((seat, sources)),
+            (None, _) => Err("follower.sources must list one to three seats"),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,7 +191,7 @@ impl NodeConfig {
         Self {
             genesis_file: "genesis.toml".into(),
             topology_file: "topology.toml".into(),
-            signing_key_file: "signing.key".into(),
+            signing_key_file: get_default_signing_key_file(),
             tls_key_file: "tls.key".into(),
             data_directory: "data".into(),
             groups: Vec::new(),
@@ -168,6 +204,7 @@ impl NodeConfig {
             frontend: FrontendConfig::default(),
             replica: ReplicaConfig::default(),
             archive: None,
+            follower: None,
         }
     }
 

@@ -11,7 +11,7 @@ use crate::shared_log::{create_shared_log, split_shared_log};
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, ObjectDirectory, StorageLocation};
 use qcx_config::ConfigError;
-use qcx_protocol::{Digest, GroupId, OperatorId};
+use qcx_protocol::{Digest, GroupId, OperatorId, PublicKey};
 use qcx_replica::Replica;
 use qcx_storage::disk::PRIVATE_FILE_MODE;
 use qcx_storage::wal::{SharedLog, WAL_FILE_NAME};
@@ -49,13 +49,18 @@ pub(crate) struct RecoveryAuthorization {
 struct Owner {
     format_version: u32,
     cluster_id: Digest,
-    operator: OperatorId,
+    /// Absent exactly if `follower` is present.
+    operator: Option<OperatorId>,
+    /// The TLS key of a follower that will take no seat.
+    follower: Option<PublicKey>,
 }
 
 impl std::fmt::Display for Owner {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { format_version, cluster_id, operator } = self;
-        write!(formatter, "operator {operator} of cluster {cluster_id} (format {format_version})")
+        let Self { format_version, cluster_id, operator, follower } = self;
+        operator.iter().try_for_each(|operator| write!(formatter, "operator {operator}"))?;
+        follower.iter().try_for_each(|key| write!(formatter, "follower {key}"))?;
+        write!(formatter, " of cluster {cluster_id} (format {format_version})")
     }
 }
 
@@ -64,7 +69,7 @@ impl std::fmt::Display for Owner {
 /// asserts that it has never voted. A committee change proves that the venue has started, so the
 /// groups then stay empty.
 pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
-    let identity = NodeIdentity::load(config)?;
+    let identity = NodeIdentity::load_voter(config)?;
     let _lock = lock_data_directory(config, &identity)?;
     let (empty_groups, used_groups) = partition_empty_groups(config, &identity)?;
     if let Some(&group) = used_groups.first() {
@@ -80,7 +85,7 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
 /// node, or the one that is added to an existing node. Beside existing groups, a second empty
 /// directory may be that of a replica that has lost its votes.
 pub fn initialize_dedicated_groups(config: &NodeConfig) -> Result<(), NodeError> {
-    let identity = NodeIdentity::load(config)?;
+    let identity = NodeIdentity::load_voter(config)?;
     let _lock = lock_data_directory(config, &identity)?;
     let (empty_groups, used_groups) = partition_empty_groups(config, &identity)?;
     let mut candidates = if empty_groups.is_empty() { &used_groups } else { &empty_groups }.iter();
@@ -171,8 +176,10 @@ fn has_unclaimed_groups(data_directory: &Path) -> std::io::Result<bool> {
 }
 
 impl Owner {
-    fn new(&NodeIdentity { cluster_id, operator, .. }: &NodeIdentity) -> Self {
-        Self { format_version: LAYOUT_VERSION, cluster_id, operator }
+    fn new(identity: &NodeIdentity) -> Self {
+        let (cluster_id, follower) = (identity.cluster_id, identity.get_seatless_key());
+        let operator = follower.is_none().then_some(identity.operator);
+        Self { format_version: LAYOUT_VERSION, cluster_id, operator, follower }
     }
 }
 
@@ -208,6 +215,9 @@ pub(crate) fn check_group_directory(
     let directory = config.get_group_directory(group);
     let has_owner = check_owner(&directory, identity)?;
     check_restore_is_complete(&directory)?;
+    if identity.follower.is_some() && directory.join(WAL_FILE_NAME).try_exists()? {
+        return Err(NodeError::VoterDirectory(directory));
+    }
     if !has_owner
         && directory.join(WAL_FILE_NAME).try_exists()?
         && !has_unclaimed_groups(&config.data_directory)?
@@ -238,8 +248,11 @@ pub(crate) fn open_objects(
     identity: &NodeIdentity,
     group: GroupId,
 ) -> std::io::Result<ObjectDirectory> {
-    let (cluster_id, operator) = (identity.cluster_id, identity.operator);
-    ObjectDirectory::open(location, &format!("{cluster_id}/operator-{operator}/group-{group}"))
+    let owner = match identity.get_seatless_key() {
+        Some(key) => format!("follower-{key}"),
+        None => format!("operator-{}", identity.operator),
+    };
+    ObjectDirectory::open(location, &format!("{}/{owner}/group-{group}", identity.cluster_id))
 }
 
 pub(crate) fn open_archive(
@@ -271,7 +284,7 @@ pub(crate) fn open_replicas(
     identity: &NodeIdentity,
     metrics: &Metrics,
 ) -> Result<Vec<Replica>, NodeError> {
-    let shared_log = (identity.groups.len() > 1)
+    let shared_log = (identity.groups.len() > 1 && identity.follower.is_none())
         .then(|| create_shared_log(&config.data_directory))
         .transpose()?;
     let shared_log = shared_log.as_ref();

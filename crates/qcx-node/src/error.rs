@@ -21,6 +21,12 @@ pub enum NodeError {
         "the directories of groups {0} and {1} are both empty; add one group at a time to a node that has data"
     )]
     SeveralNewGroups(GroupId, GroupId),
+    #[error("invalid configuration: {0}")]
+    InvalidFollower(&'static str),
+    #[error("{0} holds a voter's write-ahead log; give the follower its own data directory")]
+    VoterDirectory(PathBuf),
+    #[error("this node is a follower, so it has no seat and needs no such step")]
+    NoSeat,
     #[error("this node does not host group {0}")]
     GroupNotHosted(GroupId),
     #[error("seat {0} is this node's own; name the other operator that has lost its disk")]

@@ -1,9 +1,9 @@
 //! The venue, seat and keys of this node, checked against each other.
 
-use crate::{NodeConfig, NodeError};
+use crate::{FollowerConfig, NodeConfig, NodeError};
 use qcx_config::{ConfigError, KeyFile};
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, PublicKey, SecretKey};
+use qcx_protocol::{CommitteeChain, Digest, Genesis, GroupId, OperatorId, PublicKey, SecretKey};
 use qcx_replica::frontend::FrontendContext;
 use qcx_replica::{ReplicaContext, SharedCommittees};
 use qcx_transport::TlsIdentity;
@@ -14,42 +14,98 @@ pub(crate) struct NodeIdentity {
     pub genesis: Arc<Genesis>,
     pub cluster_id: Digest,
     pub committees: SharedCommittees,
+    /// In a follower, a seat that it does not follow.
     pub operator: OperatorId,
+    pub follower: Option<FollowerIdentity>,
     /// The hosted groups, in ascending order.
     pub groups: Vec<GroupId>,
     pub signing_key: SecretKey,
     pub tls: TlsIdentity,
 }
 
+pub(crate) struct FollowerIdentity {
+    pub tls_key: PublicKey,
+    pub sources: Vec<OperatorId>,
+    /// Whether its files are those of `NodeIdentity::operator`, whose seat it will take.
+    pub is_successor: bool,
+}
+
+/// Returns the seat that the node's keys hold in the latest committee of `chain`.
+fn find_seat(
+    config: &NodeConfig,
+    chain: &CommitteeChain,
+    signing_key: &SecretKey,
+    tls_key: PublicKey,
+) -> Result<OperatorId, ConfigError> {
+    let committee_path = qcx_config::get_committee_path(&config.genesis_file);
+    let source = match chain.epoch() {
+        0 => config.genesis_file.display().to_string(),
+        epoch => format!("epoch {epoch} of {}", committee_path.display()),
+    };
+    let public_key = signing_key.public_key();
+    let mut seats = OperatorId::ALL.into_iter().zip(&chain.latest().operators);
+    let Some((operator, seat)) = seats.find(|(_, seat)| seat.signing_key == public_key) else {
+        let cause = format!("key {public_key} is no operator's signing_key in {source}");
+        return Err(ConfigError::new_invalid(&config.signing_key_file, cause));
+    };
+    if seat.tls_key != tls_key {
+        let cause = format!("the key is not the tls_key of {} in {source}", seat.name);
+        return Err(ConfigError::new_invalid(&config.tls_key_file, cause));
+    }
+    let own_sealing_key = || signing_key.derive_sealing_key().public_key();
+    if let Some(invalid) = (chain.latest().operators.iter())
+        .find(|member| member.has_invalid_sealing_key())
+        .or(seat.sealing_key.filter(|key| *key != own_sealing_key()).map(|_| seat))
+    {
+        let cause = format!("the sealing_key of {} in {source} is not valid", invalid.name);
+        return Err(ConfigError::new_invalid(&config.genesis_file, cause));
+    }
+    Ok(operator)
+}
+
+fn create_follower_identity(
+    config: &NodeConfig,
+    follower: &FollowerConfig,
+    chain: &CommitteeChain,
+    tls_key: PublicKey,
+) -> Result<(OperatorId, FollowerIdentity), NodeError> {
+    let (operator, sources) = follower.select_seats().map_err(NodeError::InvalidFollower)?;
+    if let Some(seat) = chain.latest().operators.iter().find(|seat| seat.tls_key == tls_key) {
+        let cause = format!(
+            "the key is the tls_key of the operator {}; remove [follower] to take that seat, or \
+             give the follower its own key",
+            seat.name
+        );
+        return Err(ConfigError::new_invalid(&config.tls_key_file, cause).into());
+    }
+    if config.groups.iter().any(|group| group.get_dedicated_shard().is_some()) {
+        return Err(NodeError::InvalidFollower("a follower cannot host a dedicated group"));
+    }
+    Ok((operator, FollowerIdentity { tls_key, sources, is_successor: follower.seat.is_some() }))
+}
+
 impl NodeIdentity {
+    /// Like `load`, for a step that only an operator takes.
+    pub fn load_voter(config: &NodeConfig) -> Result<Self, NodeError> {
+        config.follower.as_ref().map_or_else(|| Self::load(config), |_| Err(NodeError::NoSeat))
+    }
+
     pub fn load(config: &NodeConfig) -> Result<Self, NodeError> {
         let genesis = Arc::new(qcx_config::load_genesis(&config.genesis_file)?);
-        let signing_key = KeyFile::load(&config.signing_key_file)?.to_secret_key();
+        let signing_key = match config.follower {
+            Some(_) => KeyFile::generate().to_secret_key(),
+            None => KeyFile::load(&config.signing_key_file)?.to_secret_key(),
+        };
         let tls_key = KeyFile::load(&config.tls_key_file)?;
         let committee_path = qcx_config::get_committee_path(&config.genesis_file);
         let chain = qcx_config::load_committees(&committee_path, &genesis)?;
-        let source = match chain.epoch() {
-            0 => config.genesis_file.display().to_string(),
-            epoch => format!("epoch {epoch} of {}", committee_path.display()),
+        let (operator, follower) = match &config.follower {
+            Some(follower) => {
+                create_follower_identity(config, follower, &chain, tls_key.public_key())
+                    .map(|(operator, follower)| (operator, Some(follower)))?
+            }
+            None => (find_seat(config, &chain, &signing_key, tls_key.public_key())?, None),
         };
-        let public_key = signing_key.public_key();
-        let mut seats = OperatorId::ALL.into_iter().zip(&chain.latest().operators);
-        let Some((operator, seat)) = seats.find(|(_, seat)| seat.signing_key == public_key) else {
-            let cause = format!("key {public_key} is no operator's signing_key in {source}");
-            return Err(ConfigError::new_invalid(&config.signing_key_file, cause).into());
-        };
-        if seat.tls_key != tls_key.public_key() {
-            let cause = format!("the key is not the tls_key of {} in {source}", seat.name);
-            return Err(ConfigError::new_invalid(&config.tls_key_file, cause).into());
-        }
-        let own_sealing_key = || signing_key.derive_sealing_key().public_key();
-        if let Some(invalid) = (chain.latest().operators.iter())
-            .find(|member| member.has_invalid_sealing_key())
-            .or(seat.sealing_key.filter(|key| *key != own_sealing_key()).map(|_| seat))
-        {
-            let cause = format!("the sealing_key of {} in {source} is not valid", invalid.name);
-            return Err(ConfigError::new_invalid(&config.genesis_file, cause).into());
-        }
         let mut groups = if config.groups.is_empty() {
             genesis.list_groups()
         } else {
@@ -60,9 +116,10 @@ impl NodeIdentity {
         }
         groups.retain(|group| config.groups.is_empty() || config.groups.contains(group));
         let cluster_id = chain.latest().cluster_id;
-        let committees = SharedCommittees::new(chain, operator);
+        let committees = SharedCommittees::new(chain, follower.is_none().then_some(operator));
         let tls = TlsIdentity::from_seed(tls_key.seed());
-        let identity = Self { genesis, cluster_id, committees, operator, groups, signing_key, tls };
+        let identity =
+            Self { genesis, cluster_id, committees, operator, follower, groups, signing_key, tls };
         match identity
             .list_source_groups()
             .into_iter()
@@ -73,6 +130,20 @@ impl NodeIdentity {
             }
             None => Ok(identity),
         }
+    }
+
+    /// The operators to whose nodes this one has connections.
+    pub fn list_peers(&self) -> Vec<OperatorId> {
+        let sources = self.follower.as_ref().map(|follower| follower.sources.clone());
+        sources.unwrap_or_else(|| self.operator.peers().into())
+    }
+
+    /// The key that names the files of a follower that will take no seat.
+    pub fn get_seatless_key(&self) -> Option<PublicKey> {
+        self.follower
+            .as_ref()
+            .filter(|follower| !follower.is_successor)
+            .map(|follower| follower.tls_key)
     }
 
     /// Returns each hosted dedicated group with its source group.
@@ -86,7 +157,7 @@ impl NodeIdentity {
     pub fn load_topology(&self, path: &Path) -> Result<Topology, ConfigError> {
         let topology = qcx_config::load_topology(path)?;
         for &group in &self.groups {
-            let mut peers = self.operator.peers().into_iter();
+            let mut peers = self.list_peers().into_iter();
             if let Some(peer) = peers.find(|&peer| topology.find_node(group, peer).is_none()) {
                 let cause = format!("no node of operator {peer} hosts group {group}");
                 return Err(ConfigError::new_invalid(path, cause));
@@ -112,7 +183,7 @@ impl NodeIdentity {
     ) -> Result<(), ConfigError> {
         let operator = self.operator;
         let node_count = topology.nodes.iter().filter(|node| node.operator == operator).count();
-        if config.groups.is_empty() && node_count > 1 {
+        if config.groups.is_empty() && node_count > 1 && self.follower.is_none() {
             let cause = format!(
                 "operator {operator} has {node_count} nodes, so each node's configuration must set groups"
             );
@@ -133,6 +204,7 @@ impl NodeIdentity {
             group,
             operator: self.operator,
             signing_key: self.signing_key.clone(),
+            follower_sources: self.follower.as_ref().map(|follower| follower.sources.clone()),
         }
     }
 
@@ -142,6 +214,7 @@ impl NodeIdentity {
             cluster_id: self.cluster_id,
             operator: self.operator,
             groups: self.groups.clone(),
+            follower: self.follower.as_ref().map(|follower| follower.tls_key),
             committees: self.committees.clone(),
         }
     }

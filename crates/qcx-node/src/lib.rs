@@ -10,6 +10,7 @@
 //! | `worker-N` | the verification and execution stages of all groups, and their jobs |
 //! | `history-N`, `checkpoint-N` | those stages of all groups |
 //! | `source-N` | dedicated group N's connection to the node of its source group |
+//! | `followers-0` | the connections of followers |
 //! | `status` | HTTP endpoints |
 
 mod abandoned_history;
@@ -44,7 +45,7 @@ mod shared_log;
 mod source_thread;
 mod wal_thread;
 
-pub use config::{LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
+pub use config::{FollowerConfig, LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
 pub use data_directory::{initialize, initialize_dedicated_groups};
 pub use error::NodeError;
 pub use heap::start_heap_reserve;

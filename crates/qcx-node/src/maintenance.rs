@@ -66,7 +66,7 @@ pub fn authorize_recovery(
     groups: &[GroupId],
     lost_peer: OperatorId,
 ) -> Result<(), NodeError> {
-    let identity = NodeIdentity::load(config)?;
+    let identity = NodeIdentity::load_voter(config)?;
     if lost_peer == identity.operator {
         return Err(NodeError::OwnSeat(lost_peer));
     }
@@ -99,7 +99,7 @@ pub struct StoppedNode {
 
 impl StoppedNode {
     pub fn open(config: &NodeConfig) -> Result<Self, NodeError> {
-        let identity = NodeIdentity::load(config)?;
+        let identity = NodeIdentity::load_voter(config)?;
         let lock = lock_data_directory(config, &identity)?;
         let (mut disks, mut stores) = (GroupDisks::new(), BTreeMap::new());
         for &group in &identity.groups {

@@ -11,7 +11,7 @@ use crate::monitoring::disk_probe::run_disk_probe;
 use crate::monitoring::server::run_status_server;
 use crate::monitoring::status::{NodeStatus, collect_status};
 use crate::ordering_thread::run_ordering_thread;
-use crate::peers::{Lane, LinkCommand, run_bulk_thread, run_peer_acceptor};
+use crate::peers::{Lane, LinkCommand, run_bulk_thread, run_follower_thread, run_peer_acceptor};
 use crate::pool::StageRunner;
 use crate::scheduling::Priority::{self, Background, Batch, CommitPath, Device};
 use crate::shared::{ChannelInboxes, GroupIndex, Shared};
@@ -76,13 +76,15 @@ impl Node {
         check_approvals_are_applied(&config, identity.cluster_id)?;
         let client_listener =
             bind_client_listener(config.client_listen_address, config.network.kernel_timestamps)?;
-        let peer_listener = bind_listener(config.peer_listen_address)?;
+        let is_voter = identity.follower.is_none();
+        let peer_listener =
+            is_voter.then(|| bind_listener(config.peer_listen_address)).transpose()?;
         let status_listener = bind_listener(config.status_listen_address)?;
 
         let (groups, frontend_count) =
             (identity.groups.clone(), config.threads.get_frontend_count());
         let channels = divide_into_channels(&groups);
-        let (mut shared, wal_inbox) =
+        let (mut shared, (wal_inbox, follower_inbox)) =
             Shared::new(config, identity, frontend_count, channels.len())?;
         let channel_inboxes: Vec<_> = channels
             .into_iter()
@@ -102,8 +104,10 @@ impl Node {
             let replica = shared.get_group(group).timeline.observe_replica(replica);
             let mut replica = wrapper.wrap_replica(&context, replica);
             let min_entry_count = shared.config.replica.ordering.min_compact_entry_count;
-            replica.ordering =
-                Box::new(ProposalCompactor::new(replica.ordering, &context, min_entry_count));
+            if is_voter {
+                replica.ordering =
+                    Box::new(ProposalCompactor::new(replica.ordering, &context, min_entry_count));
+            }
             replicas.push(replica);
         }
 
@@ -124,9 +128,18 @@ impl Node {
                 run_source_thread(shared, group, inbox)
             })?;
         }
-        node.spawn_thread("accept-peers".into(), CommitPath, |shared| {
-            run_peer_acceptor(shared, peer_listener)
-        })?;
+        // A follower reads committee.toml only at its start, when it also checks for abandoned batches.
+        if let Some(peer_listener) = peer_listener {
+            node.spawn_thread("accept-peers".into(), CommitPath, |shared| {
+                run_peer_acceptor(shared, peer_listener)
+            })?;
+            node.spawn_thread(follower_inbox.get_thread_name(), Batch, |shared| {
+                run_follower_thread(shared, follower_inbox)
+            })?;
+            node.spawn_thread("committee".into(), Background, |shared| {
+                run_committee_watcher(shared)
+            })?;
+        }
         let client_listener = std::net::TcpListener::from(client_listener);
         for _ in 0..capacity.acceptor_count {
             let (listener, capacity) = (client_listener.try_clone()?, capacity.clone());
@@ -134,7 +147,6 @@ impl Node {
                 run_client_acceptor(shared, mio::net::TcpListener::from_std(listener), capacity)
             })?;
         }
-        node.spawn_thread("committee".into(), Background, |shared| run_committee_watcher(shared))?;
         node.spawn_thread("disk-probe".into(), Batch, |shared| run_disk_probe(shared))?;
         node.spawn_thread("status".into(), Background, |shared| {
             run_status_server(shared, status_listener.into())

@@ -40,7 +40,7 @@ pub fn run_with_wrapper(
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         cluster_id = %identity.cluster_id,
-        operator = identity.operator.index(),
+        operator = identity.follower.is_none().then_some(identity.operator.index()),
         group_count = identity.groups.len(),
         frontend_count = node.shared.frontends.len(),
         client_address = %config.client_listen_address,

@@ -4,7 +4,7 @@ use crate::NodeError;
 use crate::clients::FrontendCommand;
 use crate::mailbox::WakeList;
 use crate::ordering_thread::OrderingCommand;
-use crate::peers::{Lane, LinkCommand, QuotaPermit, Recipients};
+use crate::peers::{FollowerCommand, Lane, LinkCommand, QuotaPermit, Recipients};
 use crate::shared::Shared;
 use crate::source_thread::SourceCommand;
 use qcx_protocol::{GroupId, Timestamp, codec};
@@ -64,6 +64,12 @@ impl<'a> Router<'a> {
                     codec::encode(&(group, message)),
                     deadline,
                 );
+            }
+            Effect::SendToFollower(group, reply) => {
+                let (follower, message) = *reply;
+                let command =
+                    FollowerCommand::Send(follower, group, codec::encode(&(group, message)));
+                self.shared.followers.push(command, &mut self.wake_list);
             }
             Effect::SendToClient(connection, message) => {
                 let command = FrontendCommand::Send(connection, codec::encode(&message));

@@ -10,12 +10,13 @@ use crate::monitoring::metrics::{ClientMetrics, LinkMetrics, Metrics};
 use crate::monitoring::status::{GroupReports, Latest};
 use crate::monitoring::timeline::Timeline;
 use crate::ordering_thread::OrderingCommand;
-use crate::peers::{Lane, LinkCommand, QueueQuota};
+use crate::peers::{FollowerCommand, Lane, LinkCommand, QueueQuota};
 use crate::pool::Pool;
 use crate::router::Delivery;
 use crate::source_thread::SourceCommand;
 use prometheus::Histogram;
-use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_config::AuthorizedFollower;
+use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, PublicKey, Timestamp};
 use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendStatus;
@@ -23,7 +24,7 @@ use qcx_replica::history::{HistoryInput, LookupInput};
 use qcx_replica::verification::VerificationInput;
 use qcx_replica::wal_writer::WalInput;
 use qcx_transport::Clock;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -32,6 +33,8 @@ use std::time::Instant;
 
 /// An index into `Shared::groups`.
 pub(crate) type GroupIndex = usize;
+
+type NodeInboxes = (Inbox<(GroupIndex, WalInput)>, Inbox<FollowerCommand>);
 
 pub(crate) struct Shared {
     pub config: NodeConfig,
@@ -44,6 +47,10 @@ pub(crate) struct Shared {
     pub history_pool: Arc<Pool>,
     pub checkpoint_pool: Arc<Pool>,
     pub log: Arc<Mailbox<(GroupIndex, WalInput)>>,
+    pub followers: Arc<Mailbox<FollowerCommand>>,
+    pub authorized_followers: Latest<Vec<AuthorizedFollower>>,
+    /// Their names.
+    pub connected_followers: Latest<BTreeSet<String>>,
     pub intake: Intake,
     /// When a write to each of the file systems last completed.
     pub disk_probed_at: Latest<Option<Instant>>,
@@ -109,10 +116,14 @@ impl Shared {
         identity: NodeIdentity,
         frontend_count: usize,
         channel_count: usize,
-    ) -> io::Result<(Self, Inbox<(GroupIndex, WalInput)>)> {
+    ) -> io::Result<(Self, NodeInboxes)> {
         let (clock, metrics) = (Clock::start(), Metrics::default());
         let wal_inbox = Inbox::new(clock, metrics.register_thread("log", 0))?;
+        let follower_inbox = Inbox::new(clock, metrics.register_thread("followers", 0))?;
         let shared = Self {
+            followers: follower_inbox.mailbox.clone(),
+            authorized_followers: Latest::default(),
+            connected_followers: Latest::default(),
             log: wal_inbox.mailbox.clone(),
             history_pool: Pool::new(clock)?,
             checkpoint_pool: Pool::new(clock)?,
@@ -131,7 +142,8 @@ impl Shared {
             frontends: Vec::new(),
             sources: BTreeMap::new(),
         };
-        Ok((shared, wal_inbox))
+        shared.lifecycle.wake_on_stop(follower_inbox.poller.waker());
+        Ok((shared, (wal_inbox, follower_inbox)))
     }
 
     pub fn add_channel(&mut self, groups: Vec<GroupId>) -> io::Result<ChannelInboxes> {
@@ -219,6 +231,10 @@ impl Shared {
 
     pub fn count_clients(&self) -> usize {
         self.frontends.iter().map(|frontend| frontend.client_count.load(Relaxed)).sum()
+    }
+
+    pub fn find_follower(&self, tls_key: PublicKey) -> Option<AuthorizedFollower> {
+        self.authorized_followers.load().into_iter().find(|follower| follower.tls_key == tls_key)
     }
 
     pub fn find_group(&self, group: GroupId) -> Option<&GroupHandle> {

@@ -27,6 +27,8 @@ pub const MAX_LOOKUP_REPLY_LEAF_BYTES: usize = 1 << 20;
 /// Nodes ignore further ranges of a `Lookup::Feeds`.
 pub const MAX_FEED_RANGES: usize = 512;
 
+const FOLLOWER_LOGIN_DOMAIN: hash::HashDomain = hash::HashDomain::new("qcx/1/follower-login");
+
 /// Chosen by the client and echoed in the reply.
 pub type CallId = u64;
 
@@ -89,6 +91,15 @@ pub enum DeliveryMode {
 pub struct LoginStatement {
     pub operator: OperatorId,
     pub challenge: Digest,
+}
+
+impl LoginStatement {
+    /// Binds a login to one connection to the follower with `tls_key`. The follower cannot choose a
+    /// `challenge` that gives the statement of another node's connection.
+    pub fn for_follower(tls_key: &PublicKey, challenge: Digest) -> Self {
+        let challenge = FOLLOWER_LOGIN_DOMAIN.hash_value(&(tls_key, challenge));
+        Self { operator: OperatorId::ALL[0], challenge }
+    }
 }
 
 impl Statement for LoginStatement {

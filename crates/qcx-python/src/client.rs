@@ -5,7 +5,7 @@ use crate::error::convert_error;
 use crate::key::SigningKey;
 use crate::operation::{Feed, Operation};
 use crate::ready_queue::{ReadyQueue, Token};
-use crate::values::{Node, Output, build_topology, decode_argument, locate_execution};
+use crate::values::{Follower, Node, Output, build_topology, decode_argument, locate_execution};
 use futures_util::FutureExt;
 use pyo3::exceptions::PyKeyError;
 use pyo3::prelude::*;
@@ -133,6 +133,7 @@ impl Client {
         genesis: &[u8],
         committee_changes: &[u8],
         nodes: Vec<Node>,
+        followers: Vec<Follower>,
         timeout: Duration,
         seed: u64,
     ) -> PyResult<Self> {
@@ -145,7 +146,7 @@ impl Client {
             seed,
             ..ClientConfig::default()
         };
-        let (genesis, topology) = (decode_argument(genesis)?, build_topology(nodes)?);
+        let (genesis, topology) = (decode_argument(genesis)?, build_topology(nodes, followers)?);
         let client = qcx_client::Client::new(&genesis, &topology, config).map_err(convert_error)?;
         let ready_queue = ReadyQueue::new()?;
         let state = State {
@@ -204,8 +205,13 @@ impl Client {
     }
 
     /// Waits for the SDK's thread, which validates `nodes` without any I/O.
-    fn set_topology(&self, python: Python<'_>, nodes: Vec<Node>) -> PyResult<()> {
-        let topology = build_topology(nodes)?;
+    fn set_topology(
+        &self,
+        python: Python<'_>,
+        nodes: Vec<Node>,
+        followers: Vec<Follower>,
+    ) -> PyResult<()> {
+        let topology = build_topology(nodes, followers)?;
         let client = self.with_state(|state| Ok(state.client.clone()))?;
         python.detach(move || client.set_topology(topology).wait()).map_err(convert_error)
     }

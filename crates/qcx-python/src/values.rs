@@ -3,15 +3,17 @@
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use qcx_client::{CertifiedUpdate, Execution};
-use qcx_protocol::topology::{NodeAddress, Topology};
+use qcx_protocol::topology::{FollowerAddress, NodeAddress, Topology};
 use qcx_protocol::trade::TradeId;
-use qcx_protocol::{GroupId, OperatorId, codec};
+use qcx_protocol::{GroupId, OperatorId, PublicKey, codec};
 use serde::de::DeserializeOwned;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 /// The operator, the groups and the client address of a node.
 pub type Node = (usize, Vec<u16>, String);
+/// The groups, the client address and the TLS key of a follower.
+pub type Follower = (Vec<u16>, String, [u8; 32]);
 /// An update, and the index of an execution among its records.
 pub type ExecutionLocation = (Update, usize);
 
@@ -65,7 +67,7 @@ pub fn decode_argument<T: DeserializeOwned>(bytes: &[u8]) -> PyResult<T> {
     codec::decode(bytes).map_err(|error| PyValueError::new_err(error.to_string()))
 }
 
-pub fn build_topology(nodes: Vec<Node>) -> PyResult<Topology> {
+pub fn build_topology(nodes: Vec<Node>, followers: Vec<Follower>) -> PyResult<Topology> {
     let nodes = nodes.into_iter().map(|(index, groups, client_address)| {
         let operator = *OperatorId::ALL.get(index).ok_or_else(|| {
             PyValueError::new_err(format!("topology has operator {index}, expected 0 to 3"))
@@ -73,7 +75,11 @@ pub fn build_topology(nodes: Vec<Node>) -> PyResult<Topology> {
         let groups = groups.into_iter().map(GroupId).collect();
         Ok(NodeAddress { operator, groups, client_address, peer_address: String::new() })
     });
-    Ok(Topology { nodes: nodes.collect::<PyResult<_>>()? })
+    let followers = followers.into_iter().map(|(groups, client_address, tls_key)| {
+        let groups = groups.into_iter().map(GroupId).collect();
+        FollowerAddress { groups, client_address, tls_key: PublicKey(tls_key) }
+    });
+    Ok(Topology { nodes: nodes.collect::<PyResult<_>>()?, followers: followers.collect() })
 }
 
 #[pyfunction]

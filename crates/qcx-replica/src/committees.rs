@@ -13,7 +13,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 /// its latest committee, and every signature that it makes is valid for the epoch that it names.
 #[derive(Clone, Debug)]
 pub struct SharedCommittees {
-    operator: OperatorId,
+    operator: Option<OperatorId>,
     state: Arc<RwLock<State>>,
 }
 
@@ -24,10 +24,10 @@ struct State {
 }
 
 impl SharedCommittees {
-    /// The node holds the keys of seat `operator` in the latest committee of `chain`.
-    pub fn new(chain: CommitteeChain, operator: OperatorId) -> Self {
+    /// The node holds the keys of seat `operator` in the latest committee of `chain`. A follower has none.
+    pub fn new(chain: CommitteeChain, operator: impl Into<Option<OperatorId>>) -> Self {
         let state = State { chain: Arc::new(chain), is_retired: false };
-        Self { operator, state: Arc::new(RwLock::new(state)) }
+        Self { operator: operator.into(), state: Arc::new(RwLock::new(state)) }
     }
 
     fn read_state(&self) -> RwLockReadGuard<'_, State> {
@@ -72,7 +72,7 @@ impl SharedCommittees {
             if chain.epoch() <= state.chain.epoch() {
                 continue;
             }
-            if certified.change.seat == self.operator {
+            if Some(certified.change.seat) == self.operator {
                 state.is_retired = true;
             } else {
                 state.chain = Arc::new(chain);

@@ -13,6 +13,9 @@ pub struct ReplicaContext {
     pub group: GroupId,
     pub operator: OperatorId,
     pub signing_key: SecretKey,
+    /// Present in a follower. `operator` is then a seat that it does not follow, and nobody accepts
+    /// its `signing_key`.
+    pub follower_sources: Option<Vec<OperatorId>>,
 }
 
 impl ReplicaContext {
@@ -26,7 +29,20 @@ impl ReplicaContext {
         let chain = CommitteeChain::from_genesis(&genesis);
         let cluster_id = chain.latest().cluster_id;
         let committees = SharedCommittees::new(chain, operator);
-        Self { genesis, cluster_id, committees, group, operator, signing_key }
+        Self {
+            genesis,
+            cluster_id,
+            committees,
+            group,
+            operator,
+            signing_key,
+            follower_sources: None,
+        }
+    }
+
+    /// The operators from which the replica fetches.
+    pub fn list_peers(&self) -> Vec<OperatorId> {
+        self.follower_sources.clone().unwrap_or_else(|| self.operator.peers().into())
     }
 
     pub fn sign<S: Statement>(&self, statement: &S) -> Signature {

@@ -19,6 +19,7 @@ mod committees;
 pub mod context;
 pub mod disaster_recovery;
 pub mod execution;
+pub mod follower;
 pub mod frontend;
 pub mod history;
 pub mod ordering;

@@ -3,14 +3,16 @@
 use crate::checkpoints::{CheckpointConfig, CheckpointInput, CheckpointStage};
 use crate::committees::read_stored_changes;
 use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInput};
+use crate::follower::Following;
 use crate::history::{HistoryConfig, HistoryInput, HistoryStage, LookupInput};
 use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
 use crate::shard_move::DedicatedExecution;
 use crate::verification::{Verification, VerificationInput};
 use crate::wal_writer::{VotingState, WalInput, WalRecord, WalWriter};
-use crate::{ReplicaContext, Stage};
+use crate::{Outbox, ReplicaContext, Stage};
 use qcx_consensus::Certificates;
 use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::{Epoch, Timestamp};
 use qcx_storage::wal::SharedLog;
 use qcx_storage::{Disk, LogError, WriteAheadLog};
 use serde::{Deserialize, Serialize};
@@ -82,24 +84,12 @@ impl Replica {
         shared_log: Option<&SharedLog>,
     ) -> Result<Self, ReplicaError> {
         let group = context.group;
-        let (log, encoded_records) = match WriteAheadLog::open(disk.clone()) {
-            Err(error @ LogError::Corrupt(_)) => {
-                tracing::error!(%group, %error, "discarding the write-ahead log and rejoining");
-                (WriteAheadLog::reset(disk.clone())?, Vec::new())
-            }
-            result => result?,
-        };
-        let records = decode_wal_records(encoded_records.clone())?;
-
         let changes = read_stored_changes(&*disk)?;
         context.committees.apply_changes(&changes)?;
         let stored_epoch = changes.last().map_or(0, |certified| certified.change.epoch);
-        let log = match shared_log {
-            Some(shared_log) => {
-                let partition = shared_log.import_log(group.0, &*disk, &encoded_records)?;
-                WalWriter::new(&context, partition, disk.clone(), stored_epoch)
-            }
-            None => WalWriter::new(&context, log, disk.clone(), stored_epoch),
+        let (log, records) = match context.follower_sources {
+            Some(_) => (Box::new(NoLog) as _, Vec::new()),
+            None => open_log(&context, &disk, stored_epoch, shared_log)?,
         };
 
         let verification_time = config.execution.verification_time;
@@ -129,17 +119,19 @@ impl Replica {
         history.prepare_replay(header);
         let height = header.map_or(0, |header| header.height);
         tracing::info!(%group, height, "loaded the newest checkpoint");
-        let checkpoints = checkpoints.with_lost_peer(config.ordering.lost_peer);
+        // A follower with one source can get no second signature of a checkpoint.
+        let lone_follower = (context.list_peers().len() == 1).then_some(context.operator);
+        let checkpoints = checkpoints.with_lost_peer(config.ordering.lost_peer.or(lone_follower));
         let verification = Verification::new(&context, verification_time);
+        let ordering: Box<dyn Stage<Input = OrderingInput>> = match context.follower_sources {
+            Some(_) => Box::new(Following::new(context, ordering_state, history.share_history())),
+            None => {
+                Box::new(Ordering::new(context, config.ordering, ordering_state, records, seed))
+            }
+        };
         Ok(Self {
-            ordering: Box::new(Ordering::new(
-                context,
-                config.ordering,
-                ordering_state,
-                records,
-                seed,
-            )),
-            log: Box::new(log),
+            ordering,
+            log,
             verification: Box::new(verification),
             execution,
             lookups: Box::new(history.create_lookup_stage()),
@@ -147,6 +139,48 @@ impl Replica {
             checkpoints: Box::new(checkpoints),
         })
     }
+}
+
+/// A follower has no write-ahead log, so on its directory a voter rejoins as after a lost disk.
+struct NoLog;
+
+impl Stage for NoLog {
+    type Input = WalInput;
+
+    fn handle(&mut self, _: WalInput, _: Timestamp, _: &mut Outbox) {
+        unreachable!("a follower writes no log record");
+    }
+
+    fn poll(&mut self, _: Timestamp, _: &mut Outbox) -> Option<Timestamp> {
+        None
+    }
+}
+
+type OpenedLog = (Box<dyn Stage<Input = WalInput>>, Vec<(u64, WalRecord)>);
+
+fn open_log(
+    context: &ReplicaContext,
+    disk: &Arc<dyn Disk>,
+    stored_epoch: Epoch,
+    shared_log: Option<&SharedLog>,
+) -> Result<OpenedLog, ReplicaError> {
+    let group = context.group;
+    let (log, encoded_records) = match WriteAheadLog::open(disk.clone()) {
+        Err(error @ LogError::Corrupt(_)) => {
+            tracing::error!(%group, %error, "discarding the write-ahead log and rejoining");
+            (WriteAheadLog::reset(disk.clone())?, Vec::new())
+        }
+        result => result?,
+    };
+    let records = decode_wal_records(encoded_records.clone())?;
+    let writer = match shared_log {
+        Some(shared_log) => {
+            let partition = shared_log.import_log(group.0, &**disk, &encoded_records)?;
+            WalWriter::new(context, partition, disk.clone(), stored_epoch)
+        }
+        None => WalWriter::new(context, log, disk.clone(), stored_epoch),
+    };
+    Ok((Box::new(writer), records))
 }
 
 pub(crate) fn decode_wal_records(

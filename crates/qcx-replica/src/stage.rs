@@ -8,6 +8,7 @@
 
 use crate::checkpoints::{CheckpointInput, CheckpointMessage};
 use crate::execution::{ExecutionInput, ExecutionMessage};
+use crate::follower::{FollowerId, FollowerInput, FollowerMessage};
 use crate::frontend::FrontendNotice;
 use crate::history::{HistoryInput, HistoryMessage, LookupInput};
 use crate::ordering::{OrderingInput, OrderingMessage};
@@ -129,6 +130,7 @@ pub enum Effect {
     SendToPeer(GroupId, OperatorId, PeerMessage),
     /// Sends a message to the three other replicas of the group.
     Broadcast(GroupId, PeerMessage),
+    SendToFollower(GroupId, Box<(FollowerId, PeerMessage)>),
     SendToClient(ConnectionId, NodeMessage),
     /// From a frontend to its own connections, which share one encoding of the message.
     SendToClients(Vec<ConnectionId>, NodeMessage),
@@ -171,6 +173,7 @@ pub enum PeerMessage {
     Execution(ExecutionMessage),
     History(HistoryMessage),
     Checkpoint(CheckpointMessage),
+    Follower(FollowerMessage),
 }
 
 impl PeerMessage {
@@ -183,6 +186,7 @@ impl PeerMessage {
             [1, message @ ..] => has_unknown_variant::<ExecutionMessage>(message),
             [2, message @ ..] => has_unknown_variant::<HistoryMessage>(message),
             [3, message @ ..] => has_unknown_variant::<CheckpointMessage>(message),
+            [4, message @ ..] => has_unknown_variant::<FollowerMessage>(message),
             _ => has_unknown_variant::<Self>(bytes),
         }
     }
@@ -191,7 +195,7 @@ impl PeerMessage {
     pub fn select_lane(&self) -> Lane {
         match self {
             Self::Ordering(OrderingMessage::ProbeReply { lane, .. }) => *lane,
-            Self::Ordering(OrderingMessage::Hedged(..)) => Lane::Bulk,
+            Self::Ordering(OrderingMessage::Hedged(..)) | Self::Follower(_) => Lane::Bulk,
             _ => Lane::Consensus,
         }
     }
@@ -211,10 +215,14 @@ impl PeerMessage {
             Self::History(
                 HistoryMessage::Batches { records, .. }
                 | HistoryMessage::StreamBatches { records, .. },
-            ) => records.len(),
+            )
+            | Self::Follower(FollowerMessage::Batches { records, .. }) => records.len(),
+            Self::Follower(FollowerMessage::Progress { committee_changes, .. }) => {
+                committee_changes.len()
+            }
             Self::History(HistoryMessage::Headers { headers, .. }) => headers.len(),
             Self::Checkpoint(CheckpointMessage::Offers(offers)) => offers.len(),
-            Self::Execution(_) | Self::History(_) | Self::Checkpoint(_) => 1,
+            Self::Execution(_) | Self::History(_) | Self::Checkpoint(_) | Self::Follower(_) => 1,
         };
         item_count <= MAX_PEER_MESSAGE_ITEMS
     }
@@ -229,6 +237,19 @@ impl PeerMessage {
             Self::Checkpoint(message) => {
                 ReplicaInput::Checkpoint(CheckpointInput::Peer(sender, message))
             }
+            Self::Follower(message) => ReplicaInput::Ordering(OrderingInput::Follower(
+                FollowerInput::Message(sender, message),
+            )),
+        }
+    }
+
+    /// Like `into_input` for a follower's message, which reaches only the code that serves requests.
+    pub fn into_follower_request(self, follower: FollowerId) -> ReplicaInput {
+        match self {
+            Self::Checkpoint(message) => {
+                ReplicaInput::Checkpoint(CheckpointInput::Follower(follower, message))
+            }
+            message => ReplicaInput::History(HistoryInput::Follower(Box::new((follower, message)))),
         }
     }
 }

@@ -77,7 +77,7 @@ impl Simulation {
             .list_groups()
             .into_iter()
             .flat_map(|group| OperatorId::ALL.map(|operator| (group, operator)));
-        let topology = Topology { nodes: replicas.map(create_address).collect() };
+        let topology = Topology::new(replicas.map(create_address).collect());
         let config = ClientConfig { seed: self.rng.random(), ..ClientConfig::default() };
         let mut core =
             ClientCore::new(self.genesis(), &topology, config).expect("the topology is complete");

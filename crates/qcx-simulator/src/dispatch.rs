@@ -39,6 +39,7 @@ impl Simulation {
             Err(error) => return self.halt_node(index, &error.to_string()),
         };
         let frontend_context = FrontendContext {
+            follower: None,
             genesis: node.context.genesis.clone(),
             cluster_id: node.context.cluster_id,
             operator: node.context.operator,
@@ -219,6 +220,7 @@ impl Simulation {
             Effect::SendToClients(connections, message) => {
                 connections.into_iter().for_each(|id| self.send_to_client(id, &message));
             }
+            Effect::SendToFollower(..) => unreachable!("the simulator has no follower"),
             Effect::SendToSource(_, message) => self.send_to_source(index, &message),
             Effect::DisconnectClient(connection) => self.close_after_queued_frames(connection),
             Effect::MarkAccountClient(_) => {}

@@ -177,15 +177,7 @@ impl HistoryStore {
     /// Returns `None` for a gap, which includes a record that this call finds damaged. After an
     /// error, the record is still considered stored.
     pub fn read_record(&self, height: u64) -> io::Result<Option<Bytes>> {
-        loop {
-            let Some(location) = self.catalog.lock().locate_record(height)? else {
-                return Ok(None);
-            };
-            match location.open_record().and_then(|record| record.read_whole()) {
-                Ok(record) => return Ok(Some(record)),
-                Err(error) => self.catalog.lock().handle_read_error(height, error)?,
-            }
-        }
+        RecordCatalog::read_record(&self.catalog, height)
     }
 
     /// Returns the heights of each segment that is being appended.

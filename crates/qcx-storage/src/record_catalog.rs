@@ -6,6 +6,8 @@ use crate::names::FileName;
 use crate::open_files::OpenFiles;
 use crate::record_file::{RecordParts, RecordReader};
 use crate::{Disk, is_data_loss};
+use bytes::Bytes;
+use parking_lot::Mutex;
 use rangemap::{RangeMap, RangeSet};
 use std::collections::BTreeMap;
 use std::io;
@@ -109,6 +111,17 @@ impl RecordCatalog {
         }
         let result = self.locate_stored_record(height);
         result.map(Some).or_else(|error| self.handle_read_error(height, error).map(|()| None))
+    }
+
+    /// Like `HistoryStore::read_record`. It does not hold the lock while it reads.
+    pub fn read_record(catalog: &Mutex<Self>, height: u64) -> io::Result<Option<Bytes>> {
+        loop {
+            let Some(location) = catalog.lock().locate_record(height)? else { return Ok(None) };
+            match location.open_record().and_then(|record| record.read_whole()) {
+                Ok(record) => return Ok(Some(record)),
+                Err(error) => catalog.lock().handle_read_error(height, error)?,
+            }
+        }
     }
 
     /// Selects another copy of the record, or makes `height` a gap, if `error` shows that the record

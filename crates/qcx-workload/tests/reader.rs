@@ -173,7 +173,7 @@ fn load_clients_verify_the_committee_changes_of_their_target() {
     let change = committee::CommitteeChange { epoch: 1, seat, operator };
     let target = LoadTarget {
         genesis: &genesis,
-        topology: &topology::Topology { nodes: nodes.into() },
+        topology: &topology::Topology::new(nodes.into()),
         committee_changes: &[committee::CertifiedCommitteeChange { change, signatures: vec![] }],
         custodian_keys: &[0, 1].map(|index| testing::derive_test_key("custodian", index)),
     };

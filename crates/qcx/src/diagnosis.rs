@@ -124,6 +124,23 @@ pub fn diagnose_node(earlier: &NodeStatus, status: &NodeStatus) -> Diagnosis {
     }
 }
 
+/// Names the first condition of readiness that each of a follower's groups fails.
+pub fn diagnose_follower(status: &NodeStatus) -> Vec<Problem> {
+    let problems = status.groups.iter().filter_map(|group| {
+        let (cause, description) = match group.state {
+            ReplicaState::Ready => return None,
+            _ if !status.is_disk_responsive => (Cause::DiskUnresponsive, "The disk has completed no write for 5 s."),
+            _ if group.connected_peers.is_empty() => (Cause::Unreachable, "No source accepts a connection. Check topology.toml, the firewalls, and that the sources' followers.toml lists this node's TLS key."),
+            ReplicaState::Backfilling => (Cause::HistoryIncomplete, "The follower is still copying history."),
+            ReplicaState::VerifyingHistory => (Cause::VerifyingHistory, "The follower is still reading, listing or indexing its history. If that lasts, check its archive."),
+            ReplicaState::DiskFull => (Cause::DiskFull, "The disk is nearly full. Enlarge the volume."),
+            _ => (Cause::Stalled, "The follower is over 1 s behind its sources, or none of them is ready."),
+        };
+        Some(Problem { cause, operator: None, groups: vec![group.group], description: description.into() })
+    });
+    problems.collect()
+}
+
 /// Returns the findings whose condition holds.
 fn select_findings<const N: usize>(
     operator: Option<OperatorId>,

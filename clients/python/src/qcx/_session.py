@@ -46,6 +46,7 @@ class Session:
                 venue.committees.changes, tuple[wire.CertifiedCommitteeChange, ...]
             ),
             nodes=list_nodes(topology),
+            followers=list_followers(topology),
             timeout=timedelta(seconds=self._timeout),
             seed=secrets.randbits(64),
         )
@@ -185,3 +186,11 @@ def list_nodes(topology: Topology) -> list[tuple[int, list[int], str]]:
         address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         groups_by_node[operator, address].append(group)
     return [(operator, groups, address) for (operator, address), groups in groups_by_node.items()]
+
+
+def list_followers(topology: Topology) -> list[tuple[list[int], str, bytes]]:
+    """Returns the groups, the address and the TLS key of each follower."""
+    return [
+        (list(follower.groups), follower.client_address, follower.tls_key)
+        for follower in topology.followers
+    ]

@@ -52,17 +52,29 @@ class Venue:
 
 
 @dataclass(frozen=True)
+class FollowerAddress:
+    """A node without a seat, from which a client takes market data and history."""
+
+    groups: tuple[wire.GroupId, ...]
+    client_address: str
+    tls_key: wire.PublicKey
+
+
+@dataclass(frozen=True)
 class Topology:
     """Maps each `(group, operator)` to the `(host, port)` of its node."""
 
     addresses: Mapping[tuple[int, int], tuple[str, int]]
+    followers: tuple[FollowerAddress, ...] = ()
 
     @classmethod
     def from_file(cls, path: str | PathLike[str]) -> Self:
         """Loads `topology.toml`."""
         addresses = {}
         try:
-            for node in tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))["nodes"]:
+            tables = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
+            followers = from_text(tables.get("followers", []), tuple[FollowerAddress, ...])
+            for node in tables["nodes"]:
                 operator = from_text(node["operator"], OperatorId)
                 address = urlsplit(f"//{node['client_address']}")
                 if not address.hostname or not address.port:
@@ -73,4 +85,4 @@ class Topology:
             raise ValueError(f"invalid topology file {path}: missing field {error}") from None
         except (TypeError, ValueError) as error:
             raise ValueError(f"invalid topology file {path}: {error}") from None
-        return cls(addresses)
+        return cls(addresses, followers)

@@ -414,7 +414,7 @@ mod tests {
             client_address: String::new(),
             peer_address: String::new(),
         });
-        let (genesis, topology) = (create_test_genesis(1, 1), Topology { nodes: nodes.into() });
+        let (genesis, topology) = (create_test_genesis(1, 1), Topology::new(nodes.into()));
         let core = ClientCore::new(&genesis, &topology, ClientConfig::default()).unwrap();
         let (handle, (sender, receiver)) = (WorkerHandle::spawn(core).unwrap(), channel());
         handle.send_command(|_| EXIT_SENDER.set(Some(sender)));

@@ -35,6 +35,22 @@ pub(super) enum VerifiedLeaf {
     Unsupported(LeafPrefix),
 }
 
+impl VerifiedLeaf {
+    pub fn new(
+        leaf: Result<Leaf, LeafPrefix>,
+        proof: merkle::MerkleProof,
+        certificate: Arc<Certificate>,
+    ) -> Self {
+        match leaf {
+            Ok(Leaf::Account(update)) => {
+                Self::Account(Arc::new(CertifiedUpdate { update, proof, certificate }))
+            }
+            Ok(Leaf::Market(update)) => Self::Market(Arc::new(update), certificate),
+            Err(prefix) => Self::Unsupported(prefix),
+        }
+    }
+}
+
 /// One node's message about a batch.
 pub(super) struct BatchMessage<'a> {
     pub group: GroupId,
@@ -389,16 +405,7 @@ impl CertifiedHeader {
         self.verified_leaf_indexes.reserve(leaves.len());
         for (leaf, proof) in leaves {
             if self.verified_leaf_indexes.insert(proof.leaf_index) {
-                let certificate = self.certificate.clone();
-                output.push(match leaf {
-                    Ok(Leaf::Account(update)) => VerifiedLeaf::Account(Arc::new(CertifiedUpdate {
-                        update,
-                        proof,
-                        certificate,
-                    })),
-                    Err(prefix) => VerifiedLeaf::Unsupported(prefix),
-                    Ok(Leaf::Market(update)) => VerifiedLeaf::Market(Arc::new(update), certificate),
-                });
+                output.push(VerifiedLeaf::new(leaf, proof, self.certificate.clone()));
             }
         }
     }

@@ -13,6 +13,7 @@ pub(super) struct Context {
     /// Local time of the current call into the core.
     pub now: Timestamp,
     pub sessions: Sessions,
+    pub followers: super::followers::Followers,
     pub verifier: Verifier,
     pub events: VecDeque<ClientEvent>,
     pub statistics: ClientStatistics,

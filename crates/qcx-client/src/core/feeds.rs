@@ -290,8 +290,7 @@ impl Feeds {
             feed.update_lookup(context, lookups, &mut self.shared, id);
         }
         if self.feeds.contains_key(&FeedId::Market(shard)) {
-            let message = ClientMessage::SubscribeMarket { shard, is_enabled: true };
-            context.sessions.send_message(shard, OperatorSet::ALL, &message);
+            context.followers.set_market_delivery(context.now, &mut context.sessions, shard, true);
         }
         self.synchronize_group(context, lookups, shard.to_dedicated_group());
     }
@@ -337,7 +336,9 @@ impl Feeds {
         });
         let is_hosted = |id: &FeedId| context.sessions.hosts_shard(node, id.shard());
         for id in self.feed_ids.iter().copied().filter(is_hosted).collect::<Vec<_>>() {
-            if let FeedId::Market(shard) = id {
+            if let FeedId::Market(shard) = id
+                && !context.followers.delivers_market(shard)
+            {
                 let message = ClientMessage::SubscribeMarket { shard, is_enabled: true };
                 context.sessions.send_message(shard, operators, &message);
             }

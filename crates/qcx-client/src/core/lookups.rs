@@ -17,6 +17,8 @@ use std::time::Duration;
 const MAX_HEDGED_LOOKUPS: usize = 128;
 /// Only an isolated lookup is hedged at once, so that a retry storm does not cost the nodes twice.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// The voters get a lookup of one result after this time. The follower's answer still counts.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(100);
 /// Between two lookups that are hedged at once.
 const MIN_HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 /// Applies while few of the lookups are of feeds, whose replies are far larger.
@@ -73,10 +75,43 @@ struct PendingLookup {
     is_timer_running: bool,
     /// Whether the timer only starts the hedge, so that the first recipient is still awaited.
     is_hedge_delayed: bool,
+    /// Whether the only attempt so far went to a follower, which has not responded.
+    is_at_follower: bool,
+    has_started: bool,
     reports: MissReports,
 }
 
 impl PendingLookup {
+    fn create_lookup(&self, context: &Context, feeds: &Feeds, call: CallId) -> Lookup {
+        match self.target {
+            LookupTarget::Outcome(_) | LookupTarget::Update(_) | LookupTarget::Bot(_) => {
+                self.lookup.clone().expect("the target has a lookup")
+            }
+            LookupTarget::Feed(id) => feeds.create_own_lookup(context, id),
+            LookupTarget::Gaps(shard) => Lookup::Feeds(feeds.list_gaps(context, shard, call)),
+        }
+    }
+
+    /// Gives the first attempt to a follower, if one is usable, and returns its timeout.
+    fn ask_follower(
+        &mut self,
+        context: &mut Context,
+        feeds: &Feeds,
+        call: CallId,
+    ) -> Option<Duration> {
+        self.is_at_follower = false;
+        if std::mem::replace(&mut self.has_started, true) {
+            return None;
+        }
+        let group = context.sessions.get_group(self.target.shard());
+        let node = context.followers.select_follower(context.now, group)?;
+        let lookup = self.create_lookup(context, feeds, call);
+        context.followers.send_lookup(&mut context.sessions, node, call, lookup);
+        self.is_at_follower = true;
+        let is_bulk = matches!(self.target, LookupTarget::Feed(_) | LookupTarget::Gaps(_));
+        Some(if is_bulk { context.config.compute_call_timeout(0) } else { FOLLOWER_TIMEOUT })
+    }
+
     fn is_round_complete(&self) -> bool {
         self.attempt_count.is_multiple_of(OPERATOR_COUNT as u32)
     }
@@ -171,6 +206,8 @@ impl Lookups {
             awaited: OperatorSet::EMPTY,
             is_timer_running: false,
             is_hedge_delayed: false,
+            is_at_follower: false,
+            has_started: false,
             reports: MissReports::default(),
         };
         self.calls.insert(target, call);
@@ -198,6 +235,9 @@ impl Lookups {
             _ => MAX_CALLS_IN_FLIGHT,
         };
         self.table.start_attempts(|call, pending| {
+            if let Some(timeout) = pending.ask_follower(context, feeds, call) {
+                return context.now + timeout;
+            }
             if std::mem::take(&mut pending.is_timer_running) {
                 self.slow_operator = pending.awaited.iter().next();
                 if !pending.is_hedge_delayed {
@@ -221,13 +261,7 @@ impl Lookups {
             if pending.awaited.is_empty() {
                 return context.now;
             }
-            let lookup = match pending.target {
-                LookupTarget::Outcome(_) | LookupTarget::Update(_) | LookupTarget::Bot(_) => {
-                    pending.lookup.clone().expect("the target has a lookup")
-                }
-                LookupTarget::Feed(id) => feeds.create_own_lookup(context, id),
-                LookupTarget::Gaps(shard) => Lookup::Feeds(feeds.list_gaps(context, shard, call)),
-            };
+            let lookup = pending.create_lookup(context, feeds, call);
             let message = ClientMessage::Lookup { call, lookup };
             context.sessions.send_message(shard, recipients, &message);
             context.statistics.lookup_count += recipients.len() as u64;
@@ -239,6 +273,16 @@ impl Lookups {
             };
             context.now + context.sessions.estimate_round_trip(shard) + timeout
         });
+    }
+
+    /// Moves on to the voters. A follower's miss proves nothing, so the reports stay unchanged.
+    pub fn end_follower_attempt(&mut self, call: CallId) -> Option<(LookupTarget, MissReports)> {
+        let pending = self.table.get_mut(call)?;
+        let result = (pending.target, pending.reports);
+        if std::mem::take(&mut pending.is_at_follower) {
+            self.table.end_attempt(call, None);
+        }
+        Some(result)
     }
 
     /// Moves on to the next operator, with a backoff after each round of four.

@@ -4,7 +4,7 @@ use super::ClientCore;
 use super::assembler::{BatchMessage, VerifiedLeaf};
 use super::leaves::LeafFormat;
 use super::lookup_replies::LookupReply;
-use super::lookups::{LookupMiss, LookupTarget};
+use super::lookups::{LookupMiss, LookupTarget, MissReports};
 use super::reads::ReadPurpose;
 use super::submissions::PREFETCH_COUNT;
 use super::types::*;
@@ -33,6 +33,9 @@ impl ClientCore {
     /// A connection starts with its `Welcome`; there is no separate call for it.
     pub fn on_message(&mut self, now: Timestamp, node: NodeIndex, message: NodeMessage) {
         self.context.now = now;
+        if self.is_follower(node) {
+            return self.on_follower_message(node, message);
+        }
         let context = &mut self.context;
         // A node announces a move and its versions once, possibly while its session waits for paced logins.
         if context.sessions.record_activity(node) == matches!(message, NodeMessage::Welcome { .. })
@@ -148,7 +151,7 @@ impl ClientCore {
         };
         let (header, signature, leaves) = codec::decode(batch)?;
         self.context.now = now;
-        if self.context.sessions.record_activity(node) {
+        if !self.is_follower(node) && self.context.sessions.record_activity(node) {
             self.on_leaves(node, header, Some(signature), LeafFormat::MultiProof, leaves);
         }
         Ok(())
@@ -177,21 +180,30 @@ impl ClientCore {
 
     /// Reports input from `node`, so that a frame that arrives slowly is not taken for silence.
     pub fn on_bytes_received(&mut self, node: NodeIndex) {
-        self.context.sessions.record_activity(node);
+        if !self.is_follower(node) {
+            self.context.sessions.record_activity(node);
+        }
+    }
+
+    fn is_follower(&self, node: NodeIndex) -> bool {
+        self.context.followers.find_address(node).is_some()
     }
 
     /// Whether `node` has failed to decode a `Hello`, and has answered none since.
     pub(crate) fn is_node_outdated(&self, node: NodeIndex) -> bool {
-        self.context.sessions.is_outdated(node)
+        !self.is_follower(node) && self.context.sessions.is_outdated(node)
     }
 
     /// Must precede the `Welcome` of the next connection to `node`.
     pub fn on_disconnected(&mut self, node: NodeIndex) {
+        if self.is_follower(node) {
+            return self.close_follower_session(node);
+        }
         self.context.sessions.on_disconnected(node);
         self.delivery_modes.update_modes(self.context.now, &mut self.context.sessions);
     }
 
-    fn check_welcome(
+    pub(super) fn check_welcome(
         &mut self,
         protocol_version: u32,
         cluster_id: Digest,
@@ -312,9 +324,19 @@ impl ClientCore {
         miss: LookupMiss,
         batch_count: Option<usize>,
     ) {
-        match self.lookups.on_miss(&self.context, node, call, miss) {
-            Some((LookupTarget::Outcome(id), reports)) => self.on_outcome_missing(id, reports),
-            Some((LookupTarget::Feed(feed), reports)) => {
+        if let Some(result) = self.lookups.on_miss(&self.context, node, call, miss) {
+            self.continue_lookup(result, batch_count);
+        }
+    }
+
+    pub(super) fn continue_lookup(
+        &mut self,
+        result: (LookupTarget, MissReports),
+        batch_count: Option<usize>,
+    ) {
+        match result {
+            (LookupTarget::Outcome(id), reports) => self.on_outcome_missing(id, reports),
+            (LookupTarget::Feed(feed), reports) => {
                 self.feeds.on_lookup_response(
                     &mut self.context,
                     &mut self.lookups,
@@ -323,14 +345,14 @@ impl ClientCore {
                     batch_count.unwrap_or(0),
                 );
             }
-            Some((LookupTarget::Gaps(shard), _)) if batch_count.is_some() => {
+            (LookupTarget::Gaps(shard), _) if batch_count.is_some() => {
                 self.lookups.start_lookup(&mut self.context, LookupTarget::Gaps(shard), None);
             }
-            Some((LookupTarget::Gaps(shard), reports)) => {
+            (LookupTarget::Gaps(shard), reports) => {
                 self.feeds.on_gap_lookup_miss(&mut self.context, &mut self.lookups, shard, reports);
             }
-            Some((LookupTarget::Bot(id), reports)) => self.on_bot_update_missing(id, reports),
-            Some((LookupTarget::Update(_), _)) | None => {}
+            (LookupTarget::Bot(id), reports) => self.on_bot_update_missing(id, reports),
+            (LookupTarget::Update(_), _) => {}
         }
     }
 

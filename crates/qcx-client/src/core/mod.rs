@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod delivery_modes;
 mod feeds;
+mod followers;
 mod group_table;
 mod leaves;
 mod lookup_replies;
@@ -31,6 +32,7 @@ mod update_lookups;
 
 pub use certificate::{Certificate, CertifiedUpdate, VerificationCache};
 pub use config::ClientConfig;
+pub(crate) use followers::convert_follower_index;
 pub(crate) use messages::decode_frame;
 pub(crate) use outputs::QueuedOutput;
 pub(crate) use pipeline::HoldState;
@@ -49,7 +51,7 @@ use qcx_protocol::capability::Capability;
 use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::event::{Authorizer, Event};
-use qcx_protocol::message::{ClientMessage, NodeVersions};
+use qcx_protocol::message::NodeVersions;
 use qcx_protocol::query::{Query, Read};
 use qcx_protocol::request::*;
 use qcx_protocol::topology::Topology;
@@ -113,6 +115,7 @@ impl ClientCore {
         let cluster_id = verifier.committees.latest().cluster_id;
         let submissions = Submissions::new(config.chains_across_authorizers);
         let context = Context {
+            followers: followers::Followers::new(&topology.followers, config.seed),
             config,
             now: Timestamp::ZERO,
             sessions: Sessions::new(genesis, cluster_id, topology)?,
@@ -379,8 +382,8 @@ impl ClientCore {
 
     fn set_market_delivery(&mut self, shard: ShardId, is_enabled: bool) -> Result<(), InputError> {
         self.context.sessions.mark_shard_used(shard)?;
-        let message = ClientMessage::SubscribeMarket { shard, is_enabled };
-        self.context.sessions.send_message(shard, OperatorSet::ALL, &message);
+        let Context { now, sessions, followers, .. } = &mut self.context;
+        followers.set_market_delivery(*now, sessions, shard, is_enabled);
         Ok(())
     }
 
@@ -430,6 +433,7 @@ impl ClientCore {
             self.context.sessions.ping_nodes(now);
             self.feeds.start_poll_interval(&self.context);
         }
+        self.ping_followers();
         self.feeds.poll_feeds(&mut self.context, &mut self.lookups);
         let has_pending = self.context.pending_submission_count > 0;
         self.pending_since = if has_pending { self.pending_since.min(now) } else { Timestamp::MAX };
@@ -484,7 +488,8 @@ impl ClientCore {
             && self.reads.count_pending() == 0
             && self.lookups.is_idle()
             && self.assembler.is_idle();
-        let idle_deadline = self.next_ping_at.min(self.context.sessions.get_login_deadline());
+        let idle_deadline = (self.next_ping_at.min(self.context.sessions.get_login_deadline()))
+            .min(self.context.followers.get_deadline());
         if self.submissions.can_send()
             || self.reads.can_send()
             || self.lookups.can_send()
@@ -543,13 +548,29 @@ impl ClientCore {
 
     /// Whether the driver must keep a connection open to `node`.
     pub fn is_node_needed(&self, node: NodeIndex) -> bool {
-        let groups = self.context.sessions.list_hosted_groups(node);
+        let sessions = &self.context.sessions;
+        if let Some(address) = self.context.followers.find_address(node) {
+            let mut groups = sessions.iter_shards().map(|shard| sessions.get_group(shard));
+            return groups
+                .any(|group| address.groups.contains(&group) && self.is_group_needed(group));
+        }
+        let groups = sessions.list_hosted_groups(node);
         groups.iter().any(|&group| self.is_group_needed(group))
     }
 
     /// Whether the connection to `node` has delivered a valid `Welcome`.
     pub fn is_connected(&self, node: NodeIndex) -> bool {
-        self.context.sessions.has_received_welcome(node)
+        let is_connected = self.context.followers.has_session(node);
+        is_connected.unwrap_or_else(|| self.context.sessions.has_received_welcome(node))
+    }
+
+    /// The address of `node`, and the TLS key that it must have.
+    pub(crate) fn get_endpoint(&self, node: NodeIndex) -> (&str, PublicKey) {
+        if let Some(follower) = self.context.followers.find_address(node) {
+            return (&follower.client_address, follower.tls_key);
+        }
+        let address = &self.topology.nodes[node];
+        (&address.client_address, self.committee().operators[address.operator.index()].tls_key)
     }
 
     /// What `node` has reported on its current connection, one round trip after its `Welcome`.

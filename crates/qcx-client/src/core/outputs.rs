@@ -44,6 +44,10 @@ impl OutputQueue {
         });
     }
 
+    pub fn remove_reconnects(&mut self, node: NodeIndex) {
+        self.0.retain(|output| !matches!(output, QueuedOutput::Reconnect(other) if *other == node));
+    }
+
     pub fn pop_entry(&mut self) -> Option<QueuedOutput> {
         pop_or_rewind(&mut self.0)
     }

@@ -7,7 +7,8 @@ impl ClientCore {
     /// Routes to the nodes of `topology`. Pending calls and subscriptions continue, and unchanged
     /// nodes keep their indexes and sessions. After an error, nothing has changed.
     ///
-    /// Returns the nodes whose connections the driver must replace.
+    /// Returns the nodes whose connections the driver must replace. If the followers change, it must
+    /// also replace all of theirs.
     pub fn set_topology(&mut self, topology: &Topology) -> Result<Vec<NodeIndex>, InputError> {
         let merged = merge_topology(&self.topology, topology);
         self.context.sessions.set_routes(&merged)?;
@@ -16,6 +17,9 @@ impl ClientCore {
             .filter(|&node| self.topology.nodes.get(node) != merged.nodes.get(node))
             .collect();
         changed_nodes.iter().for_each(|&node| self.on_disconnected(node));
+        if merged.followers != self.topology.followers {
+            self.replace_followers(&merged.followers);
+        }
         self.topology = merged;
         Ok(changed_nodes)
     }
@@ -34,5 +38,5 @@ fn merge_topology(current: &Topology, next: &Topology) -> Topology {
             None => nodes.push(added.clone()),
         }
     }
-    Topology { nodes }
+    Topology { nodes, followers: next.followers.clone() }
 }

@@ -385,5 +385,7 @@ pub struct ClientStatistics {
     /// Headers that this core found in the `VerificationCache`.
     pub cached_header_count: u64,
     pub verified_leaf_count: u64,
+    /// Those of them that came from followers.
+    pub follower_leaf_count: u64,
     pub node_fault_count: u64,
 }

@@ -35,7 +35,7 @@ pub enum ConnectionError {
 }
 
 pub(super) struct Link {
-    node: NodeIndex,
+    pub node: NodeIndex,
     pub token: Token,
     /// `ClientCore::is_node_needed` at the last flush.
     is_enabled: bool,
@@ -49,7 +49,7 @@ pub(super) struct Link {
 }
 
 fn get_tls_key(core: &ClientCore, node: NodeIndex) -> PublicKey {
-    core.committee().operators[core.topology().nodes[node].operator.index()].tls_key
+    core.get_endpoint(node).1
 }
 
 /// A key that the client does not know yet is accepted if the node's `Welcome` proves the change
@@ -71,7 +71,7 @@ fn authenticate_node(
 
 impl Link {
     pub fn new(core: &ClientCore, node: NodeIndex, token: Token) -> Self {
-        let address = core.topology().nodes[node].client_address.clone();
+        let address = core.get_endpoint(node).0.to_owned();
         Self {
             node,
             token,

@@ -4,7 +4,7 @@ mod link;
 
 pub use link::ConnectionError;
 
-use crate::core::QueuedOutput;
+use crate::core::{QueuedOutput, convert_follower_index};
 use crate::{ClientCore, ClientEvent, InputError, NodeIndex};
 use link::Link;
 use mio::{Registry, Token, Waker};
@@ -38,6 +38,7 @@ pub struct Driver {
 
 struct DrivenCore {
     core: ClientCore,
+    /// Those of the nodes, and then those of the followers in reverse order.
     links: Vec<Link>,
     is_active: bool,
     /// The core's entry in `Driver::timers`.
@@ -67,10 +68,11 @@ impl Driver {
     /// The core connects to the nodes that it needs during the following polls.
     pub fn add_core(&mut self, core: ClientCore) -> CoreIndex {
         let index = self.cores.len();
-        let links = (0..core.topology().nodes.len()).map(|node| {
-            self.tokens.push((index, node));
-            Link::new(&core, node, Token(self.tokens.len() - 1))
-        });
+        let links =
+            (0..core.topology().nodes.len()).chain(iter_follower_nodes(&core)).map(|node| {
+                self.tokens.push((index, node));
+                Link::new(&core, node, Token(self.tokens.len() - 1))
+            });
         self.cores.push(DrivenCore { links: links.collect(), core, is_active: true, timer: None });
         self.active_cores.push(index);
         index
@@ -82,13 +84,20 @@ impl Driver {
         index: CoreIndex,
         topology: &Topology,
     ) -> Result<(), InputError> {
-        for node in self.core_mut(index).set_topology(topology)? {
-            let DrivenCore { core, links, .. } = &mut self.cores[index];
-            if let Some(link) = links.get_mut(node) {
-                *link = Link::new(core, node, link.token);
-            } else {
-                links.push(Link::new(core, node, Token(self.tokens.len())));
-                self.tokens.push((index, node));
+        let has_new_followers = self.core(index).topology().followers != topology.followers;
+        let mut changed_nodes = self.core_mut(index).set_topology(topology)?;
+        let DrivenCore { core, links, .. } = &mut self.cores[index];
+        if has_new_followers {
+            links.retain(|link| link.node < core.topology().nodes.len());
+            changed_nodes.extend(iter_follower_nodes(core));
+        }
+        for node in changed_nodes {
+            match links.binary_search_by_key(&node, |link| link.node) {
+                Ok(position) => links[position] = Link::new(core, node, links[position].token),
+                Err(position) => {
+                    links.insert(position, Link::new(core, node, Token(self.tokens.len())));
+                    self.tokens.push((index, node));
+                }
             }
         }
         Ok(())
@@ -141,7 +150,7 @@ impl Driver {
         self.poller.wait(Some(deadline.min(next_timer)))?;
         for event in self.poller.events() {
             let (index, node) = self.tokens[event.token().0];
-            self.cores[index].links[node].handle_event(event);
+            get_link(&mut self.cores[index].links, node).handle_event(event);
             self.cores[index].activate(index, &mut self.active_cores);
         }
         let due_range = ..=(self.clock.now(), CoreIndex::MAX);
@@ -155,6 +164,16 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+/// In ascending order.
+fn iter_follower_nodes(core: &ClientCore) -> impl Iterator<Item = NodeIndex> + use<> {
+    (0..core.topology().followers.len()).rev().map(convert_follower_index)
+}
+
+fn get_link(links: &mut [Link], node: NodeIndex) -> &mut Link {
+    let count = links.len();
+    &mut links[if node < count { node } else { count - 1 - convert_follower_index(node) }]
 }
 
 impl DrivenCore {
@@ -178,13 +197,18 @@ impl DrivenCore {
                     frame.clear();
                     codec::encode_into(&message, frame);
                     for node in nodes {
-                        if let Err(error) = self.links[node].queue_frame(frame) {
-                            self.links[node].close(now, &mut self.core, error);
+                        let link = get_link(&mut self.links, node);
+                        if let Err(error) = link.queue_frame(frame) {
+                            link.close(now, &mut self.core, error);
                         }
                     }
                 }
                 QueuedOutput::Reconnect(node) => {
-                    self.links[node].close(now, &mut self.core, ConnectionError::Reset);
+                    get_link(&mut self.links, node).close(
+                        now,
+                        &mut self.core,
+                        ConnectionError::Reset,
+                    );
                 }
             }
         }

@@ -7,6 +7,7 @@ mod call_order;
 mod connections;
 mod delivery_modes;
 mod feeds;
+mod followers;
 mod group_isolation;
 mod markets;
 mod overload;

@@ -39,7 +39,7 @@ pub fn create_topology() -> Topology {
         client_address: String::new(),
         peer_address: String::new(),
     });
-    Topology { nodes: nodes.into() }
+    Topology::new(nodes.into())
 }
 
 pub fn is_batch(message: &NodeMessage) -> bool {
@@ -86,6 +86,11 @@ impl Replica {
         self.set_filter(|message| (!is_batch(&message)).then_some(message));
     }
 
+    #[allow(dead_code, reason = "only one of the two test programs has followers")]
+    pub fn is_subscribed(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.is_subscribed)
+    }
+
     pub fn get_delivery_mode(&self) -> Option<DeliveryMode> {
         Some(self.connection.as_ref()?.delivery_mode)
     }
@@ -112,6 +117,8 @@ pub struct Venue {
     pub reply_latency: Duration,
     requests_in_transit: VecDeque<(Timestamp, RequestPart)>,
     pub history: Vec<(Leaf, ProvenLeaves)>,
+    /// What the client has sent to followers.
+    pub follower_inbox: Vec<ClientMessage>,
     ordered_digests: BTreeSet<Digest>,
     height: Height,
 }
@@ -144,6 +151,7 @@ impl Venue {
             reply_latency: Duration::ZERO,
             requests_in_transit: VecDeque::new(),
             history: Vec::new(),
+            follower_inbox: Vec::new(),
             ordered_digests: BTreeSet::new(),
             height: 0,
         };
@@ -322,6 +330,8 @@ impl Venue {
         self.core.flush(self.get_client_time());
         while let Some(output) = self.core.pop_output() {
             match output {
+                ClientOutput::Send(OPERATOR_COUNT.., message) => self.follower_inbox.push(message),
+                ClientOutput::Reconnect(node @ OPERATOR_COUNT..) => self.core.on_disconnected(node),
                 ClientOutput::Send(node, message) => self.handle_message(node, message),
                 ClientOutput::Reconnect(node) => self.disconnect_node(node),
             }
@@ -395,7 +405,7 @@ impl Venue {
     }
 
     /// A reply holds at most three updates, so that long feeds need several lookups.
-    fn search_history(&self, call: CallId, lookup: &Lookup) -> NodeMessage {
+    pub fn search_history(&self, call: CallId, lookup: &Lookup) -> NodeMessage {
         let is_authorized = match lookup {
             Lookup::Outcome { account, key, authorizer, .. } => {
                 self.engine.can_read_outcome(*account, key, *authorizer)

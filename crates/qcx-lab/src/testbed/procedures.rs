@@ -36,7 +36,7 @@ pub enum Procedure {
     MoveGroup,
     /// Move the busiest shard to its dedicated group, on four new nodes
     MoveShard,
-    /// Change every seat in turn: two key rotations, and two successors with empty disks
+    /// Change every seat in turn: two key rotations, a successor with an empty disk, and one that follows first
     ReplaceOperators,
     /// Resubmit order IDs whose batches are only in the archive
     ResubmitFromArchive,
@@ -263,6 +263,30 @@ fn move_replica(cluster: &mut Cluster, operator: OperatorId) -> Result<()> {
     cluster.iter_operator_nodes(operator).try_for_each(|node| wait_for_backfill(node))
 }
 
+/// Runs the successor of `seat` as a follower, through a crash, until it has all history.
+fn start_successor(cluster: &mut Cluster, seat: OperatorId) -> Result<Node> {
+    let key_path = cluster.nodes[seat.index()].directory.join("new/tls.key");
+    let key = qcx_config::KeyFile::load(&key_path)?.public_key();
+    for node in &cluster.nodes {
+        let entry = format!("[[followers]]\nname = 'successor'\ntls_key = '{key}'");
+        fs::write(node.directory.join("followers.toml"), entry)?;
+    }
+    let settings = toml::toml!(seat = (seat.index() as i64));
+    let mut follower = cluster.create_follower("successor", &key_path, settings)?;
+    follower.override_config(&toml::toml!(genesis_file = "genesis.toml"))?;
+    for name in ["genesis.toml", "topology.toml", "committee.toml", "recoveries.toml"] {
+        fs::copy(cluster.nodes[0].directory.join(name), follower.directory.join(name))?;
+    }
+    for _ in 0..2 {
+        let started_at = Instant::now();
+        follower.kill()?;
+        follower.start()?;
+        follower.wait_until_ready(STEP_TIMEOUT)?;
+        eprintln!("The follower was ready after {:.1?}", started_at.elapsed());
+    }
+    Ok(follower)
+}
+
 fn replace_operator(cluster: &mut Cluster, seat: OperatorId) -> Result<()> {
     let successor = &cluster.nodes[seat.index()];
     let address = successor.info.client_address;
@@ -272,6 +296,7 @@ fn replace_operator(cluster: &mut Cluster, seat: OperatorId) -> Result<()> {
         successor,
         &format!("committee propose {proposal} --seat {seat} --operator new/operator.toml"),
     )?;
+    let follower = (seat.index() == 2).then(|| start_successor(cluster, seat)).transpose()?;
     let signers = seat.peers().map(|peer| &cluster.nodes[peer.index()]);
     for signer in signers {
         let config: toml::Table = qcx_config::load_toml(&signer.config_path())?;
@@ -297,6 +322,11 @@ fn replace_operator(cluster: &mut Cluster, seat: OperatorId) -> Result<()> {
     if seat.index().is_multiple_of(2) {
         node.wipe()?;
         run_command(node, "init")?;
+    }
+    if let Some(mut follower) = follower {
+        follower.stop()?;
+        fs::remove_dir_all(node.data_directory())?;
+        fs::rename(follower.data_directory(), node.data_directory())?;
     }
     cluster.start()?;
     wait_for_backfill(&cluster.nodes[seat.index()])

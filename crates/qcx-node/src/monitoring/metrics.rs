@@ -106,6 +106,11 @@ impl Metrics {
     }
 
     /// Returns the group's count of archive failures.
+    pub fn register_followers(&self) -> IntCounter {
+        let help = "Requests of followers above the queue quota.";
+        self.create_scope(&[]).add_counter("follower_dropped_messages_total", help)
+    }
+
     pub fn register_archive(&self, group: GroupId) -> IntCounter {
         let scope = self.create_scope(&[("group", group.to_string())]);
         scope.add_counter(

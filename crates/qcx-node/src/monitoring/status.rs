@@ -15,6 +15,7 @@ use qcx_replica::ordering::OrderingStatus;
 use qcx_replica::stage::StageReport;
 use qcx_storage::{DirectoryDisk, Disk};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
 
 /// Stage reports are up to 100 ms old.
@@ -24,6 +25,12 @@ pub struct NodeStatus {
     /// The latest rules version that the release has. Nodes of release 0.3.0 do not report it.
     pub latest_rules_version: Option<u32>,
     pub cluster_id: Digest,
+    /// A follower has no seat, so its `operator` and `operator_name` mean nothing.
+    #[serde(default)]
+    pub is_follower: bool,
+    /// The names of the followers that copy from this node.
+    #[serde(default)]
+    pub connected_followers: BTreeSet<String>,
     pub operator: OperatorId,
     pub operator_name: String,
     /// Of all seats.
@@ -157,15 +164,19 @@ pub(crate) fn is_awaiting_shard(shared: &Shared, group: GroupId) -> bool {
     handles.any(|handle| collect_group_status(shared, handle).state == ReplicaState::AwaitingShard)
 }
 
+pub(crate) fn is_group_serving(shared: &Shared, group: GroupId) -> bool {
+    collect_group_status(shared, shared.get_group(group)).is_serving
+}
+
 fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
+    let is_follower = shared.identity.follower.is_some();
+    let lane = if is_follower { Lane::Bulk } else { Lane::Consensus };
     let connected_peers: Vec<_> = (shared.identity.operator.peers().into_iter())
-        .filter(|&peer| {
-            handle.get_accounting(Lane::Consensus, peer).metrics.is_connected.get() == 1
-        })
+        .filter(|&peer| handle.get_accounting(lane, peer).metrics.is_connected.get() == 1)
         .collect();
     let (ordering, execution) = (handle.reports.ordering.load(), handle.reports.execution.load());
-    let is_participating =
-        ordering.is_voting && is_disk_responsive(shared) && connected_peers.len() + 1 >= QUORUM;
+    let is_participating = is_disk_responsive(shared)
+        && (ordering.is_following || ordering.is_voting && connected_peers.len() + 1 >= QUORUM);
     let is_serving = is_participating && execution.is_ready && !execution.has_diverged;
     let history = handle.reports.history.load();
     // A connected peer that has lost its disk does not vote.
@@ -183,7 +194,7 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         ReplicaState::NotReady
     } else if history.missing_batch_count > 0 || execution.is_final_state_missing {
         ReplicaState::Backfilling
-    } else if voter_count < QUORUM {
+    } else if voter_count < QUORUM && !is_follower {
         ReplicaState::NoQuorum
     } else if history.is_archive_unverified
         || history.is_first_scrub_pending
@@ -234,6 +245,8 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         latest_rules_version: Some(RulesVersion::LATEST.to_number()),
         cluster_id: identity.cluster_id,
+        is_follower: identity.follower.is_some(),
+        connected_followers: shared.connected_followers.load(),
         operator: identity.operator,
         operator_name: operator_names[identity.operator.index()].clone(),
         operator_names,

@@ -51,12 +51,17 @@ fn add_process_metrics(metrics: &Metrics, status: &NodeStatus) {
     let identity = [
         ("version", status.version.clone()),
         ("cluster_id", status.cluster_id.to_string()),
-        ("operator", status.operator.to_string()),
+        ("operator", if status.is_follower { "none".into() } else { status.operator.to_string() }),
     ];
     add_samples(&metrics.create_scope(&identity), &[("node_info", "The node's identity.", 1)]);
     let scope = metrics.create_scope(&[]);
     let samples = [
         ("ready", "1 if /ready answers 200.", status.is_ready.into()),
+        (
+            "connected_followers",
+            "Followers that copy from this node.",
+            status.connected_followers.len() as u64,
+        ),
         ("uptime_seconds", "Time since the node started.", status.uptime_seconds as u64),
         ("resident_memory_bytes", "Resident set size.", status.memory_bytes),
         ("clients", "Open client connections.", status.client_count as u64),

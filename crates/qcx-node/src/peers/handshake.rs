@@ -1,14 +1,14 @@
 //! Identifies an incoming peer connection and transfers it to the thread of its channel and lane.
 
-use super::{Lane, LinkCommand};
+use super::{FollowerCommand, Lane, LinkCommand};
 use crate::NodeError;
 use crate::acceptor::{AcceptorSettings, HandshakeError, HandshakePolicy, run_acceptor};
-use crate::identity::NodeIdentity;
 use crate::mailbox::WakeList;
 use crate::shared::{ChannelHandle, Shared};
 use mio::net::TcpListener;
+use qcx_config::AuthorizedFollower;
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
-use qcx_protocol::{Digest, Epoch, GroupId, OperatorId};
+use qcx_protocol::{Digest, GroupId, OperatorId, PublicKey};
 use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -76,12 +76,25 @@ pub(super) struct Hello {
     cluster_id: Digest,
     /// All of one channel.
     groups: Vec<GroupId>,
-    lane: Lane,
+    purpose: Purpose,
+}
+
+/// A successor's key can be a follower's and a peer's at once, so the sender states which it is.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Purpose {
+    Consensus,
+    Bulk,
+    Following,
 }
 
 impl Hello {
     pub fn new(shared: &Shared, groups: Vec<GroupId>, lane: Lane) -> Self {
-        Self { cluster_id: shared.identity.cluster_id, groups, lane }
+        let purpose = match (&shared.identity.follower, lane) {
+            (Some(_), _) => Purpose::Following,
+            (None, Lane::Consensus) => Purpose::Consensus,
+            (None, Lane::Bulk) => Purpose::Bulk,
+        };
+        Self { cluster_id: shared.identity.cluster_id, groups, purpose }
     }
 }
 
@@ -90,17 +103,19 @@ pub(crate) fn get_max_peer_handshake_count(group_count: usize) -> usize {
     128 + 6 * group_count
 }
 
-fn create_tls_acceptor(identity: &NodeIdentity) -> TlsAcceptor {
+fn list_accepted_keys(shared: &Shared) -> Vec<PublicKey> {
+    let identity = &shared.identity;
     let peer_keys = identity.operator.peers().map(|peer| identity.get_tls_key(peer));
-    TlsAcceptor::for_peers(&identity.tls, peer_keys.into())
+    let followers = shared.authorized_followers.load().into_iter();
+    followers.map(|follower| follower.tls_key).chain(peer_keys).collect()
 }
 
 pub(crate) fn run_peer_acceptor(shared: &Shared, listener: TcpListener) -> Result<(), NodeError> {
-    let policy = PeerPolicy { shared, tls_epoch: shared.identity.committees.get_epoch() };
+    let policy = PeerPolicy { shared, accepted_keys: list_accepted_keys(shared) };
     let settings = AcceptorSettings {
         listener_name: "peer",
         failure_count: shared.metrics.register_listener("peer"),
-        tls: create_tls_acceptor(&shared.identity),
+        tls: TlsAcceptor::for_peers(&shared.identity.tls, policy.accepted_keys.clone()),
         limits: ConnectionLimits { max_frame_bytes: MAX_HELLO_BYTES, max_unsent_bytes: 0 },
         handshake_timeout: Duration::from_millis(shared.config.network.peer_timeout_ms),
         permits: Default::default(),
@@ -111,12 +126,37 @@ pub(crate) fn run_peer_acceptor(shared: &Shared, listener: TcpListener) -> Resul
 
 struct PeerPolicy<'a> {
     shared: &'a Shared,
-    /// The epoch whose keys the TLS configuration accepts.
-    tls_epoch: Epoch,
+    /// Those of the TLS configuration.
+    accepted_keys: Vec<PublicKey>,
+}
+
+enum Remote {
+    Peer(OperatorId, Lane),
+    Follower(AuthorizedFollower),
+}
+
+impl PeerPolicy<'_> {
+    fn identify_remote(&self, key: Option<PublicKey>, purpose: Purpose) -> Result<Remote, &str> {
+        let identity = &self.shared.identity;
+        let lane = match purpose {
+            Purpose::Consensus => Lane::Consensus,
+            Purpose::Bulk => Lane::Bulk,
+            Purpose::Following => {
+                let follower = key.and_then(|key| self.shared.find_follower(key));
+                return follower
+                    .map(Remote::Follower)
+                    .ok_or("followers.toml does not list the key");
+            }
+        };
+        let mut peers = identity.operator.peers().into_iter();
+        let peer =
+            peers.find(|&peer| peer < identity.operator && Some(identity.get_tls_key(peer)) == key);
+        peer.map(|peer| Remote::Peer(peer, lane)).ok_or("the lower operator must connect")
+    }
 }
 
 impl<'a> HandshakePolicy for PeerPolicy<'a> {
-    type Destination = (&'a ChannelHandle, Lane, OperatorId, Vec<GroupId>);
+    type Destination = (&'a ChannelHandle, Remote, Vec<GroupId>);
 
     fn select_destination(
         &mut self,
@@ -125,13 +165,14 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
     ) -> Result<Option<Self::Destination>, HandshakeError> {
         let (identity, key) = (&self.shared.identity, connection.get_remote_key());
         let mut peers = identity.operator.peers().into_iter();
-        let peer = peers
-            .find(|&peer| peer < identity.operator && Some(identity.get_tls_key(peer)) == key)
-            .ok_or_else(|| HandshakeError::Refused("the lower operator must connect".into()))?;
-        let refuse = |cause| HandshakeError::Refused(format!("operator {peer} sent {cause}"));
+        let sender = (peers.find(|&peer| Some(identity.get_tls_key(peer)) == key))
+            .map_or("a follower".to_owned(), |peer| format!("operator {peer}"));
+        let refuse = |cause| HandshakeError::Refused(format!("{sender} sent {cause}"));
         let Some(frame) = connection.next_frame()? else { return Ok(None) };
-        let (versions, Hello { cluster_id, groups: offered, lane }) =
+        let (versions, Hello { cluster_id, groups: offered, purpose }) =
             PeerVersions::decode_first_frame(frame).map_err(|error| refuse(error.to_string()))?;
+        let remote = (self.identify_remote(key, purpose))
+            .map_err(|cause| HandshakeError::Refused(cause.into()))?;
         if cluster_id != identity.cluster_id {
             return Err(refuse(format!(
                 "cluster ID {cluster_id}; expected {}",
@@ -141,25 +182,37 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
         let Some(handle) = offered.iter().find_map(|&group| self.shared.find_group(group)) else {
             return Err(refuse("only groups that this node does not host".into()));
         };
-        versions.log_peer(peer, lane);
+        if let Remote::Peer(peer, lane) = remote {
+            versions.log_peer(peer, lane);
+        }
         let channel = &self.shared.channels[handle.channel_index];
         let groups = channel.groups.iter().copied().filter(|group| offered.contains(group));
-        Ok(Some((channel, lane, peer, groups.collect())))
+        Ok(Some((channel, remote, groups.collect())))
     }
 
     fn update_tls(&mut self, tls: &mut TlsAcceptor) {
-        let epoch = self.shared.identity.committees.get_epoch();
-        if std::mem::replace(&mut self.tls_epoch, epoch) != epoch {
-            *tls = create_tls_acceptor(&self.shared.identity);
+        let keys = list_accepted_keys(self.shared);
+        if keys != self.accepted_keys {
+            *tls = TlsAcceptor::for_peers(&self.shared.identity.tls, keys.clone());
+            self.accepted_keys = keys;
         }
     }
 
     fn transfer_connection(
         &self,
         connection: Connection,
-        (channel, lane, peer, groups): Self::Destination,
+        (channel, remote, groups): Self::Destination,
     ) {
-        let command = LinkCommand::Adopt(peer, groups, connection);
-        channel.send_link_command(lane, command, &mut WakeList::default());
+        let wake_list = &mut WakeList::default();
+        match remote {
+            Remote::Peer(peer, lane) => {
+                let command = LinkCommand::Adopt(peer, groups, connection);
+                channel.send_link_command(lane, command, wake_list);
+            }
+            Remote::Follower(follower) => {
+                let command = FollowerCommand::Adopt(follower, groups, connection.into());
+                self.shared.followers.push(command, wake_list);
+            }
+        }
     }
 }

@@ -39,6 +39,8 @@ pub(super) enum LinkError {
     UnexpectedGroup(GroupId),
     #[error("a committee change retired the peer's key")]
     KeyRetired,
+    #[error("followers.toml no longer lists its key")]
+    Unauthorized,
 }
 
 pub(super) struct Link<'a> {
@@ -354,7 +356,7 @@ impl Session<'_> {
 type DecodedFrame = ((GroupId, PeerMessage), usize);
 
 /// Returns `None` for a heartbeat, and for a message of a kind that this release does not have.
-fn decode_frame(frame: &[u8]) -> Result<Option<DecodedFrame>, DecodeError> {
+pub(super) fn decode_frame(frame: &[u8]) -> Result<Option<DecodedFrame>, DecodeError> {
     let has_unknown_kind = || {
         postcard::take_from_bytes::<GroupId>(frame)
             .is_ok_and(|(_, message)| PeerMessage::has_unknown_kind(message))

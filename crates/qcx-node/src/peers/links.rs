@@ -91,10 +91,14 @@ impl<'a> PeerLinks<'a> {
 
     /// Keeps the links whose address and groups are unchanged.
     fn set_topology(&mut self, topology: &Topology) {
-        let operator = self.shared.identity.operator;
+        let identity = &self.shared.identity;
+        let is_dialed = |peer: &OperatorId| match identity.follower {
+            Some(_) => self.lane == Lane::Bulk,
+            None => identity.operator < *peer,
+        };
         let mut destinations = BTreeMap::<_, Vec<_>>::new();
         for &group in self.groups {
-            let peers = operator.peers().into_iter().filter(|&peer| operator < peer);
+            let peers = identity.list_peers().into_iter().filter(is_dialed);
             for node in peers.filter_map(|peer| topology.find_node(group, peer)) {
                 destinations
                     .entry((node.operator, node.peer_address.clone()))

@@ -3,12 +3,14 @@
 //! Every later frame is a `(GroupId, PeerMessage)` or, if empty, a heartbeat.
 
 mod bulk_thread;
+mod followers;
 mod handshake;
 mod link;
 mod links;
 mod quota;
 
 pub(crate) use bulk_thread::run_bulk_thread;
+pub(crate) use followers::{FollowerCommand, reload_followers, run_follower_thread};
 pub(crate) use handshake::{get_max_peer_handshake_count, run_peer_acceptor};
 pub(crate) use links::{LinkCommand, PeerLinks, Recipients};
 pub(crate) use qcx_replica::stage::Lane;

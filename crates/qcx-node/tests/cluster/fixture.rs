@@ -101,7 +101,7 @@ impl TestCluster {
                 client_address: config.client_listen_address.to_string(),
                 peer_address: config.peer_listen_address.to_string(),
             });
-        Topology { nodes: nodes.collect() }
+        Topology::new(nodes.collect())
     }
 
     pub fn save_topology(&self) {

@@ -25,6 +25,7 @@ pub enum CheckpointInput {
         height: Height,
     },
     Peer(OperatorId, CheckpointMessage),
+    Follower(crate::follower::FollowerId, CheckpointMessage),
 }
 
 /// All replicated state of a group at one height.

@@ -5,6 +5,7 @@ mod download;
 mod interface;
 mod manifest;
 mod published;
+mod server;
 mod snapshot_queue;
 mod stage;
 mod writer;

@@ -5,29 +5,18 @@ use super::{CheckpointConfig, Manifest, SignedManifest, Snapshot};
 use crate::ReplicaContext;
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Genesis, Height, OPERATOR_COUNT, OperatorId, Timestamp, codec};
+use qcx_protocol::{Genesis, Height, codec};
 use qcx_storage::checkpoint::{CheckpointReader, CheckpointWriter, RETAINED_CHECKPOINT_COUNT};
 use qcx_storage::{CheckpointStore, Disk, is_data_loss};
 use rayon::prelude::*;
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::time::Duration;
-
-const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Keeps a checkpoint readable for a downloading peer, even after two newer ones replace it.
-struct PeerReader {
-    height: Height,
-    file: CheckpointReader,
-    expires_at: Timestamp,
-}
 
 pub struct PublishedCheckpoints {
     pub store: CheckpointStore,
     /// Newest first.
     offers: Vec<SignedManifest>,
-    peer_readers: [Option<PeerReader>; OPERATOR_COUNT],
     retention_interval_ms: NonZeroU64,
 }
 
@@ -100,10 +89,7 @@ impl PublishedCheckpoints {
             }
         }
         let retention_interval_ms = config.retention_interval_ms;
-        Ok((
-            Self { store, offers, peer_readers: Default::default(), retention_interval_ms },
-            snapshot,
-        ))
+        Ok((Self { store, offers, retention_interval_ms }, snapshot))
     }
 
     pub fn offers(&self) -> &[SignedManifest] {
@@ -141,28 +127,5 @@ impl PublishedCheckpoints {
         let file = self.store.open_checkpoint(manifest.height).ok()?;
         let header: Header = postcard::from_bytes(&file.read_record(chunk_index).ok()?).ok()?;
         Some(header.time.0 / 1_000_000 / self.retention_interval_ms)
-    }
-
-    pub fn read_chunk(
-        &mut self,
-        peer: OperatorId,
-        height: Height,
-        index: u32,
-        now: Timestamp,
-    ) -> io::Result<Bytes> {
-        let slot = &mut self.peer_readers[peer.index()];
-        let file = match slot.take_if(|reader| reader.height == height) {
-            Some(reader) => reader.file,
-            None => self.store.open_checkpoint(height)?,
-        };
-        let reader =
-            slot.insert(PeerReader { height, file, expires_at: now + READER_IDLE_TIMEOUT });
-        reader.file.read_record(index.into())
-    }
-
-    pub fn close_idle_readers(&mut self, now: Timestamp) {
-        for slot in &mut self.peer_readers {
-            slot.take_if(|reader| reader.expires_at <= now);
-        }
     }
 }

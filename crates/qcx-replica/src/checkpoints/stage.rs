@@ -3,30 +3,28 @@
 use super::discovery::Discovery;
 use super::download::Download;
 use super::published::PublishedCheckpoints;
+use super::server::CheckpointServer;
 use super::snapshot_queue::SnapshotQueue;
 use super::writer::SnapshotWriter;
 use super::*;
 use crate::execution::ExecutionInput;
+use crate::follower::{FollowerId, redirect_replies};
 use crate::history::HistoryInput;
 use crate::ordering::OrderingInput;
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
-use crate::transfer::{RateLimiter, RequestQueues};
+use crate::transfer::RateLimiter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
-use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
+use qcx_protocol::{Height, OperatorId, Timestamp};
 use qcx_storage::Disk;
+use std::collections::BTreeMap;
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Downloads that are slow or keep failing must not suspend the fetching of blocks for longer.
 const MAX_FETCH_SUSPENSION: Duration = Duration::from_secs(4);
-
-#[derive(PartialEq)]
-enum PeerRequest {
-    Offers,
-    Chunk { height: Height, index: u32 },
-}
 
 pub struct CheckpointStage {
     context: ReplicaContext,
@@ -46,7 +44,10 @@ pub struct CheckpointStage {
     first_download_at: Option<Timestamp>,
     /// The last value of `OrderingInput::SetDownloading`.
     is_download_reported: bool,
-    peer_requests: RequestQueues<PeerRequest>,
+    serve_bytes_per_second: NonZeroU64,
+    peer_server: CheckpointServer,
+    /// In each, the follower has the slot of this replica's own operator.
+    follower_servers: BTreeMap<FollowerId, CheckpointServer>,
     status: CheckpointStatus,
     reporter: StatusReporter<CheckpointStatus>,
     is_halted: bool,
@@ -61,6 +62,7 @@ impl CheckpointStage {
     ) -> io::Result<(Self, Option<Snapshot>)> {
         let (published, snapshot) = PublishedCheckpoints::open(&context, &config, disk.clone())?;
         let stage = Self {
+            peer_server: CheckpointServer::new(context.group, config.serve_bytes_per_second),
             context,
             disk,
             min_free_bytes: config.min_free_bytes,
@@ -75,7 +77,8 @@ impl CheckpointStage {
             download: None,
             first_download_at: None,
             is_download_reported: false,
-            peer_requests: RequestQueues::new(config.serve_bytes_per_second),
+            serve_bytes_per_second: config.serve_bytes_per_second,
+            follower_servers: BTreeMap::new(),
             status: CheckpointStatus::default(),
             reporter: StatusReporter::default(),
             is_halted: false,
@@ -90,11 +93,8 @@ impl CheckpointStage {
     fn handle_message(&mut self, peer: OperatorId, message: CheckpointMessage, now: Timestamp) {
         let mut is_valid = true;
         match message {
-            CheckpointMessage::OfferRequest => {
-                self.peer_requests.push_request(peer, PeerRequest::Offers);
-            }
-            CheckpointMessage::ChunkRequest { height, index } => {
-                self.peer_requests.push_request(peer, PeerRequest::Chunk { height, index });
+            CheckpointMessage::OfferRequest | CheckpointMessage::ChunkRequest { .. } => {
+                self.peer_server.push_request(peer, &message);
             }
             CheckpointMessage::Offers(offers) => {
                 is_valid = self.discovery.insert_offers(&self.context, peer, offers, now);
@@ -165,7 +165,7 @@ impl CheckpointStage {
         self.download.take_if(|download| download.has_failed(now, self.lost_peer));
         let Some(download) = &mut self.download else { return Ok(None) };
         let (group, height) = (self.context.group, download.manifest.height);
-        for peer in self.context.operator.peers() {
+        for peer in self.context.list_peers() {
             for index in download.select_chunks(peer, now) {
                 let message = CheckpointMessage::ChunkRequest { height, index };
                 outbox.push(Effect::SendToPeer(group, peer, PeerMessage::Checkpoint(message)));
@@ -204,25 +204,29 @@ impl CheckpointStage {
     }
 
     fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
-        self.published.close_idle_readers(now);
-        self.peer_requests.serve_requests(now, |peer, request| {
-            let (byte_count, message) = match request {
-                PeerRequest::Offers => {
-                    let offers = self.published.offers().to_vec();
-                    let digests = offers.iter().flat_map(|offer| &offer.manifest.chunk_digests);
-                    (digests.count() * size_of::<Digest>(), CheckpointMessage::Offers(offers))
-                }
-                PeerRequest::Chunk { height, index } => {
-                    let bytes = self.published.read_chunk(peer, height, index, now);
-                    let bytes = bytes.unwrap_or_default();
-                    (bytes.len(), CheckpointMessage::Chunk { height, index, bytes })
-                }
-            };
-            let message = PeerMessage::Checkpoint(message);
-            outbox.push(Effect::SendToPeer(self.context.group, peer, message));
-            byte_count
+        let deadline = self.peer_server.serve_requests(&self.published, now, outbox);
+        let deadlines = self.follower_servers.iter_mut().filter_map(|(&follower, server)| {
+            redirect_replies(follower, outbox, |outbox| {
+                server.serve_requests(&self.published, now, outbox)
+            })
         });
-        self.peer_requests.get_deadline()
+        deadlines.chain(deadline).min()
+    }
+
+    fn handle_follower_request(
+        &mut self,
+        follower: FollowerId,
+        message: &CheckpointMessage,
+        outbox: &mut Outbox,
+    ) {
+        let ReplicaContext { group, operator, .. } = self.context;
+        if matches!(message, CheckpointMessage::OfferRequest) {
+            let input = ReplicaInput::Ordering(OrderingInput::CheckpointRequested);
+            outbox.push(Effect::Deliver(group, input));
+        }
+        let create_server = || CheckpointServer::new(group, self.serve_bytes_per_second);
+        let server = self.follower_servers.entry(follower).or_insert_with(create_server);
+        server.push_request(operator, message);
     }
 
     fn report_status(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
@@ -277,6 +281,9 @@ impl Stage for CheckpointStage {
                 }
             }
             CheckpointInput::Peer(peer, message) => self.handle_message(peer, message, now),
+            CheckpointInput::Follower(follower, message) => {
+                self.handle_follower_request(follower, &message, outbox);
+            }
         }
     }
 

@@ -50,6 +50,9 @@ pub enum ExecutionInput {
     /// From history, before it hands blocks to ordering for replay: their heights, each with the
     /// indexes of the block's invalid requests.
     StoredVerdicts(Vec<(Height, Vec<u32>)>),
+    /// In a follower, before each `Execute`: the block's header with its certificate, and the indexes
+    /// of its invalid requests.
+    Certified(Box<(SignedHeader, Vec<u32>)>),
     /// From a frontend or the verification stage.
     Verdicts(Verdicts),
     /// From this stage's job, for requests of the block at this height.

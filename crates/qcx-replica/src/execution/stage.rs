@@ -23,7 +23,7 @@ use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::shard_move::SourceRequest;
 use qcx_protocol::{Height, Timestamp};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +82,8 @@ pub struct Execution {
     uncertified_snapshots: VecDeque<Box<Snapshot>>,
     replay: Option<Replay>,
     certifier: Certifier,
+    /// In a follower: the `ExecutionInput::Certified` of each block that has no header yet.
+    certificates: BTreeMap<Height, (SignedHeader, Vec<u32>)>,
     /// One for each pending header of `certifier`.
     uncertified: VecDeque<UncertifiedBatch>,
     unsent_headers: Vec<SignedHeader>,
@@ -129,6 +131,7 @@ impl Execution {
             uncertified_snapshots: VecDeque::new(),
             replay: None,
             certifier: Certifier::new(context.clone(), state.height()),
+            certificates: BTreeMap::new(),
             uncertified: VecDeque::new(),
             unsent_headers: Vec::new(),
             next_broadcast_time: Timestamp::ZERO,
@@ -262,6 +265,9 @@ impl Execution {
                     self.replay = Some(Replay::new(last_header));
                 }
             }
+            ExecutionInput::Certified(certified) => {
+                self.certificates.insert(certified.0.header.height, *certified);
+            }
             ExecutionInput::StoredVerdicts(verdicts) => {
                 if let Some(replay) = &mut self.replay {
                     replay.invalid_indexes.extend(verdicts);
@@ -306,7 +312,8 @@ impl Execution {
             self.certifier.record_commit(actual);
             let stored =
                 self.replay.as_mut().and_then(|replay| replay.invalid_indexes.remove(&actual));
-            self.queue.push_block(block, stored, now);
+            let certified = self.certificates.get(&actual).map(|(_, indexes)| indexes.clone());
+            self.queue.push_block(block, stored.or(certified), now);
         }
         Ok(())
     }
@@ -389,8 +396,12 @@ impl Execution {
             let ordering = self.ordering_snapshots.pop_front().expect("ordering sent its part");
             self.uncertified_snapshots.push_back(Box::new(Snapshot { ordering, execution }));
         }
+        let certified = self.certificates.extract_if(..=batch.header.height, |_, _| true).last();
         if self.replay.is_some() {
             return self.advance_replay(batch.header);
+        }
+        if let Some((_, (certificate, _))) = certified {
+            return self.publish_certified_batch(block, batch, certificate, outbox);
         }
 
         let (header, batch) = (batch.header, Arc::new(batch));
@@ -414,6 +425,31 @@ impl Execution {
         }
         self.uncertified.push_back(UncertifiedBatch { block, batch });
         self.compute_read_answers(outbox);
+        Ok(())
+    }
+
+    /// A follower signs nothing, and only compares its result with the certified one.
+    fn publish_certified_batch(
+        &mut self,
+        block: VerifiedBlock,
+        batch: ExecutedBatch,
+        certificate: SignedHeader,
+        outbox: &mut Outbox,
+    ) -> Result<(), ExecutionError> {
+        let (own, expected, batch) = (batch.header, certificate.header, Arc::new(batch));
+        if own != expected {
+            return Err(Box::new(Divergence { own, expected }).into());
+        }
+        self.certifier.skip_to_height(own.height);
+        if self.is_serving() && !batch.market_leaves.is_empty() {
+            let signatures = certificate.signatures.as_slice().into();
+            self.notify_frontends(
+                FrontendNotice::CertifiedBatch(batch.clone(), signatures),
+                outbox,
+            );
+        }
+        self.uncertified.push_back(UncertifiedBatch { block, batch });
+        self.store_batch(certificate, outbox);
         Ok(())
     }
 

@@ -20,6 +20,8 @@ pub struct FrontendContext {
     /// The groups of which the node hosts a replica.
     pub groups: Vec<GroupId>,
     pub committees: SharedCommittees,
+    /// Present if the node is a follower.
+    pub follower: Option<crate::follower::FollowerId>,
 }
 
 #[derive(Debug)]
@@ -47,6 +49,10 @@ pub enum FrontendNotice {
     DestinationReady(ShardId),
     /// From execution: a batch to deliver, with this operator's signature on its header.
     Batch(Arc<ExecutedBatch>, OperatorSignature),
+    /// From a follower's execution: a batch to deliver, with a quorum of signatures.
+    CertifiedBatch(Arc<ExecutedBatch>, Arc<[OperatorSignature]>),
+    /// From a follower's ordering stage: `OrderingStatus::is_following`.
+    FollowerCurrent(bool),
     /// From execution for each block, and earlier from verification for invalid signatures.
     Verdicts(Arc<Verdicts>),
     /// From execution: changes of the group's account keys. If `is_complete`, they replace all

@@ -2,6 +2,7 @@
 //! first, so that a login takes effect before the later messages of its connection.
 
 mod calls;
+mod follower;
 mod submissions;
 mod versions;
 
@@ -49,6 +50,8 @@ pub struct Frontend {
     min_protocol_version: u32,
     /// The log clock offset that every group has been sent.
     shared_clock_offset: Option<ClockOffset>,
+    /// In a follower: the groups that are not behind their sources.
+    current_groups: Vec<GroupId>,
     queued_logins: Vec<(ConnectionId, PublicKey, Signature)>,
     queued_messages: Vec<(ConnectionId, ClientMessage, Timestamp)>,
     /// Their sessions stay open until their queued messages are processed.
@@ -86,6 +89,7 @@ impl Frontend {
                 rng,
             },
             deferral: Deferral::new(config.max_deferred_requests),
+            current_groups: Vec::new(),
             queued_logins: Vec::new(),
             queued_messages: Vec::new(),
             closed_connections: Vec::new(),
@@ -198,6 +202,12 @@ impl Frontend {
                 }
             }
             FrontendNotice::Verdicts(verdicts) => self.refuse_deferred_failures(&verdicts, outbox),
+            FrontendNotice::FollowerCurrent(is_current) => {
+                self.set_group_current(group, is_current)
+            }
+            FrontendNotice::CertifiedBatch(batch, signatures) => {
+                self.deliver_market_leaves(&batch, &signatures, outbox);
+            }
             FrontendNotice::Batch(batch, signature) => {
                 self.admission.record_batch(group, &batch, now);
                 // A login that arrived before the batch must receive the batch's leaves.
@@ -209,11 +219,10 @@ impl Frontend {
     }
 
     fn process_logins(&mut self, outbox: &mut Outbox) {
-        let operator = self.context.operator;
         let logins: Vec<_> = (std::mem::take(&mut self.queued_logins).into_iter())
             .filter_map(|(connection, key, signature)| {
                 let session = self.sessions.get(connection)?;
-                let statement = LoginStatement { operator, challenge: session.challenge };
+                let statement = self.create_login_statement(session.challenge);
                 let is_new = !self.sessions.is_logged_in(connection, &key);
                 is_new.then(|| (connection, key, signature, codec::encode(&statement)))
             })

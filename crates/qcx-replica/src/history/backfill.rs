@@ -75,7 +75,7 @@ struct Pass {
 
 pub struct Backfill {
     pub header_chain: HeaderChain,
-    peers: [OperatorId; OPERATOR_COUNT - 1],
+    peers: Vec<OperatorId>,
     charges: [Duration; OPERATOR_COUNT],
     /// By peer: whether its latest request has timed out.
     has_timed_out: [bool; OPERATOR_COUNT],
@@ -108,10 +108,10 @@ pub struct Backfill {
 }
 
 impl Backfill {
-    pub fn new(operator: OperatorId, bytes_per_second: NonZeroU64) -> Self {
+    pub fn new(peers: Vec<OperatorId>, bytes_per_second: NonZeroU64) -> Self {
         Self {
             header_chain: HeaderChain::default(),
-            peers: operator.peers(),
+            peers,
             charges: Default::default(),
             has_timed_out: Default::default(),
             suspension: None,
@@ -185,7 +185,7 @@ impl Backfill {
     }
 
     fn list_included_peers(&self) -> impl Iterator<Item = OperatorId> {
-        self.peers.into_iter().filter(|peer| !self.pass.is_excluded[peer.index()])
+        self.peers.iter().copied().filter(|peer| !self.pass.is_excluded[peer.index()])
     }
 
     /// The lowest height from `height` on for which `peer` has not answered.
@@ -338,11 +338,13 @@ impl Backfill {
 
     fn confirm_size(&mut self, peer: OperatorId, height: Height, size: usize) -> bool {
         self.declared_sizes[peer.index()] = (height, size);
-        self.peers.into_iter().filter(|&other| other != peer).any(|other| {
-            let (other_height, other_size) = self.declared_sizes[other.index()];
-            // Honest encodings of one batch differ slightly, in their numbers of signatures.
-            other_height == height && other_size >= size / 2
-        })
+        // A follower with one source has nobody else to ask.
+        self.peers.len() == 1
+            || self.peers.iter().filter(|&&other| other != peer).any(|other| {
+                let (other_height, other_size) = self.declared_sizes[other.index()];
+                // Honest encodings of one batch differ slightly, in their numbers of signatures.
+                other_height == height && other_size >= size / 2
+            })
     }
 
     pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
@@ -459,7 +461,7 @@ mod tests {
     #[test]
     fn a_stopped_peer_is_skipped_until_the_other_peers_fail() {
         let [operator, stopped_peer, ..] = OperatorId::ALL;
-        let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
+        let mut backfill = Backfill::new(operator.peers().into(), NonZeroU64::MAX);
         let mut now = Timestamp::ZERO;
         backfill.set_gaps(Vec::from_iter(std::iter::once(1..2)));
         let mut send_request = |is_response_empty| {
@@ -483,7 +485,7 @@ mod tests {
     #[test]
     fn a_large_batch_needs_two_peers() {
         let [operator, byzantine, honest, _] = OperatorId::ALL;
-        let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
+        let mut backfill = Backfill::new(operator.peers().into(), NonZeroU64::MAX);
         assert!((0..2).all(|_| !backfill.confirm_size(byzantine, 1, 1 << 30)));
         assert!(backfill.confirm_size(honest, 1, 20 << 20));
         assert!(!backfill.confirm_size(byzantine, 1, 1 << 30));
@@ -493,7 +495,7 @@ mod tests {
     #[test]
     fn a_small_record_that_expands_in_memory_needs_two_peers() {
         let [operator, first, second, _] = OperatorId::ALL;
-        let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
+        let mut backfill = Backfill::new(operator.peers().into(), NonZeroU64::MAX);
         let digest = qcx_protocol::Digest::ZERO;
         let certificate = ([0u8; 3], [digest; 3], 0u8, [digest; 2], 0u8);
         let empty_leaves = vec![0u8; 1 << 20];

@@ -40,7 +40,7 @@ impl IndexMaintenance {
             store.index.write_step(self.min_free_bytes)?;
             self.next_step_at = now + WRITE_INTERVAL;
             if let Some(heights) = unindexed_heights {
-                let records = ignore_read_error(store.read_records(heights.clone()));
+                let records = ignore_read_error(store.history.read_records(heights.clone()));
                 store.index_records(heights.start, &records)?;
                 let delay = if records.is_empty() { READ_RETRY_INTERVAL } else { REINDEX_INTERVAL };
                 self.next_step_at = now + delay;

@@ -47,6 +47,7 @@ pub enum HistoryInput {
     /// From this stage's job.
     Verified(Box<super::VerifiedResponse>),
     Peer(OperatorId, HistoryMessage),
+    Follower(Box<(crate::follower::FollowerId, crate::PeerMessage)>),
 }
 
 #[derive(Debug)]

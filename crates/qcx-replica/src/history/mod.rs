@@ -2,6 +2,7 @@
 
 mod backfill;
 mod batch;
+mod follower_server;
 mod header_chain;
 mod index_maintenance;
 mod interface;
@@ -26,4 +27,6 @@ pub use lookup_queue::{MAX_LOOKUP_JOB_COUNT, SearchedLookups};
 pub use lookup_stage::LookupStage;
 pub use record::{decode_batch, encode_batch};
 pub use stage::HistoryStage;
+pub(crate) use store::StoredHistory;
 pub use stream_copy::VerifiedResponse;
+pub(crate) use stream_server::WINDOW_RESPONSE_COUNT;

@@ -76,9 +76,9 @@ pub struct PeerServer {
     chain_requests: RequestQueues<()>,
     read_aheads: [ReadAhead; OPERATOR_COUNT],
     omits_requests: [bool; OPERATOR_COUNT],
-    pub batch_requests: BackfillQueues,
-    pub streams: [StreamServer; OPERATOR_COUNT],
-    pub header_requests: BackfillQueues,
+    batch_requests: BackfillQueues,
+    streams: [StreamServer; OPERATOR_COUNT],
+    header_requests: BackfillQueues,
     pub certificate_requests: RequestQueues<Range<Height>>,
 }
 
@@ -93,6 +93,25 @@ impl PeerServer {
             streams: std::array::from_fn(|_| StreamServer::new(config.backfill_bytes_per_second)),
             header_requests: BackfillQueues::new(config.backfill_bytes_per_second),
             certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
+        }
+    }
+
+    /// Ignores a message that is no request.
+    pub fn push_request(&mut self, peer: OperatorId, message: &HistoryMessage) {
+        let stream = &mut self.streams[peer.index()];
+        match *message {
+            HistoryMessage::BatchRequest { first_height, end_height } => {
+                self.batch_requests.push_request(peer, first_height..end_height);
+            }
+            HistoryMessage::HeaderRequest { first_height, last_height } => {
+                let heights = first_height..last_height.saturating_add(1);
+                self.header_requests.push_request(peer, heights);
+            }
+            HistoryMessage::StreamRequest { first_height, end_height } => {
+                stream.open_stream(first_height..end_height);
+            }
+            HistoryMessage::StreamCredit { end_height } => stream.add_credit(end_height),
+            _ => {}
         }
     }
 
@@ -174,7 +193,7 @@ impl PeerServer {
             outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
             byte_count
         });
-        let read_records = |heights| store.read_records(heights);
+        let read_records = |heights| store.history.read_records(heights);
         self.batch_requests.serve_requests(now, read_records, |peer, first_height, records| {
             if records.is_empty()
                 && let Some(next) =

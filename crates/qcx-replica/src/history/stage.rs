@@ -1,6 +1,7 @@
 //! Appends batches as they arrive. All other work runs in `poll`, in steps of bounded size.
 
 use super::backfill::{Backfill, PendingRequest};
+use super::follower_server::FollowerServer;
 use super::index_maintenance::IndexMaintenance;
 use super::peer_server::PeerServer;
 use super::replay_reader::ReplayReader;
@@ -11,6 +12,7 @@ use super::*;
 use crate::checkpoints::CheckpointInput;
 use crate::committees::{read_stored_changes, store_new_changes};
 use crate::execution::{CertifiedBatch, ExecutionInput};
+use crate::follower::{FollowerId, redirect_replies};
 use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
 use crate::stage::StageReport;
@@ -21,6 +23,7 @@ use qcx_protocol::header::Header;
 use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use qcx_storage::Disk;
 use qcx_storage::gap_markers::GapMarkers;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,8 +38,7 @@ const DISK_REPORT_LIFETIME: Duration = Duration::from_millis(500);
 pub struct HistoryStage {
     context: ReplicaContext,
     disk: Arc<dyn Disk>,
-    min_free_bytes: u64,
-    sync_delay: Duration,
+    config: HistoryConfig,
     store: BatchStore,
     /// The highest height that was appended or installed. Missing heights up to it are gaps.
     certified_height: Height,
@@ -58,6 +60,7 @@ pub struct HistoryStage {
     local_chain_requests: Vec<Height>,
     replay_reader: ReplayReader,
     peer_server: PeerServer,
+    followers: BTreeMap<FollowerId, FollowerServer>,
     index_maintenance: IndexMaintenance,
     sync_at: Option<Timestamp>,
     space_check_at: Timestamp,
@@ -83,15 +86,15 @@ impl HistoryStage {
         Ok(Self {
             stored_epoch: read_stored_changes(&*disk)?.last().map_or(0, |last| last.change.epoch),
             scrub: config.scrub_step_interval.map(Scrub::new),
-            backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
+            backfill: Backfill::new(context.list_peers(), config.backfill_bytes_per_second),
             stream_copy: StreamCopy::new(context.clone(), &config),
             peer_server: PeerServer::new(context.group, &config),
             index_maintenance: IndexMaintenance::new(config.min_free_bytes),
             gap_markers: GapMarkers::open(&*disk)?,
             context,
             disk,
-            min_free_bytes: config.min_free_bytes,
-            sync_delay: Duration::from_millis(config.sync_delay_ms),
+            config,
+            followers: BTreeMap::new(),
             store,
             certified_height: stored_height,
             checkpoint_height: 0,
@@ -115,6 +118,10 @@ impl HistoryStage {
 
     pub fn create_lookup_stage(&self) -> LookupStage {
         LookupStage::new(self.context.group, self.store.history.clone())
+    }
+
+    pub(crate) fn share_history(&self) -> Arc<StoredHistory> {
+        self.store.history.clone()
     }
 
     /// `checkpoint_header` is that of the checkpoint from which the replica starts.
@@ -186,17 +193,13 @@ impl HistoryStage {
                 let heights = first_height..last_height.saturating_add(1);
                 self.peer_server.certificate_requests.push_request(requester, heights);
             }
-            HistoryInput::Peer(peer, HistoryMessage::BatchRequest { first_height, end_height }) => {
-                self.peer_server.batch_requests.push_request(peer, first_height..end_height);
-            }
-            HistoryInput::Peer(
-                peer,
-                HistoryMessage::StreamRequest { first_height, end_height },
-            ) => {
-                self.peer_server.streams[peer.index()].open_stream(first_height..end_height);
-            }
-            HistoryInput::Peer(peer, HistoryMessage::StreamCredit { end_height }) => {
-                self.peer_server.streams[peer.index()].add_credit(end_height);
+            HistoryInput::Follower(request) => {
+                let (follower, message) = *request;
+                let create_server = || FollowerServer::new(self.context.clone(), &self.config);
+                self.followers
+                    .entry(follower)
+                    .or_insert_with(create_server)
+                    .handle_message(message);
             }
             HistoryInput::Peer(peer, HistoryMessage::StreamBatches { first_height, records }) => {
                 self.stream_copy.accept_response(peer, first_height, records);
@@ -209,14 +212,6 @@ impl HistoryStage {
                 if let Some(request) = self.backfill.accept_response(peer, first_height, now) {
                     self.store_backfill(peer, &request, &records, now)?;
                 }
-            }
-            HistoryInput::Peer(
-                peer,
-                HistoryMessage::HeaderRequest { first_height, last_height },
-            ) => {
-                self.peer_server
-                    .header_requests
-                    .push_request(peer, first_height..last_height.saturating_add(1));
             }
             HistoryInput::Peer(peer, HistoryMessage::Headers { first_height, headers }) => {
                 if headers.is_empty() && self.backfill.record_gap_end(peer, first_height) {
@@ -235,6 +230,7 @@ impl HistoryStage {
                     None => {}
                 }
             }
+            HistoryInput::Peer(peer, request) => self.peer_server.push_request(peer, &request),
         }
         Ok(())
     }
@@ -248,7 +244,7 @@ impl HistoryStage {
 
     fn schedule_sync(&mut self, height: Height, now: Timestamp) {
         self.certified_height = self.certified_height.max(height);
-        self.sync_at.get_or_insert(now + self.sync_delay);
+        self.sync_at.get_or_insert(now + Duration::from_millis(self.config.sync_delay_ms));
     }
 
     fn record_invalid_batch(&mut self, peer: OperatorId, height: Height, error: &BatchError) {
@@ -457,11 +453,12 @@ impl HistoryStage {
             self.space_check_at = now + SPACE_CHECK_INTERVAL;
             self.store.records.close_files();
             self.store.index.close_files();
-            let hysteresis = if self.status.is_disk_full { self.min_free_bytes / 8 } else { 0 };
+            let min_free_bytes = self.config.min_free_bytes;
+            let hysteresis = if self.status.is_disk_full { min_free_bytes / 8 } else { 0 };
             let is_full =
-                self.disk.get_available_bytes()?.saturating_sub(hysteresis) < self.min_free_bytes;
+                self.disk.get_available_bytes()?.saturating_sub(hysteresis) < min_free_bytes;
             if std::mem::replace(&mut self.status.is_disk_full, is_full) != is_full {
-                tracing::warn!(is_full, self.min_free_bytes, "available disk space changed");
+                tracing::warn!(is_full, min_free_bytes, "available disk space changed");
             }
             if is_full {
                 let message = PeerMessage::History(HistoryMessage::DiskFull);
@@ -496,6 +493,15 @@ impl HistoryStage {
             ];
             outbox.extend(inputs.map(|input| Effect::Deliver(self.context.group, input)));
         }
+    }
+
+    fn serve_followers(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        let deadlines = self.followers.iter_mut().filter_map(|(&follower, server)| {
+            redirect_replies(follower, outbox, |outbox| {
+                server.serve_requests(&mut self.store, self.certified_height, now, outbox)
+            })
+        });
+        deadlines.min()
     }
 
     fn request_backfill(
@@ -566,6 +572,7 @@ impl HistoryStage {
             self.sync_at,
             self.replay_reader.can_read_ahead().then_some(now),
             self.peer_server.serve_requests(&mut self.store, now, outbox),
+            self.serve_followers(now, outbox),
             self.check_space(now, outbox)?,
             self.run_scrub(now)?,
             self.index_maintenance.run_step(&mut self.store, now)?,

@@ -65,6 +65,16 @@ impl StoredHistory {
             .or_else(|error| self.records.lock().handle_read_error(height, error).map(|()| None))
     }
 
+    /// Returns the records of a bounded prefix of `heights`; see `read_prefix`.
+    pub fn read_records(&self, heights: impl Iterator<Item = Height>) -> io::Result<Vec<Bytes>> {
+        Ok(read_prefix(heights, MAX_READ_BYTES, |height| self.read_record(height))?.0)
+    }
+
+    fn read_record(&self, height: Height) -> io::Result<Option<(Bytes, usize)>> {
+        let record = RecordCatalog::read_record(&self.records, height)?;
+        Ok(record.map(|record| (record.clone(), record.len())))
+    }
+
     /// Also returns the size of the record.
     pub fn read_certificate(&self, height: Height) -> io::Result<Option<(SignedHeader, usize)>> {
         self.read_parts(height, |reader, size| Ok((reader.into_certificate(), size)))
@@ -144,20 +154,11 @@ impl BatchStore {
         self.index.insert_keys(height, keys.hashes())
     }
 
-    /// Returns the records of a bounded prefix of `heights`; see `read_prefix`.
-    pub fn read_records(&self, heights: impl Iterator<Item = Height>) -> io::Result<Vec<Bytes>> {
-        Ok(read_prefix(heights, MAX_READ_BYTES, |height| self.read_record(height))?.0)
-    }
-
-    fn read_record(&self, height: Height) -> io::Result<Option<(Bytes, usize)>> {
-        let record = self.records.read_record(height)?;
-        Ok(record.map(|record| (record.clone(), record.len())))
-    }
-
     /// Returns consecutive blocks from `first_height`, up to the record that reaches `max_bytes`.
     pub fn read_chain(&self, first_height: Height, max_bytes: usize) -> io::Result<StoredChain> {
-        let (records, byte_count) =
-            read_prefix(first_height..Height::MAX, max_bytes, |height| self.read_record(height))?;
+        let (records, byte_count) = read_prefix(first_height..Height::MAX, max_bytes, |height| {
+            self.history.read_record(height)
+        })?;
         let batches = records.par_iter().with_min_len(16).map(|record| {
             let CertifiedBatch { certificate, block, invalid_indexes, .. } = decode_record(record)?;
             // Segments cache their digests, which ordering would otherwise compute on one thread.

@@ -222,12 +222,12 @@ impl StreamCopy {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Option<Timestamp> {
-        let peers = self.context.operator.peers();
         if gaps.is_empty() {
             self.sources.iter_mut().for_each(|source| source.stream = None);
             return None;
         }
-        peers.into_iter().for_each(|peer| self.advance_stream(peer, now, outbox));
+        let peers = self.context.list_peers();
+        peers.iter().for_each(|&peer| self.advance_stream(peer, now, outbox));
         peers.into_iter().for_each(|peer| self.open_stream(peer, gaps, now, outbox));
         let deadlines = self.sources.iter().filter_map(|source| match &source.stream {
             None => Some(source.backoff_until).filter(|&time| time > now),
@@ -252,7 +252,7 @@ impl StreamCopy {
         if !is_idle(&peer) {
             return;
         }
-        let idle_count = self.context.operator.peers().into_iter().filter(is_idle).count();
+        let idle_count = self.context.list_peers().into_iter().filter(is_idle).count();
         let Some(heights) = self.take_heights(gaps, idle_count as u64) else { return };
         let (first_height, end_height) = (heights.start, heights.end);
         self.sources[peer.index()].stream = Some(Stream {

@@ -38,6 +38,14 @@ impl StreamServer {
         self.credit_count = WINDOW_RESPONSE_COUNT.min(self.credit_count + 1);
     }
 
+    pub fn get_next_height(&self) -> Height {
+        self.unsent_heights.start
+    }
+
+    pub fn skip_to_height(&mut self, height: Height) {
+        self.unsent_heights.start = self.unsent_heights.start.max(height);
+    }
+
     /// Returns when `read_response` is next due.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         let retry_at = self.retry.map(|(_, retry_at)| retry_at).unwrap_or_default();
@@ -47,7 +55,7 @@ impl StreamServer {
 
     pub fn read_response(&mut self, store: &BatchStore, now: Timestamp) -> Option<HistoryMessage> {
         self.get_deadline().filter(|&deadline| deadline <= now)?;
-        let result = store.read_records(self.unsent_heights.clone());
+        let result = store.history.read_records(self.unsent_heights.clone());
         let blocked_since = self.retry.take().map_or(now, |(blocked_since, _)| blocked_since);
         if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
             && now < blocked_since + ARCHIVE_TIMEOUT

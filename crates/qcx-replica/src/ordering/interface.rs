@@ -65,6 +65,10 @@ pub enum OrderingInput {
     /// From checkpoints: a verified checkpoint is durable locally, and execution has been sent its
     /// part. Ignored unless it is above the height delivered to execution.
     Install(Box<OrderingSnapshot>),
+    /// From checkpoints: a follower looks for a checkpoint that two operators have.
+    CheckpointRequested,
+    /// Only a follower's stage uses these.
+    Follower(crate::follower::FollowerInput),
 }
 
 #[derive(Clone, Debug)]
@@ -144,6 +148,9 @@ impl Default for OrderingSnapshot {
 pub struct OrderingStatus {
     /// Whether the replica has caught up and votes.
     pub is_voting: bool,
+    /// Whether the replica is a follower, and has executed what its sources had a second ago.
+    #[serde(default)]
+    pub is_following: bool,
     pub view: View,
     /// The epoch of the last committed block.
     pub epoch: Epoch,

@@ -42,6 +42,7 @@ mod validation;
 
 pub use arrival_logs::{ClockStatus, MAX_CLOCK_SKEW_MS, WallClockReport};
 pub use committed_chain::CheckpointSchedule;
+pub(crate) use committed_chain::{BlockSummary, CheckpointPlanner};
 pub use compaction::{CompactProposal, ProposalCompactor};
 pub use config::{Defence, OrderingConfig};
 #[cfg(test)]

@@ -166,6 +166,7 @@ impl Reporter {
         });
         let status = OrderingStatus {
             is_voting: consensus.is_voting() && !consensus.is_lagging(),
+            is_following: false,
             view: consensus.pacemaker().view(),
             epoch: consensus.get_committed_epoch(),
             committed_height: chain.height(),

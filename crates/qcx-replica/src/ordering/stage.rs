@@ -568,6 +568,8 @@ impl Stage for Ordering {
             }
             OrderingInput::SetDownloading(is_active) => sync.set_downloading_checkpoint(is_active),
             OrderingInput::Install(snapshot) => self.install_snapshot(*snapshot),
+            OrderingInput::CheckpointRequested => chain.suspend_staggering(now),
+            OrderingInput::Follower(_) => {}
         }
         self.route_events();
         self.env.flush_effects(outbox);

@@ -41,6 +41,7 @@ impl TestVenue {
     /// The context of operator 0's node, which hosts every group.
     pub fn create_frontend_context(&self) -> FrontendContext {
         FrontendContext {
+            follower: None,
             genesis: self.genesis.clone(),
             cluster_id: self.committee.cluster_id,
             operator: OperatorId::ALL[0],

@@ -6,6 +6,7 @@ mod chain;
 mod checkpoints;
 mod disaster_recovery;
 mod driver;
+mod follower;
 mod history;
 mod history_records;
 mod recovered_history;

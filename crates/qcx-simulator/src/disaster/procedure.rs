@@ -106,7 +106,7 @@ impl Operators {
             client_address: String::new(),
             peer_address: String::new(),
         };
-        let topology = Topology { nodes: simulation.nodes.iter().map(create_address).collect() };
+        let topology = Topology::new(simulation.nodes.iter().map(create_address).collect());
         let Simulation { nodes, rng, statistics, .. } = simulation;
         loop {
             let (node, may_crash) = (&mut nodes[index], rng.random_bool(self.crash_probability));

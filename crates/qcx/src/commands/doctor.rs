@@ -1,5 +1,5 @@
 use crate::context::Context;
-use crate::diagnosis::{Cause, Diagnosis, diagnose_node};
+use crate::diagnosis::{Cause, Diagnosis, Problem, diagnose_follower, diagnose_node};
 use crate::failure::FailureKind;
 use crate::report::{Report, join_values};
 use anyhow::{Result, bail};
@@ -42,6 +42,9 @@ pub fn run(_: &Context, Arguments { config_path, status_address }: Arguments) ->
     let [Ok(earlier), Ok(status)] = statuses else {
         bail!("the status at {address} has another format; use the `qcx` of the node's release");
     };
+    if status.is_follower {
+        return Ok(create_follower_report(&status));
+    }
     Ok(create_report(diagnose_node(&earlier, &status)))
 }
 
@@ -56,15 +59,19 @@ fn report_silent_node(address: &str, error: &anyhow::Error) -> Report {
     Report { text: description, json: json!({"problems": [problem]}), failure }
 }
 
-fn create_report(diagnosis: Diagnosis) -> Report {
-    let mut lines = Vec::from_iter(diagnosis.problems.iter().map(|problem| {
-        let operator = problem.operator.as_ref().map(|name| format!("Operator {name}, "));
-        let (groups, description) = (join_values(&problem.groups), &problem.description);
-        format!("{}group {groups}: {description}", operator.unwrap_or_default())
-    }));
-    if lines.is_empty() {
-        lines.push("No problem found.".to_owned());
+/// A follower knows nothing about the venue's fault tolerance, and may always restart.
+fn create_follower_report(status: &NodeStatus) -> Report {
+    let problems = diagnose_follower(status);
+    let failure = (!problems.is_empty()).then_some(FailureKind::Unavailable);
+    Report {
+        text: format_problems(&problems).join("\n"),
+        json: json!({"problems": problems}),
+        failure,
     }
+}
+
+fn create_report(diagnosis: Diagnosis) -> Report {
+    let mut lines = format_problems(&diagnosis.problems);
     let format_answer = |is_safe| if is_safe { "yes" } else { "no" };
     let tolerance = match diagnosis.tolerated_fault_count {
         Some(count) => count.to_string(),
@@ -77,4 +84,16 @@ fn create_report(diagnosis: Diagnosis) -> Report {
     ]);
     let failure = (!diagnosis.problems.is_empty()).then_some(FailureKind::Unavailable);
     Report { text: lines.join("\n"), json: json!(diagnosis), failure }
+}
+
+fn format_problems(problems: &[Problem]) -> Vec<String> {
+    let mut lines = Vec::from_iter(problems.iter().map(|problem| {
+        let operator = problem.operator.as_ref().map(|name| format!("Operator {name}, "));
+        let (groups, description) = (join_values(&problem.groups), &problem.description);
+        format!("{}group {groups}: {description}", operator.unwrap_or_default())
+    }));
+    if lines.is_empty() {
+        lines.push("No problem found.".to_owned());
+    }
+    lines
 }

@@ -10,6 +10,7 @@ mod controls;
 mod disaster_recovery;
 mod doctor;
 mod evidence;
+mod followers;
 mod funds;
 mod harness;
 mod history;

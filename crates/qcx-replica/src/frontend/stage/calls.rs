@@ -28,6 +28,7 @@ impl Frontend {
                 let input = SourceInput::Call { connection, call, shard, request };
                 (call, self.route_source_call(connection, shard), ExecutionInput::Source(input))
             }
+            ClientMessage::Ping { .. } if self.is_stale_follower() => return,
             ClientMessage::Ping { call } => {
                 let pong = NodeMessage::Pong { call, time: self.admission.get_log_time(now) };
                 return outbox.push(Effect::SendToClient(connection, pong));
@@ -53,6 +54,10 @@ impl Frontend {
         read: &Read,
         now: Timestamp,
     ) -> Result<GroupId, RefusalCause> {
+        // An answer needs an operator's signature.
+        if self.context.follower.is_some() {
+            return Err(RefusalCause::Unavailable);
+        }
         let group = self.route_call(connection, read.shard, read.query.iter_keys(), now)?;
         self.charge_calls(connection, read.query.count_accounts() / READ_KEYS_PER_CALL, now);
         self.admission.check_upper_time_bound(group, read.min_time, now)?;

@@ -90,7 +90,7 @@ impl CheckpointSchedule {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct BlockSummary {
+pub(crate) struct BlockSummary {
     pub time: Timestamp,
     pub epoch: Epoch,
     pub request_count: u64,
@@ -99,7 +99,7 @@ pub(super) struct BlockSummary {
 
 /// Selects the heights of this replica's checkpoints.
 #[derive(Default)]
-pub(super) struct CheckpointPlanner {
+pub(crate) struct CheckpointPlanner {
     pub schedule: CheckpointSchedule,
     /// The consensus time of this replica's turn, if it has postponed the last scheduled checkpoint.
     postponed_until: Option<Timestamp>,

@@ -5,6 +5,7 @@ mod checkpoint_schedule;
 mod tests;
 
 pub use checkpoint_schedule::CheckpointSchedule;
+pub(crate) use checkpoint_schedule::{BlockSummary, CheckpointPlanner};
 
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
@@ -12,7 +13,6 @@ use super::{CertifiedBlock, CommittedBlock, OrderingSnapshot};
 use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
-use checkpoint_schedule::{BlockSummary, CheckpointPlanner};
 use foldhash::HashMap;
 use qcx_consensus::{Block, QuorumCertificate, StoredBlock, View};
 use qcx_protocol::{Height, SignedRequest, Timestamp};
@@ -22,6 +22,8 @@ use std::sync::Arc;
 
 /// Stored blocks that stay in memory for peers that are slightly behind.
 const RETAINED_BLOCK_COUNT: usize = 32;
+/// A follower repeats its request more often.
+const STAGGERING_SUSPENSION: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// A committed block whose sequenced requests are not all held yet.
 struct IncompleteBlock {
@@ -58,6 +60,7 @@ pub(super) struct CommittedChain {
     delivered_event_count: u64,
     was_latest_block_pooled: bool,
     checkpoint_planner: CheckpointPlanner,
+    staggering_resumes_at: Timestamp,
 }
 
 impl CommittedChain {
@@ -74,6 +77,11 @@ impl CommittedChain {
     pub fn install_snapshot(&mut self, env: &Environment, snapshot: OrderingSnapshot) {
         assert!(snapshot.height > self.height, "a snapshot must not lower the height");
         *self = Self { execution_deadline: self.execution_deadline, ..Self::new(env, snapshot) };
+    }
+
+    /// Keeps to the scheduled checkpoint heights, so that two operators have the same checkpoint.
+    pub fn suspend_staggering(&mut self, now: Timestamp) {
+        self.staggering_resumes_at = now + STAGGERING_SUSPENSION;
     }
 
     pub fn sequencer(&self) -> &Sequencer {
@@ -214,7 +222,9 @@ impl CommittedChain {
         let request_count = certified.requests.len() as u64;
         let summary = BlockSummary { time, epoch, request_count, event_count };
         let mut peers = env.operator.peers().into_iter();
-        let turn = peers.all(|peer| health[peer].is_responsive(env.now)).then_some(env.operator);
+        let may_stagger = env.now >= self.staggering_resumes_at
+            && peers.all(|peer| health[peer].is_responsive(env.now));
+        let turn = may_stagger.then_some(env.operator);
         let planner = &mut self.checkpoint_planner;
         let snapshot =
             planner.record_block(env.genesis.checkpoint_interval, summary, turn).then(|| {

@@ -1,3 +1,5 @@
+mod follow;
+
 use crate::context::Context;
 use crate::describe::format_time;
 use crate::report::{Report, create_progress_bar, format_table, print_notice};
@@ -16,7 +18,8 @@ use std::path::PathBuf;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   qcx export --from 2030-01-30 --to 2030-01-31 --format parquet --output reports/2030-01-30
-  qcx export balances --group 0 --to-height 5000 --output liabilities")]
+  qcx export balances --group 0 --to-height 5000 --output liabilities
+  qcx export trades orders --follow --output stream")]
 pub struct Arguments {
     /// The tables to write
     #[arg(value_name = "TABLE", default_values = Table::ALL.map(Table::name))]
@@ -28,6 +31,12 @@ pub struct Arguments {
     /// The file format
     #[arg(long, default_value = "csv", value_parser = create_name_parser(Format::ALL, Format::name))]
     format: Format,
+    /// Keep writing the new events as further files, and resume where the directory's last run ended
+    #[arg(long = "follow", conflicts_with = "end")]
+    is_following: bool,
+    /// The time between two files of a table and group
+    #[arg(long, default_value = "5s", requires = "is_following", value_parser = humantime::parse_duration)]
+    interval: std::time::Duration,
     #[command(flatten)]
     range: RangeArguments,
     #[command(flatten)]
@@ -53,6 +62,9 @@ pub fn run(context: &Context, mut arguments: Arguments) -> Result<Report> {
     arguments.tables.sort();
     arguments.tables.dedup();
     let stored = StoredHistory::open(context, &arguments.source)?;
+    if arguments.is_following {
+        return follow::follow_history(context, &stored, arguments);
+    }
     for &table in &arguments.tables {
         for path in stored.disks.keys().map(|&group| arguments.get_path(table, group)) {
             ensure!(!path.exists(), "{} exists; choose another --output", path.display());

@@ -1,0 +1,291 @@
+//! Takes market data and history from followers, so that readers cost the voters less.
+//!
+//! A follower can prove results but not their absence, so it counts towards no quorum, and a lookup
+//! that it cannot answer goes to the voters. So does everything while it answers no ping.
+
+use super::ClientCore;
+use super::assembler::VerifiedLeaf;
+use super::leaves::LeafFormat;
+use super::lookups::LookupTarget;
+use super::sessions::Sessions;
+use super::types::{FeedId, NodeIndex, OperatorSet};
+use foldhash::HashSet;
+use qcx_protocol::message::*;
+use qcx_protocol::topology::FollowerAddress;
+use qcx_protocol::*;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const PING_INTERVAL: Duration = Duration::from_millis(400);
+/// A follower is used for this long after the client sent a ping that it has answered.
+const PONG_LIFETIME: Duration = Duration::from_secs(1);
+/// A connection without a pong for this long is replaced.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A follower that has sent an invalid proof is not used for this long.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
+
+/// The follower at `index` of the topology has the node index `NodeIndex::MAX - index`.
+pub(crate) const fn convert_follower_index(index: usize) -> usize {
+    NodeIndex::MAX - index
+}
+
+struct Session {
+    challenge: Digest,
+    logged_in_keys: HashSet<PublicKey>,
+    usable_until: Timestamp,
+}
+
+struct Follower {
+    address: FollowerAddress,
+    session: Option<Session>,
+    suspended_until: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Followers {
+    followers: Vec<Follower>,
+    /// Each subscribed market feed, with the follower that delivers it instead of the voters.
+    market_sources: BTreeMap<ShardId, Option<NodeIndex>>,
+    /// Spreads the clients over the followers.
+    seed: usize,
+    next_ping_at: Timestamp,
+}
+
+impl Followers {
+    pub fn new(addresses: &[FollowerAddress], seed: u64) -> Self {
+        let create_follower = |address: &FollowerAddress| Follower {
+            address: address.clone(),
+            session: None,
+            suspended_until: Timestamp::ZERO,
+        };
+        let followers = addresses.iter().map(create_follower).collect();
+        Self { followers, seed: seed as u32 as usize, ..Self::default() }
+    }
+
+    pub fn find_address(&self, node: NodeIndex) -> Option<&FollowerAddress> {
+        self.followers.get(convert_follower_index(node)).map(|follower| &follower.address)
+    }
+
+    /// Returns `None` unless `node` is a follower.
+    pub fn has_session(&self, node: NodeIndex) -> Option<bool> {
+        self.followers.get(convert_follower_index(node)).map(|follower| follower.session.is_some())
+    }
+
+    pub fn delivers_market(&self, shard: ShardId) -> bool {
+        self.market_sources.get(&shard).is_some_and(Option::is_some)
+    }
+
+    pub fn get_deadline(&self) -> Timestamp {
+        let has_session = self.followers.iter().any(|follower| follower.session.is_some());
+        if has_session { self.next_ping_at } else { Timestamp::MAX }
+    }
+
+    pub fn select_follower(&self, now: Timestamp, group: GroupId) -> Option<NodeIndex> {
+        let count = self.followers.len();
+        let is_usable = |&index: &usize| {
+            let Follower { address, session, suspended_until } = &self.followers[index];
+            session.as_ref().is_some_and(|session| now < session.usable_until)
+                && now >= *suspended_until
+                && address.groups.contains(&group)
+        };
+        (0..count)
+            .map(|step| (self.seed + step) % count)
+            .find(is_usable)
+            .map(convert_follower_index)
+    }
+
+    /// Sends the logins that `lookup` needs first. `node` is from `select_follower`.
+    pub fn send_lookup(
+        &mut self,
+        sessions: &mut Sessions,
+        node: NodeIndex,
+        call: CallId,
+        lookup: Lookup,
+    ) {
+        let Follower { address, session, .. } = &mut self.followers[convert_follower_index(node)];
+        let session = session.as_mut().expect("a selected follower has a session");
+        let keys = match &lookup {
+            Lookup::Outcome { key, .. } | Lookup::AccountFeed { key, .. } => vec![*key],
+            Lookup::MarketFeed { .. } => Vec::new(),
+            Lookup::Feeds(ranges) => {
+                ranges.iter().filter_map(|range| Some(range.reader?.key)).collect()
+            }
+        };
+        for key in keys.into_iter().filter(|&key| session.logged_in_keys.insert(key)) {
+            let Ok(id) = sessions.find_key(&key) else { continue };
+            let statement = LoginStatement::for_follower(&address.tls_key, session.challenge);
+            let signature = sessions.get_key(id).sign(&sessions.cluster_id, &statement);
+            sessions.outputs.push_message([node], ClientMessage::Login { key, signature });
+        }
+        sessions.outputs.push_message([node], ClientMessage::Lookup { call, lookup });
+    }
+
+    /// Starts or stops the delivery of a market feed, at the follower that is usable or the voters.
+    pub fn set_market_delivery(
+        &mut self,
+        now: Timestamp,
+        sessions: &mut Sessions,
+        shard: ShardId,
+        is_enabled: bool,
+    ) {
+        let previous = self.market_sources.remove(&shard);
+        let next = is_enabled.then(|| self.select_follower(now, sessions.get_group(shard)));
+        self.market_sources.extend(next.map(|source| (shard, source)));
+        for (source, is_enabled) in [(next, true), (previous.filter(|_| previous != next), false)] {
+            let message = ClientMessage::SubscribeMarket { shard, is_enabled };
+            match source {
+                Some(Some(node)) if self.has_session(node) == Some(true) => {
+                    sessions.outputs.push_message([node], message);
+                }
+                Some(None) => sessions.send_message(shard, OperatorSet::ALL, &message),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl ClientCore {
+    /// Closes the sessions of all followers. The driver replaces their connections.
+    pub(super) fn replace_followers(&mut self, addresses: &[FollowerAddress]) {
+        for index in 0..self.context.followers.followers.len() {
+            self.close_follower_session(convert_follower_index(index));
+            self.context.sessions.outputs.remove_reconnects(convert_follower_index(index));
+        }
+        let Followers { followers, .. } = Followers::new(addresses, 0);
+        self.context.followers.followers = followers;
+    }
+
+    pub(super) fn close_follower_session(&mut self, node: NodeIndex) {
+        self.context.followers.followers[convert_follower_index(node)].session = None;
+        self.context.sessions.outputs.remove_messages(node);
+        self.update_market_sources();
+    }
+
+    fn reconnect_follower(&mut self, node: NodeIndex) {
+        self.close_follower_session(node);
+        self.context.sessions.outputs.push_reconnect(node);
+    }
+
+    fn update_market_sources(&mut self) {
+        let context = &mut self.context;
+        let sources = context.followers.market_sources.iter();
+        let changed = sources.filter(|&(&shard, &source)| {
+            context.followers.select_follower(context.now, context.sessions.get_group(shard))
+                != source
+        });
+        for shard in Vec::from_iter(changed.map(|(&shard, _)| shard)) {
+            context.followers.set_market_delivery(context.now, &mut context.sessions, shard, true);
+            self.feeds.synchronize_feed(context, &mut self.lookups, FeedId::Market(shard));
+        }
+    }
+
+    /// A ping's call is the time of its sending.
+    pub(super) fn ping_followers(&mut self) {
+        let now = self.context.now;
+        if now < self.context.followers.get_deadline() {
+            return;
+        }
+        self.context.followers.next_ping_at = now + PING_INTERVAL;
+        for index in 0..self.context.followers.followers.len() {
+            let Some(session) = &self.context.followers.followers[index].session else { continue };
+            let node = convert_follower_index(index);
+            if now >= session.usable_until + SILENCE_TIMEOUT {
+                self.reconnect_follower(node);
+            } else {
+                let ping = ClientMessage::Ping { call: now.0 };
+                self.context.sessions.outputs.push_message([node], ping);
+            }
+        }
+        self.update_market_sources();
+    }
+
+    pub(super) fn on_follower_message(&mut self, node: NodeIndex, message: NodeMessage) {
+        let now = self.context.now;
+        let session = &mut self.context.followers.followers[convert_follower_index(node)].session;
+        match (message, session) {
+            (
+                NodeMessage::Welcome {
+                    protocol_version,
+                    cluster_id,
+                    challenge,
+                    committee_changes,
+                    ..
+                },
+                None,
+            ) => {
+                if self.check_welcome(protocol_version, cluster_id, committee_changes).is_err() {
+                    return self.reconnect_follower(node);
+                }
+                let session =
+                    Session { challenge, logged_in_keys: HashSet::default(), usable_until: now };
+                self.context.followers.followers[convert_follower_index(node)].session =
+                    Some(session);
+                self.context.followers.next_ping_at = now;
+                self.context.sessions.send_hello(node);
+            }
+            (_, None) => {}
+            (NodeMessage::Pong { call, .. }, Some(session)) => {
+                session.usable_until = Timestamp(call).min(now) + PONG_LIFETIME;
+                self.update_market_sources();
+            }
+            (NodeMessage::CommitteeChanged(changes), _) => {
+                _ = self.apply_committee_changes(&changes)
+            }
+            (NodeMessage::Batch(batch), _) => self.apply_follower_batches(node, vec![batch], false),
+            (NodeMessage::LookupReply { call, batches }, _) if self.lookups.is_pending(call) => {
+                let (batch_count, delivered_count) = (batches.len(), self.feeds.delivered_count());
+                let is_outcome_lookup = self.lookups.is_outcome_lookup(call);
+                self.apply_follower_batches(node, batches, is_outcome_lookup);
+                let has_progressed = self.feeds.delivered_count() > delivered_count;
+                if let Some(result @ (LookupTarget::Feed(_) | LookupTarget::Gaps(_), _)) =
+                    self.lookups.end_follower_attempt(call)
+                    && has_progressed
+                {
+                    self.continue_lookup(result, Some(batch_count));
+                }
+            }
+            (NodeMessage::CallRefused { call, .. }, _) => {
+                _ = self.lookups.end_follower_attempt(call)
+            }
+            _ => {}
+        }
+    }
+
+    /// Stops at a header of an unknown committee, or of a retired one, for which two voters must vouch.
+    fn apply_follower_batches(
+        &mut self,
+        node: NodeIndex,
+        batches: Vec<ProvenLeaves>,
+        is_outcome_lookup: bool,
+    ) {
+        let (context, mut byte_count) = (&mut self.context, 0);
+        let committees = &context.verifier.committees;
+        let epochs = committees.find_oldest_trusted_epoch(committees.epoch())..=committees.epoch();
+        let batches = Vec::from_iter(
+            batches.into_iter().take(MAX_LOOKUP_REPLY_BATCHES).take_while(|batch| {
+                let has_space = byte_count < MAX_LOOKUP_REPLY_LEAF_BYTES;
+                byte_count += batch.leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>();
+                has_space && epochs.contains(&batch.header.header.epoch)
+            }),
+        );
+        context.verifier.verify_together(batches.iter().map(|batch| &batch.header));
+        let result = batches.into_iter().try_for_each(|ProvenLeaves { header, leaves }| {
+            let certificate =
+                context.verifier.certify_header(header, &mut context.statistics).ok()?;
+            let (encoded, root) = (codec::encode(&leaves), &certificate.header().outcomes_root);
+            let leaves = LeafFormat::Paths.verify_leaves(&encoded, root, |_| true)?;
+            context.statistics.verified_leaf_count += leaves.len() as u64;
+            context.statistics.follower_leaf_count += leaves.len() as u64;
+            let convert_leaf = |(leaf, proof)| VerifiedLeaf::new(leaf, proof, certificate.clone());
+            self.leaf_buffer.extend(leaves.into_iter().map(convert_leaf));
+            Some(())
+        });
+        self.dispatch_leaves(is_outcome_lookup);
+        if result.is_none() {
+            self.context.statistics.node_fault_count += 1;
+            let follower = &mut self.context.followers.followers[convert_follower_index(node)];
+            follower.suspended_until = self.context.now + SUSPENSION_DURATION;
+            self.reconnect_follower(node);
+        }
+    }
+}
