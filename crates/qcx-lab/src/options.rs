@@ -104,6 +104,10 @@ pub struct DriverOptions {
     /// Random reads and resubmissions per second, in addition to the workload
     #[arg(long, value_name = "N", default_value_t = 0)]
     probes_per_second: u32,
+    /// Accounts per second that log in, deposit and read their balance during the run
+    /// [default: the profile's]
+    #[arg(long, value_name = "N")]
+    new_accounts_per_second: Option<u32>,
 }
 
 impl DriverOptions {
@@ -118,6 +122,8 @@ impl DriverOptions {
                 .unwrap_or(workload.create_profile().max_events_per_request),
             max_requests_in_flight: self.max_requests_in_flight,
             probes_per_second: self.probes_per_second,
+            new_accounts_per_second: (self.new_accounts_per_second)
+                .unwrap_or(workload.create_profile().new_accounts_per_second),
             is_recording: true,
             ..LoadOptions::default()
         }

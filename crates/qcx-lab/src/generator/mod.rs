@@ -124,6 +124,7 @@ mod tests {
     use qcx_protocol::outcome::{Outcome, RejectReason};
     use qcx_protocol::testing::create_test_genesis;
     use qcx_reference::ReferenceShard;
+    use std::collections::BTreeSet;
 
     /// Returns the outcomes of the timed rows in file order, without the resubmissions, and the
     /// final number of resting orders.
@@ -186,6 +187,7 @@ mod tests {
             (Listing, 18.0, 1.0),
             (Retail, 8.0, 9.0),
             (Timers, 3.0, 0.1),
+            (Dormant, 9.0, 0.0),
         ];
         for (name, fill_percent, resubmitted_percent) in cases {
             let profile = Profile {
@@ -220,6 +222,29 @@ mod tests {
                 outcomes.contains(&Outcome::Rejected(RejectReason::InsufficientEscrow));
             assert_eq!(lacks_escrow, name == Retail);
         }
+    }
+
+    #[test]
+    fn dormant_accounts_wake_in_surges() {
+        let profile = Profile {
+            rate: 5_000,
+            seconds: 20,
+            account_count: 20_000,
+            resting_order_count: 40_000,
+            ..ProfileName::Dormant.into()
+        };
+        let workload = generate_workload(&profile, 1);
+        let funded = BTreeSet::from_iter(workload.deposits.iter().map(|deposit| deposit.account));
+        assert_eq!(funded.len(), 20_000);
+        let timed_rows = &workload.rows[workload.count_preload_rows()..];
+        let periods =
+            timed_rows.chunk_by(|left, right| left.time_us / 500_000 == right.time_us / 500_000);
+        let mut counts = Vec::from_iter(periods.map(|rows| {
+            let accounts = rows.iter().map(|row| row.account).filter(|account| account.0 > 600);
+            BTreeSet::from_iter(accounts).len()
+        }));
+        counts.sort_unstable();
+        assert!(counts[39] > 3 * counts[0] && counts[39] < 2_500, "{counts:?}");
     }
 
     #[test]

@@ -17,6 +17,8 @@ pub enum ProfileName {
     Retail,
     /// The peak's size, with bots on shared 100 ms and 1 s timers and one long queue
     Timers,
+    /// The peak's size, with 1,000,000 accounts that are mostly dormant and wake in surges
+    Dormant,
     /// The peak, with one signature per event
     SingleSignature,
     /// 500,000 events/s on one shard
@@ -54,6 +56,8 @@ pub struct Profile {
     pub has_recovery_period: bool,
     /// This many random events are resubmitted together, one second before the end.
     pub old_id_count: usize,
+    /// See `LoadOptions::new_accounts_per_second`.
+    pub new_accounts_per_second: u32,
 }
 
 impl From<ProfileName> for Profile {
@@ -71,6 +75,7 @@ impl From<ProfileName> for Profile {
             has_extreme_bursts: false,
             has_recovery_period: false,
             old_id_count: 0,
+            new_accounts_per_second: 0,
         };
         let capacity =
             Self { rate: 1_000_000, batch_probability: 0.72, max_events_per_request: 7, ..peak };
@@ -85,6 +90,11 @@ impl From<ProfileName> for Profile {
             ProfileName::Listing => create_market(Scenario::Listing, 0.15),
             ProfileName::Retail => create_market(Scenario::Retail, 0.0),
             ProfileName::Timers => create_market(Scenario::Timers, 1.0),
+            ProfileName::Dormant => Self {
+                account_count: 1_000_000,
+                new_accounts_per_second: 200,
+                ..create_market(Scenario::Dormant, 0.75)
+            },
             ProfileName::SingleSignature => Self { max_events_per_request: 1, ..peak },
             ProfileName::HotShard => Self {
                 rate: 500_000,

@@ -21,6 +21,8 @@ const FIRST_COLLUDER: AccountId = AccountId(2000);
 /// When the expensive input begins.
 const START_TIME: Duration = Duration::from_secs(3);
 const MIN_DURATION_US: i64 = 8_000_000;
+/// For each further multiple of the clients.
+const RECONNECT_DURATION_US: i64 = 4_000_000;
 /// Includes the start of the gateway.
 const GATEWAY_DURATION_US: i64 = 10_000_000;
 const PROBE_INTERVAL_US: usize = 5_000;
@@ -158,7 +160,11 @@ impl Case {
         let listing =
             create_listing(&Profile { shard_count: 2, pair_count: 3, ..ProfileName::Small.into() });
         let mut rows = self.create_rows(scale);
-        let min_end_us = if self.has_gateway() { GATEWAY_DURATION_US } else { MIN_DURATION_US };
+        let min_end_us = match self {
+            Self::Reconnects => MIN_DURATION_US + RECONNECT_DURATION_US * (scale as i64 - 1),
+            _ if self.has_gateway() => GATEWAY_DURATION_US,
+            _ => MIN_DURATION_US,
+        };
         let end_us = rows.last().map_or(0, |row| row.time_us).max(min_end_us);
         for (time_us, number) in (0..end_us).step_by(PROBE_INTERVAL_US).zip(0..) {
             rows.extend(PROBES.map(|(account, pair)| Row {

@@ -152,7 +152,9 @@ pub fn run_case(
         }
         match &mut reconnecting_clients {
             None if case != Case::Reconnects => {}
-            None => reconnecting_clients = Some(ReconnectingClients::start(testbed, operator)?),
+            None => {
+                reconnecting_clients = Some(ReconnectingClients::start(testbed, operator, scale)?)
+            }
             Some(clients) => clients.poll_progress(testbed)?,
         }
         if flood_thread.is_some()

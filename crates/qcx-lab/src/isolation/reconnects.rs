@@ -1,4 +1,7 @@
 //! Idle clients of one node, which log in again with the SDK's backoff when the node restarts.
+//!
+//! A process may have only 20,000 open files on common hosts. So further clients replace
+//! those that have logged in again, and the node never holds more than `CLIENT_COUNT` at once.
 
 use crate::testbed::Testbed;
 use crate::testbed::raw_client::LIMITS;
@@ -26,18 +29,22 @@ struct Target {
     cluster_id: Digest,
     /// Logins that the node has processed, over all connections so far.
     login_count: AtomicUsize,
+    /// How many more clients connect after the restart, each in exchange for a logged-in one.
+    replacement_count: AtomicUsize,
     is_stopped: AtomicBool,
 }
 
 pub struct ReconnectingClients {
     target: Arc<Target>,
     threads: Vec<JoinHandle<Result<()>>>,
+    /// The clients that log in after the restart.
+    total_count: usize,
     restarted_at: Option<Instant>,
     reconnect_time: Option<Duration>,
 }
 
 impl ReconnectingClients {
-    pub fn start(testbed: &Testbed, operator: OperatorId) -> Result<Self> {
+    pub fn start(testbed: &Testbed, operator: OperatorId, scale: u64) -> Result<Self> {
         let (genesis, mut nodes) = (&testbed.cluster.genesis, testbed.client_topology.nodes.iter());
         let node =
             nodes.find(|node| node.operator == operator).context("the operator has no node")?;
@@ -47,22 +54,31 @@ impl ReconnectingClients {
             connector: TlsConnector::new(genesis.operators[operator.index()].tls_key, None),
             cluster_id: genesis.compute_cluster_id(),
             login_count: AtomicUsize::new(0),
+            replacement_count: AtomicUsize::new(0),
             is_stopped: AtomicBool::new(false),
         });
         let threads = (std::iter::repeat_n(target.clone(), THREAD_COUNT))
             .map(|target| std::thread::spawn(move || run_clients(&target)));
-        Ok(Self { threads: threads.collect(), target, restarted_at: None, reconnect_time: None })
+        let total_count = CLIENT_COUNT * scale as usize;
+        Ok(Self {
+            threads: threads.collect(),
+            target,
+            total_count,
+            restarted_at: None,
+            reconnect_time: None,
+        })
     }
 
     /// Restarts the node once every client has logged in, and notes when all have done so again.
     pub fn poll_progress(&mut self, testbed: &mut Testbed) -> Result<()> {
-        match (self.restarted_at, self.target.login_count.load(Relaxed) / CLIENT_COUNT) {
-            (None, 1..) => {
+        match (self.restarted_at, self.target.login_count.load(Relaxed).checked_sub(CLIENT_COUNT)) {
+            (None, Some(_)) => {
                 testbed.control_operator(self.target.operator, Node::kill)?;
+                self.target.replacement_count.store(self.total_count - CLIENT_COUNT, Relaxed);
                 self.restarted_at = Some(Instant::now());
                 testbed.control_operator(self.target.operator, Node::start)?;
             }
-            (Some(restarted_at), 2..) => {
+            (Some(restarted_at), Some(login_count)) if login_count >= self.total_count => {
                 _ = self.reconnect_time.get_or_insert(restarted_at.elapsed())
             }
             _ => {}
@@ -105,7 +121,7 @@ fn run_clients(target: &Target) -> Result<()> {
             let (key, dialer, slot) = &mut clients[event.token().0];
             let Some(connection) = slot else { continue };
             connection.handle_event(event);
-            if exchange_messages(target, key, connection).is_err() {
+            if !exchange_messages(target, key, connection).unwrap_or(false) {
                 *slot = None;
                 attempts.push(Reverse((dialer.next_attempt_at(), event.token().0)));
             }
@@ -114,7 +130,12 @@ fn run_clients(target: &Target) -> Result<()> {
     Ok(())
 }
 
-fn exchange_messages(target: &Target, key: &SecretKey, connection: &mut Connection) -> Result<()> {
+/// Returns whether the connection stays open. If not, `key` is that of the next client.
+fn exchange_messages(
+    target: &Target,
+    key: &mut SecretKey,
+    connection: &mut Connection,
+) -> Result<bool> {
     let mut challenge = None;
     while connection.is_readable() {
         connection.receive(usize::MAX)?;
@@ -122,7 +143,16 @@ fn exchange_messages(target: &Target, key: &SecretKey, connection: &mut Connecti
     while let Some(frame) = connection.next_frame()? {
         match codec::decode(frame)? {
             NodeMessage::Welcome { challenge: received, .. } => challenge = Some(received),
-            NodeMessage::Pong { .. } => _ = target.login_count.fetch_add(1, Relaxed),
+            NodeMessage::Pong { .. } => {
+                let decrement = |count: usize| count.checked_sub(1);
+                let is_replaced =
+                    target.replacement_count.try_update(Relaxed, Relaxed, decrement).is_ok();
+                target.login_count.fetch_add(1, Relaxed);
+                if is_replaced {
+                    *key = SecretKey::from_seed(&rand::random());
+                    return Ok(false);
+                }
+            }
             _ => {}
         }
     }
@@ -133,5 +163,6 @@ fn exchange_messages(target: &Target, key: &SecretKey, connection: &mut Connecti
         // A node answers the ping only after it has verified the login.
         connection.queue_message(&ClientMessage::Ping { call: 0 })?;
     }
-    Ok(connection.flush()?)
+    connection.flush()?;
+    Ok(true)
 }

@@ -31,6 +31,8 @@ pub struct Performance {
     pub maker_latency_ms: LatencySummary,
     /// Of the rows that repeat an earlier order ID.
     pub resubmission_latency_ms: LatencySummary,
+    /// From a new account's scheduled login to the verified read of its first deposit.
+    pub onboarding_latency_ms: Option<LatencySummary>,
     pub slowest_events: Vec<SlowEvent>,
     pub traffic: Traffic,
     pub send_lag_ms: LatencySummary,
@@ -141,6 +143,8 @@ impl Performance {
                 .filter(|sample| index.is_repeat[sample.row_index as usize])
                 .map(EventSample::get_latency_us)
                 .collect(),
+            onboarding_latency_ms: (!result.onboarding_latencies_us.is_empty())
+                .then(|| result.onboarding_latencies_us.iter().copied().collect()),
             slowest_events: SlowEvent::list_slowest(samples, index),
             traffic: Traffic::compute(workload, index, &taker_rows),
             send_lag_ms: samples.iter().map(|sample| sample.send_lag_us).collect(),

@@ -33,6 +33,9 @@ impl Display for Report {
         if run.traffic.resubmitted_percent > 0.0 {
             writeln!(output, "resubmissions {}", run.resubmission_latency_ms)?;
         }
+        if let Some(latency) = &run.onboarding_latency_ms {
+            writeln!(output, "login, deposit and read of a new account {latency}")?;
+        }
         if let Some(event) = run.slowest_events.first() {
             writeln!(output, "slowest: {event}")?;
         }

@@ -2,6 +2,7 @@
 //! from its scheduled send time to its verified receipt.
 
 mod latency;
+mod onboarding;
 mod origins;
 mod pending;
 mod phases;

@@ -1,7 +1,7 @@
 //! What a load thread knows about each of its accounts in each shard.
 
 use foldhash::HashMap;
-use qcx_client::{ClientConfig, CoreIndex, Origin};
+use qcx_client::{ClientConfig, ClientCore, CoreIndex, InputError, Origin};
 use qcx_protocol::*;
 
 /// An account in one shard.
@@ -21,7 +21,7 @@ pub struct OriginState {
 }
 
 impl OriginState {
-    pub fn new(client: CoreIndex, origin: Origin, public_key: PublicKey) -> Self {
+    fn new(client: CoreIndex, origin: Origin, public_key: PublicKey) -> Self {
         Self {
             client,
             origin,
@@ -64,10 +64,23 @@ pub struct OriginTable {
 }
 
 impl OriginTable {
-    pub fn insert(&mut self, state: OriginState) {
-        let Origin { shard, account, .. } = state.origin;
-        self.indexes.insert((shard, account), self.states.len() as OriginIndex);
-        self.states.push(state);
+    /// Logs `secret_key` in at `shards` through `core`, which is that of `client`.
+    pub fn add_account(
+        &mut self,
+        core: &mut ClientCore,
+        client: CoreIndex,
+        account: AccountId,
+        secret_key: SecretKey,
+        shards: impl IntoIterator<Item = ShardId>,
+    ) -> Result<(), InputError> {
+        let public_key = secret_key.public_key();
+        let key = core.add_key(secret_key);
+        for shard in shards {
+            core.log_in(key, shard)?;
+            self.indexes.insert((shard, account), self.states.len() as OriginIndex);
+            self.states.push(OriginState::new(client, Origin { shard, account, key }, public_key));
+        }
+        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use super::{EventSample, LoadError, to_latency_us};
 use qcx_client::*;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::Outcome;
-use qcx_protocol::query::{Query, QueryResult, ReadAnswer};
+use qcx_protocol::query::{AccountQuery, Query, QueryResult, ReadAnswer};
 use qcx_protocol::*;
 use std::fmt::Display;
 
@@ -105,7 +105,14 @@ impl Worker<'_> {
                 self.result.resubmission_count += 1;
                 self.record_update(client, execution.update(), now);
             }
-            (PendingSubmission::Probe, Err(failure)) => self.count_failure(&failure),
+            (PendingSubmission::Onboarding { origin, is_deposit }, Ok(_)) => {
+                if is_deposit {
+                    self.start_account_read(origin, AccountQuery::Summary)?;
+                }
+            }
+            (PendingSubmission::Probe | PendingSubmission::Onboarding { .. }, Err(failure)) => {
+                self.count_failure(&failure)
+            }
         }
         Ok(())
     }
@@ -159,6 +166,7 @@ impl Worker<'_> {
             (&answer.read.query, &answer.result)
         {
             self.feed_ends.insert((shard, *account), summary.feed_index);
+            self.finish_onboarding((shard, *account), summary);
         }
         self.sequences.insert(shard, answer.sequence);
         let client = self.get_client_id(client);

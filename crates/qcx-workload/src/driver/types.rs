@@ -48,6 +48,9 @@ pub struct LoadOptions {
     pub is_recording: bool,
     /// Random reads and resubmissions per second during the timed phase.
     pub probes_per_second: u32,
+    /// Accounts per second that log in, register, deposit and read their balance during the timed
+    /// phase. They are in addition to those of the workload.
+    pub new_accounts_per_second: u32,
     pub share: Option<LoadShare>,
     /// The clients follow the changes of this file.
     pub topology_file: Option<PathBuf>,
@@ -70,6 +73,7 @@ impl Default for LoadOptions {
             stall_timeout: Duration::from_secs(30),
             is_recording: false,
             probes_per_second: 0,
+            new_accounts_per_second: 0,
             share: None,
             topology_file: None,
             is_stop_requested: Arc::default(),
@@ -191,6 +195,9 @@ pub struct LoadResult {
     pub failed_preload_count: u64,
     /// Probe resubmissions that returned a receipt.
     pub resubmission_count: u64,
+    /// For each of `LoadOptions::new_accounts_per_second`, the time from its scheduled login to its
+    /// verified read, or `INFINITE_LATENCY_US`.
+    pub onboarding_latencies_us: Vec<u32>,
     /// Also covers the reads after the timed phase.
     pub max_read_latencies: BTreeMap<ShardId, Duration>,
     pub thread_cpu_times: Vec<Duration>,
@@ -221,6 +228,7 @@ impl LoadResult {
         for (shard, latency) in other.max_read_latencies {
             self.record_read_latency(shard, latency);
         }
+        self.onboarding_latencies_us.extend(other.onboarding_latencies_us);
         self.failed_preload_count += other.failed_preload_count;
         self.resubmission_count += other.resubmission_count;
         self.thread_cpu_times.extend(other.thread_cpu_times);

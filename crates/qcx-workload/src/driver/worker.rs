@@ -30,6 +30,11 @@ pub enum PendingSubmission {
     Funding(OriginId),
     Row(PendingRow),
     Probe,
+    /// The registration or the deposit of a new account.
+    Onboarding {
+        origin: OriginId,
+        is_deposit: bool,
+    },
 }
 
 /// A poll that sent recorded rows.
@@ -53,6 +58,8 @@ pub struct Worker<'a> {
     unsent_rows: foldhash::HashSet<(OriginId, OrderNumber)>,
     /// The start time of each pending read.
     pub reads: HashMap<(CoreIndex, ReadId), Timestamp>,
+    /// The scheduled time of each new account that has not completed its read.
+    pub onboardings: HashMap<OriginId, Timestamp>,
     /// The latest feed index and sequence numbers that reads have shown.
     pub feed_ends: HashMap<OriginId, u64>,
     pub sequences: HashMap<ShardId, Sequence>,
@@ -84,6 +91,7 @@ impl<'a> Worker<'a> {
             submissions: PendingTable::new(plan.client_count),
             unsent_rows: Default::default(),
             reads: HashMap::default(),
+            onboardings: HashMap::default(),
             feed_ends: HashMap::default(),
             sequences: HashMap::default(),
             submitted_rows: Vec::with_capacity(plan.preload_rows.len() + plan.timed_rows.len()),
@@ -127,14 +135,15 @@ impl<'a> Worker<'a> {
             });
         }
         for (plan, client) in self.plan.accounts.iter().zip((0..self.plan.client_count).cycle()) {
-            let secret_key = self.context.derive_account_key(plan.account);
-            let public_key = secret_key.public_key();
-            let key = self.driver.core_mut(client).add_key(secret_key);
-            for &shard in plan.deposits.keys() {
-                self.driver.core_mut(client).log_in(key, shard)?;
-                let origin = Origin { shard, account: plan.account, key };
-                self.origins.insert(OriginState::new(client, origin, public_key));
-            }
+            let (core, key) =
+                (self.driver.core_mut(client), self.context.derive_account_key(plan.account));
+            self.origins.add_account(
+                core,
+                client,
+                plan.account,
+                key,
+                plan.deposits.keys().copied(),
+            )?;
         }
         let timed_rows = self.plan.timed_rows.iter();
         self.timed_origins =
@@ -369,6 +378,8 @@ impl<'a> Worker<'a> {
 
     pub fn into_result(mut self) -> LoadResult {
         self.record_submitted_rows();
+        let unfinished = std::iter::repeat_n(INFINITE_LATENCY_US, self.onboardings.len());
+        self.result.onboarding_latencies_us.extend(unfinished);
         for submission in
             std::mem::replace(&mut self.submissions, PendingTable::new(0)).into_values()
         {

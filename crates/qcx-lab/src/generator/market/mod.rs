@@ -1,6 +1,7 @@
 //! Traffic with moving prices and resubmissions, from a generator that matches its own orders.
 
 mod book;
+mod dormant;
 mod order_flow;
 mod scenario;
 mod traders;
@@ -8,6 +9,7 @@ mod traders;
 pub use scenario::Scenario;
 
 use super::Profile;
+use dormant::DormantAccounts;
 use order_flow::OrderFlow;
 use qcx_protocol::ShardId;
 use qcx_workload::{Deposit, Listing, Row};
@@ -20,11 +22,15 @@ pub fn generate_traffic(
     seed: u64,
 ) -> (Vec<Deposit>, Vec<Row>) {
     let slots = scenario.create_slots(profile, seed);
+    let (dormant, profile) = &match scenario {
+        Scenario::Dormant => DormantAccounts::split_profile(profile, seed),
+        _ => (DormantAccounts::default(), profile.clone()),
+    };
     let (deposits, shard_rows): (Vec<_>, Vec<_>) = (0..profile.shard_count)
         .into_par_iter()
         .with_max_len(1)
         .map(|shard| {
-            let flow = OrderFlow::new(profile, scenario, listing, ShardId(shard), seed);
+            let flow = OrderFlow::new(profile, scenario, listing, dormant, ShardId(shard), seed);
             (flow.list_deposits(), flow.generate_rows(&slots))
         })
         .unzip();

@@ -2,6 +2,7 @@
 //! cancels when it is above, so the book returns to its size after fills and mass cancels.
 
 use super::book::{Book, OpenOrder};
+use super::dormant::DormantAccounts;
 use super::scenario::{OrderMix, Scenario, Slot};
 use super::traders::{PoolKind, Trader, create_traders};
 use crate::generator::schedule::SLOT_MICROSECONDS;
@@ -14,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 /// The fraction of each pair's bids that a price shock fills.
 const SHOCK_DEPTH_FRACTION: f64 = 0.14;
+const DORMANT_TAKER_PROBABILITY: f64 = 0.15;
 const SURGE_BATCH_PROBABILITY: f64 = 0.02;
 /// Exceeds the deposit of both the base and the quote asset.
 const UNFUNDED_QUANTITY: Quantity = Quantity(10_000_000_000_000);
@@ -36,7 +38,9 @@ pub struct OrderFlow {
     pairs: Vec<Pair>,
     pair_distribution: WeightedIndex<f64>,
     focus_pair_index: Option<usize>,
+    /// The dormant accounts follow the others.
     traders: Vec<Trader>,
+    dormant_count: usize,
     book: Book,
     time_us: i64,
     rows: Vec<Row>,
@@ -47,6 +51,7 @@ impl OrderFlow {
         profile: &Profile,
         scenario: Scenario,
         listing: &Listing,
+        dormant: &DormantAccounts,
         shard: ShardId,
         seed: u64,
     ) -> Self {
@@ -71,7 +76,10 @@ impl OrderFlow {
         let has_all_accounts =
             focus_pair_index.is_some() && matches!(scenario, Scenario::Crash | Scenario::Listing);
         let (mix, order_count) = (scenario.get_order_mix(), profile.resting_order_count as f64);
-        let traders = create_traders(profile, &mix, shard, share * order_count, has_all_accounts);
+        let mut traders =
+            create_traders(profile, &mix, shard, share * order_count, has_all_accounts);
+        let active_count = traders.len();
+        traders.extend(dormant.create_traders(&Vec::from_iter(pairs.iter().map(|pair| pair.id))));
         Self {
             shard,
             scenario,
@@ -83,6 +91,7 @@ impl OrderFlow {
             pairs,
             pair_distribution: WeightedIndex::new(weights).expect("each shard has a pair"),
             focus_pair_index,
+            dormant_count: traders.len() - active_count,
             traders,
             time_us: PRELOAD_TIME_US,
             rows: Vec::new(),
@@ -91,13 +100,15 @@ impl OrderFlow {
 
     pub fn list_deposits(&self) -> Vec<Deposit> {
         let (shard, amount) = (self.shard, Amount::from_integer(DEPOSIT_UNITS));
-        let deposits = self.traders.iter().flat_map(|&Trader { account, weight, .. }| {
-            (self.pairs.iter().enumerate())
-                .filter(move |(index, _)| weight > 0.0 || Some(*index) == self.focus_pair_index)
-                .map(|(_, pair)| pair.base)
-                .chain([QUOTE_ASSET])
-                .map(move |asset| Deposit { account, shard, asset, amount })
-        });
+        let deposits =
+            self.traders.iter().flat_map(|&Trader { account, weight, home_pair_index, .. }| {
+                let only_pair_index = home_pair_index.or(self.focus_pair_index);
+                (self.pairs.iter().enumerate())
+                    .filter(move |(index, _)| weight > 0.0 || Some(*index) == only_pair_index)
+                    .map(|(_, pair)| pair.base)
+                    .chain([QUOTE_ASSET])
+                    .map(move |asset| Deposit { account, shard, asset, amount })
+            });
         deposits.collect()
     }
 
@@ -110,24 +121,34 @@ impl OrderFlow {
                 traders.map(|trader| if is_focus { trader.focus_weight } else { trader.weight });
             WeightedIndex::new(weights).expect("account 1 trades in every shard")
         });
-        let (mut event_budget, mut batches) = (0.0, Vec::new());
+        let (mut event_budget, mut dormant_budget, mut batches) = (0.0, 0.0, Vec::new());
         for (slot_index, slot) in (0..).zip(slots) {
             let start_us = slot_index * SLOT_MICROSECONDS;
             self.time_us = start_us;
             self.move_prices(slot);
             let focus_share = self.focus_pair_index.map_or(0.0, |_| slot.focus_share);
             let share = self.share * (1.0 - slot.focus_share) + focus_share;
-            event_budget += slot.event_count * share;
+            let dormant_share = if self.dormant_count > 0 { slot.dormant_share } else { 0.0 };
+            event_budget += slot.event_count * share * (1.0 - dormant_share);
+            dormant_budget += slot.event_count * share * dormant_share;
             let batch_probability =
                 if slot.is_surge { SURGE_BATCH_PROBABILITY } else { self.batch_probability };
             while event_budget > 0.0 {
                 let event_count = sample_batch_size(&mut self.random, batch_probability);
                 event_budget -= f64::from(event_count);
-                batches.push((self.random.random_range(0..SLOT_MICROSECONDS), event_count));
+                batches.push((self.random.random_range(0..SLOT_MICROSECONDS), event_count, false));
+            }
+            while dormant_budget > 0.0 {
+                dormant_budget -= 1.0;
+                batches.push((self.random.random_range(0..SLOT_MICROSECONDS), 1, true));
             }
             batches.sort_unstable();
-            for (offset_us, event_count) in batches.drain(..) {
+            for (offset_us, event_count, is_dormant) in batches.drain(..) {
                 self.time_us = start_us + offset_us;
+                if is_dormant {
+                    self.generate_dormant_event(slot);
+                    continue;
+                }
                 let is_focus = self.random.random_bool(focus_share / share);
                 let trader_index =
                     self.random.sample(if is_focus { &focus_distribution } else { &distribution });
@@ -151,7 +172,11 @@ impl OrderFlow {
 
     fn move_prices(&mut self, slot: &Slot) {
         let maker_count = self.traders.len().min(MARKET_MAKER_COUNT as usize);
-        let step_probability = if self.scenario == Scenario::Requoting { 0.05 } else { 0.5 };
+        let step_probability = if matches!(self.scenario, Scenario::Requoting | Scenario::Dormant) {
+            0.05
+        } else {
+            0.5
+        };
         for pair_index in 0..self.pairs.len() {
             let mut price = self.pairs[pair_index].fair_price;
             if self.random.random_bool(step_probability) {
@@ -185,7 +210,7 @@ impl OrderFlow {
             false => PoolKind::Deep,
         };
         if self.random.random_bool(self.mix.unfunded_probability) {
-            let (pair_index, side) = self.sample_pair_and_side(kind);
+            let (pair_index, side) = self.sample_pair_and_side(trader_index, kind);
             let price = Price(self.pairs[pair_index].fair_price);
             let row = self.push_row(trader_index, pair_index, RowAction::Place);
             (row.side, row.price, row.quantity) = (side, price, UNFUNDED_QUANTITY);
@@ -193,6 +218,16 @@ impl OrderFlow {
             self.generate_taker(trader_index, kind);
         } else {
             self.change_pool(trader_index, kind);
+        }
+    }
+
+    fn generate_dormant_event(&mut self, slot: &Slot) {
+        let rank = slot.cohort.sample_member(self.dormant_count, &mut self.random);
+        let trader_index = self.traders.len() - 1 - rank;
+        if self.random.random_bool(DORMANT_TAKER_PROBABILITY) {
+            self.generate_taker(trader_index, PoolKind::Deep);
+        } else {
+            self.change_pool(trader_index, PoolKind::Deep);
         }
     }
 
@@ -232,8 +267,9 @@ impl OrderFlow {
         self.push_row(trader_index, pair_index, RowAction::CancelAll);
     }
 
-    fn sample_pair_and_side(&mut self, kind: PoolKind) -> (usize, Side) {
+    fn sample_pair_and_side(&mut self, trader_index: usize, kind: PoolKind) -> (usize, Side) {
         let pair_index = (self.focus_pair_index.filter(|_| kind == PoolKind::Focus))
+            .or(self.traders[trader_index].home_pair_index)
             .unwrap_or_else(|| self.random.sample(&self.pair_distribution));
         (pair_index, if self.random.random() { Side::Buy } else { Side::Sell })
     }
@@ -262,7 +298,7 @@ impl OrderFlow {
     ) {
         let (pair_index, side) = match replaced {
             Some(target) => (target.pair_index, target.side),
-            None => self.sample_pair_and_side(kind),
+            None => self.sample_pair_and_side(trader_index, kind),
         };
         let (side, price) = match (self.scenario, kind) {
             (Scenario::Timers, PoolKind::Focus) => (Side::Buy, MID_PRICE),
@@ -291,7 +327,7 @@ impl OrderFlow {
     }
 
     fn generate_taker(&mut self, trader_index: usize, kind: PoolKind) {
-        let (pair_index, random_side) = self.sample_pair_and_side(kind);
+        let (pair_index, random_side) = self.sample_pair_and_side(trader_index, kind);
         let fair_price = self.pairs[pair_index].fair_price;
         let side = match [Side::Buy, Side::Sell].map(|side| self.find_best_price(pair_index, side))
         {

@@ -1,5 +1,6 @@
 //! What distinguishes the kinds of market traffic: their order mix and their course over time.
 
+use super::dormant::{Cohort, add_surges};
 use crate::generator::Profile;
 use crate::generator::schedule::{SLOTS_PER_SECOND, create_slot_rates};
 
@@ -13,6 +14,7 @@ pub enum Scenario {
     Listing,
     Retail,
     Timers,
+    Dormant,
 }
 
 #[derive(Clone, Copy)]
@@ -40,12 +42,15 @@ pub struct Slot {
     pub has_price_shock: bool,
     /// Many accounts react at once, so nearly every event has its own signature.
     pub is_surge: bool,
+    /// The fraction of `event_count` that dormant accounts send, and which of them do.
+    pub dormant_share: f64,
+    pub cohort: Cohort,
 }
 
 impl Scenario {
     pub fn get_order_mix(self) -> OrderMix {
         let (taker_probability, resubmission_probability, focus_order_fraction) = match self {
-            Self::Requoting => (0.016, 0.0, 0.0),
+            Self::Requoting | Self::Dormant => (0.016, 0.0, 0.0),
             Self::Crash => (0.02, 0.015, 0.01),
             Self::Listing => (0.098, 0.01, 0.05),
             Self::Retail => (0.052, 0.09, 0.0),
@@ -54,7 +59,7 @@ impl Scenario {
         let is_retail = self == Self::Retail;
         OrderMix {
             maker_event_share: match self {
-                Self::Requoting => Some(0.67),
+                Self::Requoting | Self::Dormant => Some(0.67),
                 Self::Crash | Self::Listing | Self::Timers => Some(0.3),
                 Self::Retail => None,
             },
@@ -98,10 +103,19 @@ impl Scenario {
                 free_slots.push(index);
             }
             let is_surge = multiplier.is_some_and(|factor| factor > 1.0);
-            slots.push(Slot { event_count, focus_share, has_price_shock, is_surge });
+            slots.push(Slot {
+                event_count,
+                focus_share,
+                has_price_shock,
+                is_surge,
+                ..Slot::default()
+            });
         }
         let scale = (mean_count * slots.len() as f64 - fixed_count) / free_count;
         free_slots.into_iter().for_each(|index| slots[index].event_count *= scale);
+        if self == Self::Dormant {
+            add_surges(&mut slots, seed);
+        }
         slots
     }
 }

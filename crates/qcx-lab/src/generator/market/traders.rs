@@ -35,10 +35,23 @@ pub struct Trader {
     pub focus_weight: f64,
     /// Indexed by `PoolKind`.
     pub target_order_counts: [usize; 3],
+    /// The only pair that a dormant account trades.
+    pub home_pair_index: Option<usize>,
     latest_number: u64,
 }
 
 impl Trader {
+    pub fn new_dormant(account: AccountId, pair_index: usize, order_count: usize) -> Self {
+        Self {
+            account,
+            weight: 0.0,
+            focus_weight: 0.0,
+            target_order_counts: [0, order_count, 0],
+            home_pair_index: Some(pair_index),
+            latest_number: 0,
+        }
+    }
+
     /// A third of the accounts each use a counter, a timestamp and sparse values.
     pub fn allocate_number(&mut self, time_us: i64, random: &mut ChaCha8Rng) -> OrderNumber {
         self.latest_number = match self.account.0 % 3 {
@@ -101,7 +114,14 @@ pub fn create_traders(
             count as usize
         });
         let account = AccountId(account);
-        Trader { account, weight, focus_weight, target_order_counts, latest_number: 0 }
+        Trader {
+            account,
+            weight,
+            focus_weight,
+            target_order_counts,
+            home_pair_index: None,
+            latest_number: 0,
+        }
     };
     accounts.into_iter().enumerate().map(create_trader).collect()
 }

@@ -5,6 +5,8 @@ mod setup;
 mod timed;
 mod verify;
 
+pub use setup::{list_funding_events, submit_funding};
+
 use super::worker::Worker;
 use super::{LoadError, Phase};
 use qcx_protocol::Timestamp;

@@ -70,7 +70,7 @@ impl TaskSource for Funding {
                 let mut events = list_funding_events(worker.origins[&id].public_key, &deposits);
                 let deposits = events.split_off(1);
                 let events = if self.has_registered_all { deposits } else { events };
-                fund_account(worker, id, &events, now)?;
+                submit_funding(worker, id, &events, now, |_| PendingSubmission::Funding(id))?;
             }
             self.next_account += 1;
         }
@@ -79,7 +79,7 @@ impl TaskSource for Funding {
 }
 
 /// The events are numbered from 1, so a second run of the workload deposits nothing twice.
-fn list_funding_events(owner_key: PublicKey, deposits: &[Deposit]) -> Vec<Event> {
+pub fn list_funding_events(owner_key: PublicKey, deposits: &[Deposit]) -> Vec<Event> {
     let deposits =
         deposits.iter().map(|&Deposit { asset, amount, .. }| Action::Deposit { asset, amount });
     (std::iter::once(Action::Register { owner_key }).chain(deposits).zip(0..))
@@ -87,11 +87,12 @@ fn list_funding_events(owner_key: PublicKey, deposits: &[Deposit]) -> Vec<Event>
         .collect()
 }
 
-fn fund_account(
+pub fn submit_funding(
     worker: &mut Worker,
     id @ (shard, account): OriginId,
     events: &[Event],
     now: Timestamp,
+    create_pending: impl Fn(&Event) -> PendingSubmission,
 ) -> Result<(), LoadError> {
     let context = worker.context;
     let OriginState { client, origin, .. } = worker.origins[&id];
@@ -106,8 +107,9 @@ fn fund_account(
             .collect();
         let options = SubmitOptions::default();
         let core = worker.driver.core_mut(client);
-        for submission in core.submit_approved(origin, events.to_vec(), approvals, options)? {
-            worker.submissions.insert((client, submission), PendingSubmission::Funding(id));
+        let ids = core.submit_approved(origin, events.to_vec(), approvals, options)?;
+        for (submission, event) in ids.into_iter().zip(events) {
+            worker.submissions.insert((client, submission), create_pending(event));
         }
     }
     Ok(())

@@ -21,22 +21,39 @@ pub struct ScheduledRows {
     started_at: Timestamp,
     next_position: usize,
     next_send_at: Timestamp,
-    probe_interval: Duration,
-    next_probe_at: Timestamp,
+    probes: PeriodicSchedule,
+    onboardings: PeriodicSchedule,
+}
+
+/// One thread's share of a constant rate.
+struct PeriodicSchedule {
+    interval: Duration,
+    next_at: Timestamp,
+}
+
+impl PeriodicSchedule {
+    fn new(worker: &Worker, started_at: Timestamp, count_per_second: u32) -> Self {
+        let share = worker.plan.client_count as f64 / worker.plan.process_client_count as f64;
+        let seconds = 1.0 / (share * f64::from(count_per_second));
+        let interval = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
+        Self { interval, next_at: started_at + interval }
+    }
+
+    fn pop_due_time(&mut self, now: Timestamp) -> Option<Timestamp> {
+        let following_at = self.next_at + self.interval;
+        (self.next_at <= now).then(|| std::mem::replace(&mut self.next_at, following_at))
+    }
 }
 
 impl ScheduledRows {
     pub fn new(worker: &Worker, started_at: Timestamp) -> Self {
         let options = worker.context.options;
-        let share = worker.plan.client_count as f64 / worker.plan.process_client_count as f64;
-        let seconds = 1.0 / (share * f64::from(options.probes_per_second));
-        let probe_interval = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
         Self {
             started_at,
             next_position: 0,
             next_send_at: started_at,
-            probe_interval,
-            next_probe_at: started_at + probe_interval,
+            probes: PeriodicSchedule::new(worker, started_at, options.probes_per_second),
+            onboardings: PeriodicSchedule::new(worker, started_at, options.new_accounts_per_second),
         }
     }
 }
@@ -64,8 +81,10 @@ impl TaskSource for ScheduledRows {
             worker.submit_row(row_index, origin_index, scheduled_at, now);
             self.next_position += 1;
         }
-        while self.next_probe_at <= now {
-            self.next_probe_at = self.next_probe_at + self.probe_interval;
+        while let Some(scheduled_at) = self.onboardings.pop_due_time(now) {
+            worker.start_onboarding(scheduled_at, now)?;
+        }
+        while self.probes.pop_due_time(now).is_some() {
             match start_probe(worker, now) {
                 // An outage can fill the client's queue, and the run's record must survive that.
                 Err(LoadError::Client(InputError::TooManyPending(_))) => {}
