@@ -11,7 +11,7 @@ const MIN_BUCKET_COUNT: usize = 64;
 /// Fewer buckets stay in the level 2 cache.
 const MIN_PREFETCHED_BYTES: usize = 64 << 10;
 /// About as many cache misses as a core can overlap.
-const PREFETCH_BATCH_SIZE: usize = 32;
+pub(crate) const PREFETCH_BATCH_SIZE: usize = 32;
 
 /// The bits of the bucket mask hold a slot's index plus 1, and the others a part of its key's hash.
 type Bucket = u32;
@@ -40,8 +40,13 @@ fn compute_bucket_count(entry_count: usize) -> usize {
 
 impl<K, V> Default for ArrivalMap<K, V> {
     fn default() -> Self {
-        let (slots, hasher, entry_count) = Default::default();
-        Self { slots, buckets: vec![EMPTY; MIN_BUCKET_COUNT], hasher, entry_count }
+        Self::with_hasher(RandomState::default())
+    }
+}
+
+impl<K, V> ArrivalMap<K, V> {
+    pub(crate) fn with_hasher(hasher: RandomState) -> Self {
+        Self { slots: Vec::new(), buckets: vec![EMPTY; MIN_BUCKET_COUNT], hasher, entry_count: 0 }
     }
 }
 
@@ -122,15 +127,23 @@ impl<K: Eq + Hash, V> ArrivalMap<K, V> {
             let batch = hashes.iter_mut().zip(&mut keys);
             let hash_count = batch.map(|(hash, key)| *hash = self.hasher.hash_one(key)).count();
             let hashes = &hashes[..hash_count];
-            for &hash in hashes {
-                prefetch(&self.buckets[hash as usize & (self.buckets.len() - 1)]);
-            }
-            for index in hashes.iter().flat_map(|&hash| self.probe_buckets(hash, |_, _| true).1) {
-                prefetch(&self.slots[index]);
-            }
+            hashes.iter().for_each(|&hash| self.prefetch_bucket(hash));
+            hashes.iter().for_each(|&hash| self.prefetch_slot(hash));
             if hash_count < PREFETCH_BATCH_SIZE {
                 return;
             }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_bucket(&self, hash: u64) {
+        prefetch(&self.buckets[hash as usize & (self.buckets.len() - 1)]);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_slot(&self, hash: u64) {
+        if let (_, Some(index)) = self.probe_buckets(hash, |_, _| true) {
+            prefetch(&self.slots[index]);
         }
     }
 

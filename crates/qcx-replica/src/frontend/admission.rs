@@ -22,7 +22,7 @@ use qcx_protocol::{
     AccountId, Genesis, GroupId, OPERATOR_COUNT, PublicKey, RequestClass, ShardId, SignedRequest,
     Timestamp,
 };
-use std::collections::hash_map::Entry;
+use qcx_sequencer::PartitionedMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,7 +75,7 @@ struct GroupAdmission {
     /// Whether execution has published all keys, and so has a state.
     has_keys: bool,
     /// For each account key, the number of the group's shards in which it is valid.
-    key_shard_counts: HashMap<(AccountId, PublicKey), u16>,
+    key_shard_counts: PartitionedMap<(AccountId, PublicKey), u16>,
 }
 
 impl GroupAdmission {
@@ -181,7 +181,7 @@ impl Admission {
     pub fn apply_key_changes(&mut self, group: GroupId, changes: &[KeyChange], is_complete: bool) {
         let Some(state) = self.groups.get_mut(&group) else { return };
         if is_complete {
-            state.key_shard_counts.clear();
+            state.key_shard_counts = PartitionedMap::default();
             self.senders.clear_authorizations();
             state.has_keys = true;
         }
@@ -197,11 +197,10 @@ impl Admission {
             if !is_added && let Some(slot) = self.senders.find_account(account) {
                 self.senders.get_account_mut(slot).authorization.clear();
             }
-            match (state.key_shard_counts.entry((account, key)), is_added) {
-                (entry, true) => *entry.or_default() += 1,
-                (Entry::Occupied(mut entry), false) if *entry.get() > 1 => *entry.get_mut() -= 1,
-                (Entry::Occupied(entry), false) => _ = entry.remove(),
-                (Entry::Vacant(_), false) => {}
+            let shard_count = state.key_shard_counts.get_or_insert_with((account, key), || 0);
+            *shard_count = if is_added { *shard_count + 1 } else { shard_count.saturating_sub(1) };
+            if *shard_count == 0 {
+                state.key_shard_counts.remove(&(account, key));
             }
         }
     }
@@ -294,7 +293,7 @@ impl Admission {
         {
             Sender::Account(slot)
         } else if sessions.is_logged_in(connection, &request.key)
-            && state.key_shard_counts.contains_key(&(request.account, request.key))
+            && state.key_shard_counts.get(&(request.account, request.key)).is_some()
         {
             let slot = self.senders.find_or_insert_account(request.account);
             self.senders.get_account_mut(slot).authorization.insert(login, state.bit);

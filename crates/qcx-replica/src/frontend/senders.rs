@@ -8,16 +8,25 @@ use foldhash::HashMap;
 use qcx_protocol::prefetch::PrefetchQueue;
 use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::{AccountId, PublicKey, Timestamp};
-use qcx_sequencer::ArrivalMap;
+use qcx_sequencer::PartitionedMap;
 use std::time::Duration;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 /// The usage of approvals whose offered rate has decayed below this value is deleted.
 const IDLE_RATE: f64 = 0.001;
 
+const CHUNK_LENGTH: usize = 256;
+
 /// The index of an `AccountRecord`.
 #[derive(Clone, Copy, Debug)]
 pub struct AccountSlot(u32);
+
+impl AccountSlot {
+    /// Returns the index of its chunk, and its index there.
+    fn split_index(self) -> (usize, usize) {
+        (self.0 as usize / CHUNK_LENGTH, self.0 as usize % CHUNK_LENGTH)
+    }
+}
 
 /// Who is charged for a request.
 #[derive(Clone, Copy, Debug)]
@@ -120,9 +129,10 @@ pub struct AccountRecord {
 
 #[derive(Default)]
 pub struct Senders {
-    account_slots: ArrivalMap<AccountId, AccountSlot>,
-    /// Only registered accounts get one, so none is ever removed.
-    accounts: Vec<AccountRecord>,
+    account_slots: PartitionedMap<AccountId, AccountSlot>,
+    /// Only registered accounts get one, so none is ever removed. Each chunk but the last has
+    /// `CHUNK_LENGTH` records, so that a new account copies none.
+    accounts: Vec<Vec<AccountRecord>>,
     approved: HashMap<u64, SenderUsage>,
     anonymous: SenderUsage,
     next_cleanup: Timestamp,
@@ -140,20 +150,28 @@ impl Senders {
 
     pub fn prefetch_records(&self, slots: impl Iterator<Item = AccountSlot>) {
         let mut queue = PrefetchQueue::default();
-        slots.for_each(|slot| queue.push_value(&self.accounts[slot.0 as usize]));
+        for (chunk_index, index) in slots.map(AccountSlot::split_index) {
+            queue.push_value(&self.accounts[chunk_index][index]);
+        }
         queue.flush();
     }
 
     /// `account` must be registered.
     pub fn find_or_insert_account(&mut self, account: AccountId) -> AccountSlot {
         *self.account_slots.get_or_insert_with(account, || {
-            self.accounts.push(AccountRecord::default());
-            AccountSlot(self.accounts.len() as u32 - 1)
+            if self.accounts.last().is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
+                self.accounts.push(Vec::with_capacity(CHUNK_LENGTH));
+            }
+            let chunk_index = self.accounts.len() - 1;
+            let chunk = &mut self.accounts[chunk_index];
+            chunk.push(AccountRecord::default());
+            AccountSlot((chunk_index * CHUNK_LENGTH + chunk.len() - 1) as u32)
         })
     }
 
     pub fn get_account_mut(&mut self, slot: AccountSlot) -> &mut AccountRecord {
-        &mut self.accounts[slot.0 as usize]
+        let (chunk_index, index) = slot.split_index();
+        &mut self.accounts[chunk_index][index]
     }
 
     pub fn get_usage_mut(&mut self, sender: Sender) -> &mut SenderUsage {
@@ -165,7 +183,7 @@ impl Senders {
     }
 
     pub fn clear_authorizations(&mut self) {
-        self.accounts.iter_mut().for_each(|record| record.authorization.clear());
+        self.accounts.iter_mut().flatten().for_each(|record| record.authorization.clear());
     }
 
     pub fn remove_idle_approvals(&mut self, limit: RateLimit, now: Timestamp) {

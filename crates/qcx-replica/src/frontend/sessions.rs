@@ -5,7 +5,7 @@ use foldhash::{HashMap, HashSet};
 use qcx_protocol::message::DeliveryMode;
 use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::{Digest, GroupId, PublicKey, ShardId};
-use qcx_sequencer::ArrivalMap;
+use qcx_sequencer::PartitionedMap;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
@@ -33,7 +33,7 @@ pub struct Session {
 }
 
 /// Each list is sorted.
-type ConnectionIndex<K> = ArrivalMap<K, SmallVec<[ConnectionId; 1]>>;
+type ConnectionIndex<K> = PartitionedMap<K, SmallVec<[ConnectionId; 1]>>;
 
 /// Returns whether `added` was absent.
 fn add_to_index<K: Eq + Hash>(index: &mut ConnectionIndex<K>, key: K, added: ConnectionId) -> bool {
