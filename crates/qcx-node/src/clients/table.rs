@@ -13,6 +13,7 @@ use qcx_protocol::message::{ClientMessage, NodeMessage};
 use qcx_protocol::{GroupId, Timestamp, UnhashedRequest};
 use qcx_replica::{ConnectionId, ReplicaInput};
 use qcx_transport::{Connection, SharedFrame, TransportError};
+use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub(super) struct ClientTable<'a> {
     /// By `ConnectionId::serial`, which is also the poll token.
     clients: HashMap<u64, Client>,
     next_serial: u64,
+    /// For each client, a time no later than its `close_deadline` or its idle timeout.
+    eviction_checks: BinaryHeap<Reverse<(Timestamp, u64)>>,
     /// Served round-robin.
     read_queue: VecDeque<u64>,
     /// Clients with frames that are read but not decoded. Served round-robin, and not read.
@@ -88,6 +91,7 @@ impl<'a> ClientTable<'a> {
             registry,
             clients: HashMap::default(),
             next_serial: 0,
+            eviction_checks: BinaryHeap::new(),
             read_queue: VecDeque::new(),
             call_queue: VecDeque::new(),
             flush_queue: VecDeque::new(),
@@ -126,6 +130,7 @@ impl<'a> ClientTable<'a> {
             has_filled_socket: false,
             write_markers: VecDeque::new(),
         };
+        self.eviction_checks.push(Reverse((client.last_read_at + self.get_idle_timeout(), serial)));
         self.clients.insert(serial, client);
         self.read_queue.push_back(serial);
         if let Err(error) = registration {
@@ -158,7 +163,8 @@ impl<'a> ClientTable<'a> {
         self.queue_output(serial, |_| Ok(()));
         if let Some(Client { close_deadline: deadline @ None, .. }) = self.clients.get_mut(&serial)
         {
-            *deadline = Some(self.shared.clock.now() + CLOSE_TIMEOUT);
+            let deadline = *deadline.insert(self.shared.clock.now() + CLOSE_TIMEOUT);
+            self.eviction_checks.push(Reverse((deadline, serial)));
             self.disconnected.push(self.to_connection_id(serial));
         }
     }
@@ -394,30 +400,35 @@ impl<'a> ClientTable<'a> {
         self.buffered_bytes = own_bytes + self.prune_shared_frames();
     }
 
+    fn get_idle_timeout(&self) -> Duration {
+        Duration::from_millis(self.shared.config.network.client_idle_timeout_ms)
+    }
+
     /// Ends idle and overdue closing connections, and frees the shared frames that were sent.
     pub fn evict_clients(&mut self, now: Timestamp) {
-        let mut overdue_serials = Vec::new();
-        let idle_timeout_ms = self.shared.config.network.client_idle_timeout_ms;
-        let (idle_cutoff, mut idle_serials) =
-            (now - Duration::from_millis(idle_timeout_ms), Vec::new());
-        for (&serial, client) in &self.clients {
-            if client.last_read_at < idle_cutoff && !client.is_in_read_queue {
-                idle_serials.push(serial);
+        let idle_timeout = self.get_idle_timeout();
+        while let Some(&Reverse((check_at, serial))) = self.eviction_checks.peek()
+            && check_at <= now
+        {
+            self.eviction_checks.pop();
+            let Some(client) = self.clients.get(&serial) else { continue };
+            let active_at = if client.is_in_read_queue { now } else { client.last_read_at };
+            match client.close_deadline {
+                Some(deadline) if deadline <= now => {
+                    self.remove_client(serial, &TransportError::Closed)
+                }
+                Some(_) => {}
+                None if active_at + idle_timeout > now => {
+                    self.eviction_checks.push(Reverse((active_at + idle_timeout, serial)));
+                }
+                None => {
+                    let description =
+                        format!("the client sent nothing for {} ms", idle_timeout.as_millis());
+                    self.close_with_error(serial, description);
+                }
             }
-            if client.close_deadline.is_some_and(|deadline| deadline <= now) {
-                overdue_serials.push(serial);
-            }
         }
-        for serial in idle_serials {
-            self.close_with_error(
-                serial,
-                format!("the client sent nothing for {idle_timeout_ms} ms"),
-            );
-        }
-        for serial in overdue_serials {
-            self.remove_client(serial, &TransportError::Closed);
-        }
-        self.limit_buffers();
+        self.prune_shared_frames();
     }
 }
 
