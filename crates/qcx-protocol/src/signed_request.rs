@@ -40,8 +40,15 @@ impl SignedRequest {
         cluster_id: &Digest,
         key: &SecretKey,
     ) -> Result<Self, RequestError> {
-        let parts = SmallVec::<[Request; 8]>::from_iter(parts);
-        Self::encode_parts(&parts, |message| {
+        Self::sign_borrowed_parts(&SmallVec::<[Request; 8]>::from_iter(parts), cluster_id, key)
+    }
+
+    pub fn sign_borrowed_parts(
+        parts: &[Request],
+        cluster_id: &Digest,
+        key: &SecretKey,
+    ) -> Result<Self, RequestError> {
+        Self::encode_parts(parts, |message| {
             key.sign_bytes(SignatureDomain::Request, cluster_id, message)
         })
     }

@@ -36,6 +36,8 @@ pub(crate) use followers::convert_follower_index;
 pub(crate) use messages::decode_frame;
 pub(crate) use outputs::QueuedOutput;
 pub(crate) use pipeline::HoldState;
+pub(crate) use signing::SigningJob;
+pub(crate) use submissions::DraftRound;
 pub use types::*;
 pub(crate) use update_lookups::UpdateId;
 
@@ -271,7 +273,7 @@ impl ClientCore {
         options: SubmitOptions,
         approved: Option<Arc<ApprovedEvents>>,
     ) -> SubmissionId {
-        prefetch::prefetch(self.context.sessions.get_key(key));
+        prefetch::prefetch::<SecretKey>(self.context.sessions.get_key(key));
         let id = self.allocate_submission(shard);
         let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
         let send_deadline = options.deadline.unwrap_or(Timestamp::MAX);
@@ -418,6 +420,12 @@ impl ClientCore {
 
     /// Runs due timers, then signs and sends what is queued.
     pub fn flush(&mut self, now: Timestamp) {
+        let round = self.begin_flush(now);
+        self.finish_flush(round);
+    }
+
+    /// The next call must pass the result to `finish_flush`. Other threads may sign it meanwhile.
+    pub(crate) fn begin_flush(&mut self, now: Timestamp) -> Option<DraftRound> {
         self.context.now = now;
         self.verify_lookup_replies();
         while let Some((node, challenge, time)) = self.context.sessions.send_paced_logins(now) {
@@ -447,7 +455,11 @@ impl ClientCore {
             self.on_tick();
         }
         self.delivery_modes.update_modes(now, &mut self.context.sessions);
-        self.submissions.send_queued(&mut self.context);
+        self.submissions.draft_round(&mut self.context)
+    }
+
+    pub(crate) fn finish_flush(&mut self, round: Option<DraftRound>) {
+        self.submissions.send_rounds(&mut self.context, round);
         self.reads.send_reads(&mut self.context);
         self.lookups.send_lookups(&mut self.context, &self.feeds);
     }

@@ -12,6 +12,7 @@ use qcx_protocol::message::{
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Limits the pings that one Byzantine node can cause.
@@ -104,7 +105,7 @@ pub(super) struct Sessions {
     shard_groups: Vec<GroupId>,
     groups: GroupTable<Group>,
     nodes: Vec<Node>,
-    keys: Vec<SecretKey>,
+    keys: Vec<Arc<SecretKey>>,
     key_ids: HashMap<PublicKey, KeyId>,
     next_call: CallId,
     next_resample_at: Timestamp,
@@ -196,7 +197,7 @@ impl Sessions {
 
     pub fn add_key(&mut self, key: SecretKey) -> KeyId {
         *self.key_ids.entry(key.public_key()).or_insert_with(|| {
-            self.keys.push(key);
+            self.keys.push(key.into());
             KeyId(self.keys.len() as u32 - 1)
         })
     }
@@ -206,7 +207,7 @@ impl Sessions {
     }
 
     /// `key` must have passed `log_in`.
-    pub fn get_key(&self, key: KeyId) -> &SecretKey {
+    pub fn get_key(&self, key: KeyId) -> &Arc<SecretKey> {
         &self.keys[key.0 as usize]
     }
 

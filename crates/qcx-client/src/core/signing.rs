@@ -5,9 +5,12 @@ use super::pipeline::{REQUEST_OVERHEAD_BYTES, Submission, count_event_bytes};
 use super::types::{KeyId, NumberSpace, OperatorSet};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::request::{MAX_PARTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
-use qcx_protocol::{GroupId, SignedRequest};
+use qcx_protocol::{Digest, GroupId, SecretKey, SignedRequest};
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::mem::take;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 /// Upper bound on the shard, event count, size, approval count and `after` of a part.
@@ -58,23 +61,60 @@ pub(super) fn count_joinable_drafts(context: &Context, drafts: &[Draft]) -> usiz
     1 + joinable.take(MAX_PARTS_PER_REQUEST - 1).count()
 }
 
-/// Signs `parts`, which have the same expiry, as one request and sends it to `recipients`.
-pub(super) fn send_request(
-    context: &mut Context,
-    parts: impl IntoIterator<Item = Request>,
-    key: KeyId,
+/// A request that any thread may sign. Signing is deterministic, so it does not matter which does.
+pub(crate) struct SigningJob {
+    parts: SmallVec<[Request; 1]>,
+    key: Arc<SecretKey>,
+    cluster_id: Digest,
     recipients: OperatorSet,
-) -> SignedRequest {
-    // Replicas ignore a digest that they have ordered, so equal requests must differ in their expiry.
-    let nonce = Duration::from_nanos(context.statistics.signed_request_count % 1_000_000);
-    let parts =
-        parts.into_iter().map(|part| Request { expires_at: part.expires_at - nonce, ..part });
-    let key = context.sessions.get_key(key);
-    let signed = SignedRequest::sign_parts(parts, &context.sessions.cluster_id, key)
-        .expect("the event count and the size were checked at submission");
-    context.statistics.signed_request_count += 1;
-    context.statistics.signed_event_count += signed.event_count() as u64;
-    let (shard, message) = (signed.first_shard(), ClientMessage::Submit(signed.clone()));
-    context.sessions.send_message(shard, recipients, &message);
-    signed
+    is_claimed: AtomicBool,
+    result: OnceLock<SignedRequest>,
+}
+
+impl SigningJob {
+    /// `parts` have the same expiry, and become one request.
+    pub(super) fn new(
+        context: &mut Context,
+        parts: impl IntoIterator<Item = Request>,
+        key: KeyId,
+        recipients: OperatorSet,
+    ) -> Self {
+        // Replicas ignore a digest that they have ordered, so equal requests must differ in their expiry.
+        let nonce = Duration::from_nanos(context.statistics.signed_request_count % 1_000_000);
+        let parts =
+            parts.into_iter().map(|part| Request { expires_at: part.expires_at - nonce, ..part });
+        context.statistics.signed_request_count += 1;
+        Self {
+            parts: parts.collect(),
+            key: context.sessions.get_key(key).clone(),
+            cluster_id: context.sessions.cluster_id,
+            recipients,
+            is_claimed: AtomicBool::new(false),
+            result: OnceLock::new(),
+        }
+    }
+
+    pub(super) fn part_count(&self) -> usize {
+        self.parts.len()
+    }
+
+    fn sign_request(&self) -> SignedRequest {
+        SignedRequest::sign_borrowed_parts(&self.parts, &self.cluster_id, &self.key)
+            .expect("the event count and the size were checked at submission")
+    }
+
+    /// Signs the request ahead of `send_request`. Returns false if another thread has begun to.
+    pub fn try_sign(&self) -> bool {
+        !self.is_claimed.swap(true, Relaxed) && self.result.set(self.sign_request()).is_ok()
+    }
+
+    /// Never waits for another thread, which may have been preempted: it signs the request again.
+    pub(super) fn send_request(&self, context: &mut Context) -> SignedRequest {
+        self.is_claimed.store(true, Relaxed);
+        let signed = self.result.get().cloned().unwrap_or_else(|| self.sign_request());
+        context.statistics.signed_event_count += signed.event_count() as u64;
+        let (shard, message) = (signed.first_shard(), ClientMessage::Submit(signed.clone()));
+        context.sessions.send_message(shard, self.recipients, &message);
+        signed
+    }
 }

@@ -5,7 +5,7 @@ use super::pipeline::{DigestIndex, HoldState, Pipeline, SentSubmission, SignedPa
 use super::retry_budget::RetryBudget;
 use super::sessions::THIRD_SESSION_TIMEOUT;
 use super::shrink_table;
-use super::signing::{Draft, DraftClass, count_joinable_drafts, send_request};
+use super::signing::{Draft, DraftClass, SigningJob, count_joinable_drafts};
 use super::types::*;
 use foldhash::HashMap;
 use qcx_protocol::event::Authorizer;
@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long after a refused request the client expects further refusals.
@@ -28,6 +29,13 @@ const MAX_SPARE_PIPELINES: usize = 256;
 pub(super) struct OverdueSubmissions {
     pub unsent: Vec<(NumberSpace, Submission)>,
     pub sent: Vec<(NumberSpace, SentSubmission)>,
+}
+
+/// At most one request of each pipeline. Its submissions are outside the pipeline until it is sent.
+pub(crate) struct DraftRound {
+    drafts: Vec<Draft>,
+    /// In the order of `drafts`, of which each has one or more.
+    pub jobs: Arc<Vec<SigningJob>>,
 }
 
 #[derive(Default)]
@@ -121,16 +129,29 @@ impl Submissions {
         self.update_pipeline(space, |pipeline, _| pipeline.set_hold_state(now, id, state));
     }
 
-    pub fn send_queued(&mut self, context: &mut Context) {
-        // A request's `after` depends on its predecessor, so each round drafts one per pipeline.
-        while !self.flush_queue.is_empty() {
-            let mut drafts = self.draft_requests(context).into_iter();
-            while let count @ 1.. = count_joinable_drafts(context, drafts.as_slice()) {
-                let joined = &mut drafts.as_mut_slice()[..count];
-                let Submission { key, options, .. } = joined[0].submissions[0];
-                let parts = joined.iter_mut().map(Draft::take_request);
-                let signed = send_request(context, parts, key, options.recipients);
-                for Draft { space, request, submissions, .. } in drafts.by_ref().take(count) {
+    pub fn draft_round(&mut self, context: &mut Context) -> Option<DraftRound> {
+        let mut drafts = self.can_send().then(|| self.draft_requests(context))?;
+        let (mut jobs, mut remaining) = (Vec::with_capacity(drafts.len()), &mut drafts[..]);
+        while let count @ 1.. = count_joinable_drafts(context, remaining) {
+            let joined;
+            (joined, remaining) = remaining.split_at_mut(count);
+            let Submission { key, options, .. } = joined[0].submissions[0];
+            let parts = joined.iter_mut().map(Draft::take_request);
+            jobs.push(SigningJob::new(context, parts, key, options.recipients));
+        }
+        Some(DraftRound { drafts, jobs: jobs.into() })
+    }
+
+    /// Sends `round`, which is the latest result of `draft_round`, and all that it leaves queued.
+    pub fn send_rounds(&mut self, context: &mut Context, mut round: Option<DraftRound>) {
+        // A request's `after` depends on its predecessor, so each round has one per pipeline.
+        while let Some(DraftRound { drafts, jobs }) = round {
+            let mut drafts = drafts.into_iter();
+            for job in jobs.iter() {
+                let signed = job.send_request(context);
+                for Draft { space, request, submissions, .. } in
+                    drafts.by_ref().take(job.part_count())
+                {
                     let (shard, after) = (request.shard, request.after);
                     let part = SignedPart { request: signed.clone(), shard, after };
                     self.update_pipeline(space, |pipeline, digests| {
@@ -139,6 +160,7 @@ impl Submissions {
                     });
                 }
             }
+            round = self.draft_round(context);
         }
     }
 

@@ -1,16 +1,18 @@
 //! Runs cores over TLS sockets on the caller's thread.
 
 mod link;
+mod signers;
 
 pub use link::ConnectionError;
 
-use crate::core::{QueuedOutput, convert_follower_index};
+use crate::core::{DraftRound, QueuedOutput, convert_follower_index};
 use crate::{ClientCore, ClientEvent, InputError, NodeIndex};
 use link::Link;
 use mio::{Registry, Token, Waker};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{Timestamp, codec};
 use qcx_transport::{Clock, Poller};
+use signers::Signers;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
@@ -23,6 +25,7 @@ const MAX_CONNECTS_PER_POLL: usize = 32;
 pub type CoreIndex = usize;
 
 /// A single-threaded event loop for any number of cores, each with its own connections.
+/// Up to three further threads help it to sign a burst.
 /// The cost of a poll is proportional to the number of cores that have work.
 pub struct Driver {
     clock: Clock,
@@ -34,6 +37,9 @@ pub struct Driver {
     timers: BTreeSet<(Timestamp, CoreIndex)>,
     /// The latest encoded message; kept for its capacity.
     frame: Vec<u8>,
+    signers: Signers,
+    /// One for each of `active_cores` during a poll; kept for its capacity.
+    rounds: Vec<Option<DraftRound>>,
 }
 
 struct DrivenCore {
@@ -51,13 +57,28 @@ impl Driver {
     }
 
     pub fn with_clock(clock: Clock) -> io::Result<Self> {
-        let (cores, tokens, active_cores, timers, frame) = Default::default();
-        Ok(Self { clock, poller: Poller::new(clock)?, cores, tokens, active_cores, timers, frame })
+        let (cores, tokens, active_cores, timers, frame, signers, rounds) = Default::default();
+        Ok(Self {
+            clock,
+            poller: Poller::new(clock)?,
+            cores,
+            tokens,
+            active_cores,
+            timers,
+            frame,
+            signers,
+            rounds,
+        })
     }
 
     /// The time base of deadlines.
     pub fn now(&self) -> Timestamp {
         self.clock.now()
+    }
+
+    /// The CPU time that other threads have spent on signing for this driver.
+    pub fn get_signer_cpu_time(&self) -> Duration {
+        self.signers.sum_cpu_time()
     }
 
     /// Lets another thread end the wait of the current or next `poll`.
@@ -131,9 +152,16 @@ impl Driver {
     ) -> io::Result<()> {
         let mut deadline = self.clock.now() + timeout;
         let mut connect_budget = MAX_CONNECTS_PER_POLL;
-        for index in self.active_cores.drain(..) {
+        let rounds = self
+            .active_cores
+            .iter()
+            .map(|&index| self.cores[index].core.begin_flush(self.clock.now()));
+        self.rounds.extend(rounds);
+        self.signers.share_jobs(self.rounds.iter().flatten().map(|round| &round.jobs));
+        for (index, round) in self.active_cores.drain(..).zip(self.rounds.drain(..)) {
             let driven = &mut self.cores[index];
             driven.is_active = false;
+            driven.core.finish_flush(round);
             driven.send_outputs(
                 self.clock.now(),
                 self.poller.registry(),
@@ -190,7 +218,6 @@ impl DrivenCore {
         frame: &mut Vec<u8>,
         connect_budget: &mut usize,
     ) {
-        self.core.flush(now);
         while let Some(output) = self.core.pop_queued_output() {
             match output {
                 QueuedOutput::Send(nodes, message) => {

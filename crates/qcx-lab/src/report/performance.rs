@@ -113,7 +113,8 @@ impl Performance {
         });
         let trades: Vec<_> = timed_trades.collect();
         let taker_rows = Vec::from_iter(trades.iter().map(|(row_index, _)| *row_index));
-        let generator_cpu_time: Duration = result.thread_cpu_times.iter().sum();
+        let generator_cpu_time =
+            result.thread_cpu_times.iter().sum::<Duration>() + result.signer_cpu_time;
         let seconds = result.duration.as_secs_f64();
         let thread_cores = result.thread_cpu_times.iter().map(|time| time.as_secs_f64() / seconds);
         Self {
@@ -155,7 +156,7 @@ impl Performance {
             client_count: result.client_count,
             shared_verification_cache: (result.shares_verification_cache)
                 .then_some("header signatures, once per load generator process"),
-            generator_cpu_cores: thread_cores.clone().sum(),
+            generator_cpu_cores: generator_cpu_time.as_secs_f64() / seconds,
             generator_cpu_us_per_event: generator_cpu_time.as_micros() as f64
                 / samples.len().max(1) as f64,
             busiest_generator_thread_cores: thread_cores.fold(0.0, f64::max),

@@ -201,6 +201,8 @@ pub struct LoadResult {
     /// Also covers the reads after the timed phase.
     pub max_read_latencies: BTreeMap<ShardId, Duration>,
     pub thread_cpu_times: Vec<Duration>,
+    /// Of the SDK's signing threads, which `thread_cpu_times` excludes.
+    pub signer_cpu_time: Duration,
     /// The phase that `LoadOptions::stall_timeout` ended. No later phase ran.
     pub stalled_phase: Option<Phase>,
     /// Covers all phases.
@@ -232,6 +234,7 @@ impl LoadResult {
         self.failed_preload_count += other.failed_preload_count;
         self.resubmission_count += other.resubmission_count;
         self.thread_cpu_times.extend(other.thread_cpu_times);
+        self.signer_cpu_time += other.signer_cpu_time;
         self.stalled_phase = self.stalled_phase.or(other.stalled_phase);
         self.log.merge(other.log);
     }

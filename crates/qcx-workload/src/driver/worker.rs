@@ -162,11 +162,13 @@ impl<'a> Worker<'a> {
         }
         self.result.refusal_counts.clear();
         let (initial_counts, initial_cpu_time) = (self.count_signed(), measure_thread_cpu_time());
+        let initial_signer_time = self.driver.get_signer_cpu_time();
         let outcome = self.run_event_loop(phase, state, &mut *source);
         let counts = self.count_signed();
         self.result.signature_count = counts.0 - initial_counts.0;
         self.result.signed_event_count = counts.1 - initial_counts.1;
         self.result.thread_cpu_times.push(measure_thread_cpu_time() - initial_cpu_time);
+        self.result.signer_cpu_time = self.driver.get_signer_cpu_time() - initial_signer_time;
         self.result.started_at = state.started_at;
         self.result.duration = self.last_completion_at - state.started_at;
         outcome

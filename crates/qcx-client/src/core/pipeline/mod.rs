@@ -11,7 +11,7 @@ mod table;
 mod window;
 
 use super::context::Context;
-use super::signing::send_request;
+use super::signing::SigningJob;
 use super::types::*;
 pub(super) use digests::DigestIndex;
 pub(crate) use holds::HoldState;

@@ -238,7 +238,8 @@ impl Pipeline {
         let request = &mut self.requests[serial];
         let draft = create_request(context, space, shard_time, &request.submissions, after);
         let Submission { key, options, .. } = request.submissions[0];
-        let signed = send_request(context, [draft], key, options.recipients);
+        let signed =
+            SigningJob::new(context, [draft], key, options.recipients).send_request(context);
         let signed = SignedPart {
             request: signed,
             shard: space.shard,

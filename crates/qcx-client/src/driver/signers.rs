@@ -1,0 +1,161 @@
+//! Threads that sign a burst's requests while the driver sends those that are signed.
+//!
+//! Signing is half of a driver's time per request. The driver proceeds from the first request and
+//! the signers from the last, and the driver never waits for them. See journal/parallel-signing.md.
+
+use crate::core::SigningJob;
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+/// The time to wake a thread is about that of four signatures, and its cost that of one.
+const JOBS_PER_THREAD: usize = 24;
+/// More would be faster than the driver can send.
+static MAX_SIGNER_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    std::thread::available_parallelism().map_or(0, |count| 3.min(count.get() - 1))
+});
+
+type Jobs = Arc<Vec<SigningJob>>;
+
+/// The jobs of one poll.
+struct Burst {
+    /// Each core's jobs, with the number of those that signers have taken from the end.
+    rounds: Vec<(Jobs, AtomicUsize)>,
+}
+
+impl Burst {
+    /// Returns at the first job that the driver has reached.
+    fn sign_from_end(&self) {
+        for (jobs, taken_count) in self.rounds.iter().rev() {
+            while let Some(job) = jobs.iter().nth_back(taken_count.fetch_add(1, Relaxed)) {
+                if !job.try_sign() {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+/// A thread starts with the first burst that needs it, and ends with this value.
+#[derive(Default)]
+pub(super) struct Signers {
+    senders: Vec<SyncSender<Arc<Burst>>>,
+    cpu_nanoseconds: Arc<AtomicU64>,
+}
+
+impl Signers {
+    pub fn sum_cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.cpu_nanoseconds.load(Relaxed))
+    }
+
+    pub fn share_jobs<'a>(&mut self, rounds: impl Iterator<Item = &'a Jobs> + Clone) {
+        let job_count: usize = rounds.clone().map(|jobs| jobs.len()).sum();
+        let signer_count @ 1.. = (job_count / JOBS_PER_THREAD).saturating_sub(1) else { return };
+        let rounds = rounds.map(|jobs| (jobs.clone(), AtomicUsize::new(0))).collect();
+        let burst = Arc::new(Burst { rounds });
+        for index in 0..signer_count.min(*MAX_SIGNER_COUNT) {
+            if index == self.senders.len() {
+                self.spawn_signer();
+            }
+            // The driver signs instead of a thread that is behind, or that could not start.
+            let _ = self.senders[index].try_send(burst.clone());
+        }
+    }
+
+    fn spawn_signer(&mut self) {
+        let (sender, bursts) = sync_channel::<Arc<Burst>>(1);
+        let cpu_nanoseconds = self.cpu_nanoseconds.clone();
+        let sign_bursts = move || {
+            let mut reported_time = Duration::ZERO;
+            for burst in bursts {
+                burst.sign_from_end();
+                let time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+                let elapsed = time - std::mem::replace(&mut reported_time, time);
+                cpu_nanoseconds.fetch_add(elapsed.as_nanos() as u64, Relaxed);
+            }
+        };
+        if let Err(error) = std::thread::Builder::new().name("qcx-signer".into()).spawn(sign_bursts)
+        {
+            tracing::warn!(%error, "cannot start a signing thread");
+        }
+        self.senders.push(sender);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::*;
+    use qcx_protocol::event::{Action, Event};
+    use qcx_protocol::message::{ClientMessage, NodeMessage, PROTOCOL_VERSION};
+    use qcx_protocol::testing::{create_test_genesis, derive_test_key};
+    use qcx_protocol::topology::{NodeAddress, Topology};
+    use qcx_protocol::*;
+    use std::time::Instant;
+
+    const NOW: Timestamp = Timestamp(1 << 60);
+    const ACCOUNT_COUNT: u64 = 200;
+
+    fn create_core_with_burst() -> ClientCore {
+        let genesis = create_test_genesis(2, 1);
+        let nodes = OperatorId::ALL.map(|operator| {
+            let (client_address, peer_address) = Default::default();
+            NodeAddress { operator, groups: vec![GroupId(0)], client_address, peer_address }
+        });
+        let topology = Topology { nodes: nodes.into(), ..Topology::default() };
+        let mut core = ClientCore::new(&genesis, &topology, ClientConfig::default()).unwrap();
+        let welcome = NodeMessage::Welcome {
+            protocol_version: PROTOCOL_VERSION,
+            cluster_id: genesis.compute_cluster_id(),
+            challenge: Digest::ZERO,
+            time: NOW,
+            committee_changes: Vec::new(),
+        };
+        (0..OPERATOR_COUNT).for_each(|node| core.on_message(NOW, node, welcome.clone()));
+        for index in 0..ACCOUNT_COUNT {
+            let key = core.add_key(derive_test_key("account", index));
+            // Every second account has a request of two parts.
+            for shard in (0..=index as u16 % 2).map(ShardId) {
+                let event = Event::new(OrderNumber(1), Action::CancelAll { pair: PairId(0) });
+                let origin = Origin { shard, account: AccountId(index), key };
+                core.submit_event(origin, event, SubmitOptions::default()).unwrap();
+            }
+        }
+        core
+    }
+
+    fn take_requests(core: &mut ClientCore) -> Vec<SignedRequest> {
+        let requests = std::iter::from_fn(|| core.pop_output()).filter_map(|output| match output {
+            ClientOutput::Send(0, ClientMessage::Submit(request)) => Some(request),
+            _ => None,
+        });
+        requests.collect()
+    }
+
+    #[test]
+    fn requests_are_equal_whichever_thread_signs_them() {
+        let mut core = create_core_with_burst();
+        core.flush(NOW);
+        let expected = take_requests(&mut core);
+        assert_eq!(expected.len() as u64, ACCOUNT_COUNT);
+        for waits_for_signers in [false, *MAX_SIGNER_COUNT > 0] {
+            let (mut signers, mut cores) =
+                (Signers::default(), [(); 2].map(|()| create_core_with_burst()));
+            let rounds = cores.each_mut().map(|core| core.begin_flush(NOW));
+            signers.share_jobs(rounds.iter().flatten().map(|round| &round.jobs));
+            let started_at = Instant::now();
+            while waits_for_signers && signers.sum_cpu_time().is_zero() {
+                assert!(started_at.elapsed() < Duration::from_secs(60), "no signer has finished");
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let last_job = rounds[1].as_ref().unwrap().jobs.last().unwrap();
+            assert!(!waits_for_signers || !last_job.try_sign());
+            for (core, round) in cores.iter_mut().zip(rounds) {
+                core.finish_flush(round);
+                assert_eq!(take_requests(core), expected);
+            }
+        }
+    }
+}
