@@ -4,7 +4,7 @@ use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId};
 use qcx_sequencer::{
-    Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, RequestKey, Segment, Sequencer,
+    Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, Preview, RequestKey, Segment, Sequencer,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -57,13 +57,24 @@ impl Block {
 
     /// Commits the block to `sequencer`, and returns the sequenced requests in execution order.
     pub fn apply_to_sequencer(&self, sequencer: &mut Sequencer) -> Vec<RequestKey> {
-        for (author, segments) in OperatorId::ALL.into_iter().zip(&self.extensions) {
-            segments.iter().for_each(|segment| sequencer.apply_segment(author, segment));
+        for (author, segment) in self.iter_authored_segments() {
+            sequencer.apply_segment(author, segment);
         }
         if self.is_anchor() {
             sequencer.discard_pending_requests();
         }
         sequencer.sequence_requests()
+    }
+
+    /// Returns what committing the block would sequence. `ancestors` are the previews of the blocks
+    /// between the last one of `sequencer` and this one, oldest first.
+    pub fn create_preview(&self, sequencer: &Sequencer, ancestors: &[&Preview]) -> Preview {
+        sequencer.create_preview(ancestors, self.iter_authored_segments(), self.is_anchor())
+    }
+
+    fn iter_authored_segments(&self) -> impl Iterator<Item = (OperatorId, &Segment)> {
+        let extensions = OperatorId::ALL.into_iter().zip(&self.extensions);
+        extensions.flat_map(|(author, segments)| segments.iter().map(move |item| (author, &**item)))
     }
 
     /// Whether a disaster recovery created the block. The pending requests were only in

@@ -2,6 +2,7 @@
 
 use crate::committee::{CertificateError, OperatorSignature};
 use crate::hash::HashDomain;
+use crate::sealing::SealState;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -14,9 +15,14 @@ const REQUESTS_DOMAIN: HashDomain = HashDomain::new("qcx/1/batch-requests");
 pub fn compute_requests_digest<'a>(
     requests: impl Iterator<Item = (&'a SignedRequest, bool)>,
 ) -> Digest {
-    let encode_request = |(request, is_valid): (&SignedRequest, bool)| match request.digest().0 {
-        digest if is_valid => digest,
-        digest => digest.map(|byte| !byte),
+    let encode_request = |(request, is_valid): (&SignedRequest, bool)| {
+        let signature_mask = if is_valid { 0 } else { 0xff };
+        let seal_mask = match request.seal_state() {
+            None | Some(SealState::Opened) => 0,
+            Some(SealState::Void) => 0x0f,
+            Some(SealState::Sealed) => 0x33,
+        };
+        request.digest().0.map(|byte| byte ^ signature_mask ^ seal_mask)
     };
     let digests: Vec<[u8; 32]> = requests.map(encode_request).collect();
     REQUESTS_DOMAIN.hash_bytes(digests.as_flattened())
@@ -34,7 +40,8 @@ pub struct Header {
     /// Digest of the committed block, which covers the arrival logs.
     pub block: Digest,
     /// Hash of the concatenated digests of the requests that the block sequenced, in order. The
-    /// digest of a request with an invalid signature has all bits inverted.
+    /// digest of a request with an invalid signature has all bits inverted. That of a void one has the
+    /// low four bits of each byte inverted.
     pub requests_digest: Digest,
     /// Consensus time. No request with an earlier `expires_at` executes in a later block.
     pub time: Timestamp,

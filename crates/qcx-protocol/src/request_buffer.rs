@@ -9,13 +9,14 @@ use crate::request::MAX_REQUEST_BYTES;
 use crate::request_format::{
     self, Flags, ParsedHeader, PartSummaries, SIGNATURE_BYTES, check_event_count,
 };
+use crate::sealing::SealState;
 use crate::*;
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::sync::Arc;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-const REQUEST_DOMAIN: HashDomain = HashDomain::new("qcx/1/request");
+pub(crate) const REQUEST_DOMAIN: HashDomain = HashDomain::new("qcx/1/request");
 /// A buffer of this size stays in the level 1 cache while it is filled. With one more request and its
 /// descriptor, it is still below the 64 KiB that the offsets can address.
 const FULL_BUFFER_BYTES: usize = 16 << 10;
@@ -106,18 +107,31 @@ impl<'a> UnhashedRequest<'a> {
     }
 
     pub(crate) fn from_bytes(bytes: &'a [u8]) -> Result<Self, RequestError> {
+        let mut request = Self::parse_bytes(bytes, Digest::ZERO)?;
+        if request.metadata.flags.seal_state().is_some_and(|state| state != SealState::Sealed) {
+            request.metadata.digest = sealing::compute_sealed_digest(bytes)?;
+        }
+        Ok(request)
+    }
+
+    /// `digest` is `Digest::ZERO` unless it is known.
+    pub(crate) fn parse_bytes(bytes: &'a [u8], digest: Digest) -> Result<Self, RequestError> {
         if !(SIGNATURE_BYTES..=MAX_REQUEST_BYTES).contains(&bytes.len()) {
             return Err(RequestError::InvalidSize(bytes.len()));
         }
         let mut summaries = PartSummaries::new();
         let ParsedHeader { flags, header } = if request_format::has_current_format(bytes) {
-            request_format::parse_header(bytes, &mut summaries)?
+            let mut parsed = request_format::parse_header(bytes, &mut summaries)?;
+            if sealing::has_seal(bytes) {
+                parsed.flags = sealing::parse_seal(bytes, &mut summaries)?;
+            }
+            parsed
         } else {
             legacy::request::parse_request(bytes, &mut summaries)?
         };
         let event_counts = summaries.iter().map(|summary| usize::from(summary.event_count));
         let metadata = Metadata {
-            digest: Digest::ZERO,
+            digest,
             header,
             flags,
             event_count: check_event_count(event_counts.sum())?,
@@ -131,7 +145,9 @@ impl<'a> UnhashedRequest<'a> {
 
     /// Returns the request in a buffer of its own.
     pub(crate) fn into_request(mut self) -> SignedRequest {
-        self.metadata.digest = REQUEST_DOMAIN.hash_bytes(self.bytes);
+        if self.metadata.digest == Digest::ZERO {
+            self.metadata.digest = REQUEST_DOMAIN.hash_bytes(self.bytes);
+        }
         SCRATCH_BUFFER.with_borrow_mut(|buffer| {
             buffer.push_request(&self);
             buffer.take_requests().next().expect("a request was pushed")
@@ -186,12 +202,16 @@ impl RequestBuffer {
             REQUEST_DOMAIN.hash_slices(&inputs).into_iter().zip(&self.descriptor_indexes)
         {
             let descriptor = self.descriptor_words[index..].as_mut_bytes();
-            Metadata::mut_from_prefix(descriptor).expect(LAYOUT_MESSAGE).0.digest = digest;
+            let (metadata, _) = Metadata::mut_from_prefix(descriptor).expect(LAYOUT_MESSAGE);
+            if metadata.digest == Digest::ZERO {
+                metadata.digest = digest;
+            }
         }
         self.take_requests()
     }
 
-    fn take_requests(&mut self) -> impl Iterator<Item = SignedRequest> {
+    /// Like `hash_requests`, for requests whose digests are known.
+    pub(crate) fn take_requests(&mut self) -> impl Iterator<Item = SignedRequest> {
         let first_index = self.byte_words.len();
         self.byte_words.append(&mut self.descriptor_words);
         let words = Arc::<[u64]>::from(&self.byte_words[..]);

@@ -1,13 +1,14 @@
 //! The bytes of a signed request: a header that every stage reads, and one payload for each part,
 //! which only execution decodes. `docs/protocol.md` specifies them.
 //!
-//! Whether bytes are a request depends only on the header, and never on its flags. So every release
-//! orders, relays and stores the same requests, whatever they contain.
+//! Whether bytes are a request depends only on the header and on the seal, if the flags announce one.
+//! So every release orders, relays and stores the same requests, whatever they contain.
 
 use crate::codec::{self, Reader};
 use crate::event::{Action, Event};
 use crate::outcome::SkipCause;
 use crate::request::{MAX_EVENTS_PER_REQUEST, MAX_PARTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
+use crate::sealing::SealState;
 use crate::*;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -16,6 +17,14 @@ const FORMAT_VERSION: u8 = 2;
 
 const CLASS_MASK: u8 = 0b11;
 const LOWERS_RISK_FLAG: u8 = 0b100;
+/// Bits 0 to 2, which `Flags` keeps.
+pub(crate) const DECLARATION_MASK: u8 = CLASS_MASK | LOWERS_RISK_FLAG;
+const SEAL_STATE_SHIFT: u32 = 3;
+const UNSUPPORTED_FLAG: u8 = 0x80;
+/// The index of `last_part_index` in a request's bytes.
+pub(crate) const PART_COUNT_INDEX: usize = SIGNATURE_BYTES + 1;
+/// The start of the account, which is the first field of variable size.
+pub(crate) const ACCOUNT_INDEX: usize = SIGNATURE_BYTES + 3 + 8 + 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
@@ -30,6 +39,10 @@ pub enum RequestError {
     InconsistentParts,
     #[error("the declared sizes of the parts exceed the request's {0} bytes")]
     InvalidPartSize(usize),
+    #[error("the request has the flag of a sealed request, but its seal is malformed")]
+    MalformedSeal,
+    #[error("a request with approvals or transfer proofs cannot be sealed")]
+    NotSealable,
     #[error(transparent)]
     Decode(#[from] codec::DecodeError),
 }
@@ -71,13 +84,32 @@ impl RequestClass {
     }
 }
 
-/// The header's first byte. The values that this release does not define are for later rules
-/// versions, such as one with encrypted payloads.
+/// What the header's first byte declares, and the state of the seal. The values of that byte that
+/// this release does not define are for later rules versions.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
 pub(crate) struct Flags(u8);
 
 impl Flags {
+    #[inline]
+    fn from_byte(byte: u8) -> Self {
+        let is_supported = byte & !LOWERS_RISK_FLAG < CLASS_MASK;
+        Self(byte & DECLARATION_MASK | if is_supported { 0 } else { UNSUPPORTED_FLAG })
+    }
+
+    /// Returns the flags of a sealed request whose header starts with `byte`.
+    #[inline]
+    pub fn from_seal(byte: u8, state: SealState) -> Self {
+        let unsupported_flag = if state == SealState::Opened { 0 } else { UNSUPPORTED_FLAG };
+        Self(byte & DECLARATION_MASK | (state as u8) << SEAL_STATE_SHIFT | unsupported_flag)
+    }
+
+    #[inline]
+    pub fn seal_state(self) -> Option<SealState> {
+        [None, Some(SealState::Sealed), Some(SealState::Opened), Some(SealState::Void)]
+            [usize::from(self.0 >> SEAL_STATE_SHIFT & 0b11)]
+    }
+
     #[inline]
     pub fn class(self) -> RequestClass {
         match self.0 & CLASS_MASK {
@@ -94,7 +126,7 @@ impl Flags {
 
     #[inline]
     fn is_supported(self) -> bool {
-        self.0 & !LOWERS_RISK_FLAG < CLASS_MASK
+        self.0 & UNSUPPORTED_FLAG == 0
     }
 
     pub fn raise_class(&mut self, class: RequestClass) {
@@ -145,6 +177,18 @@ pub(crate) fn parse_header(
     let expires_at = Timestamp(u64::from_le_bytes(reader.read_array()?));
     let key = PublicKey(reader.read_array()?);
     let header = RequestHeader { expires_at, account: reader.read_value()?, key };
+    parse_part_table(bytes, reader, last_part_index, summaries)?;
+    Ok(ParsedHeader { flags: Flags::from_byte(flags), header })
+}
+
+/// `reader` is at the table's first entry, and ends with `bytes`.
+#[inline]
+pub(crate) fn parse_part_table(
+    bytes: &[u8],
+    mut reader: Reader<'_>,
+    last_part_index: u8,
+    summaries: &mut PartSummaries,
+) -> Result<(), RequestError> {
     let mut offset = 0;
     for part_index in 0..=last_part_index {
         let (shard, last_event_index): (ShardId, u8) = reader.read_value()?;
@@ -162,7 +206,7 @@ pub(crate) fn parse_header(
     }
     let header_size = (bytes.len() - reader.0.len()) as u16;
     summaries.iter_mut().for_each(|summary| summary.offset += header_size);
-    Ok(ParsedHeader { flags: Flags(flags), header })
+    Ok(())
 }
 
 pub(crate) fn check_event_count(count: usize) -> Result<u16, RequestError> {

@@ -18,7 +18,7 @@ thread_local! {
 }
 
 /// A request with a well-formed header. Neither its signature nor its payloads are necessarily
-/// valid. The digest covers all of its bytes. Cloning is cheap.
+/// valid. The digest covers all of its bytes, or those of its sealed form. Cloning is cheap.
 ///
 /// It may share its memory with other requests; see `compact_requests`. Decoded events are five times
 /// larger, so only the thread that executes a part decodes and holds them.
@@ -114,8 +114,10 @@ impl SignedRequest {
         self.0.get_summaries().iter().copied()
     }
 
+    /// Yields nothing unless `is_readable`.
     pub fn decode_parts(&self) -> impl Iterator<Item = RequestPart> {
-        (0..self.part_count()).map(|part_index| self.decode_part(part_index))
+        let part_count = if self.is_readable() { self.part_count() } else { 0 };
+        (0..part_count).map(|part_index| self.decode_part(part_index))
     }
 
     /// `part_index` must be less than `part_count`.
@@ -166,7 +168,8 @@ impl SignedRequest {
 
     /// The input of signature verification under `SignatureDomain::Request`.
     pub fn as_signed_bytes(&self) -> SignedBytes<'_> {
-        let (signature, message) = self.as_bytes().split_first_chunk().expect("size was checked");
+        let bytes = self.get_seal_prefix().unwrap_or(self.as_bytes());
+        let (signature, message) = bytes.split_first_chunk().expect("size was checked");
         SignedBytes { key: self.key, message, signature: Signature(*signature) }
     }
 
@@ -215,7 +218,10 @@ impl Eq for SignedRequest {}
 
 impl std::fmt::Debug for SignedRequest {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_list().entries(self.decode_parts()).finish()
+        match self.get_seal().filter(|_| !self.is_readable()) {
+            Some(seal) => (self.digest(), **self, seal).fmt(formatter),
+            None => formatter.debug_list().entries(self.decode_parts()).finish(),
+        }
     }
 }
 

@@ -10,7 +10,7 @@ mod segment;
 mod tombstones;
 
 pub use arrival_map::{ArrivalMap, Cursor};
-pub use merge::Sequencer;
+pub use merge::{Preview, Sequencer};
 pub use own_log::OwnLog;
 pub use partitioned_map::PartitionedMap;
 pub use peer_log::{AvailabilityCheck, MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, PeerLog};

@@ -8,6 +8,10 @@
 //! A leader that omits a prompt log could still give A a stalled replica's timestamp. So the horizon
 //! waits one block for the fourth log, if that log can lower a fair time by `MIN_AWAITED_DECREASE`.
 
+mod preview;
+
+pub use preview::Preview;
+
 use crate::tombstones::Tombstones;
 use crate::{ArrivalMap, Cursor, Entry, RequestKey, Segment};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
@@ -141,6 +145,16 @@ impl Sequencer {
 
     /// Applies one segment of a committed block. A log's first timestamp for a request wins.
     pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
+        self.apply_segment_with(author, segment, &[]);
+    }
+
+    /// The keys of `other_tombstones` count as settled too.
+    fn apply_segment_with(
+        &mut self,
+        author: OperatorId,
+        segment: &Segment,
+        other_tombstones: &[&Tombstones],
+    ) {
         self.previous_complete_until.get_or_insert(self.get_complete_until());
         let (cursor, mut new_entries) = (&mut Cursor::default(), Vec::new());
         let record_time = |timestamps: &mut PerOperator, entry: &Entry| {
@@ -154,9 +168,12 @@ impl Sequencer {
                 None => new_entries.push(entry),
             }
         }
-        self.tombstones.prefetch_keys(new_entries.iter().map(|entry| entry.key));
+        let largest_tombstones = other_tombstones.first().copied().unwrap_or(&self.tombstones);
+        largest_tombstones.prefetch_keys(new_entries.iter().map(|entry| entry.key));
         for entry in new_entries {
-            if !self.is_settled(&entry.key) {
+            if !self.is_settled(&entry.key)
+                && !other_tombstones.iter().any(|tombstones| tombstones.contains(&entry.key))
+            {
                 record_time(self.pending.get_or_insert_with(entry.key, || [ABSENT; _]), entry);
             }
         }
@@ -171,6 +188,12 @@ impl Sequencer {
 
     /// Ends a block: advances the horizon and returns the sequenced requests in execution order.
     pub fn sequence_requests(&mut self) -> Vec<RequestKey> {
+        let keys = self.take_due_requests();
+        self.tombstones.record_block(&keys, self.horizon);
+        keys
+    }
+
+    fn take_due_requests(&mut self) -> Vec<RequestKey> {
         let floor = self.previous_complete_until.take().unwrap_or(Timestamp::MAX).max(self.horizon);
         // After the clocks step back, the logs are incomplete between this time and the horizon.
         let complete_until = self.get_complete_until().min(self.compute_horizon_limit().max(floor));
@@ -198,10 +221,6 @@ impl Sequencer {
         self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
         self.max_awaited_time = max_awaited_time;
         sequenced.sort_unstable();
-
-        let keys = sequenced.iter().map(|(_, key)| key);
-        self.tombstones.remove_expired(horizon);
-        self.tombstones.insert_keys(keys.clone().filter(|key| key.expires_at >= horizon));
-        keys.copied().collect()
+        sequenced.iter().map(|&(_, key)| key).collect()
     }
 }

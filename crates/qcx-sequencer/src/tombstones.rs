@@ -43,7 +43,13 @@ impl Tombstones {
         }
     }
 
-    pub fn insert_keys<'a>(&mut self, keys: impl Iterator<Item = &'a RequestKey>) {
+    /// Records the requests of a block, and the `horizon` after it.
+    pub fn record_block(&mut self, keys: &[RequestKey], horizon: Timestamp) {
+        self.remove_expired(horizon);
+        self.insert_keys(keys.iter().filter(|key| key.expires_at >= horizon));
+    }
+
+    fn insert_keys<'a>(&mut self, keys: impl Iterator<Item = &'a RequestKey>) {
         let locations: Vec<_> = keys.map(locate_key).collect();
         for run in locations.chunk_by(|left, right| left.0 == right.0) {
             let bucket = Arc::make_mut(self.buckets.entry(run[0].0).or_default());
@@ -54,7 +60,7 @@ impl Tombstones {
     }
 
     /// Removes the buckets that the horizon has passed completely.
-    pub fn remove_expired(&mut self, horizon: Timestamp) {
+    fn remove_expired(&mut self, horizon: Timestamp) {
         while let Some(oldest) = self.buckets.first_entry()
             && *oldest.key() < horizon.0 >> BUCKET_SHIFT
         {

@@ -51,11 +51,12 @@ impl ShardRouter {
         *self.lane_indexes.get(usize::from(shard.0))?
     }
 
-    /// A request with an invalid signature, or for a shard of another group, has no effect.
+    /// A request that is void, has an invalid signature, or is for a shard of another group, has no effect.
     pub fn route_block(&self, block: &VerifiedBlock) -> Routes {
         let (mut ends, mut event_counts) = (vec![0; self.lane_count], vec![0; self.lane_count]);
         let mut unsorted = Vec::with_capacity(2 * block.certified().requests.len());
         for ((request, is_valid), request_index) in block.iter_requests().zip(0..) {
+            let is_valid = is_valid && request.is_readable();
             for (part, part_index) in request.iter_part_summaries().zip(0..) {
                 let Some(lane) = self.find_lane(part.shard).filter(|_| is_valid) else { continue };
                 unsorted.push((lane, (request_index, part_index)));

@@ -1,0 +1,65 @@
+//! Decrypts requests whose verdicts are known.
+
+use super::cipher::*;
+use super::format::{Layout, PADDING_MARKER};
+use crate::*;
+
+/// Bounds the temporary memory, which then stays in the level 2 cache.
+const CHUNK_REQUEST_COUNT: usize = 256;
+
+/// Replaces each request, which is in its sealed form, with its opened form under the given request
+/// key. It becomes void if it has no key, or if its plaintext is invalid.
+pub(super) fn open_requests(requests: &mut [(&mut SignedRequest, Option<Word>)]) {
+    let (mut buffer, mut results) = (RequestBuffer::default(), Vec::new());
+    for chunk in requests.chunks_mut(CHUNK_REQUEST_COUNT) {
+        open_chunk(chunk, &mut buffer, &mut results);
+        chunk.iter_mut().zip(results.drain(..)).for_each(|(entry, result)| *entry.0 = result);
+    }
+}
+
+/// Returns the content of `plaintext`, or no bytes if its padding is malformed.
+fn remove_padding(plaintext: &[u8]) -> &[u8] {
+    match plaintext.iter().rposition(|&byte| byte != 0) {
+        Some(index) if plaintext[index] == PADDING_MARKER => &plaintext[..index],
+        _ => &[],
+    }
+}
+
+fn open_chunk(
+    requests: &[(&mut SignedRequest, Option<Word>)],
+    buffer: &mut RequestBuffer,
+    results: &mut Vec<SignedRequest>,
+) {
+    let layouts: Vec<(Layout, _)> = (requests.iter())
+        .map(|(request, key)| (request.get_layout().expect("the request is sealed"), *key))
+        .collect();
+    let keyed = layouts.iter().filter_map(|(layout, key)| Some((layout, (*key)?)));
+    let mut plaintexts = Vec::from_iter(keyed.clone().map(|(layout, _)| layout.text)).concat();
+    let inputs = keyed.clone().map(|(layout, key)| (key, layout.commitment, layout.text.len()));
+    apply_keystreams(inputs, &mut plaintexts);
+    let mut remainder = &plaintexts[..];
+    let contents = Vec::from_iter(keyed.map(|(layout, _)| {
+        remove_padding(remainder.split_off(..layout.text.len()).expect("it was concatenated"))
+    }));
+    let mut contents = COMMITMENT_DOMAIN.hash_slices(&contents).into_iter().zip(&contents);
+    let mut bytes = Vec::new();
+    for ((layout, key), (request, _)) in layouts.iter().zip(requests) {
+        if buffer.is_full() {
+            results.extend(buffer.take_requests());
+        }
+        if let Some(key) = *key
+            && let Some((commitment, content)) = contents.next()
+            && commitment.0 == *layout.commitment
+        {
+            layout.encode_opened(key, content, &mut bytes);
+            if let Ok(opened) = UnhashedRequest::parse_bytes(&bytes, request.digest()) {
+                buffer.push_request(&opened);
+                continue;
+            }
+        }
+        layout.encode_void(*key, &mut bytes);
+        let void = UnhashedRequest::parse_bytes(&bytes, request.digest());
+        buffer.push_request(&void.expect("the sealed form was parsed"));
+    }
+    results.extend(buffer.take_requests());
+}
