@@ -41,6 +41,11 @@ impl HashDomain {
         Self(key)
     }
 
+    /// Returns the pseudorandom function of a secret `key`.
+    pub(crate) const fn from_key(key: [u8; 32]) -> Self {
+        Self(key)
+    }
+
     pub fn hash_bytes(&self, bytes: &[u8]) -> Digest {
         Digest(blake3::keyed_hash(&self.0, bytes).into())
     }

@@ -122,7 +122,7 @@ fn legacy_request_decodes_whatever_its_first_bytes_are_and_is_not_shorter() {
 }
 
 #[test]
-fn any_flags_and_any_payload_are_a_request_and_a_bad_payload_affects_only_its_part() {
+fn any_flags_but_a_seal_and_any_payload_are_a_request_and_a_bad_payload_affects_only_its_part() {
     let signed = sign_parts(create_parts(3)).unwrap();
     let list_failures = |bytes: &[u8]| {
         let request = SignedRequest::from_bytes(bytes).unwrap();
@@ -137,6 +137,10 @@ fn any_flags_and_any_payload_are_a_request_and_a_bad_payload_affects_only_its_pa
     let mut bytes = signed.as_bytes().to_vec();
     for flags in (0..0x80).filter(|flags| ![0, 1, 2, 4, 5, 6].contains(flags)) {
         bytes[64] = flags;
+        if flags & 0b100_1010 == 0b1000 {
+            assert_eq!(SignedRequest::from_bytes(&bytes), Err(RequestError::MalformedSeal));
+            continue;
+        }
         assert_eq!(list_failures(&bytes), [Some(SkipCause::UnsupportedEvent); 3]);
     }
     let bytes = signed.as_bytes();

@@ -1,5 +1,6 @@
 //! The committee changes that a node knows. See journal/committee-changes.md.
 
+use crate::keyring::Keyring;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
 use qcx_protocol::{CommitteeChain, Epoch, OperatorId, codec};
 use qcx_storage::Disk;
@@ -15,6 +16,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 pub struct SharedCommittees {
     operator: Option<OperatorId>,
     state: Arc<RwLock<State>>,
+    keyring: Arc<Keyring>,
 }
 
 #[derive(Debug)]
@@ -27,7 +29,13 @@ impl SharedCommittees {
     /// The node holds the keys of seat `operator` in the latest committee of `chain`. A follower has none.
     pub fn new(chain: CommitteeChain, operator: impl Into<Option<OperatorId>>) -> Self {
         let state = State { chain: Arc::new(chain), is_retired: false };
-        Self { operator: operator.into(), state: Arc::new(RwLock::new(state)) }
+        let operator = operator.into();
+        Self { operator, state: Arc::new(RwLock::new(state)), keyring: Arc::default() }
+    }
+
+    /// This node's secrets of the committees that seal.
+    pub(crate) fn keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     fn read_state(&self) -> RwLockReadGuard<'_, State> {

@@ -16,6 +16,7 @@ pub mod channel;
 pub mod checkpoints;
 mod clock_offset;
 mod committees;
+mod keyring;
 pub mod context;
 pub mod disaster_recovery;
 pub mod execution;

@@ -1,7 +1,6 @@
 //! The uses of keyed BLAKE3. Each hashes 64-byte blocks, many at once, so that it fills the SIMD lanes.
 
-use super::MasterKey;
-use crate::codec::define_byte_array;
+use super::{MasterKeys, Subkey};
 use crate::hash::HashDomain;
 use crate::*;
 
@@ -19,12 +18,6 @@ pub(super) const WORD_BYTES: usize = size_of::<Word>();
 pub(super) type Word = u128;
 /// A ciphertext's size is a multiple of this.
 pub(super) const KEYSTREAM_BLOCK_BYTES: usize = 32;
-
-define_byte_array!(
-    /// What a master key gives one client key. A client needs all four to seal a request.
-    Subkey,
-    32
-);
 
 type Block = [[u8; 32]; 2];
 
@@ -44,15 +37,30 @@ fn join_words(first: Word, second: Word) -> [u8; 32] {
     zerocopy::transmute!([first.to_le_bytes(), second.to_le_bytes()])
 }
 
-impl MasterKey {
-    pub fn derive_subkeys<'a>(&self, keys: impl IntoIterator<Item = &'a PublicKey>) -> Vec<Subkey> {
-        let blocks = keys.into_iter().map(|key| [*SUBKEY_LABEL, key.0]);
-        hash_blocks(&HashDomain::from_key(self.0), blocks).into_iter().map(Subkey).collect()
+impl MasterKeys {
+    /// Returns the subkeys of a client's `key`, in the order of `seat().peers()`.
+    pub fn derive_subkeys(&self, key: &PublicKey) -> [Subkey; OPERATOR_COUNT - 1] {
+        self.seat().peers().map(|peer| self.derive_peer_subkeys(peer, std::iter::once(key))[0])
     }
 
-    /// Returns one mask for each of a block's first `count` sealed requests.
-    pub(super) fn derive_masks(&self, group: GroupId, block: &Digest, count: usize) -> Vec<Word> {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+    /// Returns each key's subkey under the master key that `peer` lacks.
+    pub(super) fn derive_peer_subkeys<'a>(
+        &self,
+        peer: OperatorId,
+        keys: impl Iterator<Item = &'a PublicKey>,
+    ) -> Vec<Subkey> {
+        let domain = HashDomain::from_key(*self.get_key(peer));
+        hash_blocks(&domain, keys.map(|key| [*SUBKEY_LABEL, key.0])).into_iter().map(Subkey).collect()
+    }
+
+    /// Returns the masks of the shares that `peer` gets for a block's `count` sealed requests.
+    pub(super) fn derive_masks(
+        &self,
+        peer: OperatorId,
+        (group, block): (GroupId, &Digest),
+        count: usize,
+    ) -> Vec<Word> {
+        let mut hasher = blake3::Hasher::new_keyed(self.get_key(peer));
         hasher.update(MASK_LABEL).update(&group.0.to_le_bytes()).update(&block.0);
         let mut bytes = vec![[0; WORD_BYTES]; count];
         hasher.finalize_xof().fill(bytes.as_flattened_mut());

@@ -1,11 +1,12 @@
 //! The client's side: signs and encrypts a request.
 
+use super::Subkey;
 use super::cipher::*;
 use super::format::*;
 use crate::codec::{self, Reader};
-use crate::request::Request;
+use crate::request::{MAX_REQUEST_BYTES, Request};
 use crate::request_format::{
-    ACCOUNT_INDEX, PART_COUNT_INDEX, SIGNATURE_BYTES, check_event_count, encode_request,
+    ACCOUNT_INDEX, PART_COUNT_INDEX, PartSummaries, SIGNATURE_BYTES, check_event_count, encode_request, parse_header,
 };
 use crate::signature::SignatureDomain;
 use crate::*;
@@ -43,11 +44,12 @@ impl SignedRequest {
     ) -> Result<Self, RequestError> {
         SCRATCH_BUFFERS.with_borrow_mut(|[bytes, plaintext]| {
             encode_request(parts, bytes, plaintext)?;
-            let unsealed = UnhashedRequest::parse_bytes(bytes, Digest::ZERO)?;
-            if unsealed.class() == RequestClass::Authenticated {
+            if bytes.len() > MAX_REQUEST_BYTES {
+                return Err(RequestError::InvalidSize(bytes.len()));
+            }
+            if parse_header(bytes, &mut PartSummaries::new())?.flags.class() > RequestClass::Ordinary {
                 return Err(RequestError::NotSealable);
             }
-            drop(unsealed);
             let commitment = move_content(bytes, plaintext, parameters)?;
             append_visible_fields(parts, parameters, bytes)?;
             let partial_keys =

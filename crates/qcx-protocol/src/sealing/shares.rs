@@ -117,7 +117,7 @@ impl BlockOpener {
     pub fn new(
         seat: OperatorId,
         context: &BlockContext,
-        epoch_keys: &[(Epoch, MasterKeys)],
+        epoch_keys: &[MasterKeys],
         requests: &[&SignedRequest],
     ) -> (Self, [BlockShares; PEER_COUNT]) {
         let sealed = requests.iter().enumerate().filter(|(_, item)| item.seal_state().is_some());
@@ -131,10 +131,11 @@ impl BlockOpener {
         };
         let mut opener = Self { seat, entries: sealed.map(create_entry).collect() };
         let mut shares = [(); PEER_COUNT].map(|()| vec![INELIGIBLE; opener.entries.len()]);
-        for (epoch, master_keys) in epoch_keys {
+        for master_keys in epoch_keys {
+            let epoch = Some(master_keys.epoch());
             let members = opener.entries.iter().enumerate().filter_map(|(share_index, entry)| {
                 let request = requests[entry.index];
-                (context.find_key_epoch(request) == Some(*epoch)).then_some((share_index, request))
+                (context.find_key_epoch(request) == epoch).then_some((share_index, request))
             });
             let members = Vec::from_iter(members);
             opener.check_tags(context, master_keys, &members, &mut shares);
@@ -166,8 +167,8 @@ impl BlockOpener {
         let mut is_eligible = vec![true; members.len()];
         let mut known_sums = vec![0; members.len()];
         for (peer, peer_shares) in self.seat.peers().into_iter().zip(&mut *shares) {
-            let master_key = master_keys[peer.index()].expect("a seat lacks only its own key");
-            let subkeys = master_key.derive_subkeys(members.iter().map(|(_, item)| &item.key));
+            let client_keys = members.iter().map(|(_, request)| &request.key);
+            let subkeys = master_keys.derive_peer_subkeys(peer, client_keys);
             let commitments = layouts.iter().map(|layout| layout.commitment);
             let partial_keys = derive_partial_keys(subkeys.iter().zip(commitments));
             let tags = compute_tags(partial_keys.iter().copied().zip(body_hashes.iter().copied()));
@@ -176,7 +177,7 @@ impl BlockOpener {
             for (&(index, expected), actual) in checked.iter().zip(key_checks) {
                 is_eligible[index] &= actual == get_word(expected, peer);
             }
-            let masks = master_key.derive_masks(context.group, &context.digest, peer_shares.len());
+            let masks = master_keys.derive_masks(peer, (context.group, &context.digest), peer_shares.len());
             let exponent = self.seat.index() - usize::from(self.seat > peer);
             for (index, &(share_index, _)) in members.iter().enumerate() {
                 is_eligible[index] &= tags[index] == get_word(layouts[index].tags, peer);
@@ -200,11 +201,6 @@ impl BlockOpener {
                 own_key_check: layouts[index].key_checks.map(|checks| get_word(checks, self.seat)),
             };
         }
-    }
-
-    /// Whether the block has no sealed request.
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
     }
 
     /// Applies the verdict rule to `reports`, which are in the order of `seat.peers()`. Returns whether

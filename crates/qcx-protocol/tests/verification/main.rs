@@ -7,4 +7,5 @@ mod fixture;
 mod merkle;
 mod receipt;
 mod sealing_keys;
+mod sealing_verdicts;
 mod signature;

@@ -18,8 +18,9 @@ use qcx_protocol::event::{Action, Event};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
+use qcx_protocol::sealing::{Seal, SealState, is_epoch_accepted};
 use qcx_protocol::{
-    AccountId, Genesis, GroupId, OPERATOR_COUNT, PublicKey, RequestClass, ShardId, SignedRequest,
+    AccountId, Committee, CommitteeChain, Genesis, GroupId, OPERATOR_COUNT, PublicKey, RequestClass, ShardId, SignedRequest,
     Timestamp,
 };
 use qcx_sequencer::PartitionedMap;
@@ -88,8 +89,12 @@ impl GroupAdmission {
         }
     }
 
-    /// Returns how far all shards of `request` execute ahead of the group's slowest shard.
+    /// Returns how far all shards of `request` execute ahead of the group's slowest shard. A sealed
+    /// request counts as one for that shard, unless it declares its own.
     fn compute_shard_lead(&self, request: &SignedRequest) -> Duration {
+        if request.get_seal().is_some_and(|seal| !seal.is_shard_declared) {
+            return Duration::ZERO;
+        }
         let delays =
             request.iter_part_summaries().filter_map(|part| self.shard_delays.get(&part.shard));
         self.max_shard_delay - delays.max().copied().unwrap_or_default()
@@ -106,6 +111,8 @@ impl GroupAdmission {
 pub struct Admission {
     config: FrontendConfig,
     genesis: Arc<Genesis>,
+    /// As of the latest `FrontendNotice::CommitteeChanged`.
+    pub committees: Arc<CommitteeChain>,
     /// Indexed by shard.
     authorities: Vec<Arc<Authorities>>,
     groups: HashMap<GroupId, GroupAdmission>,
@@ -124,6 +131,7 @@ impl Admission {
         };
         Self {
             genesis: context.genesis.clone(),
+            committees: context.committees.get_chain(),
             authorities: std::iter::repeat_n(
                 Arc::new(Authorities::from_genesis(&context.genesis)),
                 context.genesis.shard_groups.len(),
@@ -252,6 +260,19 @@ impl Admission {
         (time <= max_time).then_some(()).ok_or(RefusalCause::TooFarAhead)
     }
 
+    /// Returns the group of a request that a block can open. Its tags are checked only after ordering:
+    /// a void request costs its sender as much as any other.
+    fn check_seal(&self, Seal { group, epoch, state, .. }: Seal) -> Result<GroupId, RefusalCause> {
+        let committee = self.committees.get_committee(epoch);
+        if state != SealState::Sealed
+            || !is_epoch_accepted(self.committees.epoch(), epoch)
+            || !committee.is_ok_and(Committee::is_sealing)
+        {
+            return Err(RefusalCause::InvalidSeal);
+        }
+        self.groups.contains_key(&group).then_some(group).ok_or(RefusalCause::UnknownShard)
+    }
+
     /// Checks the limits that do not depend on the sender's usage, and identifies the sender.
     pub fn classify_request(
         &mut self,
@@ -261,7 +282,10 @@ impl Admission {
         sessions: &Sessions,
         now: Timestamp,
     ) -> Result<(GroupId, Sender), RefusalCause> {
-        let group = self.find_group(request.first_shard())?;
+        let group = match request.get_seal() {
+            Some(seal) => self.check_seal(seal)?,
+            None => self.find_group(request.first_shard())?,
+        };
         if !request.is_for_group(&self.genesis, group) {
             return Err(RefusalCause::UnknownShard);
         }

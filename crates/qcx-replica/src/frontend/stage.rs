@@ -130,6 +130,7 @@ impl Frontend {
 
     fn announce_committee(&mut self, outbox: &mut Outbox) {
         let chain = self.context.committees.get_chain();
+        self.admission.committees = chain.clone();
         if std::mem::replace(&mut self.announced_epoch, chain.epoch()) < chain.epoch() {
             let message = NodeMessage::CommitteeChanged(chain.changes().to_vec());
             let connections = self.sessions.list_connections().into_iter();

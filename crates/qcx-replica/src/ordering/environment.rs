@@ -127,11 +127,20 @@ impl Environment {
         self.push_effect(Effect::SendToPeer(self.group, peer, PeerMessage::Ordering(message)));
     }
 
-    pub fn broadcast_message(&mut self, message: OrderingMessage) {
+    /// Yields `message`, and its copy for the bulk lane if messages are hedged.
+    fn hedge_message(&self, message: OrderingMessage) -> impl Iterator<Item = OrderingMessage> + use<> {
         let copy = self.hedging_nonce.and_then(|nonce| {
             Some(OrderingMessage::Hedged(nonce, HedgedMessage::copy_message(&message)?))
         });
-        for message in std::iter::once(message).chain(copy) {
+        std::iter::once(message).chain(copy)
+    }
+
+    pub fn send_hedged_message(&mut self, peer: OperatorId, message: OrderingMessage) {
+        self.hedge_message(message).for_each(|message| self.send_message(peer, message));
+    }
+
+    pub fn broadcast_message(&mut self, message: OrderingMessage) {
+        for message in self.hedge_message(message) {
             self.push_effect(Effect::Broadcast(self.group, PeerMessage::Ordering(message)));
         }
     }

@@ -9,6 +9,7 @@ use super::peer_health::PeerHealth;
 use super::{CompactProposal, OrderingMessage, Proposal};
 use qcx_consensus::{BlockId, Signed, VoteStatement};
 use qcx_protocol::Epoch;
+use qcx_protocol::sealing::BlockShares;
 use qcx_sequencer::SignedSegment;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub enum HedgedMessage {
     CompactProposal(Box<CompactProposal>),
     Vote(Signed<VoteStatement>),
     OrderVote { epoch: Epoch, block: BlockId },
+    Shares(BlockId, BlockShares),
 }
 
 impl HedgedMessage {
@@ -33,6 +35,7 @@ impl HedgedMessage {
             OrderingMessage::Proposal(proposal) => Self::Proposal(proposal.clone()),
             OrderingMessage::Vote(vote) => Self::Vote(*vote),
             &OrderingMessage::OrderVote { epoch, block, .. } => Self::OrderVote { epoch, block },
+            OrderingMessage::Shares(block, shares) => Self::Shares(*block, shares.clone()),
             _ => return None,
         })
     }
@@ -44,6 +47,7 @@ impl HedgedMessage {
             Self::CompactProposal(compact) => OrderingMessage::CompactProposal(compact),
             Self::Vote(vote) => OrderingMessage::Vote(vote),
             Self::OrderVote { epoch, block } => OrderingMessage::OrderVote { epoch, block, nonce },
+            Self::Shares(block, shares) => OrderingMessage::Shares(block, shares),
         }
     }
 }

@@ -5,6 +5,7 @@ use super::{CertifiedBlock, CompactProposal, HedgedMessage, WallClockReport};
 use crate::stage::Lane;
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
+use qcx_protocol::sealing::{BlockShares, PairKey};
 use qcx_protocol::{
     Epoch, Height, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
 };
@@ -69,6 +70,11 @@ pub enum OrderingMessage {
     ConflictingProposal(OperatorId, Signed<ProposalStatement>),
     /// Asks for a watermark of at least this time, for which a read at the sender waits.
     FetchWatermark(Timestamp),
+    /// The sender's decryption shares of a block, which differ for each recipient.
+    Shares(BlockId, BlockShares),
+    /// From a seat's new holder: asks for the `PairKey` of that seat and the recipient's.
+    FetchPairKey(Epoch),
+    PairKey(Epoch, PairKey),
 }
 
 impl OrderingMessage {

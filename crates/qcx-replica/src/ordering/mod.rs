@@ -10,6 +10,7 @@
 //! | `PeerHealth` | the peers' liveness, faults and reputation |
 //! | `CommittedChain` | the fair merge of committed blocks, and their delivery to execution |
 //! | `RequestStore` | the requests that are not sequenced yet |
+//! | `Unsealer` | decryption shares, and the verdicts of sealed requests |
 //! | `ArrivalLogs` | the uncommitted part of the four logs, and the log clock |
 //! | `Consensus` | proposals, votes and view changes |
 //! | `RequestFetcher` | requests that only peers received |
@@ -38,6 +39,7 @@ mod request_fetcher;
 mod request_store;
 mod safety_rules;
 mod stage;
+mod unsealing;
 mod validation;
 
 pub use arrival_logs::{ClockStatus, MAX_CLOCK_SKEW_MS, WallClockReport};

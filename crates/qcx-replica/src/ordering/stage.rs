@@ -14,6 +14,7 @@ use super::reporter::{Reporter, is_accepting, report_dropped_requests};
 use super::request_fetcher::{RequestFetcher, serve_requests};
 use super::request_store::RequestStore;
 use super::safety_rules::SafetyRules;
+use super::unsealing::Unsealer;
 use super::{
     AdmittedRequest, Heartbeat, OrderingConfig, OrderingInput, OrderingMessage, OrderingSnapshot,
 };
@@ -35,6 +36,7 @@ pub struct Ordering {
     health: PeerHealth,
     chain: CommittedChain,
     store: RequestStore,
+    unsealer: Unsealer,
     logs: ArrivalLogs,
     consensus: Consensus,
     fetcher: RequestFetcher,
@@ -71,6 +73,7 @@ impl Ordering {
         recovery.record_checkpoint(snapshot.height);
         let (incarnation, nonce) = (rng.next_u64(), rng.next_u64());
         let env = Environment::new(&context, config);
+        let unsealer = Unsealer::new(&context, &env);
         let safety = SafetyRules::new(context, nonce, env.config.lost_peer);
         let logs =
             ArrivalLogs::new(safety.create_tip_signer(), incarnation, env.operator, snapshot.cut);
@@ -89,6 +92,7 @@ impl Ordering {
             health,
             chain,
             store,
+            unsealer,
             logs,
             consensus,
             fetcher,
@@ -110,6 +114,11 @@ impl Ordering {
                 ConsensusEvent::NeedBodies { fetch_at } => self.fetcher.schedule_scan(fetch_at),
                 ConsensusEvent::UnchargedSegment { author, segment } => {
                     self.try_charge_segment(author, &segment);
+                }
+                ConsensusEvent::OrderVoteRecorded(block) => self.unsealer.expect_order_vote(block),
+                ConsensusEvent::OrderVoteSent(block) => {
+                    let Self { env, chain, store, unsealer, consensus, .. } = self;
+                    unsealer.send_shares(env, chain, store, consensus.tree(), std::iter::once(block));
                 }
             }
         }
@@ -206,7 +215,7 @@ impl Ordering {
     ) -> Result<(), PeerError> {
         use OrderingMessage as Message;
         message.validate(sender)?;
-        let Self { env, health, chain, store, logs, consensus, fetcher, .. } = self;
+        let Self { env, health, chain, store, unsealer, logs, consensus, fetcher, .. } = self;
         match message {
             Message::Segment(signed) => self.route_segment(sender, *signed),
             Message::FetchSegments { held_tip, last_segment_count } => {
@@ -224,6 +233,9 @@ impl Ordering {
             Message::OrderVote { epoch, block, nonce } => {
                 consensus.handle_order_vote(env, sender, epoch, block, nonce)
             }
+            Message::Shares(block, shares) => unsealer.receive_shares(sender, block, shares),
+            Message::FetchPairKey(epoch) => unsealer.serve_pair_key(env, sender, epoch),
+            Message::PairKey(epoch, key) => unsealer.receive_pair_key(env, sender, (epoch, key))?,
             Message::Timeout(timeout, certificates) => {
                 consensus.handle_timeout(env, health, sender, timeout, &certificates)?
             }
@@ -238,6 +250,9 @@ impl Ordering {
                 consensus.compare_proposals(env, health, author, proposal)?;
             }
             Message::FetchChain { first_height, omits_requests } => {
+                if first_height > chain.height() {
+                    unsealer.resend_shares(env, health, sender);
+                }
                 serve_chain(env, health, chain, consensus, sender, first_height, omits_requests)
             }
             Message::Chain { first_height, blocks } => {
@@ -339,6 +354,7 @@ impl Ordering {
         for &seat in &seats {
             self.health.reset_seat(seat);
             self.store.reset_seat(seat);
+            self.unsealer.reset_seat(&self.env, seat);
             self.logs.reset_seat(seat);
             self.consensus.reset_seat(seat);
             self.fetcher.reset_seat(seat);
@@ -358,12 +374,13 @@ impl Ordering {
     fn route_chain_reply(&mut self, reply: &ChainReply) -> Result<(), PeerError> {
         let Self { env, health, chain, consensus, sync, .. } = self;
         if let Some(range) = sync.handle_reply(env, health, chain, consensus, reply)? {
-            self.commit_range(range);
+            self.commit_range(reply.sender, range);
         }
         Ok(())
     }
 
-    fn commit_range(&mut self, range: InsertedRange) {
+    fn commit_range(&mut self, sender: OperatorId, range: InsertedRange) {
+        self.unsealer.record_blocks(sender, &range.blocks);
         self.commit_blocks();
         if self.sync.finish_range(&self.chain, range, self.env.now) {
             self.commit_blocks();
@@ -375,15 +392,24 @@ impl Ordering {
         if self.chain.is_awaiting_final_state(&self.env) {
             self.consensus.write_blocks(borrow_dependencies!(self), &path);
         }
-        let Self { env, health, chain, store, logs, consensus, recovery, .. } = self;
+        let Self { env, health, chain, store, unsealer, logs, consensus, recovery, .. } = self;
         let previous_root = consensus.tree().root();
         let mut path = path.into_iter();
         loop {
-            if chain.try_deliver_block(env, health, consensus.tree().root_cut()) {
+            let cut = consensus.tree().root_cut();
+            if chain.try_deliver_block(env, health, cut, |env, block, requests| {
+                unsealer.try_open_block(env, block, requests)
+            }) {
                 recovery.update_readiness(env, chain, consensus);
             }
-            let id = path.next().filter(|_| !chain.has_incomplete_block());
-            let Some((block, qc)) = id.and_then(|id| consensus.commit_block(id)) else { break };
+            if chain.has_incomplete_block() {
+                // Otherwise each block without order votes would wait a message delay of its own.
+                unsealer.send_shares(env, chain, store, consensus.tree(), path);
+                break;
+            }
+            let Some((block, qc)) = path.next().and_then(|id| consensus.commit_block(id)) else {
+                break;
+            };
             let request_count = chain.apply_block(block, qc, |keys| store.remove_requests(keys));
             logs.credit_sequenced_requests(request_count);
             let (horizon, clock_floor) =
@@ -410,6 +436,7 @@ impl Ordering {
         self.recovery.record_checkpoint(snapshot.height);
         if snapshot.height > self.chain.height() {
             self.consensus.install_root(snapshot.block, snapshot.cut);
+            self.unsealer.forget_blocks(snapshot.block.view);
             self.chain.install_snapshot(&self.env, snapshot);
             self.sync.record_checkpoint_installation(self.consensus.get_view_lag(), self.env.now);
             self.store.remove_settled_requests(self.chain.sequencer());
@@ -563,7 +590,7 @@ impl Stage for Ordering {
             OrderingInput::LocalChain(blocks) => {
                 if let Some(range) = sync.handle_local_chain(env, health, chain, consensus, &blocks)
                 {
-                    self.commit_range(range);
+                    self.commit_range(self.env.operator, range);
                 }
             }
             OrderingInput::SetDownloading(is_active) => sync.set_downloading_checkpoint(is_active),
@@ -589,6 +616,7 @@ impl Stage for Ordering {
             return Some(now);
         }
         self.commit_blocks();
+        self.unsealer.poll(&mut self.env, &mut self.chain, &self.store, self.consensus.tree());
         self.poll_chain_sync();
         self.poll_recovery();
         if self.consensus.is_voting() {

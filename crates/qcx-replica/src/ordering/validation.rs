@@ -102,12 +102,16 @@ impl OrderingMessage {
             Self::Block(block, _) => validate_block(block),
             // It is validated as its original.
             Self::Hedged(..) => Ok(()),
+            // `Unsealer` limits the bytes that it keeps of each peer.
+            Self::Shares(..) => Ok(()),
             // These have a fixed size, and are stored only in their sender's slots.
             Self::Vote(_)
             | Self::ConflictingProposal(..)
             | Self::OrderVote { .. }
             | Self::FetchSegments { .. }
             | Self::FetchWatermark(_)
+            | Self::FetchPairKey(_)
+            | Self::PairKey(..)
             | Self::FetchBlock(..)
             | Self::FetchProposal { .. }
             | Self::Probe { .. }

@@ -33,9 +33,9 @@ impl Frontend {
                 let pong = NodeMessage::Pong { call, time: self.admission.get_log_time(now) };
                 return outbox.push(Effect::SendToClient(connection, pong));
             }
+            ClientMessage::GetSubkeys { key } => return self.send_subkeys(connection, key, outbox),
             ClientMessage::Submit(_)
             | ClientMessage::Login { .. }
-            | ClientMessage::GetSubkeys { .. }
             | ClientMessage::Hello { .. }
             | ClientMessage::SetDelivery(_)
             | ClientMessage::SubscribeMarket { .. } => return,
@@ -46,6 +46,15 @@ impl Frontend {
                 Effect::SendToClient(connection, NodeMessage::CallRefused { call, cause })
             }
         });
+    }
+
+    fn send_subkeys(&self, connection: ConnectionId, key: PublicKey, outbox: &mut Outbox) {
+        if self.sessions.is_logged_in(connection, &key)
+            && let Some(master_keys) = self.context.committees.keyring().get_latest_master_keys()
+        {
+            let (epoch, subkeys) = (master_keys.epoch(), master_keys.derive_subkeys(&key).into());
+            outbox.push(Effect::SendToClient(connection, NodeMessage::Subkeys { key, epoch, subkeys }));
+        }
     }
 
     fn route_read(

@@ -56,6 +56,8 @@ pub(super) struct InsertedRange {
     /// The delivered height before the blocks were inserted.
     previous_height: Height,
     origin: RangeOrigin,
+    /// Their QCs are verified.
+    pub blocks: Vec<Arc<CertifiedBlock>>,
 }
 
 enum RangeOrigin {
@@ -163,7 +165,7 @@ impl ChainSync {
         }
         // The checkpoint replaces the blocks below it, and fetching those would slow its download.
         let awaits_checkpoint = self.is_downloading_checkpoint && consensus.safety().is_rejoining();
-        if awaits_checkpoint || !self.poll_gap(env, chain, consensus) {
+        if awaits_checkpoint || !self.poll_gap(env, health, chain, consensus) {
             return None;
         }
         let timeout = 3 * consensus.get_fetch_timeout(health).min(Duration::from_millis(150));
@@ -206,6 +208,7 @@ impl ChainSync {
     fn poll_gap(
         &mut self,
         env: &mut Environment,
+        health: &PeerHealth,
         chain: &CommittedChain,
         consensus: &Consensus,
     ) -> bool {
@@ -216,9 +219,11 @@ impl ChainSync {
         }
         self.gap_start.take_if(|(_, gap_height)| *gap_height != chain.height());
         let (noticed_at, _) = *self.gap_start.get_or_insert((env.now, chain.height()));
+        // A peer without an order vote sends its shares when it learns of the commit.
+        let share_delay = health.get_round_trip(env) * u32::from(chain.is_awaiting_verdicts());
         !consensus.is_voting()
             || consensus.is_lagging()
-            || env.poll_deadline(noticed_at + GAP_TOLERANCE)
+            || env.poll_deadline(noticed_at + GAP_TOLERANCE + share_delay)
     }
 
     /// Asks a second peer for a short range, because receipts may be waiting for this replica.
@@ -355,7 +360,8 @@ impl ChainSync {
         self.cursor = chain.get_root_height() + distance as Height + 1;
         let mut statements = blocks.iter().rev().map(|certified| certified.certificate.statement);
         self.commit_target = statements.find_map(|statement| statement.get_committed_block());
-        Some(InsertedRange { first_height, previous_height: chain.height(), origin })
+        let (previous_height, blocks) = (chain.height(), blocks.to_vec());
+        Some(InsertedRange { first_height, previous_height, origin, blocks })
     }
 
     /// Scores the source of `range` by what it committed. Returns whether `commit_target` rose again.
@@ -363,7 +369,7 @@ impl ChainSync {
     pub fn finish_range(
         &mut self,
         chain: &CommittedChain,
-        InsertedRange { first_height, previous_height, origin }: InsertedRange,
+        InsertedRange { first_height, previous_height, origin, .. }: InsertedRange,
         now: Timestamp,
     ) -> bool {
         assert!(chain.height() >= previous_height, "the height fell below {previous_height}");

@@ -14,9 +14,9 @@ use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
 use foldhash::HashMap;
-use qcx_consensus::{Block, QuorumCertificate, StoredBlock, View};
+use qcx_consensus::{Block, BlockId, BlockTree, QuorumCertificate, StoredBlock, View};
 use qcx_protocol::{Height, SignedRequest, Timestamp};
-use qcx_sequencer::{Cut, RequestKey, Sequencer};
+use qcx_sequencer::{Cut, Preview, RequestKey, Sequencer};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -25,12 +25,14 @@ const RETAINED_BLOCK_COUNT: usize = 32;
 /// A follower repeats its request more often.
 const STAGGERING_SUSPENSION: std::time::Duration = std::time::Duration::from_secs(1);
 
-/// A committed block whose sequenced requests are not all held yet.
+/// A committed block whose sequenced requests are not all held and opened yet.
 struct IncompleteBlock {
     block: Arc<Block>,
     certificate: QuorumCertificate,
-    requests: Vec<Option<SignedRequest>>,
+    /// Each is `None` while it is in `missing_indexes`. Once none is, they move to `requests`.
+    slots: Vec<Option<SignedRequest>>,
     missing_indexes: HashMap<RequestKey, usize>,
+    requests: Vec<SignedRequest>,
     min_wal_sequence: u64,
 }
 
@@ -55,6 +57,8 @@ pub(super) struct CommittedChain {
     execution_deadline: Option<Timestamp>,
     /// The block at `height + 1`, if it is the tree's root and already applied to the sequencer.
     incomplete: Option<IncompleteBlock>,
+    /// Consecutive blocks above the tree's root that are already merged.
+    previews: VecDeque<(BlockId, Preview)>,
     /// The latest blocks up to `height`, including all that are not stored or not certified.
     recent: VecDeque<RecentBlock>,
     delivered_event_count: u64,
@@ -93,15 +97,21 @@ impl CommittedChain {
         self.height
     }
 
-    /// Whether the block at `height + 1` is committed, but lacks a request or its committee.
+    /// Whether the block at `height + 1` is committed, but lacks a request, a verdict or its committee.
     pub fn has_incomplete_block(&self) -> bool {
         self.incomplete.is_some()
     }
 
-    /// That block, with the requests that are held.
+    /// Whether that block has all its requests.
+    pub fn is_awaiting_verdicts(&self) -> bool {
+        self.incomplete.as_ref().is_some_and(|block| block.missing_indexes.is_empty())
+    }
+
+    /// That block, with the requests that are held. It repeats no peer's verdict as this replica's.
     pub fn copy_incomplete_block(&self) -> Option<CertifiedBlock> {
-        let IncompleteBlock { block, certificate, requests, .. } = self.incomplete.as_ref()?;
-        let requests = requests.iter().flatten().cloned().collect();
+        let IncompleteBlock { block, certificate, slots, requests, .. } = self.incomplete.as_ref()?;
+        let requests = slots.iter().flatten().chain(requests).cloned();
+        let requests = requests.map(SignedRequest::into_original).collect();
         Some(CertifiedBlock { block: block.clone(), certificate: certificate.clone(), requests })
     }
 
@@ -111,7 +121,7 @@ impl CommittedChain {
         self.executed_height == 0 && env.group.get_dedicated_shard().is_some()
     }
 
-    /// Whether the pool held all requests of the latest block that sequenced any.
+    /// Whether the pool held all requests of the latest block that sequenced any, and none was sealed.
     pub fn was_latest_block_pooled(&self) -> bool {
         self.was_latest_block_pooled
     }
@@ -143,6 +153,20 @@ impl CommittedChain {
         self.execution_deadline.filter(|&time| time > self.sequencer.horizon())
     }
 
+    /// Merges the blocks of `path`, which starts after the tree's root, without committing them. Returns
+    /// the result for the last one.
+    pub fn preview_blocks(&mut self, tree: &BlockTree, path: &[BlockId]) -> Option<&Preview> {
+        for (index, &id) in path.iter().enumerate() {
+            if self.previews.get(index).is_none_or(|(previewed, _)| *previewed != id) {
+                self.previews.truncate(index);
+                let ancestors = Vec::from_iter(self.previews.iter().map(|(_, preview)| preview));
+                let preview = tree.get_block(id)?.block.create_preview(&self.sequencer, &ancestors);
+                self.previews.push_back((id, preview));
+            }
+        }
+        self.previews.get(path.len().checked_sub(1)?).map(|(_, preview)| preview)
+    }
+
     /// Applies the next committed block, and returns how many requests it sequences. `take_requests`
     /// removes them from the pool, and returns each with its write-ahead log sequence number.
     pub fn apply_block(
@@ -156,18 +180,27 @@ impl CommittedChain {
             "the block after height {} is not delivered",
             self.height
         );
-        let keys = stored.block.apply_to_sequencer(&mut self.sequencer);
+        let keys = match self.previews.pop_front_if(|(id, _)| *id == certificate.block()) {
+            Some((_, preview)) => self.sequencer.adopt_preview(preview),
+            None => {
+                self.previews.clear();
+                stored.block.apply_to_sequencer(&mut self.sequencer)
+            }
+        };
         let mut incomplete = IncompleteBlock {
             block: stored.block,
             certificate,
-            requests: Vec::with_capacity(keys.len()),
+            slots: Vec::with_capacity(keys.len()),
             missing_indexes: HashMap::default(),
+            requests: Vec::new(),
             min_wal_sequence: stored.wal_sequence.unwrap_or(u64::MAX),
         };
         let mut attached_requests = stored.attached_requests.into_iter();
         let pooled_requests = take_requests(&keys);
         if !keys.is_empty() {
-            self.was_latest_block_pooled = pooled_requests.iter().all(Option::is_some);
+            self.was_latest_block_pooled = pooled_requests.iter().all(|pooled| {
+                pooled.as_ref().is_some_and(|(request, _)| request.seal_state().is_none())
+            });
         }
         for (index, (pooled, key)) in pooled_requests.into_iter().zip(keys).enumerate() {
             let attached =
@@ -180,9 +213,9 @@ impl CommittedChain {
             if request.is_none() {
                 incomplete.missing_indexes.insert(key, index);
             }
-            incomplete.requests.push(request);
+            incomplete.slots.push(request);
         }
-        self.incomplete.insert(incomplete).requests.len()
+        self.incomplete.insert(incomplete).slots.len()
     }
 
     /// Offers a body to the incomplete block. Its digest authenticates it.
@@ -190,24 +223,33 @@ impl CommittedChain {
         if let Some(incomplete) = &mut self.incomplete
             && let Some(index) = incomplete.missing_indexes.remove(&request.into())
         {
-            qcx_protocol::compact_requests([incomplete.requests[index].insert(request.clone())]);
+            qcx_protocol::compact_requests([incomplete.slots[index].insert(request.clone())]);
         }
     }
 
-    /// Hands the applied block, which ends at `cut`, to execution if it is complete.
+    /// Hands the applied block, which ends at `cut`, to execution if it is complete. `try_open` gets
+    /// its QC, its time and all its requests, and returns whether the sealed ones have their verdicts.
     pub fn try_deliver_block(
         &mut self,
         env: &mut Environment,
         health: &PeerHealth,
         cut: &Cut,
+        try_open: impl FnOnce(
+            &mut Environment,
+            (&QuorumCertificate, Timestamp),
+            &mut Vec<SignedRequest>,
+        ) -> bool,
     ) -> bool {
+        let time = self.sequencer.horizon();
         let is_complete = |block: &mut IncompleteBlock| {
-            block.missing_indexes.is_empty()
-                && block.certificate.statement.epoch <= env.committees().epoch()
+            let IncompleteBlock { certificate, slots, missing_indexes, requests, .. } = block;
+            missing_indexes.is_empty() && certificate.statement.epoch <= env.committees().epoch() && {
+                requests.extend(slots.drain(..).flatten());
+                try_open(env, (certificate, time), requests)
+            }
         };
         let Some(complete) = self.incomplete.take_if(is_complete) else { return false };
         let IncompleteBlock { block, certificate, requests, min_wal_sequence, .. } = complete;
-        let requests: Vec<_> = requests.into_iter().flatten().collect();
         let event_count: u64 = requests.iter().map(|request| request.event_count() as u64).sum();
         let (id, epoch) = (certificate.block(), certificate.statement.epoch);
         let certified = Arc::new(CertifiedBlock { block, certificate, requests });
@@ -218,7 +260,7 @@ impl CommittedChain {
         });
         self.height += 1;
         self.delivered_event_count += event_count;
-        let (height, time) = (self.height, self.sequencer.horizon());
+        let height = self.height;
         let request_count = certified.requests.len() as u64;
         let summary = BlockSummary { time, epoch, request_count, event_count };
         let mut peers = env.operator.peers().into_iter();

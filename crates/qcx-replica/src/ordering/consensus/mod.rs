@@ -51,6 +51,9 @@ pub(super) enum ConsensusEvent {
     NeedBodies { fetch_at: Timestamp },
     /// A proposal holds a segment that its leader did not broadcast, so no quota has counted it.
     UnchargedSegment { author: OperatorId, segment: Arc<Segment> },
+    /// An order vote for the block waits for its record's sync.
+    OrderVoteRecorded(BlockId),
+    OrderVoteSent(BlockId),
 }
 
 /// A proposed segment with a request that this replica lacks.

@@ -1,6 +1,6 @@
 //! Writes and restores write-ahead log records, and sends the statements that they cover.
 
-use super::{Consensus, Dependencies, Environment};
+use super::{Consensus, ConsensusEvent, Dependencies, Environment};
 use crate::ReplicaInput;
 use crate::ordering::safety_rules::{RecordHeader, Resumption};
 use crate::ordering::{Heartbeat, OrderingMessage};
@@ -71,7 +71,9 @@ impl Consensus {
         synced: SyncedSequence,
     ) {
         while let Some(message) = self.safety.sign_durable_statement(synced) {
-            if !matches!(message, OrderingMessage::OrderVote { .. }) {
+            if let OrderingMessage::OrderVote { block, .. } = message {
+                self.events.push_back(ConsensusEvent::OrderVoteSent(block));
+            } else {
                 logs.flush_own_log(env, health);
             }
             self.publish_statement(env, health, message);

@@ -42,6 +42,7 @@ impl Consensus {
             });
         if is_useful && let Ok(header) = self.safety.record_order_vote(qc, self.pacemaker.view()) {
             self.write_record(dependencies, header, block);
+            self.events.push_back(ConsensusEvent::OrderVoteRecorded(block));
             return true;
         }
         false

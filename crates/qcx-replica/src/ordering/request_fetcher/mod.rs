@@ -329,6 +329,8 @@ impl RequestFetcher {
         for request in requests {
             let key = RequestKey::from(&request);
             let Some(fetch) = self.fetches.remove(&key) else { continue };
+            // The sender may have opened it, but the pool holds no verdicts.
+            let request = request.into_original();
             if !request.is_for_group(&env.genesis, env.group) {
                 return Err(PeerError::Malformed("logged request is for a shard of another group"));
             }

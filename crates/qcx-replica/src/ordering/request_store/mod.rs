@@ -287,7 +287,8 @@ impl RequestStore {
 
     pub fn restore_requests(&mut self, wal_sequence: u64, requests: &[SignedRequest]) {
         for request in requests {
-            self.pool_request(request, PoolState::Logged, wal_sequence);
+            // A disaster recovery adds the opened requests of another operator's history.
+            self.pool_request(&request.clone().into_original(), PoolState::Logged, wal_sequence);
         }
         self.next_wal_sequence = wal_sequence + 1;
     }

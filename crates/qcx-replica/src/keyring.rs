@@ -1,0 +1,87 @@
+//! The master keys of a node's seat, by epoch. They cost milliseconds, so all stages of all groups
+//! share them. Nothing here is stored: a start derives or fetches them again.
+//!
+//! Two of the seat's pair keys give its master keys. The seat's holder in that epoch computes them. A
+//! successor gets them from the other seats, and verifies them against the public keys.
+
+use parking_lot::Mutex;
+use qcx_protocol::sealing::{MasterKeys, PairKey};
+use qcx_protocol::{Committee, Epoch, OPERATOR_COUNT, OperatorId, SecretKey};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+struct EpochKeys {
+    /// Of this seat with each other one.
+    pair_keys: [Option<PairKey>; OPERATOR_COUNT],
+    master_keys: Option<MasterKeys>,
+}
+
+impl EpochKeys {
+    fn derive_master_keys(&mut self, committee: &Committee, seat: OperatorId) {
+        let peers = seat.peers().into_iter();
+        let mut pair_keys = peers.filter_map(|peer| Some((peer, self.pair_keys[peer.index()]?)));
+        if let (None, Some(first), Some(second)) =
+            (&self.master_keys, pair_keys.next(), pair_keys.next())
+        {
+            self.master_keys = MasterKeys::from_pair_keys(committee, seat, [first, second]);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Keyring(Mutex<BTreeMap<Epoch, EpochKeys>>);
+
+impl std::fmt::Debug for Keyring {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Keyring")
+    }
+}
+
+impl Keyring {
+    /// Derives the keys of `committee`, once, if it seals and `signing_key` holds its `seat`.
+    pub fn derive_keys(&self, committee: &Committee, seat: OperatorId, signing_key: &SecretKey) {
+        let is_holder = committee.operators[seat.index()].signing_key == signing_key.public_key();
+        if !is_holder || !committee.is_sealing() {
+            return;
+        }
+        self.0.lock().entry(committee.epoch).or_insert_with(|| {
+            let (sealing_key, mut keys) = (signing_key.derive_sealing_key(), EpochKeys::default());
+            for peer in seat.peers() {
+                let public_key = committee.operators[peer.index()].sealing_key.as_ref();
+                keys.pair_keys[peer.index()] =
+                    public_key.and_then(|key| sealing_key.compute_pair_key(key));
+            }
+            keys.derive_master_keys(committee, seat);
+            keys
+        });
+    }
+
+    /// Keeps `key` if it is the pair key of `seat` and `peer` in `committee`, and returns whether it is.
+    pub fn insert_pair_key(
+        &self,
+        committee: &Committee,
+        (seat, peer): (OperatorId, OperatorId),
+        key: PairKey,
+    ) -> bool {
+        let is_valid = committee.verify_pair_key(seat, peer, &key);
+        if is_valid {
+            let mut epochs = self.0.lock();
+            let keys = epochs.entry(committee.epoch).or_default();
+            keys.pair_keys[peer.index()] = Some(key);
+            keys.derive_master_keys(committee, seat);
+        }
+        is_valid
+    }
+
+    pub fn get_pair_key(&self, epoch: Epoch, peer: OperatorId) -> Option<PairKey> {
+        self.0.lock().get(&epoch)?.pair_keys[peer.index()]
+    }
+
+    pub fn get_master_keys(&self, epoch: Epoch) -> Option<MasterKeys> {
+        self.0.lock().get(&epoch)?.master_keys.clone()
+    }
+
+    pub fn get_latest_master_keys(&self) -> Option<MasterKeys> {
+        self.0.lock().last_key_value()?.1.master_keys.clone()
+    }
+}
