@@ -17,6 +17,8 @@ pub struct SimulationConfig {
     pub checkpoint_interval: u64,
     /// The rules version with which the venue starts.
     pub genesis_format_version: u32,
+    /// Whether the operators of the genesis have sealing keys.
+    pub is_sealed: bool,
     pub replica: ReplicaConfig,
     /// Per operator: how many active groups its node reports to the replica.
     pub active_group_counts: [usize; qcx_protocol::OPERATOR_COUNT],
@@ -46,6 +48,7 @@ impl SimulationConfig {
             client_count: 2,
             checkpoint_interval: 1000,
             genesis_format_version: GENESIS_FORMAT_VERSION,
+            is_sealed: false,
             replica,
             active_group_counts: [1; _],
             network: NetworkConditions::with_delay(Duration::from_micros(500)),
@@ -54,6 +57,11 @@ impl SimulationConfig {
             max_clock_skew: Duration::ZERO,
         }
     }
+}
+
+/// Whether a random scenario seals. The modulus is coprime to those of the other choices by seed.
+pub(crate) fn is_sealed_seed(seed: u64) -> bool {
+    !seed.is_multiple_of(7)
 }
 
 /// Replaces or wraps a node's stages, at each start of the node.

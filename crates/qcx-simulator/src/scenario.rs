@@ -227,6 +227,7 @@ fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> SimulationConfig {
         max_stage_delay: choose_microseconds(rng, &[20, 200, 1000]),
         max_sync_delay: choose_microseconds(rng, &[200, 2000, 10_000]),
         max_clock_skew: choose_milliseconds(rng, &[0, 0, 2, 100, 1500, 60_000]),
+        is_sealed: crate::config::is_sealed_seed(seed),
         ..SimulationConfig::new(seed)
     };
     config.network.is_reordering = rng.random_bool(0.3);

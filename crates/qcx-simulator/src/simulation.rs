@@ -9,7 +9,7 @@ use crate::scheduler::{Scheduler, Task};
 use crate::venue_workload::VenueClients;
 use crate::*;
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::testing::{create_test_genesis, derive_test_key};
+use qcx_protocol::testing::{add_test_sealing_keys, create_test_genesis, derive_test_key};
 use qcx_protocol::*;
 use qcx_reference::ClientLog;
 use qcx_replica::{ConnectionId, PeerMessage, ReplicaContext};
@@ -59,6 +59,8 @@ pub struct Simulation {
     pub(crate) venue_clients: VenueClients,
     pub(crate) connections: BTreeMap<ConnectionId, Connection>,
     pub(crate) connection_count: u64,
+    /// Those of two seats, for each epoch for which `seal_request` has run.
+    pub(crate) master_keys: BTreeMap<Epoch, [sealing::MasterKeys; 2]>,
     pub(crate) checker: Checker,
     pub(crate) dedicated_checker: Checker,
     /// The blocks of both groups, in the order of their first execution, which is causal.
@@ -76,6 +78,9 @@ impl Simulation {
         adversary: Option<Adversary>,
     ) -> Result<Self, Violation> {
         let mut genesis = create_test_genesis(config.shard_count, 1);
+        if config.is_sealed {
+            genesis = add_test_sealing_keys(genesis);
+        }
         genesis.format_version = config.genesis_format_version;
         genesis.checkpoint_interval = config.checkpoint_interval;
         let (committee, genesis) = (Committee::from_genesis(&genesis), Arc::new(genesis));
@@ -104,6 +109,7 @@ impl Simulation {
             venue_clients: VenueClients::default(),
             connections: BTreeMap::new(),
             connection_count: 0,
+            master_keys: BTreeMap::new(),
             dedicated_checker: checker.create_for_dedicated_group(),
             checker,
             execution_order: Vec::new(),

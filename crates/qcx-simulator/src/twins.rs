@@ -29,6 +29,7 @@ pub fn run_twins_seed(seed: u64) -> Result<Statistics, Violation> {
         return Scenario::generate(seed).run(Some(Adversary::Twins(operator)));
     }
     let mut config = SimulationConfig::new(seed);
+    config.is_sealed = crate::config::is_sealed_seed(seed);
     // Without reputation, the twins keep leading their views after they have equivocated.
     config.replica.ordering.disabled_defence =
         (!rng.random_bool(0.3)).then_some(Defence::LeaderReputation);

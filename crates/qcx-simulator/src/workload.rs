@@ -139,6 +139,7 @@ impl Simulation {
             0..=4 => self.start_random_read(client, shard),
             5..=8 => self.resubmit_random_event(client),
             9 => self.send_forged_request(client, shard),
+            10..=13 if self.config.is_sealed => self.send_random_sealed_request(client),
             _ => {
                 let options = self.draw_options();
                 for _ in 0..choose_value(&mut self.rng, &[1, 1, 1, 2, 8]) {

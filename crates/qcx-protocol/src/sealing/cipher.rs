@@ -50,7 +50,10 @@ impl MasterKeys {
         keys: impl Iterator<Item = &'a PublicKey>,
     ) -> Vec<Subkey> {
         let domain = HashDomain::from_key(*self.get_key(peer));
-        hash_blocks(&domain, keys.map(|key| [*SUBKEY_LABEL, key.0])).into_iter().map(Subkey).collect()
+        hash_blocks(&domain, keys.map(|key| [*SUBKEY_LABEL, key.0]))
+            .into_iter()
+            .map(Subkey)
+            .collect()
     }
 
     /// Returns the masks of the shares that `peer` gets for a block's `count` sealed requests.

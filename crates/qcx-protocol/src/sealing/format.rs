@@ -2,14 +2,17 @@
 //! `docs/protocol.md` specifies them.
 //!
 //! ```text
-//! prefix    = signature, header with one table entry, group, epoch, [4 key checks], commitment
+//! prefix    = signature, header with one table entry, group, epoch, size, [4 key checks], commitment
 //! sealed    = prefix, 0, ciphertext, 4 tags
-//! opened    = prefix, 1, request key, 4 tags, size of the ciphertext, content
+//! opened    = prefix, 1, request key, 4 tags, content
 //! void      = prefix, 2, ciphertext, 4 tags
 //!           | prefix, 3, request key, ciphertext, 4 tags
 //! content   = salt, index of the last part, part table, payloads
 //! plaintext = content, 0x80, zeros
 //! ```
+//!
+//! The size is that of the ciphertext, in 32-byte blocks. It is signed because whoever has decrypted a request can compute
+//! tags for it, and could otherwise replay it with other padding.
 //!
 //! Clients send, and logs name, only the sealed form. Execution and history get one of the others.
 
@@ -96,23 +99,24 @@ impl<'a> Layout<'a> {
     fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (flags, mut reader) = (bytes[SIGNATURE_BYTES], Reader(&bytes[ACCOUNT_INDEX..]));
         let (_, _, _, group, epoch): (AccountId, ShardId, u8, _, _) = reader.read_value().ok()?;
+        let ciphertext_size = usize::from(reader.read_value::<u16>().ok()?) * KEYSTREAM_BLOCK_BYTES;
         let key_checks =
             if flags & KEY_CHECKS_FLAG == 0 { None } else { Some(read_reference(&mut reader)?) };
         let commitment = read_reference(&mut reader)?;
         let prefix = &bytes[..bytes.len() - reader.0.len()];
         let &form: &u8 = read_reference(&mut reader)?;
         let request_key = match form {
-            OPENED_FORM | DECRYPTED_VOID_FORM => Some(Word::from_le_bytes(reader.read_array().ok()?)),
+            OPENED_FORM | DECRYPTED_VOID_FORM => {
+                Some(Word::from_le_bytes(reader.read_array().ok()?))
+            }
             _ => None,
         };
-        let (tags, ciphertext_size) = if form == OPENED_FORM {
-            let tags = read_reference(&mut reader)?;
-            let size = usize::from(u16::from_le_bytes(reader.read_array().ok()?));
-            (tags, (size > reader.0.len()).then_some(size)?)
+        let tags = if form == OPENED_FORM {
+            read_reference(&mut reader).filter(|_| reader.0.len() < ciphertext_size)?
         } else {
-            let (ciphertext, tags) = zerocopy::FromBytes::ref_from_suffix(reader.0).ok()?;
+            let (ciphertext, tags) = reader.0.split_at_checked(ciphertext_size)?;
             reader.0 = ciphertext;
-            (tags, ciphertext.len())
+            zerocopy::FromBytes::ref_from_bytes(tags).ok()?
         };
         let state = match form {
             SEALED_FORM => SealState::Sealed,
@@ -120,9 +124,8 @@ impl<'a> Layout<'a> {
             VOID_FORM | DECRYPTED_VOID_FORM => SealState::Void,
             _ => return None,
         };
-        let is_valid = bytes[PART_COUNT_INDEX] == 0
-            && (1..=MAX_PLAINTEXT_BYTES).contains(&ciphertext_size)
-            && ciphertext_size.is_multiple_of(KEYSTREAM_BLOCK_BYTES);
+        let is_valid =
+            bytes[PART_COUNT_INDEX] == 0 && (1..=MAX_PLAINTEXT_BYTES).contains(&ciphertext_size);
         let seal = Seal { group, epoch, is_shard_declared: flags & SHARD_FLAG != 0, state };
         let text = reader.0;
         is_valid.then_some(Self {
@@ -152,9 +155,9 @@ impl<'a> Layout<'a> {
 
     /// Replaces `bytes`. This must be the layout of the sealed form.
     pub fn encode_opened(&self, request_key: Word, content: &[u8], bytes: &mut Vec<u8>) {
-        let (key, size) = (request_key.to_le_bytes(), (self.ciphertext_size as u16).to_le_bytes());
+        let key = request_key.to_le_bytes();
         bytes.clear();
-        for field in [self.prefix, &[OPENED_FORM], &key, self.tags.as_flattened(), &size, content] {
+        for field in [self.prefix, &[OPENED_FORM], &key, self.tags.as_flattened(), content] {
             bytes.extend_from_slice(field);
         }
     }

@@ -11,6 +11,6 @@ pub mod testing;
 
 pub use format::{MAX_PLAINTEXT_BYTES, Seal, SealState};
 pub(crate) use format::{compute_sealed_digest, has_seal, parse_seal};
+pub use keys::{MasterKeys, PairKey, SealingPublicKey, SealingSecretKey, Subkey};
 pub use seal::SealParameters;
 pub use shares::{BlockContext, BlockOpener, BlockShares, PeerReport, is_epoch_accepted};
-pub use keys::{MasterKeys, PairKey, SealingPublicKey, SealingSecretKey, Subkey};

@@ -6,7 +6,8 @@ use super::format::*;
 use crate::codec::{self, Reader};
 use crate::request::{MAX_REQUEST_BYTES, Request};
 use crate::request_format::{
-    ACCOUNT_INDEX, PART_COUNT_INDEX, PartSummaries, SIGNATURE_BYTES, check_event_count, encode_request, parse_header,
+    ACCOUNT_INDEX, PART_COUNT_INDEX, PartSummaries, SIGNATURE_BYTES, check_event_count,
+    encode_request, parse_header,
 };
 use crate::signature::SignatureDomain;
 use crate::*;
@@ -47,11 +48,14 @@ impl SignedRequest {
             if bytes.len() > MAX_REQUEST_BYTES {
                 return Err(RequestError::InvalidSize(bytes.len()));
             }
-            if parse_header(bytes, &mut PartSummaries::new())?.flags.class() > RequestClass::Ordinary {
+            if parse_header(bytes, &mut PartSummaries::new())?.flags.class()
+                > RequestClass::Ordinary
+            {
                 return Err(RequestError::NotSealable);
             }
             let commitment = move_content(bytes, plaintext, parameters)?;
             append_visible_fields(parts, parameters, bytes)?;
+            codec::encode_into(&((plaintext.len() / KEYSTREAM_BLOCK_BYTES) as u16), bytes);
             let partial_keys =
                 derive_partial_keys(parameters.subkeys.iter().map(|key| (key, &commitment.0)));
             let append_tags = |body_hash, bytes: &mut Vec<u8>| {
@@ -106,9 +110,11 @@ fn append_visible_fields(
     parameters: &SealParameters<'_>,
     bytes: &mut Vec<u8>,
 ) -> Result<(), RequestError> {
-    let &SealParameters { group, epoch, routing_shard, is_declared, has_key_checks, .. } = parameters;
+    let &SealParameters { group, epoch, routing_shard, is_declared, has_key_checks, .. } =
+        parameters;
     let is_shard_declared = is_declared && parts.len() == 1;
-    let declarations = if is_declared { bytes[SIGNATURE_BYTES] } else { RequestClass::Ordinary as u8 };
+    let declarations =
+        if is_declared { bytes[SIGNATURE_BYTES] } else { RequestClass::Ordinary as u8 };
     bytes[SIGNATURE_BYTES] = declarations
         | SEALED_FLAG
         | if is_shard_declared { SHARD_FLAG } else { 0 }

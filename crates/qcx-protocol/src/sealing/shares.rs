@@ -163,7 +163,8 @@ impl BlockOpener {
         });
         let body_hashes = BODY_DOMAIN.hash_slices(&Vec::from_iter(bodies));
         let checked = layouts.iter().enumerate();
-        let checked = Vec::from_iter(checked.filter_map(|(index, it)| Some((index, it.key_checks?))));
+        let checked =
+            Vec::from_iter(checked.filter_map(|(index, it)| Some((index, it.key_checks?))));
         let mut is_eligible = vec![true; members.len()];
         let mut known_sums = vec![0; members.len()];
         for (peer, peer_shares) in self.seat.peers().into_iter().zip(&mut *shares) {
@@ -177,7 +178,8 @@ impl BlockOpener {
             for (&(index, expected), actual) in checked.iter().zip(key_checks) {
                 is_eligible[index] &= actual == get_word(expected, peer);
             }
-            let masks = master_keys.derive_masks(peer, (context.group, &context.digest), peer_shares.len());
+            let masks =
+                master_keys.derive_masks(peer, (context.group, &context.digest), peer_shares.len());
             let exponent = self.seat.index() - usize::from(self.seat > peer);
             for (index, &(share_index, _)) in members.iter().enumerate() {
                 is_eligible[index] &= tags[index] == get_word(layouts[index].tags, peer);
@@ -216,7 +218,8 @@ impl BlockOpener {
         for (first, second) in [(0, 1), (0, 2), (1, 2)] {
             if reports[first].shares.is_some() && reports[second].shares.is_some() {
                 self.try_partial_keys(|share_index, _| {
-                    let [left, right] = [first, second].map(|at| reports[at].get_share(share_index));
+                    let [left, right] =
+                        [first, second].map(|at| reports[at].get_share(share_index));
                     Some(multiply_by_omega(left? ^ right?, first + second))
                 });
             }

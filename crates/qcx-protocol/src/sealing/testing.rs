@@ -24,7 +24,10 @@ pub fn replace_tag(request: &SignedRequest, seat: OperatorId, subkey: &Subkey) -
 }
 
 /// Decrypts the sealed `request` without checking its tags. It is void under false `subkeys`.
-pub fn open_with_subkeys(request: &SignedRequest, subkeys: &[Subkey; OPERATOR_COUNT]) -> SignedRequest {
+pub fn open_with_subkeys(
+    request: &SignedRequest,
+    subkeys: &[Subkey; OPERATOR_COUNT],
+) -> SignedRequest {
     let commitment = request.get_layout().expect("the request is sealed").commitment;
     let partial_keys = derive_partial_keys(subkeys.iter().map(|subkey| (subkey, commitment)));
     let (mut opened, key) = (request.clone(), partial_keys.iter().fold(0, |sum, key| sum ^ key));

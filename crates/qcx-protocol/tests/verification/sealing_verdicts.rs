@@ -55,11 +55,16 @@ fn create_parameters() -> SealParameters<'static> {
 }
 
 fn seal_parts(parts: &[Request], parameters: &SealParameters) -> SignedRequest {
-    SignedRequest::seal_parts(parts, &Digest::ZERO, &derive_test_key("account", 1), parameters).unwrap()
+    SignedRequest::seal_parts(parts, &Digest::ZERO, &derive_test_key("account", 1), parameters)
+        .unwrap()
 }
 
 /// Returns the forms that `seat` gives `requests` with the shares of all peers but `silent_peer`.
-fn open_block(seat: OperatorId, silent_peer: OperatorId, requests: &[SignedRequest]) -> Vec<SignedRequest> {
+fn open_block(
+    seat: OperatorId,
+    silent_peer: OperatorId,
+    requests: &[SignedRequest],
+) -> Vec<SignedRequest> {
     let create_opener = |seat: OperatorId| {
         let keys = std::slice::from_ref(&MASTER_KEYS[seat.index()]);
         BlockOpener::new(seat, &CONTEXT, keys, &Vec::from_iter(requests))
@@ -68,7 +73,8 @@ fn open_block(seat: OperatorId, silent_peer: OperatorId, requests: &[SignedReque
         let index = peer.peers().iter().position(|&other| other == seat).unwrap();
         (peer != silent_peer).then(|| create_opener(peer).1[index].clone())
     });
-    let reports = shares.each_ref().map(|shares| PeerReport { shares: shares.as_ref(), requests: &[] });
+    let reports =
+        shares.each_ref().map(|shares| PeerReport { shares: shares.as_ref(), requests: &[] });
     let (mut opener, mut opened) = (create_opener(seat).0, requests.to_vec());
     assert!(opener.decide_verdicts(requests, &reports));
     opener.open_requests(&mut opened);
@@ -102,12 +108,17 @@ fn any_two_peers_give_each_seat_the_verdict_that_the_bytes_determine() {
     cases.extend(void.into_iter().map(|request| (request, Some(SealState::Void))));
     // More than one buffer and one chunk.
     let (requests, expected): (Vec<_>, Vec<_>) = cases.into_iter().cycle().take(300).unzip();
-    for (seat, silent_peer) in OperatorId::ALL.into_iter().flat_map(|seat| seat.peers().map(|peer| (seat, peer))) {
+    for (seat, silent_peer) in
+        OperatorId::ALL.into_iter().flat_map(|seat| seat.peers().map(|peer| (seat, peer)))
+    {
         let opened = open_block(seat, silent_peer, &requests);
         assert_eq!(Vec::from_iter(opened.iter().map(SignedRequest::seal_state)), expected);
         for (opened, original) in opened.iter().zip(&requests) {
             let restored = SignedRequest::from_bytes(opened.as_bytes()).unwrap();
-            assert_eq!((opened.digest(), restored.digest()), (original.digest(), original.digest()));
+            assert_eq!(
+                (opened.digest(), restored.digest()),
+                (original.digest(), original.digest())
+            );
             assert_eq!(restored.into_original().as_bytes(), original.as_bytes());
         }
     }
@@ -116,16 +127,22 @@ fn any_two_peers_give_each_seat_the_verdict_that_the_bytes_determine() {
 #[test]
 fn opened_form_has_the_parts_and_the_signature_at_every_size() {
     for (part_count, event_count, min_padded_bytes) in
-        [(1, 256, 0), (128, 2, 0), (3, 1, usize::MAX)].into_iter().chain((1..40).map(|count| (1, count, 64)))
+        [(1, 256, 0), (128, 2, 0), (3, 1, usize::MAX)]
+            .into_iter()
+            .chain((1..40).map(|count| (1, count, 64)))
     {
         let parts = create_parts(part_count, event_count);
-        let sealed = seal_parts(&parts, &SealParameters { min_padded_bytes, ..create_parameters() });
+        let sealed =
+            seal_parts(&parts, &SealParameters { min_padded_bytes, ..create_parameters() });
         assert_eq!((sealed.decode_parts().count(), sealed.first_shard()), (0, ShardId(0)));
         assert_eq!((sealed.class(), sealed.lowers_risk()), (RequestClass::Ordinary, false));
         let opened = open_with_subkeys(&sealed, &SUBKEYS);
         for opened in [share_buffer(std::slice::from_ref(&opened)).remove(0), opened] {
             assert_eq!(Vec::from_iter(opened.decode_parts().map(|part| (*part).clone())), parts);
-            assert_eq!((opened.digest(), opened.event_count()), (sealed.digest(), sealed.event_count()));
+            assert_eq!(
+                (opened.digest(), opened.event_count()),
+                (sealed.digest(), sealed.event_count())
+            );
             assert!(opened.as_signed_bytes().verify(SignatureDomain::Request, &Digest::ZERO));
         }
     }
@@ -139,10 +156,16 @@ fn no_change_of_an_opened_form_keeps_its_entry_in_the_requests_digest() {
     let expected = compute_digest(opened.clone());
     assert_ne!(compute_digest(open_with_subkeys(&sealed, &[FALSE_SUBKEY; 4])), expected);
     assert_ne!(compute_digest(sealed), expected);
-    for (index, bit) in (0..opened.as_bytes().len()).flat_map(|index| (0..8).map(move |bit| (index, bit))) {
+    for (index, bit) in
+        (0..opened.as_bytes().len()).flat_map(|index| (0..8).map(move |bit| (index, bit)))
+    {
         let mut bytes = opened.as_bytes().to_vec();
         bytes[index] ^= 1 << bit;
-        assert_ne!(SignedRequest::from_bytes(&bytes).map(compute_digest), Ok(expected), "byte {index}");
+        assert_ne!(
+            SignedRequest::from_bytes(&bytes).map(compute_digest),
+            Ok(expected),
+            "byte {index}"
+        );
         _ = SignedRequest::from_bytes(&bytes[..index]);
     }
 }
@@ -168,7 +191,8 @@ fn one_peer_can_neither_void_a_request_nor_open_one_with_a_wrong_tag() {
     let forged = replace_tag(&valid, seat, &FALSE_SUBKEY);
     let decide_verdict = |request: &SignedRequest, subkeys: &[Subkey; 4], report_count| {
         let (mut opener, _) = BlockOpener::new(seat, &CONTEXT, &MASTER_KEYS[..1], &[request]);
-        let (claims, shares) = ([open_with_subkeys(request, subkeys)], BlockShares(vec![0; 16].into()));
+        let (claims, shares) =
+            ([open_with_subkeys(request, subkeys)], BlockShares(vec![0; 16].into()));
         let mut reports = [PeerReport::default(); 3];
         reports[..report_count].fill(PeerReport { shares: Some(&shares), requests: &claims });
         opener.decide_verdicts(std::slice::from_ref(request), &reports)
@@ -177,4 +201,12 @@ fn one_peer_can_neither_void_a_request_nor_open_one_with_a_wrong_tag() {
     assert!(!decide_verdict(&forged, &SUBKEYS, 1));
     assert!(decide_verdict(&valid, &SUBKEYS, 1));
     assert!(decide_verdict(&forged, &[FALSE_SUBKEY; 4], 2));
+}
+
+#[test]
+fn signature_does_not_cover_a_copy_with_other_padding() {
+    let [original, padded] = [0, 200].map(|min_padded_bytes| {
+        seal_parts(&create_parts(1, 1), &SealParameters { min_padded_bytes, ..create_parameters() })
+    });
+    assert_ne!(original.as_signed_bytes().message, padded.as_signed_bytes().message);
 }

@@ -20,8 +20,8 @@ use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::sealing::{Seal, SealState, is_epoch_accepted};
 use qcx_protocol::{
-    AccountId, Committee, CommitteeChain, Genesis, GroupId, OPERATOR_COUNT, PublicKey, RequestClass, ShardId, SignedRequest,
-    Timestamp,
+    AccountId, Committee, CommitteeChain, Genesis, GroupId, OPERATOR_COUNT, PublicKey,
+    RequestClass, ShardId, SignedRequest, Timestamp,
 };
 use qcx_sequencer::PartitionedMap;
 use std::sync::Arc;

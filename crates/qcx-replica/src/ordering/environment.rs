@@ -128,7 +128,10 @@ impl Environment {
     }
 
     /// Yields `message`, and its copy for the bulk lane if messages are hedged.
-    fn hedge_message(&self, message: OrderingMessage) -> impl Iterator<Item = OrderingMessage> + use<> {
+    fn hedge_message(
+        &self,
+        message: OrderingMessage,
+    ) -> impl Iterator<Item = OrderingMessage> + use<> {
         let copy = self.hedging_nonce.and_then(|nonce| {
             Some(OrderingMessage::Hedged(nonce, HedgedMessage::copy_message(&message)?))
         });

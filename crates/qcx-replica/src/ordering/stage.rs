@@ -118,7 +118,13 @@ impl Ordering {
                 ConsensusEvent::OrderVoteRecorded(block) => self.unsealer.expect_order_vote(block),
                 ConsensusEvent::OrderVoteSent(block) => {
                     let Self { env, chain, store, unsealer, consensus, .. } = self;
-                    unsealer.send_shares(env, chain, store, consensus.tree(), std::iter::once(block));
+                    unsealer.send_shares(
+                        env,
+                        chain,
+                        store,
+                        consensus.tree(),
+                        std::iter::once(block),
+                    );
                 }
             }
         }

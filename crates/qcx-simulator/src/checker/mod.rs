@@ -3,6 +3,7 @@
 mod fair_order;
 mod lag;
 mod replay;
+mod secrecy;
 mod signing;
 
 pub(crate) use replay::Replay;
@@ -42,6 +43,7 @@ pub enum Check {
     CommitRule,
     Finality,
     FairOrder,
+    Secrecy,
     Authenticity,
     Equivocation,
     SentBeforeDurable,
@@ -80,6 +82,7 @@ type SignedEvent = (ShardId, AccountId, Vec<u8>);
 
 pub(crate) struct Checker {
     pub fair_order: FairOrder,
+    secrecy: secrecy::Secrecy,
     cluster_id: Digest,
     adversary: Option<OperatorId>,
     signers: [Signer; OPERATOR_COUNT],
@@ -119,6 +122,7 @@ impl Checker {
             cluster_id,
             adversary,
             fair_order: FairOrder::default(),
+            secrecy: Default::default(),
             signers: Default::default(),
             commit_voters: BTreeMap::new(),
             signed_events: Rc::default(),
@@ -182,6 +186,7 @@ impl Checker {
     /// A rollback that no peer can detect counts as the one fault, so it may equivocate.
     pub fn record_rollback(&mut self, operator: OperatorId) {
         self.signers[operator.index()] = Signer::after_rollback();
+        self.secrecy.forget_sender(operator);
     }
 
     /// After two lost disks, `operator` must adopt the survivors' highest lock. A lock above it has
@@ -191,11 +196,12 @@ impl Checker {
         let view =
             survivors.map(|peer| self.signers[peer.index()].get_locked_view()).fold(0, Ord::max);
         self.signers[operator.index()].adopt_lock(view);
+        self.secrecy.forget_sender(operator);
     }
 
     /// Forgets all votes and arrival logs, and the blocks above `surviving_height`.
     pub fn record_disaster(&mut self, surviving_height: Height) {
-        (self.signers, self.fair_order) = Default::default();
+        (self.signers, self.fair_order, self.secrecy) = Default::default();
         self.blocks.retain(|&height, _| height <= surviving_height);
         self.headers.retain(|&height, _| height <= surviving_height);
         self.snapshot_hashes.retain(|&height, _| height <= surviving_height);
@@ -280,6 +286,9 @@ impl Checker {
                 self.commit_voters.entry((*block, *block)).or_default().insert(operator);
                 Ok(())
             }
+            Effect::SendToPeer(_, _, PeerMessage::Ordering(OrderingMessage::Shares(block, _))) => {
+                self.secrecy.record_shares(operator, *block)
+            }
             Effect::Report(_, report) => self.check_report(report),
             _ => Ok(()),
         }
@@ -295,7 +304,10 @@ impl Checker {
                 "height {height} does not extend {parent:?}"
             );
             self.check_commit_rule(certified.block.compute_id())?;
+            self.secrecy.record_commit(certified.block.compute_id())?;
             for request in &certified.requests {
+                let is_sealed = request.seal_state() == Some(sealing::SealState::Sealed);
+                require!(!is_sealed, Agreement, "executes {request:?} without a verdict");
                 if !request.as_signed_bytes().verify(SignatureDomain::Request, &self.cluster_id) {
                     self.invalid_requests.insert(request.digest());
                     continue;

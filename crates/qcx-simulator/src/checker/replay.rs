@@ -72,6 +72,11 @@ impl<'a> Replay<'a> {
         let parts = Vec::from_iter(signed_requests.flat_map(SignedRequest::decode_parts));
         let requests = batch.block.requests.iter().filter(|request| request.part_count() > 1);
         self.statistics.add_count("multi-shard requests", requests.count() as u64);
+        for state in batch.block.requests.iter().filter_map(SignedRequest::seal_state) {
+            let is_opened = state == sealing::SealState::Opened;
+            self.statistics
+                .add_count(if is_opened { "opened requests" } else { "void requests" }, 1);
+        }
         let mut shard_leaves = vec![Vec::new(); self.shards.len()];
         for leaf in batch.leaves.iter().filter_map(|leaf| codec::decode(leaf).ok()) {
             let (Leaf::Account(AccountUpdate { shard, .. })

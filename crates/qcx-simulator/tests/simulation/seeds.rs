@@ -38,10 +38,12 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
         "fills",
         "halts on I/O errors",
         "multi-shard requests",
+        "opened requests",
         "relayed requests",
         "resubmissions",
         "rules activations",
         "view timeouts",
+        "void requests",
         // Venue features.
         "credited transfers",
         "dead-man removals",
@@ -62,8 +64,10 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
     ] {
         assert_reached(&runs[..60], name);
     }
-    // One random run in 750 reaches `ReadTimeoutCapped`, so only a scripted test requires it.
-    let paths = RarePath::ALL.iter().filter(|&&path| path != RarePath::ReadTimeoutCapped);
+    // One random run in 750 reaches `ReadTimeoutCapped`, so only a scripted test requires it. No
+    // random run changes the committee.
+    let scripted_paths = [RarePath::ReadTimeoutCapped, RarePath::PairKeyHandedOver];
+    let paths = RarePath::ALL.iter().filter(|path| !scripted_paths.contains(path));
     let names = Vec::from_iter(paths.map(|path| path.get_counter_name()).chain(CHECKPOINT_PATHS));
     // 120 runs often miss a rare path by chance.
     while runs.len() < 600 && !names.iter().all(|name| is_reached(&runs, name)) {

@@ -53,7 +53,10 @@ impl Frontend {
             && let Some(master_keys) = self.context.committees.keyring().get_latest_master_keys()
         {
             let (epoch, subkeys) = (master_keys.epoch(), master_keys.derive_subkeys(&key).into());
-            outbox.push(Effect::SendToClient(connection, NodeMessage::Subkeys { key, epoch, subkeys }));
+            outbox.push(Effect::SendToClient(
+                connection,
+                NodeMessage::Subkeys { key, epoch, subkeys },
+            ));
         }
     }
 

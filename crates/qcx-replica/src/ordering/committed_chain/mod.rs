@@ -109,7 +109,8 @@ impl CommittedChain {
 
     /// That block, with the requests that are held. It repeats no peer's verdict as this replica's.
     pub fn copy_incomplete_block(&self) -> Option<CertifiedBlock> {
-        let IncompleteBlock { block, certificate, slots, requests, .. } = self.incomplete.as_ref()?;
+        let IncompleteBlock { block, certificate, slots, requests, .. } =
+            self.incomplete.as_ref()?;
         let requests = slots.iter().flatten().chain(requests).cloned();
         let requests = requests.map(SignedRequest::into_original).collect();
         Some(CertifiedBlock { block: block.clone(), certificate: certificate.clone(), requests })
@@ -243,10 +244,12 @@ impl CommittedChain {
         let time = self.sequencer.horizon();
         let is_complete = |block: &mut IncompleteBlock| {
             let IncompleteBlock { certificate, slots, missing_indexes, requests, .. } = block;
-            missing_indexes.is_empty() && certificate.statement.epoch <= env.committees().epoch() && {
-                requests.extend(slots.drain(..).flatten());
-                try_open(env, (certificate, time), requests)
-            }
+            missing_indexes.is_empty()
+                && certificate.statement.epoch <= env.committees().epoch()
+                && {
+                    requests.extend(slots.drain(..).flatten());
+                    try_open(env, (certificate, time), requests)
+                }
         };
         let Some(complete) = self.incomplete.take_if(is_complete) else { return false };
         let IncompleteBlock { block, certificate, requests, min_wal_sequence, .. } = complete;

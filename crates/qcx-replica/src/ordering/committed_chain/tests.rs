@@ -12,10 +12,20 @@ fn block_is_delivered_only_with_all_its_sequenced_requests() {
     tree.insert_certificate(certify_block(&block));
     let (stored, certificate) = tree.commit_child(block.compute_id()).unwrap();
     assert_eq!(chain.apply_block(stored, certificate, |keys| vec![None; keys.len()]), 1);
-    assert!(!chain.try_deliver_block(&mut env, &PeerHealth::default(), tree.root_cut(), |_, _, _| true));
+    assert!(!chain.try_deliver_block(
+        &mut env,
+        &PeerHealth::default(),
+        tree.root_cut(),
+        |_, _, _| true
+    ));
     assert_eq!((chain.height(), chain.get_root_height()), (0, 1));
     chain.supply_request(&request);
-    assert!(chain.try_deliver_block(&mut env, &PeerHealth::default(), tree.root_cut(), |_, _, _| true));
+    assert!(chain.try_deliver_block(
+        &mut env,
+        &PeerHealth::default(),
+        tree.root_cut(),
+        |_, _, _| true
+    ));
     assert!(chain.list_latest_requests().map(SignedRequest::digest).eq([request.digest()]));
     chain.record_execution(&mut env, 1, 0, None);
     assert_eq!((chain.count_unexecuted_events(), chain.count_uncertified_events()), (0, 1));

@@ -48,9 +48,14 @@ pub(super) struct Dependencies<'a> {
 
 pub(super) enum ConsensusEvent {
     /// A vote may wait for requests. `list_body_checks` names their segments.
-    NeedBodies { fetch_at: Timestamp },
+    NeedBodies {
+        fetch_at: Timestamp,
+    },
     /// A proposal holds a segment that its leader did not broadcast, so no quota has counted it.
-    UnchargedSegment { author: OperatorId, segment: Arc<Segment> },
+    UnchargedSegment {
+        author: OperatorId,
+        segment: Arc<Segment>,
+    },
     /// An order vote for the block waits for its record's sync.
     OrderVoteRecorded(BlockId),
     OrderVoteSent(BlockId),

@@ -91,10 +91,14 @@ impl Reports {
             }
             let claims = reports.iter().filter_map(|report| report.find_verdict(index, request));
             let is_confirmed = |claim: &&SignedRequest| {
-                let equal = claims.clone().filter(|other| other.is_readable() == claim.is_readable());
+                let equal =
+                    claims.clone().filter(|other| other.is_readable() == claim.is_readable());
                 equal.count() >= WEAK_QUORUM
             };
-            own_report.find_verdict(index, request).or_else(|| claims.clone().find(is_confirmed)).cloned()
+            own_report
+                .find_verdict(index, request)
+                .or_else(|| claims.clone().find(is_confirmed))
+                .cloned()
         };
         let adopted = requests.iter().enumerate().map(find_verdict).collect::<Option<_>>();
         adopted.map(|adopted| *requests = adopted).is_some()
