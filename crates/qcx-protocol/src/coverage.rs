@@ -52,7 +52,7 @@ define_rare_paths! {
     ReadTimeoutCapped,
     /// An expiry check outlasts its own timeout, because the caller's deadline is later.
     ExpiryCheckExtended,
-    /// A replica opens a block with the request keys that one peer has served, instead of shares.
+    /// A replica opens a block with the request keys that a peer has served, instead of shares.
     BlockOpenedWithServedKeys,
     /// A seat's new holder gets a pair key of its predecessor.
     PairKeyHandedOver,

@@ -208,26 +208,37 @@ impl BlockOpener {
     /// Applies the verdict rule to `reports`, which are in the order of `seat.peers()`. Returns whether
     /// every sealed request of `requests` has its verdict.
     ///
-    /// A request is ineligible if two peers say so. Otherwise its key is the one that matches this
-    /// replica's own tag, which cannot be checked without it.
+    /// Only the peers can check this replica's own tag, so two of them must report that it is right, or
+    /// that it is wrong. A client could otherwise make it the tag of a false key, which one peer supplies.
+    /// A right tag then identifies the true key.
     pub fn decide_verdicts(
         &mut self,
         requests: &[SignedRequest],
         reports: &[PeerReport<'_>; PEER_COUNT],
     ) -> bool {
+        let find_share = |peer_index: usize, share_index| {
+            reports[peer_index].get_share(share_index).filter(|&share| share != INELIGIBLE)
+        };
         for (first, second) in [(0, 1), (0, 2), (1, 2)] {
             if reports[first].shares.is_some() && reports[second].shares.is_some() {
                 self.try_partial_keys(|share_index, _| {
-                    let [left, right] =
-                        [first, second].map(|at| reports[at].get_share(share_index));
-                    Some(multiply_by_omega(left? ^ right?, first + second))
+                    let sum = find_share(first, share_index)? ^ find_share(second, share_index)?;
+                    Some(multiply_by_omega(sum, first + second))
                 });
             }
         }
-        for report in reports.iter().filter(|report| !report.requests.is_empty()) {
-            self.try_partial_keys(|_, entry| {
-                let claim = report.find_verdict(entry.index, &requests[entry.index])?;
-                Some(claim.get_layout()?.request_key? ^ entry.known_sum)
+        let find_request_key = |peer_index: usize, entry: &Entry| {
+            let claim = reports[peer_index].find_verdict(entry.index, &requests[entry.index])?;
+            claim.get_layout()?.request_key
+        };
+        for source in (0..PEER_COUNT).filter(|&index| !reports[index].requests.is_empty()) {
+            self.try_partial_keys(|share_index, entry| {
+                let is_confirmed = (0..PEER_COUNT).filter(|&other| other != source).any(|other| {
+                    find_share(other, share_index)
+                        .or_else(|| find_request_key(other, entry))
+                        .is_some()
+                });
+                Some(find_request_key(source, entry).filter(|_| is_confirmed)? ^ entry.known_sum)
             });
         }
         let mut is_complete = true;

@@ -186,21 +186,30 @@ fn plaintext_that_contradicts_the_declared_shard_or_event_count_is_void() {
 }
 
 #[test]
-fn one_peer_can_neither_void_a_request_nor_open_one_with_a_wrong_tag() {
-    let (seat, valid) = (OperatorId::ALL[0], seal_parts(&create_parts(1, 1), &create_parameters()));
-    let forged = replace_tag(&valid, seat, &FALSE_SUBKEY);
-    let decide_verdict = |request: &SignedRequest, subkeys: &[Subkey; 4], report_count| {
-        let (mut opener, _) = BlockOpener::new(seat, &CONTEXT, &MASTER_KEYS[..1], &[request]);
-        let (claims, shares) =
-            ([open_with_subkeys(request, subkeys)], BlockShares(vec![0; 16].into()));
-        let mut reports = [PeerReport::default(); 3];
-        reports[..report_count].fill(PeerReport { shares: Some(&shares), requests: &claims });
-        opener.decide_verdicts(std::slice::from_ref(request), &reports)
-    };
-    assert!(!decide_verdict(&valid, &[FALSE_SUBKEY; 4], 1));
-    assert!(!decide_verdict(&forged, &SUBKEYS, 1));
-    assert!(decide_verdict(&valid, &SUBKEYS, 1));
-    assert!(decide_verdict(&forged, &[FALSE_SUBKEY; 4], 2));
+fn no_verdict_rests_on_one_peer() {
+    let (seat, parts) = (OperatorId::ALL[0], create_parts(1, 1));
+    let false_subkeys = [FALSE_SUBKEY, SUBKEYS[1], SUBKEYS[2], SUBKEYS[3]];
+    let valid = seal_parts(&parts, &create_parameters());
+    // Its tag for `seat` matches the false key under which it is encrypted.
+    let forged =
+        seal_parts(&parts, &SealParameters { subkeys: &false_subkeys, ..create_parameters() });
+    let objection = BlockShares(vec![0; 16].into());
+    let objection = PeerReport { shares: Some(&objection), requests: &[] };
+    for (request, subkeys) in [(valid, *SUBKEYS), (forged, false_subkeys)] {
+        let opened = [open_with_subkeys(&request, &subkeys)];
+        let (claim, silence) =
+            (PeerReport { shares: None, requests: &opened }, PeerReport::default());
+        for (reports, expected) in [
+            ([objection, silence, silence], false),
+            ([claim, silence, silence], false),
+            ([claim, objection, silence], false),
+            ([claim, silence, claim], true),
+            ([silence, objection, objection], true),
+        ] {
+            let (mut opener, _) = BlockOpener::new(seat, &CONTEXT, &MASTER_KEYS[..1], &[&request]);
+            assert_eq!(opener.decide_verdicts(std::slice::from_ref(&request), &reports), expected);
+        }
+    }
 }
 
 #[test]
