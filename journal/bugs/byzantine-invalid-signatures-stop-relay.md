@@ -1,3 +1,5 @@
+The remaining pause is since fixed; see [attached requests](../attached-requests.md#valid-requests-behind-forgeries).
+
 # Other accounts' forgeries stopped a node's relaying for 100 s
 
 **Found** by a model-run test of hostile participants. After three accounts had sent one node 300 invalid signatures, valid requests that only this node admitted expired.

@@ -1,3 +1,5 @@
+Since fixed; see [attached requests](../attached-requests.md#a-proposal-beyond-its-allowance).
+
 # A faulty leader's proposal bypassed the relay quota
 
 **Found** by tracing the simulator's refusals under `inflate-blocks`, after the one-way delay rose from 30 to 150 ms. One reply gave each honest replica 5,256 requests of 128 events.

@@ -1,3 +1,5 @@
+Since fixed by [attached requests](../attached-requests.md), without votes that lack the requests.
+
 # On slow links, a faulty operator can delay orders beyond 2 s
 
 **Found** in the simulator, while testing [another fix](admission-split-load-exceeds-queue-delay.md). It also shows without that fix. **It is open.**

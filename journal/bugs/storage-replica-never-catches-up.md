@@ -18,6 +18,16 @@ Pooling alone was expected to suffice. But the replica kept fetching, probably b
 
 **Cost.** A new field of `FetchChain` in peer protocol 3.
 
-**Left.** A fetch that takes over 450 ms is repeated at the other peers, so all three links are full during the catch-up. A link must have room for the four logs.
+**Repeated fetches.** A fetch that took over 450 ms was repeated at the other peers, and each of them then sent ahead, so all three links were full. With replies of 0.6 s:
+
+| version | blocks sent for 247 missing ones |
+| --- | --- |
+| before | 684 |
+| a source's timeout is twice the reply time of the faster other peer | 398 |
+| also the other peers are tried again only after eight such timeouts, instead of 1 s | under 370, the test's limit |
+
+A source cannot raise its own timeout, and one outage raises it to at most 0.9 s, because a sample can only double. The test is `slow_catch_up_fetches_few_blocks_twice`.
+
+**Left.** The first slow fetch is still repeated. A link must have room for the four logs.
 
 **Test.** `restarted_replica_catches_up_over_links_that_cannot_carry_the_chain`, which fails without pooling, and `replica_that_loses_proposals_fetches_blocks_without_its_pooled_requests`.

@@ -180,30 +180,27 @@ fn relayed_requests_on_slow_links_cause_no_refusal() -> TestResult {
     check_refusals_after_delay_step(1, Duration::from_millis(100), true)
 }
 
-/// An open bug need not show in every run, and any change of timing redraws the runs. Its test
-/// therefore ends at the first of these seeds that shows it.
-const KNOWN_ISSUE_SEEDS: std::ops::RangeInclusive<u64> = 1..=16;
+/// The effects of a step depend on which leader meets it, so only some runs show each.
+const DELAY_STEP_SEEDS: std::ops::RangeInclusive<u64> = 1..=16;
 
 #[test]
-#[should_panic(expected = "refused requests")]
-fn known_issue_relayed_requests_on_very_slow_links_cause_no_refusal() {
-    for seed in KNOWN_ISSUE_SEEDS {
+fn relayed_requests_on_very_slow_links_cause_no_refusal() {
+    for seed in DELAY_STEP_SEEDS {
         check_refusals_after_delay_step(seed, Duration::from_millis(150), true).unwrap();
     }
 }
 
 #[test]
 fn large_delay_step_is_not_an_overload() {
-    for seed in KNOWN_ISSUE_SEEDS {
+    for seed in DELAY_STEP_SEEDS {
         check_refusals_after_delay_step(seed, Duration::from_millis(230), false).unwrap();
     }
 }
 
 /// The faulty operator answers a different third of each peer's fetches.
 #[test]
-#[should_panic(expected = "an order took")]
-fn known_issue_selective_relaying_on_slow_links_exceeds_the_liveness_limit() {
-    for seed in KNOWN_ISSUE_SEEDS {
+fn selective_relaying_on_slow_links_keeps_the_liveness_limit() {
+    for seed in DELAY_STEP_SEEDS {
         let mut experiment = start_delay_step(seed, Duration::from_millis(100)).unwrap();
         let mut reply_counts = [0; OPERATOR_COUNT];
         experiment.simulation.set_message_filter(move |sender, recipient, message| {

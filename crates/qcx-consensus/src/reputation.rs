@@ -89,15 +89,18 @@ impl Reputation {
         record.delay = Some((previous * 7 + delay) / 8);
         (record.latest_delay, record.last_view) = (delay, view);
         let Some(baseline) = baseline else { return };
+        // A slow network delays the other leaders' latest views too, before it raises their averages.
+        // The second longest is at most that of an honest leader.
+        let mut latest_delays = Vec::from_iter(recent.map(|other| other.latest_delay));
+        latest_delays.sort_unstable();
+        let baseline = baseline.max(latest_delays[latest_delays.len().saturating_sub(2)]);
 
         // An excess that is small against the baseline hardly moves the tail, so it counts less.
         let excess = delay.saturating_sub(compute_tolerated_delay(baseline));
         let weight = excess.div_duration_f64(baseline * 2 + DELAY_TOLERANCE).min(1.0);
         let penalty = if has_failed { FAILED_VIEW_EXCESS } else { Duration::ZERO };
         let view_excess = (excess.mul_f64(weight) + penalty).min(MAX_VIEW_EXCESS + baseline);
-        // A slow network delays the other leaders' latest views too, before it raises their averages.
-        let latest_delays = recent.map(|other| other.latest_delay);
-        let is_stall = delay > latest_delays.min().unwrap_or_default().max(baseline) * STALL_FACTOR;
+        let is_stall = delay > baseline * STALL_FACTOR;
         record.consecutive_stall_count =
             if is_stall { MAX_STALL_WEIGHT.min(record.consecutive_stall_count + 1) } else { 0 };
         record.excess += view_excess * record.consecutive_stall_count.max(1);

@@ -66,3 +66,20 @@ fn longer_complaint_does_not_hide_a_later_offence() {
         assert_eq!(reputation.get_complaint(OBSERVER, now), Some(offender));
     }
 }
+
+/// The observer's own views include no transit, and the averages follow a step only slowly.
+#[test]
+fn slower_network_causes_no_complaint() {
+    for first_slow_view in 100..104 {
+        let (mut reputation, mut now) = (Reputation::default(), Timestamp(1 << 60));
+        for view in 1..200 {
+            let leader = OperatorId::ALL[view as usize % 4];
+            let one_way_delay =
+                Duration::from_millis(if view < first_slow_view { 30 } else { 230 });
+            now = now + one_way_delay;
+            let delay = one_way_delay * if leader == OBSERVER { 1 } else { 3 };
+            reputation.record_view(leader, view, delay, false, now);
+            assert_eq!(reputation.get_complaint(OBSERVER, now), None, "view {view}");
+        }
+    }
+}

@@ -102,6 +102,12 @@ impl PeerLog {
         }
     }
 
+    /// The requests of all buffered segments.
+    pub fn iter_keys(&self) -> impl Iterator<Item = &RequestKey> {
+        let segments = self.segments.values();
+        segments.flat_map(|buffered| buffered.signed.segment.entries()).map(|entry| &entry.key)
+    }
+
     /// The check of the buffered segment that ends at `tip`.
     pub fn find_tip(&self, tip: &LogTip) -> Option<&AvailabilityCheck> {
         let buffered = self.segments.get(&tip.segment_count)?;

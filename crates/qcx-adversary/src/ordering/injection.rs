@@ -25,7 +25,12 @@ pub enum Injection {
 fn sign_request(request: Request, context: &AttackContext) -> Option<AdmittedRequest> {
     let replica = &context.replica;
     let request = SignedRequest::sign(request, &replica.cluster_id, &replica.signing_key);
-    Some(AdmittedRequest { request: request.ok()?, received_at: context.now, is_verified: false })
+    Some(AdmittedRequest {
+        request: request.ok()?,
+        received_at: context.now,
+        is_verified: false,
+        connection: None,
+    })
 }
 
 impl Attack for Injection {

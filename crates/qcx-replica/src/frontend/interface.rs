@@ -42,6 +42,8 @@ pub enum FrontendNotice {
     /// From ordering: the digest and `received_at` of admitted requests that get no verdict, because
     /// they were already ordered or the replica was not accepting any.
     Dropped(Arc<[(Digest, Timestamp)]>),
+    /// From ordering: the dropped requests that the replica did not accept, with their senders.
+    Refused(qcx_protocol::message::RefusalCause, Arc<[(ConnectionId, Digest)]>),
     /// From history.
     DiskFull(bool),
     /// From execution: this operator's replica of the shard's dedicated group has just reported that
@@ -62,7 +64,7 @@ pub enum FrontendNotice {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OrderingLoad {
-    /// False while the replica recovers or its queues are full. Ordering then drops new requests.
+    /// False while the replica recovers or its queues are full. Ordering then refuses new requests.
     pub is_accepting: bool,
     /// Events that this replica holds and has not yet certified.
     pub backlog_event_count: u64,

@@ -202,6 +202,13 @@ impl Frontend {
                     );
                 }
             }
+            FrontendNotice::Refused(cause, requests) => {
+                for &(connection, digest) in requests.iter() {
+                    if self.sessions.get(connection).is_some() {
+                        self.refuse_request(connection, digest, cause, outbox);
+                    }
+                }
+            }
             FrontendNotice::Verdicts(verdicts) => self.refuse_deferred_failures(&verdicts, outbox),
             FrontendNotice::FollowerCurrent(is_current) => {
                 self.set_group_current(group, is_current)

@@ -78,6 +78,8 @@ pub struct AdmittedRequest {
     pub received_at: Timestamp,
     /// Whether the frontend has verified the signature.
     pub is_verified: bool,
+    /// The recipient of a refusal, unless the node has created the request itself.
+    pub connection: Option<crate::ConnectionId>,
 }
 
 /// A block with its QC, as history stores it and catch-up transfers it.

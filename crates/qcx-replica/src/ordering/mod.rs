@@ -14,11 +14,13 @@
 //! | `ArrivalLogs` | the uncommitted part of the four logs, and the log clock |
 //! | `Consensus` | proposals, votes and view changes |
 //! | `RequestFetcher` | requests that only peers received |
+//! | `Forwarder` | requests that only this replica received, while the peers distrust its log |
 //! | `ChainSync` | missing blocks, from history or from peers |
 //! | `Recovery` | when a started replica votes, answers and leads |
 //! | `Heartbeats`, `Reporter` | this replica's state, for peers, frontends and the node |
 
 mod arrival_logs;
+mod attachments;
 mod chain_sync;
 mod committed_chain;
 mod compaction;

@@ -9,11 +9,12 @@ use super::peer_health::PeerHealth;
 use super::recovery::Recovery;
 use super::request_fetcher::RequestFetcher;
 use super::request_store::RequestStore;
-use super::{OperatorStatus, OrderingStatus};
+use super::{AdmittedRequest, OperatorStatus, OrderingStatus};
 use crate::Effect;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
 use qcx_consensus::{View, count_complaints};
+use qcx_protocol::message::RefusalCause;
 use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
 use std::time::Duration;
 
@@ -53,9 +54,30 @@ pub(super) fn is_accepting(
 ) -> bool {
     (consensus.is_voting() || (sync.has_replayed_history() && consensus.get_view_lag() > 0))
         && consensus.get_view_lag() <= MAX_ADMISSION_VIEW_LAG
-        && !store.is_full()
         && !store.is_restoring()
-        && count_backlog_events(chain, store) < MAX_BACKLOG_EVENTS
+        && !is_full(chain, store)
+}
+
+fn is_full(chain: &CommittedChain, store: &RequestStore) -> bool {
+    store.is_full() || count_backlog_events(chain, store) >= MAX_BACKLOG_EVENTS
+}
+
+/// Returns `requests` to the frontends, which admitted them before they learned that `is_accepting`
+/// is false.
+pub(super) fn refuse_requests(
+    env: &mut Environment,
+    chain: &CommittedChain,
+    store: &RequestStore,
+    requests: &[AdmittedRequest],
+) {
+    let dropped = requests.iter().map(|admitted| (admitted.request.digest(), admitted.received_at));
+    report_dropped_requests(env, dropped.collect());
+    let cause =
+        if is_full(chain, store) { RefusalCause::Overloaded } else { RefusalCause::Unavailable };
+    let requests = (requests.iter())
+        .filter_map(|admitted| Some((admitted.connection?, admitted.request.digest())))
+        .collect();
+    env.push_effect(Effect::NotifyFrontends(env.group, FrontendNotice::Refused(cause, requests)));
 }
 
 pub(super) fn report_dropped_requests(env: &mut Environment, requests: Vec<(Digest, Timestamp)>) {

@@ -1,6 +1,7 @@
 //! Routes inputs to the components, and their results to one another. It holds no state besides them.
 
 use super::arrival_logs::ArrivalLogs;
+use super::attachments::attach_relayed_requests;
 use super::chain_sync::{ChainReply, ChainSync, InsertedRange, serve_chain};
 use super::committed_chain::CommittedChain;
 use super::consensus::{Consensus, ConsensusEvent, Dependencies};
@@ -10,8 +11,8 @@ use super::hedging::should_hedge;
 use super::message::PeerError;
 use super::peer_health::PeerHealth;
 use super::recovery::Recovery;
-use super::reporter::{Reporter, is_accepting, report_dropped_requests};
-use super::request_fetcher::{RequestFetcher, serve_requests};
+use super::reporter::{Reporter, is_accepting, refuse_requests, report_dropped_requests};
+use super::request_fetcher::{Forwarder, RequestFetcher, serve_requests};
 use super::request_store::RequestStore;
 use super::safety_rules::SafetyRules;
 use super::unsealing::Unsealer;
@@ -40,6 +41,7 @@ pub struct Ordering {
     logs: ArrivalLogs,
     consensus: Consensus,
     fetcher: RequestFetcher,
+    forwarder: Forwarder,
     sync: ChainSync,
     recovery: Recovery,
     heartbeats: Heartbeats,
@@ -85,7 +87,7 @@ impl Ordering {
             health.restore_evidence(record.evidence);
         }
         let chain = CommittedChain::new(&env, snapshot);
-        let (fetcher, sync, heartbeats, reporter) = Default::default();
+        let (fetcher, forwarder, sync, heartbeats, reporter) = Default::default();
         Self {
             env,
             rng,
@@ -96,6 +98,7 @@ impl Ordering {
             logs,
             consensus,
             fetcher,
+            forwarder,
             sync,
             recovery,
             heartbeats,
@@ -143,9 +146,7 @@ impl Ordering {
         self.reporter.record_admission();
         self.env.pacing.record_requests(requests.len(), self.env.now);
         if !self.is_accepting() {
-            let dropped =
-                requests.iter().map(|admitted| (admitted.request.digest(), admitted.received_at));
-            return report_dropped_requests(&mut self.env, dropped.collect());
+            return refuse_requests(&mut self.env, &self.chain, &self.store, &requests);
         }
         let mut dropped = Vec::new();
         requests.iter().for_each(|admitted| admitted.request.prefetch());
@@ -158,7 +159,9 @@ impl Ordering {
         store.prefetch_keys(keys);
         let unwritten_count = store.count_unwritten_requests();
         // Requests of one socket read share a time. Distinct timestamps keep their order.
-        for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {
+        for (index, AdmittedRequest { request, received_at, is_verified, .. }) in
+            (0..).zip(requests)
+        {
             let key = RequestKey::from(&request);
             if let Some(entry) = store.insert_admitted(env, health, chain, request, is_verified) {
                 // A replica logs its whole pool when it begins to vote.
@@ -182,18 +185,26 @@ impl Ordering {
         }
     }
 
-    fn apply_verdicts(&mut self, requests: Vec<(RelayedRequest, bool)>) {
+    fn apply_verdicts(&mut self, mut requests: Vec<(RelayedRequest, bool)>) {
+        self.forwarder.forward_valid_requests(&mut self.env, &mut requests);
+        let mut logged = Vec::new();
         // The log may have published the intake watermark, so each timestamp must exceed it.
         for (index, relayed) in (1..).zip(requests) {
             let received_at = self.env.intake_watermark + Duration::from_nanos(index);
+            let author = relayed.0.author;
             match self.store.apply_verdict(relayed, self.env.now) {
-                Ok(request) => self.log_request(request, received_at, true),
+                Ok(request) => {
+                    self.fetcher.credit_valid_signature(author);
+                    logged.push((RequestKey::from(&request), author));
+                    self.log_request(request, received_at, true);
+                }
                 Err(author) => {
                     self.fetcher.charge_invalid_signature(author, self.env.now);
                     self.route_events();
                 }
             }
         }
+        attach_relayed_requests(borrow_dependencies!(self), &logged);
     }
 
     /// Starts a new incarnation on the tip that leaders extend, and logs the pool's requests again.
@@ -518,7 +529,9 @@ impl Ordering {
         let deadline = self.logs.find_overdue_deadline(&self.chain);
         let horizon = self.chain.sequencer().horizon();
         self.fetcher.record_overdue_deadline(deadline, horizon, self.env.now);
-        self.fetcher.poll(borrow_dependencies!(self), &mut self.consensus);
+        for (peer, requests) in self.fetcher.poll(borrow_dependencies!(self), &mut self.consensus) {
+            self.receive_peer_message(peer, OrderingMessage::Requests(requests));
+        }
         self.route_events();
         self.consensus.poll_repair(&mut self.env, &self.health);
         self.consensus.poll_view_timer(borrow_dependencies!(self));
@@ -549,6 +562,7 @@ impl Ordering {
         fetcher.expire_fetches(now);
         if self.is_accepting() {
             self.fetcher.fetch_scheduled_requests(borrow_dependencies!(self));
+            self.forwarder.verify_unshared_requests(borrow_dependencies!(self), &self.consensus);
         }
     }
 }
@@ -656,7 +670,7 @@ impl Stage for Ordering {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ordering::fixture::{START_TIME, create_context, create_heartbeat};
+    use crate::ordering::fixture::*;
 
     #[test]
     fn recovered_replica_stops_trusting_one_survivor_once_it_votes() {
@@ -689,6 +703,24 @@ mod tests {
             });
             assert_eq!((ordering.consensus.is_voting(), is_revoked), (expected, expected));
         }
+    }
+
+    #[test]
+    fn admitted_request_that_the_stage_does_not_accept_is_refused() {
+        let context = create_context(OperatorId::ALL[0]);
+        let mut ordering =
+            Ordering::new(context, Default::default(), Default::default(), Vec::new(), [0; 32]);
+        let request = create_request(1, SECOND);
+        let connection = crate::ConnectionId { frontend_index: 1, serial: 2 };
+        let expected = [(connection, request.digest())];
+        let (received_at, connection) = (START_TIME, Some(connection));
+        let admitted = AdmittedRequest { request, received_at, is_verified: true, connection };
+        let mut outbox = Vec::new();
+        ordering.handle(OrderingInput::Admit(vec![admitted]), START_TIME, &mut outbox);
+        assert!(outbox.iter().any(|effect| matches!(
+            effect,
+            Effect::NotifyFrontends(_, FrontendNotice::Refused(_, requests)) if **requests == expected
+        )));
     }
 
     #[test]

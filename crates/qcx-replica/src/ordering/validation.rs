@@ -87,7 +87,7 @@ impl OrderingMessage {
             Self::FetchRequests(keys) => {
                 require(keys.len() <= MAX_FETCH_KEYS, "fetch exceeds MAX_FETCH_KEYS")
             }
-            // Only fetched requests are kept, and the relay quota limits their bytes.
+            // The relay quota limits the bytes of fetched requests, and `EarlyReplies` the others'.
             Self::Requests(requests) => {
                 require(requests.len() <= MAX_FETCH_KEYS, "reply exceeds MAX_FETCH_KEYS")
             }

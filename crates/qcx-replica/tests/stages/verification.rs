@@ -99,6 +99,17 @@ fn dropped_request_frees_its_accounts_limit_but_a_dropped_copy_does_not() {
 }
 
 #[test]
+fn request_that_ordering_refuses_is_refused_to_its_connection() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let other_frontend = ConnectionId { frontend_index: 1, ..connection };
+    let requests = [(connection, Digest([1; 32])), (other_frontend, Digest([2; 32]))];
+    harness.send_notice(0, FrontendNotice::Refused(RefusalCause::Overloaded, requests.into()));
+    let verdicts = Vec::from_iter(collect_verdicts(&harness.poll_effects()));
+    assert_eq!(verdicts, [(Digest([1; 32]), Err(RefusalCause::Overloaded))]);
+}
+
+#[test]
 fn forgery_from_another_connection_does_not_end_an_accounts_deferral() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let (owner, (forger, _)) = (harness.connect_registered_account(1), harness.open_connection());

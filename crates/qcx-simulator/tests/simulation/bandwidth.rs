@@ -1,6 +1,7 @@
 //! Links on which a reply takes longer than the timeout of its fetch.
 
 use crate::*;
+use qcx_protocol::message::ClientMessage;
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage::{Chain, CompactProposal, Hedged, Proposal};
 use std::sync::{Arc, Mutex};
@@ -112,6 +113,47 @@ fn restarted_replica_catches_up_over_links_that_cannot_carry_the_chain() -> Test
     let simulation = restart_under_load(|_, _, _| true)?;
     assert!(get_status(&simulation, LAGGING_NODE).ordering.is_voting);
     simulation.finish().map(drop)
+}
+
+/// Each reply takes 0.6 s to cross a link, which exceeds the timeout of the first fetch.
+#[test]
+fn slow_catch_up_fetches_few_blocks_twice() -> TestResult {
+    let heights = Arc::new(Mutex::new(Vec::new()));
+    let sent_heights = heights.clone();
+    let network = NetworkConditions {
+        bytes_per_second: Some(2 * BYTES_PER_SECOND),
+        ..NetworkConditions::with_delay(Duration::from_millis(20))
+    };
+    let mut config =
+        SimulationConfig { network, checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+    config.replica.history = Default::default();
+    let mut simulation = Simulation::start(config, None)?;
+    simulation.inject_fault(Fault::Kill(LAGGING_NODE), 8 * SECOND);
+    simulation.set_message_filter(move |_, recipient, message| {
+        if let (LAGGING_NODE, PeerMessage::Ordering(Chain { first_height, blocks })) =
+            (recipient, message)
+        {
+            sent_heights.lock().unwrap().extend((*first_height..).take(blocks.len()));
+        }
+        true
+    });
+    for _ in 0..400 {
+        for _ in 0..3 {
+            let request = split_load::sign_full_request(&mut simulation, 0);
+            let message = ClientMessage::Submit(request);
+            for node in 0..LAGGING_NODE {
+                simulation.send_client_message(0, node, &message);
+            }
+        }
+        simulation.run_for(SECOND / 50)?;
+    }
+    simulation.wait_for_convergence()?;
+    let mut heights = heights.lock().unwrap();
+    let sent_count = heights.len();
+    heights.sort_unstable();
+    heights.dedup();
+    assert!(sent_count < heights.len() * 3 / 2, "{sent_count} copies of {} blocks", heights.len());
+    Ok(())
 }
 
 #[test]

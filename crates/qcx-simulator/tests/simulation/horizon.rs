@@ -87,8 +87,7 @@ fn read_cancels_a_forgery_deficit_while_a_watermark_is_withheld() -> TestResult 
 }
 
 #[test]
-#[should_panic(expected = "the valid request waits for the pause")]
-fn known_issue_forgeries_of_other_accounts_pause_relaying() {
+fn forgeries_of_other_accounts_do_not_pause_relaying() {
     let mut simulation = start_with_forgery_deficit().unwrap();
     let expected = simulation.get_confirmed_index(HONEST_CLIENT, SHARD) + 1;
     send_to_first_node(&mut simulation, HONEST_CLIENT, true);

@@ -12,7 +12,7 @@ const TRADER: usize = OPERATOR_COUNT;
 const STEP: Duration = Duration::from_millis(20);
 
 /// The request bypasses the SDK, whose verification of every receipt would dominate the test's time.
-fn sign_full_request(simulation: &mut Simulation, client: usize) -> SignedRequest {
+pub fn sign_full_request(simulation: &mut Simulation, client: usize) -> SignedRequest {
     let action = Action::Cancel { pair: PairId(0), target: OrderNumber(0) };
     let create_event = |_| Event::new(simulation.reserve_number(client), action.clone());
     let events = Vec::from_iter((0..MAX_EVENTS_PER_REQUEST).map(create_event));

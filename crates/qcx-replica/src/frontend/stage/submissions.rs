@@ -150,14 +150,14 @@ impl Frontend {
                 self.revoke_admission(&submission, RefusalCause::InvalidSignature, outbox);
                 continue;
             }
-            let Submission { request, received_at, group, verdict, .. } = submission;
-            let is_verified = verdict.is_some();
+            let Submission { connection, request, received_at, group, verdict, .. } = submission;
+            let (is_verified, connection) = (verdict.is_some(), Some(connection));
             self.status.admitted_request_count += 1;
             self.status.admitted_event_count += request.event_count() as u64;
             admitted
                 .entry(group)
                 .or_insert_with(|| Vec::with_capacity(capacity))
-                .push(AdmittedRequest { request, received_at, is_verified });
+                .push(AdmittedRequest { request, received_at, is_verified, connection });
         }
         for (group, mut requests) in admitted {
             // The limits on the backlog count only admitted requests, and only this group's.

@@ -24,6 +24,8 @@ pub use log_clock::{ClockStatus, MAX_CLOCK_SKEW_MS, WallClockReport};
 
 /// An uncommitted segment of this age indicates a stall.
 const STALL_AGE: Duration = Duration::from_millis(200);
+/// Replaces `STALL_AGE` between distant operators. A segment commits within three round trips.
+const STALL_ROUND_TRIP_COUNT: u32 = 4;
 /// A shorter partition leaves few expired requests.
 const PARTITION_AGE: Duration = Duration::from_secs(2);
 const MAX_SEGMENT_BACKOFF: Duration = Duration::from_millis(25);
@@ -325,7 +327,8 @@ impl ArrivalLogs {
     /// Grows while nothing commits, because every proposal names all the uncommitted segments. A large
     /// segment does not wait for that, or the backoff would limit the rate of entries.
     fn get_segment_interval(&self, env: &Environment, health: &PeerHealth) -> Duration {
-        let backoff = (self.get_uncommitted_age(env.now).saturating_sub(STALL_AGE) / 8)
+        let stall_age = STALL_AGE.max(STALL_ROUND_TRIP_COUNT * health.get_round_trip(env));
+        let backoff = (self.get_uncommitted_age(env.now).saturating_sub(stall_age) / 8)
             .min(MAX_SEGMENT_BACKOFF)
             * u32::from(self.own_log.count_unsealed_entries() < LARGE_SEGMENT_ENTRIES);
         let unpaced_interval = Duration::from_micros(env.config.segment_interval_us)

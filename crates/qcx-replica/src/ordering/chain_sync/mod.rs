@@ -170,6 +170,8 @@ impl ChainSync {
         }
         let timeout = 3 * consensus.get_fetch_timeout(health).min(Duration::from_millis(150));
         if let Some(fetch) = self.fetch {
+            let timeout =
+                timeout.max(self.sources.get_slow_link_timeout(env, health, fetch.source));
             if self.sources.is_in_flight(health, fetch.source)
                 && !env.poll_deadline(fetch.sent_at + timeout)
             {
@@ -214,6 +216,7 @@ impl ChainSync {
     ) -> bool {
         if !consensus.has_gap(chain) {
             (self.gap_start, self.installation) = (None, None);
+            self.sources.reset_reply_times();
             self.reset_cursor();
             return false;
         }
@@ -301,7 +304,7 @@ impl ChainSync {
     ) -> Result<Option<InsertedRange>, PeerError> {
         let ChainReply { sender, first_height, .. } = *reply;
         // A reply that missed its timeout is still useful while no other has arrived.
-        let request = self.sources.take_request(sender, first_height);
+        let request = self.sources.take_request(sender, first_height, env.now);
         let fetch = self.fetch.filter(|fetch| fetch.first_height == first_height);
         let Some((fetch, request)) = fetch.zip(request) else {
             self.early_replies[sender.index()].insert_reply(

@@ -11,6 +11,9 @@ const RESET_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// An earlier probe could overtake a reply that the peer reads from its disk.
 const HISTORY_READ_TIME: Duration = Duration::from_millis(100);
+/// The most that one late reply can show, so that an outage alone raises no timeout above 0.9 s.
+const FIRST_REPLY_TIME: Duration = Duration::from_millis(450);
+const MAX_TIMEOUT: Duration = Duration::from_secs(8);
 const FAILURE_COST: Duration = Duration::MAX;
 
 #[derive(Clone, Copy)]
@@ -27,11 +30,14 @@ pub(super) struct Sources {
     /// Time per block of each peer's last reply, or zero if it is untried.
     costs: [Duration; OPERATOR_COUNT],
     costs_reset_at: Timestamp,
+    /// How long each peer's latest replies took.
+    reply_times: [Duration; OPERATOR_COUNT],
 }
 
 impl Sources {
     pub fn reset_seat(&mut self, seat: OperatorId) {
         (self.requests[seat.index()], self.costs[seat.index()]) = (None, Duration::ZERO);
+        self.reply_times[seat.index()] = Duration::ZERO;
     }
 
     pub fn request_chain(
@@ -50,8 +56,35 @@ impl Sources {
     }
 
     /// Removes the request that a reply from `sender` answers.
-    pub fn take_request(&mut self, sender: OperatorId, first_height: Height) -> Option<ChainFetch> {
-        self.requests[sender.index()].take_if(|request| request.first_height == first_height)
+    pub fn take_request(
+        &mut self,
+        sender: OperatorId,
+        first_height: Height,
+        now: Timestamp,
+    ) -> Option<ChainFetch> {
+        let request = self.requests[sender.index()]
+            .take_if(|request| request.first_height == first_height)?;
+        let time = &mut self.reply_times[sender.index()];
+        *time = (now - request.sent_at).clamp(*time / 2, FIRST_REPLY_TIME.max(*time * 2));
+        Some(request)
+    }
+
+    /// Twice the time that a reply of another peer would take. Until then, repeating the request
+    /// only fills a second link. `source` cannot raise it, and so cannot stall the catch-up.
+    pub fn get_slow_link_timeout(
+        &self,
+        env: &Environment,
+        health: &PeerHealth,
+        source: OperatorId,
+    ) -> Duration {
+        let others = (env.operator.peers().into_iter())
+            .filter(|&peer| peer != source && health[peer].is_reachable(env.now));
+        let reply_time = others.map(|peer| self.reply_times[peer.index()]).min();
+        (2 * reply_time.unwrap_or_default()).min(MAX_TIMEOUT)
+    }
+
+    pub fn reset_reply_times(&mut self) {
+        self.reply_times = Default::default();
     }
 
     pub fn record_cost(&mut self, source: OperatorId, cost: Duration) {
@@ -92,7 +125,10 @@ impl Sources {
         let source =
             self.list_idle_peers(env, health).min_by_key(|peer| self.costs[peer.index()])?;
         let have_all_failed = self.costs[source.index()] == FAILURE_COST;
-        let interval = if have_all_failed { RETRY_INTERVAL } else { RESET_INTERVAL };
+        // Trying the other peers repeats the replies that the current one has sent ahead.
+        let reset_interval =
+            RESET_INTERVAL.max(8 * self.get_slow_link_timeout(env, health, source));
+        let interval = if have_all_failed { RETRY_INTERVAL } else { reset_interval };
         if env.poll_deadline(self.costs_reset_at + interval) {
             (self.costs, self.costs_reset_at) = (Default::default(), env.now);
             return Some(source);

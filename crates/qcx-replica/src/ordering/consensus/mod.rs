@@ -92,8 +92,8 @@ struct ViewState {
     qc_formed_at: Option<Timestamp>,
     /// The fallback to round-robin chose the leader whose view has just failed.
     has_leader_failed: bool,
-    /// This replica has refused the proposal. See `stall`.
-    has_late_block: bool,
+    /// This replica has refused the proposal, because it is late or exceeds a relay quota.
+    has_refused_block: bool,
     /// The view was abandoned for a cause that an earlier view has already charged to a leader.
     is_failure_charged: bool,
     timer_started_at: Option<Timestamp>,
@@ -241,6 +241,12 @@ impl Consensus {
     /// Whether a proposal by `leader` waits for this replica's vote.
     pub fn has_candidate(&self, leader: OperatorId) -> bool {
         self.view_state.candidates.iter().any(|candidate| candidate.proposal.block.author == leader)
+    }
+
+    /// Gives up the proposal of `leader`, and with it the view.
+    pub fn refuse_candidate(&mut self, leader: OperatorId) {
+        self.view_state.candidates.retain(|candidate| candidate.proposal.block.author != leader);
+        self.view_state.has_refused_block |= leader == self.pacemaker.leader();
     }
 
     /// The segments whose missing requests `holder` can serve, and for which a vote waits.

@@ -19,7 +19,7 @@ impl Consensus {
         let statement = self.pacemaker.get_vote(env.operator, self.pacemaker.view())?.statement;
         let min_round_trip = Duration::from_micros(env.config.min_optimistic_round_trip_us);
         // If the parent fails, the proposal's view fails too.
-        let is_view_healthy = self.pacemaker.high_tc().is_none()
+        let is_view_healthy = self.count_failed_views() <= 1
             && self.view_state.timed_out_at.is_none()
             && self.pacemaker.high_qc().statement.epoch == env.committees().epoch();
         (is_view_healthy && health.get_round_trip(env) >= min_round_trip)

@@ -1,6 +1,7 @@
 //! The leader's side of a view.
 
 use super::{Consensus, Dependencies};
+use crate::ordering::attachments::attach_proposed_requests;
 use crate::ordering::{OrderingMessage, Proposal};
 use foldhash::HashSet;
 use qcx_consensus::{Block, View, select_leader};
@@ -86,6 +87,7 @@ impl Consensus {
             return false;
         };
         dependencies.logs.flush_own_log(dependencies.env, dependencies.health);
+        let tc = self.pacemaker.high_tc().filter(|_| expected_qc.is_none()).cloned();
         let parent_qc = expected_qc.unwrap_or_else(|| self.pacemaker.high_qc().clone());
         let mut block =
             Block { view, author, parent: parent_qc.block(), extensions: Default::default() };
@@ -115,8 +117,9 @@ impl Consensus {
             }
         }
         assert!(block.is_within_limits(), "the proposal for view {view} is too large");
+        attach_proposed_requests(dependencies, &block);
         let signature = self.safety.sign_proposal(permit, block.compute_id());
-        let (block, tc) = (Arc::new(block), self.pacemaker.high_tc().cloned());
+        let block = Arc::new(block);
         let proposal = Proposal { block, signature, tip_signatures, parent_qc, tc };
         let message = OrderingMessage::Proposal(Box::new(proposal));
         self.publish_statement(dependencies.env, dependencies.health, message);

@@ -73,7 +73,7 @@ impl Consensus {
         let keys = block.apply_to_sequencer(&mut sequencer);
         let is_late =
             keys.iter().any(|key| (sequencer.horizon()..min_expiry).contains(&key.expires_at));
-        self.view_state.has_late_block |= is_late;
+        self.view_state.has_refused_block |= is_late;
         is_late
     }
 

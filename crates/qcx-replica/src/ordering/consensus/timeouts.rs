@@ -81,7 +81,7 @@ impl Consensus {
         self.count_failed_views() >= OPERATOR_COUNT as View
     }
 
-    fn count_failed_views(&self) -> View {
+    pub(super) fn count_failed_views(&self) -> View {
         self.pacemaker.view() - self.pacemaker.high_qc().view() - 1
     }
 }

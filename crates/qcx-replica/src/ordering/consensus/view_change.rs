@@ -52,7 +52,7 @@ impl Consensus {
         if self.pacemaker.list_timed_out().count() >= WEAK_QUORUM
             || self.is_quorum_lost(env, health)
             || self.view_state.has_leader_failed
-            || self.view_state.has_late_block
+            || self.view_state.has_refused_block
             || self.is_proposal_orphaned()
             || health[leader].is_ignored(env.now)
         {

@@ -1,24 +1,29 @@
 //! Fetches the requests that peers have logged and this replica lacks, within each peer's quota.
 
+mod early_replies;
+mod forwarding;
 mod relay_quota;
 mod server;
 #[cfg(test)]
 mod tests;
 
+pub(super) use forwarding::Forwarder;
 pub(super) use server::serve_requests;
 
+use super::attachments::is_network_slow;
 use super::committed_chain::CommittedChain;
-use super::consensus::{Consensus, Dependencies};
+use super::consensus::{BodyCheck, Consensus, Dependencies};
 use super::environment::Environment;
 use super::message::PeerError;
 use super::peer_health::PeerHealth;
 use super::request_store::RequestStore;
 use super::validation::MAX_FETCH_KEYS;
 use super::{Defence, OrderingMessage, heartbeats};
+use early_replies::EarlyReplies;
 use foldhash::HashMap;
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
-use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, RequestSize, Segment};
+use qcx_sequencer::{Entry, MAX_SEGMENT_ENTRIES, RequestKey, RequestSize, Segment};
 use relay_quota::RelayQuota;
 use std::time::Duration;
 
@@ -71,6 +76,7 @@ fn get_hedge_delay(health: &PeerHealth, store: &RequestStore) -> Duration {
 #[derive(Default)]
 pub(super) struct RequestFetcher {
     fetches: HashMap<RequestKey, Fetch>,
+    early_replies: [EarlyReplies; OPERATOR_COUNT],
     next_scan_at: Option<Timestamp>,
     scanned_at: Timestamp,
     quota: RelayQuota,
@@ -117,6 +123,10 @@ impl RequestFetcher {
         self.quota.credit_admission(event_count);
     }
 
+    pub fn credit_valid_signature(&mut self, author: OperatorId) {
+        self.quota.credit_valid_signature(author);
+    }
+
     pub fn charge_invalid_signature(&mut self, author: OperatorId, now: Timestamp) {
         self.quota.charge_invalid_signature(author);
         self.schedule_scan(now);
@@ -140,11 +150,17 @@ impl RequestFetcher {
         if is_overdue { env.now } else { env.now + health.get_relay_delay(env) }
     }
 
-    pub fn poll(&mut self, dependencies: &mut Dependencies, consensus: &mut Consensus) {
-        let Some(scan_at) = self.next_scan_at else { return };
+    /// Sends the fetches that are due. Returns the replies that came early, for `handle_reply`.
+    pub fn poll(
+        &mut self,
+        dependencies: &mut Dependencies,
+        consensus: &mut Consensus,
+    ) -> Vec<(OperatorId, Vec<SignedRequest>)> {
+        let mut replies = Vec::new();
+        let Some(scan_at) = self.next_scan_at else { return replies };
         let scan_at = scan_at.max(self.scanned_at + SCAN_INTERVAL);
         if consensus.is_lagging() || !dependencies.env.poll_intake_deadline(scan_at) {
-            return;
+            return replies;
         }
         let (now, timeout) =
             (dependencies.env.now, consensus.get_fetch_timeout(dependencies.health));
@@ -156,10 +172,20 @@ impl RequestFetcher {
             if self.is_over_quota(peer) {
                 dependencies.health[peer].extend_quota_complaint(now);
             }
-            let keys = self.collect_missing_keys(dependencies, consensus, peer, timeout / 2);
+            if consensus.has_candidate(peer) {
+                self.quota.allow_proposal_bodies(peer, consensus.pacemaker().view());
+                if self.should_refuse_proposal(dependencies, consensus, peer) {
+                    consensus.refuse_candidate(peer);
+                }
+            }
+            let mut keys = self.collect_missing_keys(dependencies, consensus, peer, timeout / 2);
+            has_fetched |= !keys.is_empty();
+            let requests = self.early_replies[peer.index()].answer_keys(&mut keys);
+            if !requests.is_empty() {
+                replies.push((peer, requests));
+            }
             if !keys.is_empty() {
                 dependencies.env.send_message(peer, OrderingMessage::FetchRequests(keys));
-                has_fetched = true;
             }
         }
         if has_fetched {
@@ -168,6 +194,7 @@ impl RequestFetcher {
         if let Some(scan_at) = self.next_scan_at {
             dependencies.env.schedule_poll(scan_at.max(now + SCAN_INTERVAL));
         }
+        replies
     }
 
     /// Finds second holders in the segments that are not due yet or whose author has a deficit.
@@ -211,6 +238,42 @@ impl RequestFetcher {
         }
     }
 
+    /// Whether the proposal of `leader` costs more than a failed view, because of the requests that
+    /// only its own log holds.
+    fn should_refuse_proposal(
+        &self,
+        Dependencies { env, health, store, sequencer, .. }: &Dependencies,
+        consensus: &mut Consensus,
+        leader: OperatorId,
+    ) -> bool {
+        // Clients that each send to one node put all peers in deficit, and only proposals share that load.
+        let is_needed = (env.operator.peers().into_iter().filter(|&peer| peer != leader))
+            .any(|peer| !health[peer].is_responsive(env.now) || self.is_over_quota(peer));
+        if is_needed || self.is_quota_suspended {
+            return false;
+        }
+        // An honest leader attaches them for a voter that has put it in deficit.
+        let expects_attachments = self.is_over_quota(leader) && is_network_slow(env, health);
+        let checks = consensus.list_body_checks(leader).filter(|check| check.author == leader);
+        let mut unit_count = 0.0;
+        for BodyCheck { availability: check, .. } in checks {
+            for (Entry { key, .. }, size) in
+                check.unchecked_entries().iter().zip(check.iter_unchecked_sizes())
+            {
+                if store.is_available(sequencer, key) || sequencer.is_pending(key) {
+                    continue;
+                }
+                if expects_attachments && !self.early_replies[leader.index()].contains_key(key) {
+                    return true;
+                }
+                if !self.fetches.contains_key(key) {
+                    unit_count += f64::from(size.unit_count());
+                }
+            }
+        }
+        !self.quota.is_within_allowance(leader, unit_count)
+    }
+
     /// The keys to request from `peer`, for its proposal and for its log.
     fn collect_missing_keys(
         &mut self,
@@ -222,9 +285,6 @@ impl RequestFetcher {
         let (now, hedge_at) = (env.now, env.now + get_hedge_delay(health, store));
         let is_available = |key: &RequestKey| store.is_available(sequencer, key);
         let has_quota = !self.is_log_paused(peer) && !store.is_full();
-        if consensus.has_candidate(peer) {
-            self.quota.allow_proposal_bodies(peer, consensus.pacemaker().view());
-        }
         let proposal_checks = consensus
             .list_body_checks(peer)
             .map(|check| (check.author, &mut check.availability, false));
@@ -283,6 +343,7 @@ impl RequestFetcher {
 
     /// Forgets unanswered fetches.
     pub fn expire_fetches(&mut self, now: Timestamp) {
+        self.early_replies.iter_mut().for_each(|replies| replies.expire_requests(now));
         let cutoff = now - FETCH_RETENTION;
         // Under constant turnover, a table that is not rebuilt fills with deleted slots and doubles.
         self.fetches = (std::mem::take(&mut self.fetches).into_iter())
@@ -326,14 +387,29 @@ impl RequestFetcher {
         requests: Vec<SignedRequest>,
     ) -> Result<(), PeerError> {
         let is_leader = consensus.has_candidate(sender);
+        let mut early_requests = Vec::new();
         for request in requests {
             let key = RequestKey::from(&request);
-            let Some(fetch) = self.fetches.remove(&key) else { continue };
+            let fetch = self.fetches.remove(&key);
+            if fetch.is_none() && store.is_available(chain.sequencer(), &key) {
+                continue;
+            }
             // The sender may have opened it, but the pool holds no verdicts.
-            let request = request.into_original();
+            let mut request = request.into_original();
             if !request.is_for_group(&env.genesis, env.group) {
                 return Err(PeerError::Malformed("logged request is for a shard of another group"));
             }
+            let Some(fetch) = fetch else {
+                if !store.is_full() && self.quota.charge_unrequested(sender, &request) {
+                    self.relayed_count += 1;
+                    qcx_protocol::compact_requests([&mut request]);
+                    let needs_commit = !self.quota.charge_forwarding(sender, &request);
+                    store.insert_fetched(chain, sender, request, needs_commit, env.now);
+                } else {
+                    early_requests.push(request);
+                }
+                continue;
+            };
             let is_accepted = fetch.has_second_holder
                 || store.is_available(chain.sequencer(), &key)
                 || ((is_leader || !store.is_quarantine_full(fetch.author))
@@ -347,6 +423,7 @@ impl RequestFetcher {
                 self.fetches.insert(key, fetch);
             }
         }
+        self.early_replies[sender.index()].insert_requests(early_requests, env.now);
         if self.quota.has_deficit(sender) {
             self.schedule_scan(env.now);
         }

@@ -1,16 +1,17 @@
 //! Limits the requests that one peer alone can make this replica fetch, verify and execute.
 //!
 //! A peer's log is fetched while its balance is positive, and each fetch is charged the size that the
-//! peer declared. Its proposal is always fetched, because a client can exhaust an honest leader's quota
-//! too. A proposal declares no sizes, so its bodies are charged on arrival, and may exceed the balance
-//! by `BURST_ALLOWANCE` per view. An over-quota peer draws a complaint, so it soon stops leading.
+//! peer declared. Its proposal may exceed the balance by `BURST_ALLOWANCE`, because a client can exhaust
+//! an honest leader's quota too. Sizes that no broadcast segment has declared are charged on arrival.
+//! An over-quota peer draws a complaint, so it soon stops leading.
 //!
 //! A replica's peers charge it in turn for the fetched requests that it logs. So it logs only half a
 //! quota of them at once, and the rest once their author's log has committed, which makes them free.
 //!
 //! Invalid signatures beyond an allowance put a peer in deficit for 100 s, or less under load. Cheating
 //! accounts can do that to an honest peer. So its log is paused only for 2 s and then fetched in small
-//! bursts, and the deficit is cancelled once it stalls the horizon.
+//! bursts, and the deficit is cancelled once it stalls the horizon. During a pause, the requests that
+//! the peer forwards by itself are accepted, until `MAX_UNPROVEN_COUNT` of them are not known to be valid.
 
 use qcx_consensus::View;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
@@ -24,8 +25,9 @@ const FORGERY_DEFICIT: f64 = 2_000_000.0;
 /// Bounds both the balance and the deficit from valid requests.
 const MAX_BALANCE: f64 = 100_000.0;
 /// Replaces `MAX_BALANCE` during a forgery deficit. It bounds the forgeries that precede a pause.
-const MAX_FORGER_BALANCE: f64 = 256.0;
+pub(super) const MAX_FORGER_BALANCE: f64 = 256.0;
 const FORGERY_PAUSE: Duration = Duration::from_secs(2);
+const MAX_UNPROVEN_COUNT: u32 = 256;
 const BURST_ALLOWANCE: f64 = 32_768.0;
 const FORWARDED_SHARE: f64 = 0.5;
 
@@ -47,6 +49,8 @@ struct PeerQuota {
     forgery_deficit: f64,
     /// The remaining time for which the peer's log is not fetched.
     forgery_pause: Duration,
+    /// The requests that were accepted during this pause, minus the valid signatures.
+    unproven_count: u32,
 }
 
 impl PeerQuota {
@@ -87,6 +91,7 @@ impl RelayQuota {
         for quota in &mut self.peers {
             quota.credit_units(seconds * UNITS_PER_SECOND);
             quota.forgery_pause = quota.forgery_pause.saturating_sub(elapsed);
+            quota.unproven_count *= u32::from(!quota.forgery_pause.is_zero());
             let refilled = quota.invalid_allowance + seconds * INVALID_SIGNATURES_PER_SECOND;
             quota.invalid_allowance = refilled.min(INVALID_ALLOWANCE).max(quota.invalid_allowance);
         }
@@ -101,6 +106,24 @@ impl RelayQuota {
 
     pub fn charge_fetch(&mut self, peer: OperatorId, size: RequestSize) {
         self.peers[peer.index()].add_units(-f64::from(size.unit_count()));
+    }
+
+    /// Returns whether to accept `request`, which `sender` has forwarded without a fetch.
+    pub fn charge_unrequested(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
+        let quota = &mut self.peers[sender.index()];
+        let is_allowed = !quota.forgery_pause.is_zero()
+            && quota.balance >= 0.0
+            && quota.unproven_count < MAX_UNPROVEN_COUNT;
+        if is_allowed {
+            quota.unproven_count += 1;
+            self.charge_fetch(sender, request.into());
+        }
+        is_allowed
+    }
+
+    pub fn credit_valid_signature(&mut self, author: OperatorId) {
+        let count = &mut self.peers[author.index()].unproven_count;
+        *count = count.saturating_sub(1);
     }
 
     pub fn charge_invalid_signature(&mut self, author: OperatorId) {
@@ -129,6 +152,10 @@ impl RelayQuota {
         if std::mem::replace(&mut quota.proposal_view, view) != view {
             quota.proposal_allowance = quota.balance.max(0.0) + BURST_ALLOWANCE;
         }
+    }
+
+    pub fn is_within_allowance(&self, leader: OperatorId, unit_count: f64) -> bool {
+        unit_count <= self.peers[leader.index()].proposal_allowance
     }
 
     /// Returns whether `request`, which only `sender` holds, may be logged at once.
@@ -181,6 +208,24 @@ mod tests {
             assert!(quota.has_deficit(author));
             quota.cancel_forgery_deficits();
         }
+    }
+
+    #[test]
+    fn paused_peer_forwards_only_256_requests_beyond_its_valid_ones() {
+        let (mut quota, author) = (RelayQuota::default(), OperatorId::ALL[1]);
+        let request = crate::ordering::fixture::create_request(1, FORGERY_PAUSE);
+        let count_accepted = |quota: &mut RelayQuota| {
+            let accepted = (0..1000).filter(|_| {
+                quota.credit_time(Duration::from_micros(100));
+                quota.charge_unrequested(author, &request)
+            });
+            accepted.count()
+        };
+        assert_eq!(count_accepted(&mut RelayQuota::default()), 0);
+        quota.charge_invalid_signature(author);
+        assert_eq!(count_accepted(&mut quota), 256);
+        (0..10).for_each(|_| quota.credit_valid_signature(author));
+        assert_eq!(count_accepted(&mut quota), 10);
     }
 
     #[test]

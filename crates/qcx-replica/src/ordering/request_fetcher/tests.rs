@@ -52,3 +52,30 @@ fn largest_proposed_segment_causes_a_valid_fetch() {
     let [(_, fetch)] = take_messages(&mut components.env).try_into().unwrap();
     fetch.validate(components.env.operator).unwrap();
 }
+
+#[test]
+fn proposal_beyond_its_allowance_is_refused_unless_the_group_needs_its_leader() {
+    for (request_count, is_peer_down, expected) in
+        [(500, false, true), (600, false, false), (600, true, true)]
+    {
+        let (mut components, mut consensus) = Components::start();
+        let keys = Vec::from_iter((0..request_count).map(|index| RequestKey {
+            digest: Digest::ZERO,
+            expires_at: START_TIME + SECOND + Duration::from_nanos(index),
+        }));
+        let mut signed = create_segment(PEERS[0], &keys);
+        let size = qcx_protocol::codec::decode(&qcx_protocol::codec::encode(&256u16)).unwrap();
+        signed.request_sizes = vec![size; keys.len()];
+        let Components { env, health, logs, .. } = &mut components;
+        logs.insert_segment(env, health, PEERS[0], signed, START_TIME);
+        if is_peer_down {
+            health[PEERS[1]].record_disconnect();
+        }
+        consensus.handle_proposal(env, health, create_proposal(&PEERS[..1], &keys)).unwrap();
+        assert!(!consensus.try_vote(&mut components.borrow_dependencies()));
+        let mut fetcher = RequestFetcher::default();
+        fetcher.schedule_scan(START_TIME);
+        fetcher.poll(&mut components.borrow_dependencies(), &mut consensus);
+        assert_eq!(consensus.has_candidate(PEERS[0]), expected, "{request_count} requests");
+    }
+}

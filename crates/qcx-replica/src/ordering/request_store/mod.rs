@@ -48,6 +48,7 @@ pub(super) struct RequestStore {
     rewrite_horizon: Timestamp,
     /// No pooled request expires earlier. It spares a backlog the scan of `has_expiry_in`.
     min_expiry: Timestamp,
+    fetched_at: Timestamp,
 }
 
 impl RequestStore {
@@ -57,6 +58,11 @@ impl RequestStore {
 
     pub fn event_count(&self) -> u64 {
         self.pool.event_count()
+    }
+
+    /// When a peer last supplied a request.
+    pub fn fetched_at(&self) -> Timestamp {
+        self.fetched_at
     }
 
     /// Whether admission and the fetches for peers' logs must pause.
@@ -182,6 +188,7 @@ impl RequestStore {
         now: Timestamp,
     ) {
         let key = RequestKey::from(&request);
+        self.fetched_at = now;
         let state = if needs_commit { PoolState::Uncommitted } else { PoolState::Quarantined };
         if chain.sequencer().is_settled(&key) {
             chain.supply_request(&request);
