@@ -128,7 +128,10 @@ impl Consensus {
             health.reputation().get_typical_delay().filter(|_| has_fetched).unwrap_or_default() / 2;
         // The previous leader decides whether a proposal can be optimistic, so both kinds must score
         // alike. The transit of an optimistic one precedes its view.
-        let transit_time = health.get_round_trip(env) / 2 * u32::from(candidate.is_optimistic);
+        // A view takes at least one transit, and shows a faster network before the next probe does.
+        let max_time = health.reputation().latest_certified_delay().unwrap_or(Duration::MAX);
+        let transit_time =
+            (health.get_round_trip(env) / 2).min(max_time) * u32::from(candidate.is_optimistic);
         candidate.received_at - (sealed_at + fetch_time) + transit_time
     }
 
