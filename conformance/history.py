@@ -76,7 +76,10 @@ class AccountHistory:
                 self.executions[request.number].append(Execution(values, time))
             else:
                 self.unrequested_records.append(record)
-        if "cause" in record:
+        if record["type"] == "remainder_cancelled":
+            execution = self.executions[self._numbers[shard, record["id"]]][-1]
+            execution.values["cause"] = record["cause"]
+        if "cause" in record or record.get("reason") == "outside_dynamic_band":
             add_version(record["id"], "0")
         elif "open_quantity" in record and record.get("status") != "rejected":
             if "target" in record:

@@ -177,6 +177,13 @@ def check_streamed_fills(record: InterfaceRecord) -> Iterator[str]:
         yield from (f"repeated or not in the history: {fill}" for fill in actual - expected)
 
 
+def check_price_band(record: InterfaceRecord) -> Iterator[str]:
+    """Only an order that the band must stop has a price outside 99 to 101 and can trade."""
+    for fill in record.history.fills:
+        if not 99 <= Decimal(fill.price) <= 101:
+            yield f"traded outside the dynamic band: {fill}"
+
+
 def check_balances(record: InterfaceRecord) -> Iterator[str]:
     """The final escrow equals the sum of the account's certified changes."""
     actual = {
@@ -197,5 +204,6 @@ CHECKS = [
     check_call_order,
     check_reads,
     check_streamed_fills,
+    check_price_band,
     check_balances,
 ]

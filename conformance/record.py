@@ -103,6 +103,7 @@ def extract_values(record: Json) -> Json:
     return {
         "sequence": record["sequence"],
         "reason": record.get("reason"),
+        "cause": record.get("cause"),
         "is_rejected": record["status"] == "rejected",
         "fills": list_fills(record.get("fills", [])),
         "open_quantity": record.get("open_quantity", "0"),

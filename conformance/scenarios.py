@@ -36,6 +36,8 @@ class Client:
         sent_at, phase = time.time(), self.adapter.venue.phase
         answer = await self.adapter.send_request(request)
         self.attempts.append(Attempt(request, answer, sent_at, time.time(), phase))
+        if answer.values.get("fills"):
+            self.adapter.venue.traded_shards.add(request.shard)
         return answer
 
 
@@ -54,6 +56,7 @@ class Worker:
         scenarios = [
             self.trade_and_cancel,
             self.exceed_escrow,
+            self.exceed_band,
             self.replace_old_order,
             self.move_funds,
             self.repeat_old_request,
@@ -105,6 +108,13 @@ class Worker:
         order = self.client.create_request("place", self.shard)
         quantity = format_decimal(Decimal(order.quantity) + 2 * DEPOSIT_AMOUNT)
         await self._execute_request(replace(order, quantity=quantity))
+
+    async def exceed_band(self) -> None:
+        """Without the band, the order would rest, and trade with the next sell order."""
+        if self.shard in self.client.adapter.venue.traded_shards:
+            order = self.client.create_request("place", self.shard, side="buy", price="500")
+            if await self._execute_request(order):
+                await self._read_order(order)
 
     async def replace_old_order(self) -> None:
         """The target rests far from the market, and is old enough to precede a fault."""

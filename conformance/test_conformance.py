@@ -41,6 +41,9 @@ def test_workload_covers_every_request_and_outcome(run_record, interface):
     }
     assert statuses[Status.UNKNOWN] or statuses[Status.UNAVAILABLE]
     assert statuses[Status.CONFLICT] and record.history.fills
+    executions = [item.values for items in record.history.executions.values() for item in items]
+    assert "outside_dynamic_band" in {values["reason"] for values in executions}
+    assert "dynamic_band" in {values["cause"] for values in executions}
     if ADAPTERS[interface].uses_gateway:
         shared = [attempt for attempt in record.attempts if attempt.request.shared_id]
         assert {(attempt.request.kind, attempt.answer.status) for attempt in shared} >= {

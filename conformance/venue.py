@@ -21,6 +21,7 @@ REQUEST_TIMEOUT_S = 2
 # The limit for steps that must succeed, such as a start or a recovery.
 STEP_TIMEOUT_S = 60
 DEPOSIT_AMOUNT = 10**9
+BAND_PERCENT = 10
 
 
 @dataclass
@@ -47,6 +48,8 @@ class Venue:
         # The times at which a gateway was paused and resumed.
         self.gateway_pauses: list[tuple[float, float]] = []
         self.phase = "start"
+        # The shards whose pair has traded, and therefore has its dynamic band around 100.
+        self.traded_shards: set[int] = set()
 
     async def spawn_command(self, command: str, timeout_s: int = STEP_TIMEOUT_S) -> Process:
         arguments = f"{command} --cluster qcx-local --json --timeout {timeout_s}s".split()
@@ -74,6 +77,9 @@ class Venue:
     async def start(self, accounts: list[int], gateway_accounts: list[int]) -> None:
         await self.run_command(f"cluster up --groups {len(PAIRS)}")
         self._lock_ports()
+        for pair in PAIRS:
+            options = f"--band-percent {BAND_PERCENT} --band-window 24h"
+            await self.run_command(f"admin set-protection {pair} {options}")
         for account in accounts:
             for pair in PAIRS:
                 for asset in pair.split("-"):

@@ -107,6 +107,7 @@ class PythonAdapter(Adapter):
         return {
             "sequence": execution.sequence,
             "is_rejected": execution.reject_reason is not None,
+            "cause": execution.remainder_cause,
             "fills": [
                 [format_decimal(fill.price), format_decimal(fill.quantity)] for fill in fills
             ],

@@ -55,6 +55,7 @@ def parse_answer(body: Json) -> Answer:
     values = {"reason": None, "receipt_id": body["receipt_id"]}
     if order := body.get("order"):
         values |= {"open_quantity": order["open_quantity"], "fills": list_fills(body["fills"])}
+        values["cause"] = order["removal_cause"]
     return Answer(Status.FINAL, values)
 
 

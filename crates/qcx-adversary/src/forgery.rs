@@ -49,6 +49,7 @@ fn falsify_record(record: &mut Record) {
         }
         Record::MakerFill { fill, .. } => fill.price.0 += 1,
         Record::OrderRemoved { .. }
+        | Record::RemainderCancelled(_)
         | Record::Skipped { .. }
         | Record::SkippedPart { .. }
         | Record::Unrecognized(_) => {}

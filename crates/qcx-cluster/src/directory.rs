@@ -6,6 +6,7 @@ use qcx_protocol::committee::Operator;
 use qcx_protocol::genesis::{
     Authority, DEFAULT_CHECKPOINT_INTERVAL, GENESIS_FORMAT_VERSION, Market,
 };
+use qcx_protocol::protection::InitialBands;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{Genesis, OPERATOR_COUNT, OperatorId};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ pub struct ClusterSpec {
     pub name: String,
     pub assets: Vec<String>,
     pub markets: Vec<Market>,
+    pub dynamic_bands: Option<InitialBands>,
     /// The expected relative load of each shard. Its length is the shard count.
     pub shard_loads: Vec<u64>,
     /// Limited to the shard count.
@@ -51,6 +53,7 @@ impl ClusterSpec {
             name: "local".to_owned(),
             assets,
             markets,
+            dynamic_bands: None,
             shard_loads,
             group_count: DEFAULT_GROUP_COUNT,
             cell_count: 1,
@@ -154,6 +157,7 @@ fn create_genesis(directory: &Path, spec: &ClusterSpec) -> (Genesis, Vec<(PathBu
         custodians: create_authority(AuthorityRole::Custodian),
         administrators: create_authority(AuthorityRole::Administrator),
         markets: spec.markets.clone(),
+        dynamic_bands: spec.dynamic_bands.clone(),
     };
     (genesis, keys)
 }

@@ -23,6 +23,7 @@ mod metering;
 mod number_zones;
 mod output;
 mod parallel;
+mod protection;
 mod settlement;
 mod snapshot;
 mod state;

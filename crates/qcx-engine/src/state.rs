@@ -8,6 +8,7 @@ use crate::controls::ShardControlState;
 use crate::ledger::BalanceEntry;
 use crate::market::Catalog;
 use crate::metering::ScanState;
+use crate::protection::ProtectionState;
 use crate::state_root::RecordVec;
 use crate::streams::Streams;
 use crate::waiting::WaitingSlots;
@@ -40,6 +41,8 @@ pub(crate) struct ShardState {
     pub controls: ShardControlState,
     pub scans: ScanState,
     pub catalog: Arc<Catalog>,
+    /// One for each listing of `catalog`.
+    pub protections: Vec<ProtectionState>,
     /// The shard for which each upper-case pair name is reserved.
     pub reserved_names: Arc<BTreeMap<String, ShardId>>,
     pub accounts: Accounts,
@@ -56,10 +59,15 @@ pub(crate) struct ShardState {
 
 impl ShardState {
     pub fn from_genesis(venue: &Venue, shard: ShardId) -> Self {
+        let catalog = Arc::new(Catalog::new(venue, shard));
+        let protections = catalog.listings.iter().map(|listing| {
+            ProtectionState::new(venue.genesis.get_initial_protection(listing.market.pair))
+        });
         Self {
             shard,
             rules_version: venue.genesis.get_initial_rules(),
-            catalog: Arc::new(Catalog::new(venue, shard)),
+            protections: protections.collect(),
+            catalog,
             first_vacant: NO_SLOT,
             ..Self::default()
         }

@@ -5,7 +5,7 @@ use crate::row::{Origin, Position};
 use qcx_client::MarketDirectory;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::header::Header;
-use qcx_protocol::outcome::{Leaf, Outcome, Record};
+use qcx_protocol::outcome::{Leaf, Outcome, Record, RemovalCause};
 use qcx_protocol::trade::AccountTrade;
 use qcx_protocol::{AccountId, Sequence, ShardId, Timestamp, codec};
 use qcx_replica::execution::CertifiedBatch;
@@ -20,6 +20,8 @@ pub struct AccountRecord {
     /// The ID of the tag of an `Executed` record.
     pub tag: Option<String>,
     pub record: Record,
+    /// Why the shard cancelled the remainder of the record's order.
+    pub remainder_cause: Option<RemovalCause>,
 }
 
 pub struct DecodedBatch<'a> {
@@ -61,12 +63,27 @@ impl<'a> DecodedBatch<'a> {
                         next_tag = Some(((shard, account, number), event_tag.id));
                         continue;
                     }
+                    Record::RemainderCancelled(remainder) => {
+                        if let Some(AccountRecord { remainder_cause, .. }) = records.last_mut() {
+                            *remainder_cause = Some(remainder.cause);
+                        }
+                        continue;
+                    }
                     Record::Skipped { .. } | Record::SkippedPart { .. } | Record::Bot { .. } => {
                         continue;
                     }
                     Record::Unrecognized(_) => return Err(ExportError::LaterRelease(shard)),
                 };
-                records.push(AccountRecord { time, shard, sequence, rank, account, tag, record });
+                records.push(AccountRecord {
+                    time,
+                    shard,
+                    sequence,
+                    rank,
+                    account,
+                    tag,
+                    record,
+                    remainder_cause: None,
+                });
             }
         }
         records.sort_by_cached_key(|record| (record.shard, record.sequence, record.rank));

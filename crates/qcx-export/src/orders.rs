@@ -168,6 +168,7 @@ impl<'a> RowBuilder<'a> {
         OrderRow {
             event_id: Some(event.number),
             client_order_id: self.source.tag.as_deref(),
+            removal_cause: self.source.remainder_cause.as_ref().map(get_variant_name),
             ..self.row
         }
     }

@@ -1,7 +1,8 @@
 //! A shard's pairs and their rules, in names and decimals.
 
 use qcx_client::{Client, ClientError, Verified};
-use qcx_protocol::rules::{Listing, MarketStatus};
+use qcx_protocol::protection::{PairProtection, TradingMode};
+use qcx_protocol::rules::{Listing, MarketStatus, PriceBand};
 use qcx_protocol::{Amount, ShardId, WideAmount};
 use serde::Serialize;
 use std::collections::HashMap;
@@ -15,19 +16,28 @@ pub struct ListedMarket {
     tick_size: Amount,
     lot_size: Amount,
     status: MarketStatus,
+    mode: TradingMode,
     is_delisted: bool,
     maker_fee_ppm: u32,
     taker_fee_ppm: u32,
     min_notional: Amount,
     max_open_orders: Option<u32>,
     price_band: Option<[WideAmount; 2]>,
+    band_ppm: u32,
+    band_window_s: u32,
+    dynamic_band: Option<[WideAmount; 2]>,
+}
+
+fn convert_band(band: Option<PriceBand>, tick_size: Amount) -> Option<[WideAmount; 2]> {
+    band.map(|band| [band.min, band.max].map(|price| WideAmount::from_steps(tick_size, price.0)))
 }
 
 pub async fn read_listings(
     sdk: &Client,
     shard: ShardId,
 ) -> Result<Verified<Vec<ListedMarket>>, ClientError> {
-    let Verified { value: markets, height, time, sequence } = sdk.get_markets(shard).await?;
+    let Verified { value: catalog, height, time, sequence } = sdk.get_catalog(shard).await?;
+    let markets = catalog.markets;
     let mut controls = Vec::new();
     // A delisted pair appears as halted.
     if markets.listings.iter().any(|listing| listing.rules.status == MarketStatus::Halted) {
@@ -38,25 +48,30 @@ pub async fn read_listings(
         .iter()
         .map(|Listing { market, .. }| (market.name.clone(), market.pair))
         .collect();
-    let is_latest = |Listing { market, .. }: &Listing| latest_ids[&market.name] == market.pair;
+    let is_latest =
+        |(Listing { market, .. }, _): &(Listing, _)| latest_ids[&market.name] == market.pair;
     let directory = sdk.get_directory();
-    let describe_listing = |Listing { market, rules }| ListedMarket {
-        base: directory.format_asset(shard, market.base),
-        quote: directory.format_asset(shard, market.quote),
-        shard,
-        tick_size: market.tick_size,
-        lot_size: market.lot_size,
-        status: rules.status,
-        is_delisted: controls.iter().any(|pair| pair.pair == market.pair && pair.is_delisted),
-        maker_fee_ppm: rules.maker_fee_ppm,
-        taker_fee_ppm: rules.taker_fee_ppm,
-        min_notional: rules.min_notional,
-        max_open_orders: rules.max_open_orders,
-        price_band: (rules.price_band).map(|band| {
-            [band.min, band.max].map(|price| WideAmount::from_steps(market.tick_size, price.0))
-        }),
-        pair: market.name,
-    };
-    let value = markets.listings.into_iter().filter(is_latest).map(describe_listing).collect();
+    let describe_listing =
+        |(Listing { market, rules }, PairProtection { protection, band })| ListedMarket {
+            base: directory.format_asset(shard, market.base),
+            quote: directory.format_asset(shard, market.quote),
+            shard,
+            tick_size: market.tick_size,
+            lot_size: market.lot_size,
+            status: rules.status,
+            mode: protection.mode,
+            is_delisted: controls.iter().any(|pair| pair.pair == market.pair && pair.is_delisted),
+            maker_fee_ppm: rules.maker_fee_ppm,
+            taker_fee_ppm: rules.taker_fee_ppm,
+            min_notional: rules.min_notional,
+            max_open_orders: rules.max_open_orders,
+            price_band: convert_band(rules.price_band, market.tick_size),
+            band_ppm: protection.band_ppm,
+            band_window_s: protection.band_window_s,
+            dynamic_band: convert_band(band, market.tick_size),
+            pair: market.name,
+        };
+    let listings = markets.listings.into_iter().zip(catalog.protections);
+    let value = listings.filter(is_latest).map(describe_listing).collect();
     Ok(Verified { value, height, time, sequence })
 }

@@ -6,10 +6,11 @@ import { describeOrder, formatLabel } from "./format.js";
 const MAX_SELF_TRADE_COUNT = 3;
 
 /**
- * The venue records no cause for the cancelled remainder of an order that cannot rest.
+ * The venue records no other cause than its dynamic band for the remainder of a new order.
  * @param {Order} order
  */
-function explainCancellation({ status, side, price, time_in_force }) {
+function explainCancellation({ status, side, price, time_in_force, removal_cause }) {
+  if (removal_cause === "dynamic_band") return " The remainder was cancelled at the price band.";
   if (status !== "cancelled" || time_in_force !== "ioc") return "";
   const balance = side === "buy" && !price ? "the available balance was spent or " : "";
   const bound = price ? "the limit price" : "the price band";

@@ -2,7 +2,7 @@
 
 import { confirmAction, createSpan, getElement, getTypedElement, setContent } from "./dom.js";
 import { estimateOrder } from "./estimate.js";
-import { formatLabel } from "./format.js";
+import { formatDecimal, formatLabel } from "./format.js";
 import { placeOrder } from "./requests.js";
 import { clearResult } from "./results.js";
 
@@ -18,10 +18,14 @@ const quantity = getTypedElement("quantity", HTMLInputElement);
 const submitButton = getTypedElement("submit-order", HTMLButtonElement);
 
 /** @param {Market} market */
-export function renderRules({ status, is_delisted, tick_size, lot_size, taker_fee_ppm }) {
+export function renderRules(market) {
+  const { status, mode, dynamic_band, is_delisted, tick_size, lot_size, taker_fee_ppm } = market;
   price.placeholder = `multiple of ${tick_size}`;
   quantity.placeholder = `multiple of ${lot_size}`;
-  const label = is_delisted ? "Delisted" : formatLabel(status);
+  const state = status === "open" && mode !== "normal" ? mode : status;
+  const label = is_delisted ? "Delisted" : formatLabel(state);
+  const edges = dynamic_band?.map((edge) => formatDecimal(edge, tick_size));
+  setContent("dynamic-band", edges ? `Price band: ${edges.join(" to ")}` : "");
   setContent("market-rules", `${label} · taker fee ${taker_fee_ppm / 10_000}%`);
 }
 

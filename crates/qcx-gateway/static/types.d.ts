@@ -11,6 +11,8 @@ interface Market {
   tick_size: string;
   lot_size: string;
   status: string;
+  mode: string;
+  dynamic_band: [min: string, max: string] | null;
   is_delisted: boolean;
   taker_fee_ppm: number;
 }

@@ -62,6 +62,7 @@ impl Action {
             | Self::SetVenueStatus { .. }
             | Self::DelistPair { .. }
             | Self::ChangeTickSize { .. }
+            | Self::SetProtection(_)
             | Self::SetAdministrators { .. }
             | Self::CollectFees { .. } => Category::Other(Administrators),
             Self::Register { .. }
@@ -146,6 +147,7 @@ impl Action {
             | Self::SetRules { pair, .. }
             | Self::DelistPair { pair }
             | Self::ChangeTickSize { pair, .. } => (pair, None, None),
+            Self::SetProtection(ref change) => (change.pair, None, None),
             Self::SetDeadManSwitch { .. }
             | Self::NoOperation
             | Self::Withdraw { .. }

@@ -54,6 +54,8 @@ pub enum Capability {
     NominalQueue,
     /// An account has the grants of `crate::entry` and the recent transfers of `crate::funds`.
     Grants,
+    /// A pair has the mode and the band of `crate::protection`, and the market feed its status.
+    PriceProtection,
 }
 
 impl Capability {
@@ -80,6 +82,7 @@ impl Capability {
             | Self::Streams
             | Self::NominalQueue
             | Self::Grants
+            | Self::PriceProtection
             | Self::PairNameReservation => V5,
         }
     }
@@ -133,6 +136,7 @@ impl Action {
             Self::GrantKey(_) | Self::AuthorizeEntry(_) | Self::EnterShard(_) => {
                 Capability::Grants.get_first_version()
             }
+            Self::SetProtection(_) => Capability::PriceProtection.get_first_version(),
             #[cfg(feature = "next-rules")]
             Self::Echo(_) => RulesVersion::V6,
             Self::Unrecognized(_) => return None,

@@ -64,6 +64,14 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
     }
 }
 
+/// For the last field of a value whose binary encoding ends before that field if it is `None`.
+pub fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    source: D,
+) -> Result<Option<T>, D::Error> {
+    let is_text = source.is_human_readable();
+    Option::deserialize(source).or_else(|error| if is_text { Err(error) } else { Ok(None) })
+}
+
 /// Decodes one value that spans all of `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes)? {

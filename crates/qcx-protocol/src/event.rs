@@ -4,6 +4,7 @@ use crate::entry::EntryProof;
 use crate::envelope::{Envelope, FIELD_INDEXES, Instruction};
 use crate::genesis::{Authority, Market};
 use crate::open_enum::{UnrecognizedVariant, impl_open_enum};
+use crate::protection::ProtectionChange;
 use crate::rules::{MarketRules, MarketStatus, RulesNumber};
 use crate::transfer::TransferProof;
 use crate::*;
@@ -212,6 +213,8 @@ pub enum Action {
     AuthorizeEntry(ShardId),
     /// Registers the account if the shard lacks it, and brings its grants up to date.
     EnterShard(Box<EntryProof>),
+    /// Changes a pair's trading mode or dynamic band.
+    SetProtection(Box<ProtectionChange>),
     /// Has the outcome `Outcome::Echoed` with the same value.
     #[cfg(feature = "next-rules")]
     Echo(u64),

@@ -1,14 +1,16 @@
 //! The immutable definition of a venue. Its hash is the cluster ID that every signature binds.
 
 use crate::amount::AmountError;
+use crate::capability::Capability;
 use crate::committee::Operator;
 use crate::hash::HashDomain;
+use crate::protection::{InitialBands, MAX_BAND_PPM};
 use crate::rules::RulesVersion;
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// All versions have the same fields. They differ in `Genesis::get_initial_rules`.
+/// The version determines `Genesis::get_initial_rules`.
 pub const GENESIS_FORMAT_VERSION: u32 = RulesVersion::LATEST.to_number();
 pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 100_000;
 const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
@@ -30,6 +32,10 @@ pub struct Genesis {
     /// Approves listings and trading rules, until an `Action::SetAdministrators`.
     pub administrators: Authority,
     pub markets: Vec<Market>,
+    /// It needs version 5. The encoding ends before a `None`, so earlier cluster IDs still hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "codec::deserialize_last_field")]
+    pub dynamic_bands: Option<InitialBands>,
 }
 
 /// A set of keys of which `threshold` must sign.
@@ -83,6 +89,10 @@ pub enum GenesisError {
     SmallOrderKey(PublicKey),
     #[error("market {name}: {cause}")]
     InvalidMarket { name: String, cause: &'static str },
+    #[error(
+        "dynamic_bands needs format_version 5, values of at most {MAX_BAND_PPM} ppm, and exceptions for pairs in markets"
+    )]
+    InvalidBands,
 }
 
 fn require_unique<T: Ord + Copy + ToString>(
@@ -163,7 +173,18 @@ impl Genesis {
             self.markets.iter().map(|market| market.name.to_ascii_uppercase()).collect();
         require_unique("market name", &names)?;
         require_unique("pair ID", self.markets.iter().map(|market| market.pair))?;
-        self.markets.iter().try_for_each(|market| self.validate_market(market))
+        self.markets.iter().try_for_each(|market| self.validate_market(market))?;
+        self.dynamic_bands.iter().try_for_each(|bands| self.validate_bands(bands))
+    }
+
+    fn validate_bands(&self, bands: &InitialBands) -> Result<(), GenesisError> {
+        require_unique("band of pair ID", bands.exceptions.iter().map(|band| band.pair))?;
+        let pairs = BTreeSet::from_iter(self.markets.iter().map(|market| market.pair));
+        let is_valid = self.get_initial_rules().has_capability(Capability::PriceProtection)
+            && bands.default_ppm <= MAX_BAND_PPM
+            && (bands.exceptions.iter())
+                .all(|band| band.band_ppm <= MAX_BAND_PPM && pairs.contains(&band.pair));
+        is_valid.then_some(()).ok_or(GenesisError::InvalidBands)
     }
 
     fn validate_market(&self, market: &Market) -> Result<(), GenesisError> {

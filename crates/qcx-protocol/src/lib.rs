@@ -28,6 +28,7 @@ mod operator;
 pub mod outcome;
 pub mod pair_name;
 pub mod prefetch;
+pub mod protection;
 pub mod query;
 pub mod rate_limit;
 pub mod receipt;

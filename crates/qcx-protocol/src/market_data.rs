@@ -2,6 +2,7 @@
 
 use crate::event::Side;
 use crate::header::Header;
+use crate::protection::PairStatus;
 use crate::trade::ShardTradeId;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ pub struct MarketUpdate {
     /// The IDs of the last changes of kind `Traded`, in order. Only a trade under rules version 1
     /// lacks one. `iter_changes` joins them.
     pub trade_ids: Vec<ShardTradeId>,
+    /// Each new listing and each change of a status or mode, in order. It is empty before rules
+    /// version 5.
+    pub statuses: Vec<PairStatus>,
     /// The consensus time at which the shard made the changes. It is `None` before rules version 5.
     /// Prefer `get_time`.
     pub time: Option<Timestamp>,
@@ -25,6 +29,12 @@ impl MarketUpdate {
     /// Returns the time of the update's changes and trades, like `AccountUpdate::get_time`.
     pub fn get_time(&self, header: &Header) -> Timestamp {
         self.time.unwrap_or(header.time)
+    }
+
+    /// Yields the pair of each change and each status.
+    pub fn iter_pairs(&self) -> impl Iterator<Item = PairId> {
+        let statuses = self.statuses.iter().map(|status| status.pair);
+        self.changes.iter().map(|change| change.pair).chain(statuses)
     }
 }
 

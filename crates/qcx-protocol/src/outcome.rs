@@ -74,17 +74,38 @@ pub enum Record {
     Bot { number: OrderNumber, bot: u8 },
     /// Like `Skipped`, for all events of a part whose payload the shard could not decode.
     SkippedPart { request: Digest, cause: SkipCause },
+    /// Explains the `cancelled_quantity` of the preceding record, which is in the same update.
+    RemainderCancelled(CancelledRemainder),
     /// A record of a later release. The records around it are complete without it.
     Unrecognized(UnrecognizedVariant),
 }
 
 impl_open_enum!(Record, first_prefixed_index: 7, reserved_indexes: []);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CancelledRemainder {
+    pub sequence: Sequence,
+    pub order: OrderNumber,
+    pub cause: RemovalCause,
+}
+
 impl Record {
+    /// Whether the record is always in the update of the record before it.
+    #[inline]
+    pub fn is_annotation(&self) -> bool {
+        matches!(self, Self::RemainderCancelled(_))
+    }
+
+    /// Returns the cause of a `RemainderCancelled`.
+    pub fn get_remainder_cause(&self) -> Option<RemovalCause> {
+        if let Self::RemainderCancelled(remainder) = self { Some(remainder.cause) } else { None }
+    }
+
     pub fn get_sequence(&self) -> Option<Sequence> {
         match *self {
             Self::Executed { sequence, .. }
             | Self::MakerFill { sequence, .. }
+            | Self::RemainderCancelled(CancelledRemainder { sequence, .. })
             | Self::OrderRemoved { sequence, .. } => Some(sequence),
             Self::Skipped { .. }
             | Self::Tagged { .. }
@@ -152,6 +173,8 @@ pub enum RemovalCause {
     AccountFrozen,
     OwnerKeyReplaced,
     PairDelisted,
+    /// Only in a `Record::RemainderCancelled`.
+    DynamicBand,
     #[serde(skip)]
     Unrecognized(u32),
 }
@@ -202,7 +225,8 @@ impl_open_unit_enum!(SkipCause);
 
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`
 /// precedes `Overflow`, and `UnsupportedAction`, `PairDelisted` and `AccountFrozen` precede
-/// `UnknownPair`, `MarketHalted` and `CancelOnly` respectively.
+/// `UnknownPair`, `MarketHalted` and `CancelOnly` respectively. `LimitOnlyMode` and `PostOnlyMode`
+/// follow `CancelOnly`, and `OutsideDynamicBand` follows `InsufficientEscrow`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum RejectReason {
@@ -260,7 +284,9 @@ pub enum RejectReason {
     AlreadyListed,
     #[error("the name, shard, assets or tick_size × lot_size of the listing is invalid")]
     InvalidListing,
-    #[error("a fee exceeds 100,000 ppm, or price_band is empty")]
+    #[error(
+        "a fee exceeds 100,000 ppm, price_band is empty, or band_ppm or band_window_s is out of range"
+    )]
     InvalidRules,
     #[error("fewer than 2 signers of the proof are current; custodians must approve the credit")]
     RetiredTransferSigners,
@@ -300,6 +326,12 @@ pub enum RejectReason {
     InvalidEntryProof,
     #[error("the shard has applied this entry or a later one")]
     AlreadyEntered,
+    #[error("the pair accepts no market orders")]
+    LimitOnlyMode,
+    #[error("the pair accepts only limit orders that rest without a trade")]
+    PostOnlyMode,
+    #[error("the order could trade or rest only beyond the pair's dynamic band")]
+    OutsideDynamicBand,
     #[error("rejection reason {0} of a later release")]
     #[serde(skip)]
     Unrecognized(u32),

@@ -8,6 +8,7 @@ use crate::market_data::{BookOrders, Depth};
 use crate::message::FeedReader;
 use crate::open_enum::impl_open_unit_enum;
 use crate::pair_name::ReservedName;
+use crate::protection::PairProtection;
 use crate::rules::Listing;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
@@ -65,7 +66,7 @@ pub enum Query {
     Registrations(Vec<AccountId>),
     /// The owner key of each account. It needs no key, so that anyone can propose a deposit.
     AccountOwners(Vec<AccountId>),
-    /// The answer to `Markets`, and the pair names that the shard has reserved for other shards.
+    /// The answer to `Markets`, the pairs' protections, and the names reserved for other shards.
     Catalog,
 }
 
@@ -141,6 +142,10 @@ pub struct ShardCatalog {
     pub markets: ShardMarkets,
     /// In name order.
     pub reserved_names: Vec<ReservedName>,
+    /// One for each of `markets.listings`.
+    pub protections: Vec<PairProtection>,
+    /// The index of the shard's latest market update.
+    pub feed_index: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,6 +53,7 @@ pub fn create_test_genesis(shard_count: u16, group_count: u16) -> Genesis {
         custodians: create_authority("custodian"),
         administrators: create_authority("administrator"),
         markets: (0..shard_count).map(create_market).collect(),
+        dynamic_bands: None,
     }
 }
 

@@ -454,6 +454,7 @@ impl Client {
         pair: u32,
         first_index: Option<u64>,
         recovery_epoch: u64,
+        is_status_feed: bool,
     ) -> PyResult<Token> {
         self.start_operation(|state| {
             let client = state.client.clone();
@@ -462,7 +463,8 @@ impl Client {
                 let depth = client.get_depth(&pair, 0).await?;
                 let current = FeedCursor::from_state(depth.value.feed_index, depth.sequence);
                 let cursor = create_cursor(first_index, recovery_epoch).unwrap_or(current);
-                Ok(Feed::Market(client.subscribe_pair(&pair, cursor)))
+                let feed = client.subscribe_pair(&pair, cursor);
+                Ok(if is_status_feed { Feed::Status(feed) } else { Feed::Market(feed) })
             };
             Operation::OpeningFeed(opening.boxed())
         })

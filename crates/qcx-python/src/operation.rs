@@ -20,6 +20,7 @@ pub enum Operation {
 pub enum Feed {
     Account(AccountFeed),
     Market(PairFeed),
+    Status(PairFeed),
     Book(BookFeed),
 }
 
@@ -49,7 +50,7 @@ impl Feed {
     pub fn get_cursor(&self) -> FeedCursor {
         match self {
             Self::Account(feed) => feed.cursor(),
-            Self::Market(feed) => feed.cursor(),
+            Self::Market(feed) | Self::Status(feed) => feed.cursor(),
             Self::Book(feed) => feed.cursor(),
         }
     }
@@ -59,12 +60,17 @@ impl Feed {
             Self::Account(feed) => {
                 return Ok(Output::Encoded(encode(&feed.next_update().await?.to_receipt())));
             }
-            Self::Market(feed) => (feed.next_update().await?, feed.time(), feed.header_time()),
+            Self::Market(feed) => {
+                (encode(&feed.next_update().await?), feed.time(), feed.header_time())
+            }
+            Self::Status(feed) => {
+                (encode(&feed.next_statuses().await?), feed.time(), feed.header_time())
+            }
             Self::Book(feed) => {
-                (feed.next_update_with_trade_ids().await?, feed.time(), feed.header_time())
+                (encode(&feed.next_update_with_trade_ids().await?), feed.time(), feed.header_time())
             }
         };
         let feed_index = self.get_cursor().next_index - 1;
-        Ok(Output::MarketUpdate((feed_index, time.0, header_time.0, encode(&changes))))
+        Ok(Output::MarketUpdate((feed_index, time.0, header_time.0, changes)))
     }
 }

@@ -4,6 +4,7 @@ use crate::checker::{Replay, require};
 use crate::*;
 use qcx_client::{Execution, FeedId, SubmissionFailure};
 use qcx_protocol::coverage::RarePath;
+use qcx_protocol::outcome::SkipCause;
 use qcx_protocol::query::{AccountQuery, Query, QueryResult};
 use qcx_protocol::{GroupId, Height, OperatorId, ShardId};
 use qcx_reference::checker::ExecutedEvent;
@@ -307,7 +308,15 @@ impl Simulation {
                 );
                 let is_denied =
                     is_unauthorized || failure == Some(&SubmissionFailure::OutcomeInaccessible);
+                let min_rules = record.event.action.get_min_rules_version();
+                // After a retry, the SDK cannot exclude that a copy executed under later rules.
+                let is_unsupported = min_rules.map(|rules| rules.to_number())
+                    > Some(self.config.genesis_format_version)
+                    && (is_timeout
+                        || failure
+                            == Some(&SubmissionFailure::TagRefused(SkipCause::UnsupportedEvent)));
                 let is_expected = failure.is_none()
+                    || is_unsupported
                     || (is_denied && record.may_be_unauthorized)
                     || (is_timeout && record.options.deadline.is_some());
                 require!(is_expected, ClientRecord, "unexpected failure of {record:?}");

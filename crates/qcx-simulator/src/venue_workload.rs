@@ -7,6 +7,7 @@ use qcx_client::SubmitOptions;
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::*;
 use qcx_protocol::genesis::Market;
+use qcx_protocol::protection::{ProtectionChange, TradingMode};
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_protocol::rules::{MarketRules, MarketStatus, PriceBand, RulesVersion};
 use qcx_protocol::testing::derive_test_key;
@@ -59,6 +60,17 @@ fn draw_rules(rng: &mut ChaCha8Rng) -> MarketRules {
     }
 }
 
+fn draw_protection(rng: &mut ChaCha8Rng, shard: ShardId) -> Action {
+    use TradingMode::*;
+    Action::SetProtection(Box::new(ProtectionChange {
+        pair: draw_pair(rng, shard),
+        mode: Some(choose_value(rng, &[Normal, Normal, Normal, LimitOnly, PostOnly])),
+        band_ppm: choose_value(rng, &[None, Some(0), Some(10_000), Some(20_000)]),
+        band_window_s: choose_value(rng, &[None, Some(1), Some(3)]),
+        proposed_at: Timestamp::MAX,
+    }))
+}
+
 pub(crate) fn draw_timeout_ms(rng: &mut ChaCha8Rng) -> u32 {
     choose_value(rng, &[0, 5, 50, 500, 3000])
 }
@@ -92,7 +104,7 @@ fn draw_account_action(
 
 fn draw_approved_actions(rng: &mut ChaCha8Rng, shard: ShardId) -> Vec<Action> {
     let (rules, (asset, amount)) = (Box::new(draw_rules(rng)), draw_funds(rng, shard));
-    match rng.random_range(0..10) {
+    match rng.random_range(0..13) {
         0 | 1 => vec![Action::Deposit { asset, amount }],
         2 => vec![Action::CollectFees { asset: QUOTE_ASSET }],
         3 | 4 => {
@@ -109,6 +121,7 @@ fn draw_approved_actions(rng: &mut ChaCha8Rng, shard: ShardId) -> Vec<Action> {
             let listing = Action::ListAsset { asset: LISTED_ASSET, name: "NEW".to_owned() };
             vec![listing, Action::ListPair { market: Box::new(market), rules }]
         }
+        5..=7 => vec![draw_protection(rng, shard)],
         _ => vec![Action::SetRules { pair: draw_pair(rng, shard), rules, expected_rules: None }],
     }
 }

@@ -8,6 +8,6 @@ mod table;
 mod workload;
 
 pub use account_keys::AccountKeys;
-pub use listing::{Listing, check_name, parse_shard};
+pub use listing::{Listing, check_name, convert_band_percent, parse_shard};
 pub use table::{Field, WorkloadError, read_table};
 pub use workload::{Deposit, PRELOAD_TIME_US, Row, RowAction, RowTimeInForce, Workload};

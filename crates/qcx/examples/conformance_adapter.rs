@@ -90,6 +90,7 @@ fn describe_execution(pair: &Pair, execution: &Execution) -> Value {
                 .iter()
                 .map(|fill| [pair.format_price(fill.price), pair.format_quantity(fill.quantity)]);
             values["fills"] = fills.collect();
+            values["cause"] = json!(execution.get_remainder_cause());
             values["open_quantity"] = pair.format_quantity(*open_quantity).into();
         }
         _ => {}

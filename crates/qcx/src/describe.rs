@@ -6,6 +6,7 @@ use qcx_protocol::condition::Condition;
 use qcx_protocol::event::*;
 use qcx_protocol::genesis::{Authority, Market};
 use qcx_protocol::outcome::*;
+use qcx_protocol::protection::ProtectionChange;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::rules::MarketRules;
 use qcx_protocol::trade::TradeId;
@@ -160,6 +161,8 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
                 .merge(": ", describe_rules(rules, format_price))
                 .merge("; ", condition)
         }
+        Action::SetProtection(ref change) => describe!("set the protection of {pair}", pair)
+            .merge(": ", describe_protection_change(change)),
         Action::ActivateRules { version } => {
             let rules_version = version.0;
             describe!("activate rules version {rules_version}", rules_version)
@@ -215,6 +218,17 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             describe!("collect the fees in {asset}", asset)
         }
     }
+}
+
+fn describe_protection_change(change: &ProtectionChange) -> Report {
+    let ProtectionChange { mode, band_ppm, band_window_s, proposed_at, .. } = *change;
+    let settings = [
+        mode.map(|mode| format!("mode {}", get_variant_name(&mode))),
+        band_ppm.map(|band_ppm| format!("dynamic band {band_ppm} ppm")),
+        band_window_s.map(|band_window_s| format!("band window {band_window_s} s")),
+    ];
+    let text = join_values(settings.into_iter().flatten());
+    add_proposal_time(describe!("{text}", mode, band_ppm, band_window_s), proposed_at)
 }
 
 fn add_proposal_time(report: Report, time: Timestamp) -> Report {
@@ -404,6 +418,10 @@ fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
                 cause,
                 sequence
             )
+        }
+        Record::RemainderCancelled(CancelledRemainder { sequence, order: id, cause }) => {
+            let cause = get_variant_name(&cause);
+            describe!("ID {id}: remainder cancelled ({cause})", id, cause, sequence)
         }
         Record::Tagged { number: id, ref event_tag, .. } => {
             let (tag, metadata) = (event_tag.id.escape_debug().to_string(), &event_tag.metadata);

@@ -1,7 +1,9 @@
 //! Submits one event and reports its certified outcome.
 
 use crate::arguments::AccountArguments;
-use crate::describe::{describe_certificate, describe_execution, describe_origin};
+use crate::describe::{
+    describe_certificate, describe_execution, describe_origin, get_variant_name,
+};
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_json};
 use crate::report::{Report, join_values, print_notice};
@@ -11,6 +13,7 @@ use qcx_client::{Account, ClientError, Execution, Pair, SubmissionFailure, Wait}
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::Outcome;
+use qcx_protocol::protection::ProtectionChange;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::request::Approval;
 use qcx_protocol::rules::MarketRules;
@@ -160,6 +163,7 @@ fn is_same_command(executed: &Action, submitted: &Action) -> bool {
         let mut action = action.clone();
         match &mut action {
             SetRules { expected_rules, .. } => *expected_rules = None,
+            SetProtection(change) => change.proposed_at = Timestamp::ZERO,
             SetVenueStatus { proposed_at, .. }
             | SetAdministrators { proposed_at, .. }
             | SetCustodians { proposed_at, .. }
@@ -172,20 +176,25 @@ fn is_same_command(executed: &Action, submitted: &Action) -> bool {
     executed == submitted
 }
 
-/// Whether one `set-rules` or `set-tick-size` command gives both actions, at different times.
+/// Whether one `set-rules`, `set-protection` or `set-tick-size` command gives both actions, at different times.
 fn is_same_pair_change(
     session: &Session,
     shard: ShardId,
     executed: &Action,
     submitted: &Action,
 ) -> bool {
-    use Action::{ChangeTickSize, SetRules};
+    use Action::{ChangeTickSize, SetProtection, SetRules};
     let is_same_name = |first: PairId, second: PairId| {
         let directory = session.client.get_directory();
         let get_name = |pair| directory.get_pair(shard, pair).map(|listing| &listing.name);
         first == second || get_name(first).is_some_and(|name| Some(name) == get_name(second))
     };
     match (executed, submitted) {
+        (SetProtection(first), SetProtection(second)) => {
+            let ProtectionChange { pair, proposed_at, .. } = **second;
+            is_same_name(first.pair, pair)
+                && ProtectionChange { pair, proposed_at, ..**first } == **second
+        }
         (
             ChangeTickSize { successor, tick_size, .. },
             ChangeTickSize { pair, tick_size: submitted_size, .. },
@@ -389,12 +398,16 @@ impl Submission {
 pub fn describe_receipt(session: &Session, execution: &Execution) -> Report {
     let update = execution.update();
     let formatter = session.get_formatter(update.update.shard);
-    let outcome = describe_execution(
+    let mut outcome = describe_execution(
         &formatter,
         execution.sequence(),
         execution.event(),
         execution.outcome(),
     );
+    if let Some(cause) = execution.get_remainder_cause() {
+        let cause = get_variant_name(&cause);
+        outcome = outcome.merge(" ", Report::new(format!("({cause})"), json!({"cause": cause})));
+    }
     describe_origin(update.update.account, update.update.shard)
         .merge(", ", outcome)
         .merge("\n", describe_certificate(session.genesis(), &execution.to_receipt()))

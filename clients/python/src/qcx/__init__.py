@@ -16,7 +16,16 @@ from .errors import (
     VerificationError,
 )
 from .feed import AccountFeed
-from .market_data import BookChange, BookFeed, BookOrder, MarketFeed, MarketUpdate
+from .market_data import (
+    BookChange,
+    BookFeed,
+    BookOrder,
+    MarketFeed,
+    MarketUpdate,
+    PairStatus,
+    StatusFeed,
+    StatusUpdate,
+)
 from .receipts import load_receipt, save_receipt, verify_receipt
 from .results import (
     Balance,
@@ -28,11 +37,20 @@ from .results import (
     Market,
     OpenOrder,
     Removal,
+    Rules,
     TotalBalance,
     Transfer,
 )
 from .venue import Topology, Venue
-from .wire import BookChangeKind, Receipt, RejectReason, RemovalCause, Side
+from .wire import (
+    BookChangeKind,
+    MarketStatus,
+    Receipt,
+    RejectReason,
+    RemovalCause,
+    Side,
+    TradingMode,
+)
 
 __all__ = [
     "Account",
@@ -50,22 +68,28 @@ __all__ = [
     "Level",
     "Market",
     "MarketFeed",
+    "MarketStatus",
     "MarketUpdate",
     "NumberBelowFloorError",
     "NumberConflictError",
     "OpenOrder",
     "PairReplacedError",
+    "PairStatus",
     "QcxError",
     "Receipt",
     "RejectReason",
     "Removal",
     "RemovalCause",
     "RetiredSignersError",
+    "Rules",
     "Side",
     "SigningKey",
     "StaleFeedCursorError",
+    "StatusFeed",
+    "StatusUpdate",
     "Topology",
     "TotalBalance",
+    "TradingMode",
     "Transfer",
     "UnauthorizedError",
     "UnavailableError",

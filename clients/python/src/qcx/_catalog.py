@@ -77,9 +77,9 @@ class Catalog:
         price, quantity = market.to_price(order.price), market.to_quantity(order.open_quantity)
         return OpenOrder(order.number, market.name, order.side, price, quantity)
 
-    async def convert_execution(
-        self, record: wire.RecordExecuted, receipt: wire.Receipt
-    ) -> Execution:
+    async def convert_execution(self, receipt: wire.Receipt, record_index: int) -> Execution:
+        record = receipt.update.records[record_index]
+        assert isinstance(record, wire.RecordExecuted), "record_index is that of an outcome"
         number, action, outcome = record.event.number, record.event.action, record.outcome
         reject_reason = outcome.value if isinstance(outcome, wire.OutcomeRejected) else None
         if reject_reason is wire.RejectReason.PAIR_DELISTED:
@@ -117,16 +117,17 @@ class Catalog:
             action=action,
             outcome=outcome,
             receipt=receipt,
+            remainder_cause=_find_remainder_cause(receipt, record_index),
         )
 
     async def convert_update(self, feed_index: int, receipt: wire.Receipt) -> FeedUpdate:
         shard = receipt.update.shard
         executions, removals = [], []
         fills: list[Fill] = []
-        for record in receipt.update.records:
+        for record_index, record in enumerate(receipt.update.records):
             match record:
                 case wire.RecordExecuted():
-                    executions.append(await self.convert_execution(record, receipt))
+                    executions.append(await self.convert_execution(receipt, record_index))
                     fills.extend(executions[-1].fills)
                 case wire.RecordMakerFill(pair=pair, side=side, fill_index=fill_index, fill=fill):
                     market = await self.get_market(shard, pair)
@@ -138,6 +139,13 @@ class Catalog:
                     quantity = market.to_quantity(record.quantity)
                     removals.append(Removal(market.name, record.order, quantity, record.cause))
         return FeedUpdate(feed_index, tuple(executions), tuple(fills), tuple(removals), receipt)
+
+
+def _find_remainder_cause(receipt: wire.Receipt, record_index: int) -> wire.RemovalCause | None:
+    match receipt.update.records[record_index + 1 : record_index + 2]:
+        case (wire.RecordRemainderCancelled(value=remainder),):
+            return remainder.cause
+    return None
 
 
 def _get_pair_and_side(action: wire.Action) -> tuple[int, wire.Side]:

@@ -100,7 +100,12 @@ class Client:
         self, account_index: int, shard: int, first_index: int | None, recovery_epoch: int
     ) -> Token[int | bytes]: ...
     def start_market_feed(
-        self, shard: int, pair: int, first_index: int | None, recovery_epoch: int
+        self,
+        shard: int,
+        pair: int,
+        first_index: int | None,
+        recovery_epoch: int,
+        is_status_feed: bool,
     ) -> Token[int | _MarketUpdate]: ...
     def start_book_feed(self, shard: int, pair: int) -> Token[int | _MarketUpdate]: ...
     def get_recovery_epoch(self, token: Token[object]) -> int: ...

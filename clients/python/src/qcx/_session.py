@@ -41,7 +41,7 @@ class Session:
     def __init__(self, venue: Venue, topology: Topology, timeout: float) -> None:
         self._timeout = min(timeout, _MAX_TIMEOUT_SECONDS)
         client = _native.Client(
-            genesis=encode(venue.genesis),
+            genesis=venue.encoded_genesis,
             committee_changes=encode(
                 venue.committees.changes, tuple[wire.CertifiedCommitteeChange, ...]
             ),
@@ -128,10 +128,7 @@ class Session:
 
     async def convert_execution(self, location: ExecutionLocation) -> Execution:
         update, record_index = location
-        receipt = _decode_receipt(update)
-        record = receipt.update.records[record_index]
-        assert isinstance(record, wire.RecordExecuted), "record_index refers to an execution"
-        return await self.catalog.convert_execution(record, receipt)
+        return await self.catalog.convert_execution(_decode_receipt(update), record_index)
 
     async def read_state(self, shard: int, query: wire.Query, expected: type[_Result]) -> _Result:
         call = self.bridge.start_call(

@@ -2,18 +2,22 @@
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
+from decimal import Decimal
 from os import PathLike
 from pathlib import Path
-from typing import Self
+from typing import TYPE_CHECKING, Self
 
 from . import wire
 from ._native import SigningKey
 from ._session import Session, list_followers, list_nodes
 from .account import Account
 from .feed import check_first_index
-from .market_data import BookFeed, MarketFeed, convert_depth
-from .results import Depth, Market
+from .market_data import BookFeed, MarketFeed, StatusFeed, convert_depth
+from .results import Depth, Market, Rules
 from .venue import Topology, Venue
+
+if TYPE_CHECKING:
+    from ._native import Token, _MarketUpdate
 
 _DEFAULT_TIMEOUT_SECONDS = 10.0
 
@@ -69,6 +73,30 @@ class Client:
         async with self._session.limit_reads(pair):
             return await self._session.read_market(pair)
 
+    async def get_rules(self, pair: str) -> Rules:
+        """Reads the status, mode, fees and price bands of `pair`."""
+        session = self._session
+        async with session.limit_reads(pair):
+            shard = await session.find_shard(pair)
+            answer = await session.read_state(shard, wire.QueryCatalog(), wire.QueryResultCatalog)
+        rows = zip(answer.value.markets.listings, answer.value.protections, strict=True)
+        listing, state = [row for row in rows if row[0].market.name.upper() == pair.upper()][-1]
+        market, rules = Market(listing.market), listing.rules
+
+        def convert_band(band: wire.PriceBand | None) -> tuple[Decimal, Decimal] | None:
+            return (market.to_price(band.min), market.to_price(band.max)) if band else None
+
+        return Rules(
+            status=rules.status,
+            mode=state.protection.mode,
+            maker_fee_ppm=rules.maker_fee_ppm,
+            taker_fee_ppm=rules.taker_fee_ppm,
+            min_notional=rules.min_notional,
+            price_band=convert_band(rules.price_band),
+            band_ppm=state.protection.band_ppm,
+            dynamic_band=convert_band(state.band),
+        )
+
     async def get_depth(self, pair: str, *, max_levels: int = 20) -> Depth:
         """Reads the best `max_levels` price levels of each side, as two operators signed them."""
         session = self._session
@@ -90,16 +118,32 @@ class Client:
         self, pair: str, *, first_index: int | None = None, recovery_epoch: int = 0
     ) -> AsyncIterator[MarketFeed]:
         """Follows the trades and book changes of `pair` from `first_index`, by default from now."""
-        check_first_index(first_index, recovery_epoch)
         get_timeout = self._session.start_timeout()
-        async with self._session.limit_reads(pair):
-            market = await self._session.run_with_market(pair, lambda market: market)
-        token = self._session.bridge.client.start_market_feed(
-            market.shard, market.pair_id, first_index, recovery_epoch
-        )
+        market, token = await self._start_feed(pair, first_index, recovery_epoch, False)
         with closing(MarketFeed(self._session, token, market)) as feed:
             await feed.wait_until_open(pair, get_timeout())
             yield feed
+
+    @asynccontextmanager
+    async def open_status_feed(
+        self, pair: str, *, first_index: int | None = None, recovery_epoch: int = 0
+    ) -> AsyncIterator[StatusFeed]:
+        """Follows the status and the mode of `pair`. The indexes are those of its market feed."""
+        get_timeout = self._session.start_timeout()
+        market, token = await self._start_feed(pair, first_index, recovery_epoch, True)
+        with closing(StatusFeed(self._session, token, f"shard {market.shard}")) as feed:
+            await feed.wait_until_open(pair, get_timeout())
+            yield feed
+
+    async def _start_feed(
+        self, pair: str, first_index: int | None, recovery_epoch: int, is_status_feed: bool
+    ) -> "tuple[Market, Token[int | _MarketUpdate]]":
+        check_first_index(first_index, recovery_epoch)
+        async with self._session.limit_reads(pair):
+            market = await self._session.run_with_market(pair, lambda market: market)
+        return market, self._session.bridge.client.start_market_feed(
+            market.shard, market.pair_id, first_index, recovery_epoch, is_status_feed
+        )
 
     @asynccontextmanager
     async def open_book(self, pair: str) -> AsyncIterator[BookFeed]:

@@ -89,6 +89,32 @@ class MarketFeed(Feed["_MarketUpdate"]):
         )
 
 
+@dataclass(frozen=True, slots=True)
+class PairStatus:
+    status: wire.MarketStatus
+    mode: wire.TradingMode
+
+
+@dataclass(frozen=True, slots=True)
+class StatusUpdate:
+    """The statuses that a pair took at `time`, in order. The last one holds afterwards."""
+
+    feed_index: int
+    time: datetime
+    statuses: tuple[PairStatus, ...]
+
+
+class StatusFeed(Feed["_MarketUpdate"]):
+    """Each change of a pair's status or mode. Created by `Client.open_status_feed`."""
+
+    async def __anext__(self) -> StatusUpdate:
+        feed_index, time_ns, _, encoded = await self._receive_update()
+        rows = decode(encoded, tuple[wire.PairStatus, ...])
+        self._next_index = feed_index + 1
+        statuses = tuple(PairStatus(row.status, row.mode) for row in rows)
+        return StatusUpdate(feed_index, convert_time(time_ns), statuses)
+
+
 class BookFeed(MarketFeed):
     """A `MarketFeed` with the book after the last update delivered. See `Client.open_book`."""
 

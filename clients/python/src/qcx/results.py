@@ -54,6 +54,20 @@ class Market:
 
 
 @dataclass(frozen=True, slots=True)
+class Rules:
+    """A pair's current trading rules. Each band is its lowest and its highest price."""
+
+    status: wire.MarketStatus
+    mode: wire.TradingMode
+    maker_fee_ppm: int
+    taker_fee_ppm: int
+    min_notional: Decimal
+    price_band: tuple[Decimal, Decimal] | None
+    band_ppm: int
+    dynamic_band: tuple[Decimal, Decimal] | None
+
+
+@dataclass(frozen=True, slots=True)
 class Fill:
     """The account's side of one trade. `fee` is in the quote asset.
 
@@ -74,7 +88,10 @@ class Fill:
 
 @dataclass(frozen=True, slots=True)
 class Execution:
-    """The one, final outcome of an event. The quantities are those right after the event."""
+    """The one, final outcome of an event. The quantities are those right after the event.
+
+    `remainder_cause` says why the shard cancelled a remainder, unless the order's terms do.
+    """
 
     number: int
     sequence: int
@@ -86,6 +103,7 @@ class Execution:
     action: wire.Action = field(repr=False)
     outcome: wire.Outcome = field(repr=False)
     receipt: wire.Receipt = field(repr=False, compare=False)
+    remainder_cause: wire.RemovalCause | None = None
 
 
 @dataclass(frozen=True, slots=True)

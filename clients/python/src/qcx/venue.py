@@ -25,12 +25,17 @@ class Venue:
     """The trusted genesis, and the known committee changes, which are verified against it."""
 
     def __init__(
-        self, genesis: wire.Genesis, committee_changes: Sequence[wire.CertifiedCommitteeChange] = ()
+        self,
+        genesis: wire.Genesis,
+        committee_changes: Sequence[wire.CertifiedCommitteeChange] = (),
+        dynamic_bands: wire.InitialBands | None = None,
     ) -> None:
         if genesis.format_version not in (1, 2, 3, 4, 5):
             raise ValueError(f"format_version is {genesis.format_version}, expected 1 to 5")
         self.genesis = genesis
-        self.cluster_id = compute_hash(b"qcx/1/genesis", encode(genesis))
+        suffix = b"" if dynamic_bands is None else b"\x01" + encode(dynamic_bands)
+        self.encoded_genesis = encode(genesis) + suffix
+        self.cluster_id = compute_hash(b"qcx/1/genesis", self.encoded_genesis)
         self.committees = CommitteeHistory(self.cluster_id, genesis.operators, committee_changes)
 
     @classmethod
@@ -38,13 +43,14 @@ class Venue:
         """Loads `genesis.toml`, and the `committee.toml` in its directory if there is one."""
         try:
             content = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
-            venue = cls(from_text(content, wire.Genesis))
+            bands = from_text(content.pop("dynamic_bands", None), wire.InitialBands | None)
+            venue = cls(from_text(content, wire.Genesis), (), bands)
         except ValueError as error:
             raise ValueError(f"invalid genesis file {path}: {error}") from None
         committee_path = Path(path).with_name("committee.toml")
         try:
             content = tomllib.loads(committee_path.read_text(encoding="utf-8-sig"))
-            return cls(venue.genesis, from_text(content, _CommitteeFile).changes)
+            return cls(venue.genesis, from_text(content, _CommitteeFile).changes, bands)
         except FileNotFoundError:
             return venue
         except (ValueError, VerificationError) as error:

@@ -60,6 +60,18 @@ class Operator:
 
 
 @dataclass(frozen=True, slots=True)
+class InitialBands:
+    default_ppm: U32
+    exceptions: tuple[PairBand, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class PairBand:
+    pair: PairId
+    band_ppm: U32
+
+
+@dataclass(frozen=True, slots=True)
 class Authority:
     threshold: U8
     keys: tuple[PublicKey, ...]
@@ -714,6 +726,12 @@ class ActionEnterShard:
     value: EntryProof
 
 
+@dataclass(frozen=True, slots=True)
+class ActionSetProtection:
+    tag: ClassVar[str] = "set_protection"
+    value: ProtectionChange
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -759,6 +777,7 @@ Action: TypeAlias = (
     | ActionGrantKey
     | ActionAuthorizeEntry
     | ActionEnterShard
+    | ActionSetProtection
 )
 
 
@@ -902,6 +921,28 @@ class MarketStatus(StrEnum):
 class PriceBand:
     min: Price
     max: Price
+
+
+class TradingMode(StrEnum):
+    NORMAL = "normal"
+    LIMIT_ONLY = "limit_only"
+    POST_ONLY = "post_only"
+
+
+@dataclass(frozen=True, slots=True)
+class Protection:
+    mode: TradingMode
+    band_ppm: U32
+    band_window_s: U32
+
+
+@dataclass(frozen=True, slots=True)
+class ProtectionChange:
+    pair: PairId
+    mode: TradingMode | None
+    band_ppm: U32 | None
+    band_window_s: U32 | None
+    proposed_at: Timestamp
 
 
 @dataclass(frozen=True, slots=True)
@@ -1127,6 +1168,12 @@ class RecordUnrecognized:
     content: Bytes
 
 
+@dataclass(frozen=True, slots=True)
+class RecordRemainderCancelled:
+    tag: ClassVar[str] = "remainder_cancelled"
+    value: CancelledRemainder
+
+
 Record: TypeAlias = (
     RecordExecuted
     | RecordMakerFill
@@ -1136,7 +1183,15 @@ Record: TypeAlias = (
     | RecordBot
     | RecordSkippedPart
     | RecordUnrecognized
+    | RecordRemainderCancelled
 )
+
+
+@dataclass(frozen=True, slots=True)
+class CancelledRemainder:
+    sequence: U64
+    order: OrderNumber
+    cause: RemovalCause
 
 
 @dataclass(frozen=True, slots=True)
@@ -1224,6 +1279,7 @@ class RemovalCause(OpenEnum):
     ACCOUNT_FROZEN = "account_frozen"
     OWNER_KEY_REPLACED = "owner_key_replaced"
     PAIR_DELISTED = "pair_delisted"
+    DYNAMIC_BAND = "dynamic_band"
 
 
 class SkipCause(OpenEnum):
@@ -1289,6 +1345,9 @@ class RejectReason(OpenEnum):
     NOT_REGISTRY = "not_registry"
     INVALID_ENTRY_PROOF = "invalid_entry_proof"
     ALREADY_ENTERED = "already_entered"
+    LIMIT_ONLY_MODE = "limit_only_mode"
+    POST_ONLY_MODE = "post_only_mode"
+    OUTSIDE_DYNAMIC_BAND = "outside_dynamic_band"
 
 
 @dataclass(frozen=True, slots=True)
@@ -1297,7 +1356,15 @@ class MarketUpdate:
     feed_index: U64
     changes: tuple[BookChange, ...]
     trade_ids: tuple[ShardTradeId, ...]
+    statuses: tuple[PairStatus, ...]
     time: Timestamp | None
+
+
+@dataclass(frozen=True, slots=True)
+class PairStatus:
+    pair: PairId
+    status: MarketStatus
+    mode: TradingMode
 
 
 @dataclass(frozen=True, slots=True)
@@ -1672,6 +1739,14 @@ class ShardMarkets:
 class ShardCatalog:
     markets: ShardMarkets
     reserved_names: tuple[ReservedName, ...]
+    protections: tuple[PairProtection, ...]
+    feed_index: U64
+
+
+@dataclass(frozen=True, slots=True)
+class PairProtection:
+    protection: Protection
+    band: PriceBand | None
 
 
 @dataclass(frozen=True, slots=True)

@@ -30,7 +30,7 @@ use qcx_protocol::controls::ShardControls;
 use qcx_protocol::market_data::Depth;
 use qcx_protocol::message::FeedReader;
 use qcx_protocol::message::NodeVersions;
-use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardMarkets};
+use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardCatalog, ShardMarkets};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -309,10 +309,15 @@ impl Client {
 
     /// Reads the shard's assets, pairs and trading rules, and adds them to `get_directory`.
     pub async fn get_markets(&self, shard: ShardId) -> Result<Verified<ShardMarkets>, ClientError> {
-        let Verified { value: catalog, height, time, sequence } =
-            extract_result!(self.read_state(shard, Query::Catalog).await?, Catalog)?;
-        Arc::make_mut(&mut self.lock_directory()).add_catalog(shard, &catalog);
+        let Verified { value: catalog, height, time, sequence } = self.get_catalog(shard).await?;
         Ok(Verified { value: catalog.markets, height, time, sequence })
+    }
+
+    /// Like `get_markets`, but also returns each pair's mode and dynamic band.
+    pub async fn get_catalog(&self, shard: ShardId) -> Result<Verified<ShardCatalog>, ClientError> {
+        let catalog = extract_result!(self.read_state(shard, Query::Catalog).await?, Catalog)?;
+        Arc::make_mut(&mut self.lock_directory()).add_catalog(shard, &catalog.value);
+        Ok(catalog)
     }
 
     /// Reads the venue's status, the current authorities and the delisted pairs in one shard.

@@ -3,6 +3,7 @@
 use super::{Client, FeedCursor, MarketFeed};
 use crate::{ClientError, Pair};
 use qcx_protocol::market_data::{BookChange, MarketUpdate};
+use qcx_protocol::protection::PairStatus;
 use qcx_protocol::trade::TradeId;
 use qcx_protocol::{PairId, Timestamp};
 use std::pin::Pin;
@@ -44,6 +45,24 @@ impl PairFeed {
             let (_, changes) = self.receive_update().await?;
             if !changes.is_empty() {
                 return Ok(changes);
+            }
+        }
+    }
+
+    /// Returns the changes of status or mode of the next update that has any, and skips the book
+    /// changes. Under a new tick size, the old listing is halted before the new one appears.
+    pub async fn next_statuses(&mut self) -> Result<Vec<PairStatus>, ClientError> {
+        loop {
+            let (update, _) = self.receive_update().await?;
+            let directory = self.client.get_directory();
+            let has_name = |status: &PairStatus| {
+                directory
+                    .get_pair(update.shard, status.pair)
+                    .is_some_and(|pair| pair.name == self.name)
+            };
+            let statuses = Vec::from_iter(update.statuses.iter().copied().filter(has_name));
+            if !statuses.is_empty() {
+                return Ok(statuses);
             }
         }
     }
@@ -96,6 +115,7 @@ impl PairFeed {
         let directory = self.client.get_directory();
         let has_name =
             |pair: PairId| Some(directory.get_pair(update.shard, pair)?.name == self.name);
+        update.statuses.iter().try_for_each(|status| has_name(status.pair).map(drop))?;
         let mut changes = Vec::new();
         for (change, trade_id) in update.iter_changes() {
             changes.extend(has_name(change.pair)?.then_some((change, trade_id)));

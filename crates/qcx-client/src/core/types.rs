@@ -238,6 +238,11 @@ impl Execution {
         self.outcome().iter_fills(self.update.update.shard, self.sequence())
     }
 
+    /// Why the shard cancelled the order's remainder, unless the order's own terms explain that.
+    pub fn get_remainder_cause(&self) -> Option<outcome::RemovalCause> {
+        self.update.update.records.get(self.record_index + 1)?.get_remainder_cause()
+    }
+
     /// The update that holds the outcome.
     pub fn update(&self) -> &Arc<CertifiedUpdate> {
         &self.update

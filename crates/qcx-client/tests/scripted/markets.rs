@@ -39,7 +39,12 @@ fn name_resolves_to_one_shard_in_any_order_of_answers() {
                 let (pair, name) = (PairId(50), "x".into());
                 let market = genesis::Market { pair, name, shard, ..genesis.markets[0].clone() };
                 let markets = query::ShardMarkets { assets: vec![], listings: vec![] };
-                let mut catalog = query::ShardCatalog { markets, reserved_names: vec![] };
+                let mut catalog = query::ShardCatalog {
+                    markets,
+                    reserved_names: vec![],
+                    protections: vec![],
+                    feed_index: 0,
+                };
                 if shard == ShardId(0) {
                     catalog.reserved_names.extend(reserved_shard.map(|shard| {
                         pair_name::ReservedName { name: "X".into(), shard: ShardId(shard) }

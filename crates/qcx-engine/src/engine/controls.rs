@@ -3,6 +3,7 @@
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::KeyChange;
 use crate::account::AccountIndex;
+use crate::market::MarketIndex;
 use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::genesis::Authority;
@@ -54,7 +55,12 @@ impl ShardEngine {
             controls.status_proposal.check_order(proposed_at)?;
         }
         controls.status_proposal.record_change(proposed_at, self.time);
-        controls.venue_status = status;
+        let previous = std::mem::replace(&mut controls.venue_status, status);
+        for market in self.markets.list_indexes() {
+            if self.markets.get_rules(market).status.max(previous) != self.get_status(market) {
+                self.publish_status(market);
+            }
+        }
         Ok(Outcome::Applied)
     }
 
@@ -70,8 +76,7 @@ impl ShardEngine {
         let current = *self.markets.get_rules(market);
         let is_restriction =
             *rules == MarketRules { status: rules.status.max(current.status), ..current };
-        let proposals = &mut self.controls.rules_proposals;
-        if let Some(latest) = proposals.get(&pair).filter(|_| !is_restriction)
+        if let Some(latest) = self.controls.rules_proposals.get(&pair).filter(|_| !is_restriction)
             && let Some(proposed_at) = proposed_at.or(expected_rules.map(|_| Timestamp::ZERO))
         {
             reject_if(
@@ -80,12 +85,27 @@ impl ShardEngine {
             )?;
             latest.check_order(proposed_at)?;
         }
-        self.markets.set_rules(market, rules, expected_rules)?;
+        self.replace_rules(market, rules, expected_rules)?;
         if let Some(proposed_at) = proposed_at {
+            let proposals = &mut self.controls.rules_proposals;
             let latest = triomphe::Arc::make_mut(proposals).entry(pair).or_default();
             latest.record_change(proposed_at, self.time);
         }
         Ok(Outcome::Applied)
+    }
+
+    pub(super) fn replace_rules(
+        &mut self,
+        market: MarketIndex,
+        rules: &MarketRules,
+        expected_rules: Option<&MarketRules>,
+    ) -> Result<(), RejectReason> {
+        let previous_status = self.get_status(market);
+        self.markets.set_rules(market, rules, expected_rules)?;
+        if self.get_status(market) != previous_status {
+            self.publish_status(market);
+        }
+        Ok(())
     }
 
     /// It also applies to an unregistered account, so that a pending registration cannot evade it.

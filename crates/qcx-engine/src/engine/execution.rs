@@ -10,7 +10,7 @@ use crate::settlement::Party;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{Order, Side, TimeInForce};
 use qcx_protocol::market_data::BookChangeKind;
-use qcx_protocol::outcome::{Fill, Outcome, Record, RemovalCause};
+use qcx_protocol::outcome::{CancelledRemainder, Fill, Outcome, Record, RemovalCause};
 use qcx_protocol::trade::ShardTradeId;
 use qcx_protocol::{Amount, OrderNumber, Price, Quantity, Timestamp};
 
@@ -46,7 +46,14 @@ impl ShardEngine {
                 prefetched_count = FILLS_PER_WINDOW;
             }
         }
-        let remainder = matcher.finish();
+        let remainder = matcher.finish(&self.books);
+        self.is_remainder_cancelled_by_band = remainder.is_cancelled_by_band;
+        if let Some((first, last)) = fills.first().zip(fills.last())
+            && self.has_capability(Capability::PriceProtection)
+        {
+            let protection = &mut self.protections[usize::from(taker.market)];
+            protection.record_trades(first.price.0, last.price.0, self.time);
+        }
         assert!(
             taker.order.time_in_force != TimeInForce::Fok || remainder.cancelled_quantity == 0,
             "a fok order filled partially"
@@ -58,6 +65,16 @@ impl ShardEngine {
             fills,
             open_quantity: Quantity(remainder.open_quantity),
             cancelled_quantity: Quantity(remainder.cancelled_quantity),
+        }
+    }
+
+    /// Call it directly after the record of the outcome of `order`, which has `routing`.
+    #[inline]
+    pub(super) fn annotate_outcome(&mut self, routing: Routing, order: OrderNumber) {
+        if std::mem::take(&mut self.is_remainder_cancelled_by_band) {
+            let (sequence, cause) = (self.sequence, RemovalCause::DynamicBand);
+            let remainder = CancelledRemainder { sequence, order, cause };
+            self.output.push_record(routing, Record::RemainderCancelled(remainder));
         }
     }
 

@@ -3,6 +3,7 @@
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::book::LevelKey;
 use crate::market::{MarketIndex, is_valid_text};
+use crate::protection::ProtectionState;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Side;
 use qcx_protocol::genesis::Market;
@@ -31,7 +32,7 @@ impl ShardEngine {
         self.markets.find_pair(pair).ok_or(RejectReason::UnknownPair)
     }
 
-    /// `market` may have the name of a delisted pair, or of `predecessor`.
+    /// `market` may have the name of a delisted pair, or of the listed `predecessor`, which it delists.
     pub(super) fn list_pair(
         &mut self,
         market: &Market,
@@ -50,6 +51,17 @@ impl ShardEngine {
         let is_name_reusable = |pair| delisted_pairs.contains(&pair) || Some(pair) == predecessor;
         self.markets.add_pair(&self.venue, self.shard, market, rules, is_name_reusable)?;
         self.books.levels.add_market();
+        let protection = match predecessor {
+            Some(pair) => {
+                let index = self.find_listed_market(pair)?;
+                self.delist_pair(pair)?;
+                self.get_protection(index).protection
+            }
+            None => self.venue.genesis.get_initial_protection(market.pair),
+        };
+        self.protections.push(ProtectionState::new(protection));
+        // A name's last status is that of its latest listing.
+        self.publish_status((self.protections.len() - 1) as MarketIndex);
         Ok(Outcome::Applied)
     }
 
@@ -74,7 +86,7 @@ impl ShardEngine {
     pub(super) fn delist_pair(&mut self, pair: PairId) -> ActionResult {
         let market = self.find_listed_market(pair)?;
         let rules = MarketRules { status: MarketStatus::Halted, ..*self.markets.get_rules(market) };
-        self.markets.set_rules(market, &rules, None)?;
+        self.replace_rules(market, &rules, None)?;
         triomphe::Arc::make_mut(&mut self.controls.delisted_pairs).insert(pair);
         for side in [Side::Buy, Side::Sell] {
             while let Some(price) = self.books.levels.get_best_price(market, side) {
@@ -95,7 +107,6 @@ impl ShardEngine {
         let Listing { market, mut rules } = self.markets.catalog().listings[index].clone();
         rules.price_band =
             rules.price_band.map(|band| self.convert_band(band, market.tick_size, tick_size));
-        self.list_pair(&Market { pair: successor, tick_size, ..market }, &rules, Some(pair))?;
-        self.delist_pair(pair)
+        self.list_pair(&Market { pair: successor, tick_size, ..market }, &rules, Some(pair))
     }
 }

@@ -10,6 +10,7 @@ mod keys;
 mod listings;
 mod orders;
 mod prefetch;
+mod protection;
 mod queries;
 mod recovery;
 mod requests;
@@ -30,6 +31,7 @@ use crate::market::Markets;
 use crate::metering::{BatchWork, ScanState, WorkMeter, WorkProgress};
 use crate::output::{BatchHeader, BatchOutput};
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
+use crate::protection::ProtectionState;
 use crate::state::{ShardState, TransferChannel};
 use crate::streams::Streams;
 use crate::waiting::WaitingRequests;
@@ -64,6 +66,8 @@ pub struct ShardEngine {
     accounts: Accounts,
     account_indexes: SlotIndex<AccountId>,
     pub(crate) markets: Markets,
+    /// Indexed by `MarketIndex`.
+    protections: Vec<ProtectionState>,
     reserved_names: triomphe::Arc<BTreeMap<String, ShardId>>,
     pub(crate) ledger: Ledger,
     pub(crate) books: Books,
@@ -77,6 +81,8 @@ pub struct ShardEngine {
     /// Each with its account and bot.
     dead_man_deadlines: BTreeSet<(Timestamp, AccountIndex, u8)>,
     output: BatchOutput,
+    /// It is set from the end of an order's matching until `annotate_outcome`.
+    is_remainder_cancelled_by_band: bool,
     meter: WorkMeter,
     is_frozen: bool,
     is_in_dedicated_group: bool,
@@ -117,6 +123,7 @@ impl ShardEngine {
             accounts: state.accounts,
             account_indexes,
             markets: Markets::new(state.catalog),
+            protections: state.protections,
             reserved_names: state.reserved_names,
             ledger,
             books,
@@ -132,6 +139,7 @@ impl ShardEngine {
             scans: state.scans,
             dead_man_deadlines,
             output: BatchOutput::default(),
+            is_remainder_cancelled_by_band: false,
             meter: WorkMeter::default(),
         }
     }
@@ -163,6 +171,7 @@ impl ShardEngine {
             controls: self.controls.clone(),
             scans: self.scans.clone(),
             catalog: self.markets.catalog().clone(),
+            protections: self.protections.clone(),
             reserved_names: self.reserved_names.clone(),
             accounts: self.accounts.clone(),
             balances: self.ledger.entries.clone(),

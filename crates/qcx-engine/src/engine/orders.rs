@@ -42,13 +42,14 @@ impl ShardEngine {
         let market = self.find_active_market(order.pair)?;
         reject_if(self.accounts[account].is_frozen, RejectReason::AccountFrozen)?;
         reject_if(self.get_status(market) == MarketStatus::CancelOnly, RejectReason::CancelOnly)?;
+        self.check_mode(market, order)?;
         let find_target = |target| {
             self.books.find_order(account, market, target).ok_or(RejectReason::UnknownTarget)
         };
         let target_slot = target.map(find_target).transpose()?;
         let target = target_slot.map(|slot| self.books.get_order(slot));
 
-        let taker = Taker::new(account, &self.markets, market, order, quote_amount);
+        let mut taker = Taker::new(account, &self.markets, market, order, quote_amount);
         let required_escrow = match quote_amount {
             Some(amount) => self.validate_quote_amount(&taker, amount)?,
             None => self.validate_order(&taker, target.is_some())?,
@@ -65,6 +66,7 @@ impl ShardEngine {
             released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
         reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
         let available = quote_amount.map_or(available, |amount| amount.0);
+        self.apply_protection(&mut taker)?;
         self.check_against_book(&taker, target_slot, available)?;
 
         if let Some(slot) = target_slot {

@@ -142,7 +142,13 @@ impl ShardEngine {
     fn get_catalog(&self) -> ShardCatalog {
         let reserved_names = (self.reserved_names.iter())
             .map(|(name, &shard)| ReservedName { name: name.clone(), shard });
-        ShardCatalog { markets: self.get_markets(), reserved_names: reserved_names.collect() }
+        let markets = self.markets.list_indexes();
+        ShardCatalog {
+            markets: self.get_markets(),
+            reserved_names: reserved_names.collect(),
+            protections: markets.map(|market| self.describe_protection(market)).collect(),
+            feed_index: self.market_feed_index,
+        }
     }
 
     fn get_controls(&self) -> ShardControls {

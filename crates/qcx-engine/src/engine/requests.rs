@@ -432,6 +432,7 @@ impl ShardEngine {
         };
         let (sequence, recorded) = (self.sequence, Event::new(number, recorded_action));
         self.output.push_record(routing, Record::Executed { sequence, event: recorded, outcome });
+        self.annotate_outcome(routing, number);
         // A timeout of 0 fires before the next event, whether or not that is in the same request.
         if matches!(event.action, Action::SetDeadManSwitch { .. }) {
             self.advance_time(self.time);
@@ -542,6 +543,7 @@ impl ShardEngine {
             Action::SetRules { pair, ref rules, ref expected_rules } => {
                 self.set_pair_rules(pair, rules, expected_rules.as_deref(), None)
             }
+            Action::SetProtection(ref change) => self.set_protection(change),
             Action::DelistPair { pair } => self.delist_pair(pair),
             Action::ChangeTickSize { pair, successor, tick_size } => {
                 self.change_tick_size(pair, successor, tick_size)

@@ -68,7 +68,7 @@ impl BookCheck<'_> {
             Matcher::new(taker, quantity, self.available).plan_fills(makers)
         };
         match taker.order.time_in_force {
-            TimeInForce::PostOnly => {
+            _ if taker.is_post_only => {
                 let would_cross = self.may_cross() && self.list_crossed_orders().next().is_some();
                 reject_if(would_cross, RejectReason::WouldCross)?;
             }

@@ -23,6 +23,8 @@ enum Step {
 pub(crate) struct Remainder {
     pub open_quantity: u64,
     pub cancelled_quantity: u64,
+    /// Whether the cancelled lots would have traded or rested without the dynamic band.
+    pub is_cancelled_by_band: bool,
 }
 
 /// A taker's progress through the opposite side of its book.
@@ -109,12 +111,24 @@ impl<'a> Matcher<'a> {
 
     /// A `BuyWithQuote` cancels the lots that its unspent amount pays for at the last price.
     #[inline]
-    pub fn finish(self) -> Remainder {
-        let quantity = match self.taker.quote_amount {
+    pub fn finish(self, books: &Books) -> Remainder {
+        let taker = self.taker;
+        let quantity = match taker.quote_amount {
             Some(_) => self.count_affordable_lots(self.remaining),
             None => self.remaining,
         };
-        let open_quantity = if self.taker.can_rest() && !self.is_stopped { quantity } else { 0 };
-        Remainder { open_quantity, cancelled_quantity: quantity - open_quantity }
+        let can_continue = !self.is_stopped && quantity > 0;
+        let is_cancelled_by_band = can_continue
+            && taker.is_limited_by_band()
+            && (taker.can_rest()
+                || (books.levels.get_best_price(taker.market, taker.get_maker_side()))
+                    .is_some_and(|price| taker.is_within_limit(price, taker.requested_price)));
+        let can_rest = can_continue && taker.can_rest() && !is_cancelled_by_band;
+        let open_quantity = if can_rest { quantity } else { 0 };
+        Remainder {
+            open_quantity,
+            cancelled_quantity: quantity - open_quantity,
+            is_cancelled_by_band,
+        }
     }
 }

@@ -21,8 +21,11 @@ pub(crate) struct Taker<'a> {
     /// The most that a `BuyWithQuote` spends.
     pub quote_amount: Option<Amount>,
     /// The order's price, or for a market order the edge of the price band.
+    requested_price: Option<Price>,
+    /// `requested_price`, or the edge of the dynamic band if that is stricter.
     pub worst_price: Option<Price>,
     pub fee_ppm: u32,
+    pub is_post_only: bool,
 }
 
 impl<'a> Taker<'a> {
@@ -38,8 +41,31 @@ impl<'a> Taker<'a> {
             Side::Buy => band.max,
             Side::Sell => band.min,
         });
-        let (worst_price, fee_ppm) = (order.price.or(band_edge), rules.taker_fee_ppm);
-        Self { account, market, units, order, quote_amount, worst_price, fee_ppm }
+        let worst_price = order.price.or(band_edge);
+        Self {
+            account,
+            market,
+            units,
+            order,
+            quote_amount,
+            requested_price: worst_price,
+            worst_price,
+            fee_ppm: rules.taker_fee_ppm,
+            is_post_only: order.time_in_force == TimeInForce::PostOnly,
+        }
+    }
+
+    /// Returns whether `edge` is stricter than the order's own limit.
+    pub fn limit_to_band(&mut self, edge: Price) -> bool {
+        let is_stricter = self.worst_price != Some(edge) && self.accepts_price(edge.0);
+        if is_stricter {
+            self.worst_price = Some(edge);
+        }
+        is_stricter
+    }
+
+    fn is_limited_by_band(&self) -> bool {
+        self.worst_price != self.requested_price
     }
 
     pub fn can_rest(&self) -> bool {
@@ -56,8 +82,12 @@ impl<'a> Taker<'a> {
         self.order.side.opposite()
     }
 
-    fn accepts_price(&self, price: u64) -> bool {
-        self.worst_price.is_none_or(|worst| match self.order.side {
+    pub fn accepts_price(&self, price: u64) -> bool {
+        self.is_within_limit(price, self.worst_price)
+    }
+
+    fn is_within_limit(&self, price: u64, limit: Option<Price>) -> bool {
+        limit.is_none_or(|worst| match self.order.side {
             Side::Buy => price <= worst.0,
             Side::Sell => price >= worst.0,
         })

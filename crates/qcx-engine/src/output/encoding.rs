@@ -70,7 +70,7 @@ impl BatchOutput {
         };
         let (mut later_changes, mut later_ids) = (&self.book_changes[..], &self.trade_ids[..]);
         let mut later_trade_count = count_trades(later_changes);
-        while !later_changes.is_empty() {
+        for _ in 0..self.count_market_leaves() {
             let (changes, trade_ids);
             (changes, later_changes) =
                 later_changes.split_at(later_changes.len().min(MAX_CHANGES_PER_LEAF));
@@ -79,11 +79,13 @@ impl BatchOutput {
                 later_ids.split_at(later_ids.len().saturating_sub(later_trade_count));
             feed_index += 1;
             if time.is_some() {
-                let leaf = (MARKET_LEAF_TAG, shard, feed_index, changes, trade_ids, time);
+                let statuses = if later_changes.is_empty() { &self.statuses[..] } else { &[] };
+                let leaf = (MARKET_LEAF_TAG, shard, feed_index, changes, trade_ids, statuses, time);
                 codec::encode_into(&leaf, &mut leaves.bytes);
             } else {
                 let (changes, trade_ids) = (changes.to_vec(), trade_ids.to_vec());
-                let update = MarketUpdate { shard, feed_index, changes, trade_ids, time };
+                let update =
+                    MarketUpdate { shard, feed_index, changes, trade_ids, ..Default::default() };
                 codec::encode_into(&Leaf::Market(update), &mut leaves.bytes);
             }
             leaves.finish_leaf(shard, None);

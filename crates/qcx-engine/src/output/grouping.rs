@@ -1,13 +1,13 @@
 //! Assigns a batch's records to leaves, and the leaves to their feeds and recipients.
 
-use super::{BatchHeader, BatchOutput, FeedEntry, MAX_CHANGES_PER_LEAF, PendingLeaf};
+use super::{BatchHeader, BatchOutput, FeedEntry, PendingLeaf};
 use crate::account::Accounts;
 use crate::engine::CACHED_RECORD_COUNT;
 use qcx_protocol::AccountId;
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, Record};
 
-/// The records of a leaf have at most this size, unless there is only one.
+/// The records of a leaf have at most this size, apart from the first one and a last annotation.
 const MAX_LEAF_RECORD_BYTES: usize = 64 * 1024;
 /// Bounds the records of trading, apart from a taker's fills.
 const MAX_TRADING_RECORD_BYTES: usize = 128;
@@ -43,12 +43,12 @@ fn count_leaf_records(records: &[Record], indexes: impl ExactSizeIterator<Item =
         return 1;
     }
     let mut size = 0;
-    let fitting = indexes.take_while(|&index| {
-        let record_size = postcard::experimental::serialized_size(&records[index as usize]);
-        size += record_size.expect("a record can be encoded");
-        size <= MAX_LEAF_RECORD_BYTES
+    let fitting = indexes.map(|index| &records[index as usize]).take_while(|record| {
+        let is_first = size == 0;
+        size += postcard::experimental::serialized_size(record).expect("a record can be encoded");
+        size <= MAX_LEAF_RECORD_BYTES || is_first || record.is_annotation()
     });
-    fitting.count().max(1)
+    fitting.count()
 }
 
 /// Whether `entries` form one leaf, as far as that is known without encoding them.
@@ -67,7 +67,7 @@ impl BatchOutput {
         self.leaf_records.reserve(self.records.len());
         self.group_feed_records(accounts);
         self.group_skipped_records();
-        header.market_feed_index + self.book_changes.len().div_ceil(MAX_CHANGES_PER_LEAF) as u64
+        header.market_feed_index + self.count_market_leaves() as u64
     }
 
     fn group_feed_records(&mut self, accounts: &mut Accounts) {

@@ -12,6 +12,7 @@ use crate::metering::AccountWork;
 use qcx_protocol::event::Event;
 use qcx_protocol::market_data::BookChange;
 use qcx_protocol::outcome::{Record, SkipCause};
+use qcx_protocol::protection::PairStatus;
 use qcx_protocol::trade::ShardTradeId;
 use qcx_protocol::{AccountId, PublicKey, RequestPart, ShardId, Timestamp};
 use std::collections::BTreeMap;
@@ -71,6 +72,8 @@ pub struct BatchOutput {
     pub(crate) book_changes: Vec<BookChange>,
     /// The IDs of the last trades in `book_changes`.
     pub(crate) trade_ids: Vec<ShardTradeId>,
+    /// They go into the last market leaf.
+    pub(crate) statuses: Vec<PairStatus>,
     pub(crate) key_changes: Vec<KeyChange>,
     pub(crate) account_work: BTreeMap<AccountId, AccountWork>,
     /// `Some` from `group_records` until `write_leaves`.
@@ -108,6 +111,10 @@ impl BatchOutput {
     /// comes with a record.
     pub(crate) fn is_open(&self) -> bool {
         !self.records.is_empty() && self.header.is_none()
+    }
+
+    fn count_market_leaves(&self) -> usize {
+        self.book_changes.len().div_ceil(MAX_CHANGES_PER_LEAF).max(self.statuses.len().min(1))
     }
 
     #[inline]
@@ -163,6 +170,7 @@ impl BatchOutput {
         reset_buffer(&mut self.skipped_entries);
         reset_buffer(&mut self.book_changes);
         reset_buffer(&mut self.trade_ids);
+        reset_buffer(&mut self.statuses);
         reset_buffer(&mut self.leaves);
         reset_buffer(&mut self.leaf_records);
         reset_buffer(&mut self.leaf_keys);

@@ -26,6 +26,7 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     writer.write_value(state.scans.unindexed_budget);
     writer.write_value(&state.scans.index_expiries);
     writer.write_value(CatalogV1::from_state(&state.catalog));
+    writer.write_value(&state.protections);
     writer.write_value(&state.reserved_names);
     let accounts = iter_prefetched(&state.accounts);
     writer.write_table(accounts.map(|account| {
@@ -65,6 +66,7 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
             index_expiries: reader.read_value()?,
         },
         catalog: CatalogV1::into_state(reader.read_value()?),
+        protections: reader.read_value()?,
         reserved_names: reader.read_value()?,
         accounts: reader.read_table(
             |(record, extension, grants, transfers): (AccountV1, AccountExtensionV1, _, _)| {

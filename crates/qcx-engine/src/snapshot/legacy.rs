@@ -66,6 +66,7 @@ pub(super) fn read_state(
     if format_version == 2 {
         read_extension(reader, &mut state)?;
     }
+    state.protections.resize(state.catalog.listings.len(), Default::default());
     state.lost_sequences = prefix.lost_sequences;
     state.returned_debits = prefix.returned_debits;
     state.controls.rules_proposals = prefix.rules_proposals;

@@ -2,7 +2,8 @@
 //!
 //! A record that a release has written never changes: new data needs a type with the next version.
 //! The state's own types are free to change. The exceptions are the values that records embed:
-//! `NumberSet`, `ZoneState`, `RecentTags`, `ScanBudget`, `LatestProposal`, `GrantState` and the
+//! `NumberSet`, `ZoneState`, `RecentTags`, `ScanBudget`, `LatestProposal`, `GrantState`,
+//! `ProtectionState` and the
 //! protocol's types.
 
 use crate::account::{Account, Settings};

@@ -87,6 +87,11 @@ impl ShardState {
         )?;
         require_unique(listings.iter().map(|listing| listing.market.pair), "pair IDs are unique")?;
         require(listings.iter().all(|listing| listing.rules.is_valid()), "rules are valid")?;
+        require(
+            self.protections.len() == listings.len()
+                && self.protections.iter().all(|state| state.protection.is_valid()),
+            "each pair has a valid protection",
+        )?;
         listings
             .iter()
             .map(|listing| Units::new(&listing.market).ok_or("pairs are valid"))

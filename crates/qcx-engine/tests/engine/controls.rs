@@ -264,12 +264,8 @@ fn name_shard_assigns_a_name_to_one_shard_for_good() {
     shard.assert_applied(A, Action::DelistPair { pair: PairId(51) });
     shard.assert_rejected(A, create_listing("y", 52, 1), AlreadyListed);
     let expected = pair_name::ReservedName { name: "X".into(), shard: ShardId(1) };
-    let catalog =
-        query::ShardCatalog { markets: shard.get_markets(), reserved_names: vec![expected] };
-    assert_eq!(
-        shard.engine.answer_query(&query::Query::Catalog),
-        Ok(query::QueryResult::Catalog(catalog))
-    );
+    let catalog = shard.get_catalog();
+    assert_eq!((catalog.markets, catalog.reserved_names), (shard.get_markets(), vec![expected]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A shard that checks, after every block, that:
 //! - a replica restored from the preceding snapshot gives the same leaves, root and snapshot;
-//! - every feed is numbered without gaps, and the market feed reproduces the books;
+//! - every feed is numbered without gaps, and the market feed reproduces the books and statuses;
 //! - balances and fees sum to what entered the shard minus what left it.
 //!
 //! Restoring rebuilds the state root from scratch and validates reserves against open orders.
@@ -11,6 +11,7 @@ pub use qcx_protocol::envelope::Instruction;
 pub use qcx_protocol::event::*;
 pub use qcx_protocol::market_data::*;
 pub use qcx_protocol::outcome::*;
+pub use qcx_protocol::protection::*;
 pub use qcx_protocol::query::*;
 pub use qcx_protocol::request::{ApprovalStatement, Request};
 pub use qcx_protocol::rules::*;
@@ -93,6 +94,9 @@ pub struct TestShard {
     /// The market feed has no IDs of the trades up to this event.
     last_version_1_sequence: Sequence,
     feed_book: BTreeMap<(PairId, Side, Price, Sequence), u64>,
+    /// The statuses in the market feed of the latest block.
+    pub statuses: Vec<PairStatus>,
+    feed_statuses: BTreeMap<PairId, PairStatus>,
 }
 
 impl TestShard {
@@ -114,6 +118,8 @@ impl TestShard {
             market_feed_index: 0,
             last_version_1_sequence: if genesis.format_version == 1 { Sequence::MAX } else { 0 },
             feed_book: BTreeMap::new(),
+            statuses: Vec::new(),
+            feed_statuses: BTreeMap::new(),
         }
     }
 
@@ -234,6 +240,10 @@ impl TestShard {
         requests.iter().for_each(|request| restored.execute_request(request, self.time));
         restored.finish_batch(self.time, &mut restored_leaves);
 
+        if self.feed_statuses.is_empty() {
+            self.feed_statuses = self.read_statuses();
+        }
+        let has_status_feed = self.engine.rules_version() >= RulesVersion::V5;
         self.leaves.clear();
         let engines = std::slice::from_mut(&mut self.engine);
         execute_requests(engines, requests.iter().map(|request| (0, request)), self.time);
@@ -250,6 +260,14 @@ impl TestShard {
         self.consume_leaves();
         self.assert_conservation();
         self.assert_books_match_feed();
+        for status in &self.statuses {
+            assert_ne!(self.feed_statuses.insert(status.pair, *status), Some(*status));
+        }
+        if has_status_feed {
+            assert_eq!(self.feed_statuses, self.read_statuses());
+        } else {
+            self.feed_statuses.clear();
+        }
 
         let results = self.list_records().filter_map(|(_, record)| match record.clone() {
             Record::Executed { sequence, outcome, .. } => Some((sequence, Ok(outcome))),
@@ -263,6 +281,7 @@ impl TestShard {
 
     fn consume_leaves(&mut self) {
         self.updates.clear();
+        self.statuses.clear();
         let mut public_trades = Vec::new();
         let expected_time =
             (self.engine.rules_version() >= RulesVersion::V5).then(|| self.engine.time());
@@ -271,6 +290,7 @@ impl TestShard {
             assert_eq!(codec::encode(&leaf), encoded.bytes);
             match leaf {
                 Leaf::Account(update) => {
+                    assert!(!update.records[0].is_annotation());
                     let is_skipped = |record| matches!(record, &Record::Skipped { .. });
                     assert!(
                         update
@@ -295,6 +315,7 @@ impl TestShard {
                     assert_eq!(update.feed_index, self.market_feed_index);
                     assert_eq!(encoded.recipients, Recipients::MarketSubscribers);
                     assert_eq!(update.time, expected_time);
+                    self.statuses.extend(&update.statuses);
                     public_trades.extend(update.iter_trades(self.time));
                     for BookChange { kind, pair, order_sequence, side, price, quantity } in
                         update.changes
@@ -439,6 +460,22 @@ impl TestShard {
         let balance =
             self.list_balances(account).into_iter().find(|balance| balance.asset == asset);
         balance.map_or((0, 0), |balance| (balance.available.0, balance.reserved.0))
+    }
+
+    pub fn get_catalog(&self) -> ShardCatalog {
+        let Ok(QueryResult::Catalog(catalog)) = self.engine.answer_query(&Query::Catalog) else {
+            panic!("expected QueryResult::Catalog")
+        };
+        catalog
+    }
+
+    fn read_statuses(&self) -> BTreeMap<PairId, PairStatus> {
+        let ShardCatalog { markets, protections, .. } = self.get_catalog();
+        let statuses = markets.listings.iter().zip(protections).map(|(listing, state)| {
+            let (pair, status) = (listing.market.pair, listing.rules.status);
+            (pair, PairStatus { pair, status, mode: state.protection.mode })
+        });
+        statuses.collect()
     }
 
     pub fn get_markets(&self) -> ShardMarkets {

@@ -9,6 +9,7 @@ mod later_releases;
 mod matching_rules;
 mod metering;
 mod number_zones;
+mod protection;
 mod reference;
 mod reference_transfers;
 mod released_envelopes;

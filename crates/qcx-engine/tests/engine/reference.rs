@@ -20,6 +20,20 @@ fn create_genesis() -> Genesis {
     genesis
 }
 
+fn generate_protection() -> impl Strategy<Value = Action> {
+    use TradingMode::*;
+    let mode = weighted(0.5, select(vec![Normal, Normal, Normal, LimitOnly, PostOnly]));
+    let band_ppm = weighted(0.8, select(vec![0, 1, 35_000, 50_000, 1_000_000, 1_000_001]));
+    let band_window_s = weighted(0.8, select(vec![1, 1, 1, 2, 86_400, 0, 86_401]));
+    (generate_pair(), mode, band_ppm, band_window_s, 990..2_000u64).prop_map(
+        |(pair, mode, band_ppm, band_window_s, time_ms)| {
+            let proposed_at = Timestamp(1_000_000 * time_ms);
+            let change = ProtectionChange { pair, mode, band_ppm, band_window_s, proposed_at };
+            Action::SetProtection(Box::new(change))
+        },
+    )
+}
+
 fn generate_count(usual: std::ops::Range<u64>) -> impl Strategy<Value = u64> {
     prop_oneof![60 => usual, 1 => Just(0), 1 => Just(u64::MAX), 1 => any::<u64>()]
 }
@@ -166,6 +180,7 @@ fn generate_action() -> impl Strategy<Value = Action> {
             .prop_map(|(pair, rules, expected_rules)| {
                 Action::SetRules { pair, rules, expected_rules }
             }),
+        3 => generate_protection(),
         6 => generate_management_action(),
         3 => generate_control(),
         1 => generate_funds().prop_map(|(asset, amount)| Action::ReverseDeposit { asset, amount }),
@@ -267,7 +282,9 @@ fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
             assert_eq!(actual, Ok(QueryResult::OrderStatus(expected)));
         }
     }
-    for query in [Query::Markets, Query::Catalog, Query::Controls] {
+    let catalog = QueryResult::Catalog(ShardCatalog { feed_index: 0, ..shard.get_catalog() });
+    assert_eq!(Ok(catalog), reference.answer_query(&Query::Catalog));
+    for query in [Query::Markets, Query::Controls] {
         assert_eq!(shard.engine.answer_query(&query), reference.answer_query(&query));
     }
     for side in [Side::Buy, Side::Sell] {
@@ -327,6 +344,23 @@ proptest! {
     ) {
         let (mut shard, mut reference) = create_shards(GENESIS.format_version, [initial_escrow; 3]);
         compare_blocks(&mut shard, &mut reference, blocks);
+    }
+
+    #[test]
+    fn dynamic_band_matches_the_reference_matcher(
+        band_ppm in select(vec![1, 35_000, 50_000]),
+        blocks in vec(
+            (select(vec![0, 40, 100, 350, 950]), vec((select(&ACCOUNTS[..]), 3_000..4_000u64, generate_action()), 0..10)),
+            0..40,
+        ),
+    ) {
+        let (mut shard, mut reference) = create_shards(GENESIS.format_version, [20_000; 3]);
+        let change = ProtectionChange { band_ppm: Some(band_ppm), band_window_s: Some(1), ..Default::default() };
+        compare_block(&mut shard, &mut reference, vec![(A, 2_000, Action::SetProtection(change.into()))]);
+        for (delay_ms, events) in blocks {
+            shard.time = shard.time + Duration::from_millis(delay_ms);
+            compare_blocks(&mut shard, &mut reference, vec![events]);
+        }
     }
 
     #[test]

@@ -16,6 +16,7 @@ const TRADE: char = 'F';
 pub const ORDER_STATUS: char = 'I';
 
 const UNKNOWN_SYMBOL: u8 = 1;
+const UNSUPPORTED_CHARACTERISTIC: u8 = 11;
 const OTHER_REASON: u8 = 99;
 const ABSOLUTE_COMMISSION: u8 = 3;
 const PARTIAL_DECLINE: u8 = 5;
@@ -29,6 +30,7 @@ fn encode_reasons(error: &ApiError, has_order: bool) -> (u8, u8) {
         (ErrorCode::UnknownPair, _) | (_, Some(PairDelisted)) => (UNKNOWN_SYMBOL, OTHER_REASON),
         (_, Some(AccountFrozen)) => (0, 2),
         (_, Some(MarketHalted | CancelOnly)) => (2, 2),
+        (_, Some(LimitOnlyMode | PostOnlyMode)) => (UNSUPPORTED_CHARACTERISTIC, 2),
         (_, Some(InsufficientEscrow | TooManyOpenOrders)) => (3, OTHER_REASON),
         (_, Some(UnknownTarget)) if has_order => (5, 0),
         (ErrorCode::UnknownOrder, _) | (_, Some(UnknownTarget)) => (5, 1),
@@ -94,7 +96,8 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
     let error = report.reject_reason.map(ApiError::from);
     let builder = match report.kind {
         ReportKind::Accepted => describe_order(target.map_or(NEW, |_| REPLACED), order?),
-        ReportKind::Cancelled if target.is_some() => describe_order(CANCELED, order?),
+        ReportKind::Cancelled if target.is_some() => describe_order(CANCELED, order?)
+            .add_optional(TEXT, order?.removal_cause.map(format_variant)),
         ReportKind::Rejected => describe_order(REJECTED, order?)
             .add_field(ORD_REJ_REASON, encode_reasons(error.as_ref()?, true).0),
         ReportKind::CancelRejected => create_cancel_reject(false, error.as_ref()?, order),

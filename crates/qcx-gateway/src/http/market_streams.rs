@@ -50,9 +50,11 @@ impl Subscriber {
         loop {
             let (LogPosition { mut log, mut cursor }, byte_count) =
                 self.send_snapshot(market.clone(), channel, gap_after_sequence).await?;
-            // A snapshot of trades does not replace those that it skips.
-            let snapshot_byte_count =
-                if channel == BookChannel::Trades { usize::MAX } else { byte_count };
+            // A snapshot of trades or of a status does not replace those that it skips.
+            let snapshot_byte_count = match channel {
+                BookChannel::Trades | BookChannel::PairStatus => usize::MAX,
+                _ => byte_count,
+            };
             loop {
                 log.wait_for(|log| log.has_backlog(&cursor)).await.ok()?;
                 let slot = self.reserve_slot().await?;
@@ -91,6 +93,11 @@ impl Subscriber {
                     quota.reserve_output(header.encode_snapshot(name_best_levels(levels))).await,
                     position,
                 )
+            }
+            BookChannel::PairStatus => {
+                let (header, position, status) = snapshot.read_book(|book| book.status.current);
+                let text = header.encode_snapshot([("statuses", [status])]);
+                (quota.reserve_output(text).await, position)
             }
             BookChannel::Trades => {
                 let (header, position, ()) = snapshot.read_book(|_| ());

@@ -43,6 +43,7 @@ pub enum Channel {
     Bbo,
     Depth,
     Orders,
+    PairStatus,
     Candles,
     Tickers,
     Markets,
@@ -143,6 +144,7 @@ impl SubscriptionParams {
             Channel::Bbo => Subscription::Book(BookChannel::Bbo, require_pair()?),
             Channel::Depth => Subscription::Book(BookChannel::Depth, require_pair()?),
             Channel::Orders => Subscription::Book(BookChannel::Orders, require_pair()?),
+            Channel::PairStatus => Subscription::Book(BookChannel::PairStatus, require_pair()?),
             Channel::Candles => Subscription::Sampled(Topic::Candles {
                 pair: require_pair()?,
                 interval_seconds: *candle_interval

@@ -1,5 +1,6 @@
 //! One pair's book by order and by price level, in decimals.
 
+use super::status::{StatusTracker, TradingStatus};
 use super::trades::{Trade, iter_trades};
 use crate::values::Time;
 use qcx_client::{ClientError, LocalBook, MarketDirectory, Pair};
@@ -34,6 +35,7 @@ pub struct BookUpdate {
     /// `None` if they have not changed.
     pub best_levels: Option<[Option<Level>; 2]>,
     pub trades: Vec<Trade>,
+    pub statuses: Vec<TradingStatus>,
 }
 
 pub struct Book {
@@ -47,15 +49,24 @@ pub struct Book {
     pub changed_sequence: u64,
     /// `None` until the book changes.
     pub changed_at: Option<Time>,
+    pub status: StatusTracker,
 }
 
 impl Book {
-    pub fn new(pair: Pair, orders: LocalBook) -> Self {
+    pub fn new(pair: Pair, orders: LocalBook, status: StatusTracker) -> Self {
         let levels = SIDES.map(|side| {
             orders.iter_levels(side).map(|level| (level.price, level.lot_count)).collect()
         });
         let sequence = orders.feed_index();
-        Self { pair, orders, levels, sequence, changed_sequence: sequence, changed_at: None }
+        Self {
+            pair,
+            orders,
+            levels,
+            sequence,
+            changed_sequence: sequence,
+            changed_at: None,
+            status,
+        }
     }
 
     fn to_level(&self, price: Price, lot_count: impl Into<u128>) -> Level {
@@ -102,8 +113,17 @@ impl Book {
     ) -> Result<Option<BookUpdate>, ClientError> {
         let (changes, levels, best_levels, trades) = Default::default();
         let (sequence, previous_best_levels) = (update.feed_index, self.get_best_levels());
-        let mut result =
-            BookUpdate { sequence, time, header_time, changes, levels, best_levels, trades };
+        let statuses = self.status.apply_update(update, &self.pair.name, directory);
+        let mut result = BookUpdate {
+            sequence,
+            time,
+            header_time,
+            changes,
+            levels,
+            best_levels,
+            trades,
+            statuses,
+        };
         self.apply_listing_changes(update, &mut result)?;
         // A change of the tick size removes all orders, and continues with an empty listing.
         for change in &update.changes {
@@ -112,13 +132,14 @@ impl Book {
                 && pair.name == self.pair.name
             {
                 let pages = [BookOrders { feed_index: sequence - 1, orders: Vec::new() }];
-                *self = Self::new(pair.clone(), LocalBook::from_pages(pair.pair, &pages, &pages));
+                let orders = LocalBook::from_pages(pair.pair, &pages, &pages);
+                *self = Self::new(pair.clone(), orders, self.status);
                 self.apply_listing_changes(update, &mut result)?;
             }
         }
         self.sequence = sequence;
         if result.changes.is_empty() {
-            return Ok(None);
+            return Ok(Some(result).filter(|result| !result.statuses.is_empty()));
         }
         (self.changed_sequence, self.changed_at) = (sequence, Some(time));
         let best_levels =

@@ -12,6 +12,7 @@ pub enum BookChannel {
     Bbo,
     Depth,
     Orders,
+    PairStatus,
 }
 
 #[derive(Serialize)]
@@ -64,7 +65,8 @@ impl SnapshotHeader<'_> {
 }
 
 impl BookChannel {
-    pub const ALL: [Self; 4] = [Self::Trades, Self::Bbo, Self::Depth, Self::Orders];
+    pub const ALL: [Self; 5] =
+        [Self::Trades, Self::Bbo, Self::Depth, Self::Orders, Self::PairStatus];
 
     /// Returns `None` if `update` does not concern the channel.
     pub(super) fn encode_update(self, pair: &str, update: &BookUpdate) -> Option<String> {
@@ -74,6 +76,11 @@ impl BookChannel {
             Self::Bbo => {
                 Some(self.encode_fields(pair, update, name_best_levels(update.best_levels?)))
             }
+            Self::PairStatus if update.statuses.is_empty() => None,
+            Self::PairStatus => {
+                Some(self.encode_fields(pair, update, [("statuses", &update.statuses)]))
+            }
+            Self::Depth | Self::Orders if update.changes.is_empty() => None,
             Self::Depth => {
                 Some(self.encode_fields(pair, update, name_sides(update.levels.each_ref())))
             }

@@ -6,6 +6,7 @@ use super::candles::Statistics;
 use super::feed_reader::FeedReader;
 use super::history::{RETRY_INTERVAL, ShardHistory};
 use super::message_log::MessageLog;
+use super::status::StatusTracker;
 use crate::values::Time;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use qcx_client::{ClientError, Pair};
@@ -103,16 +104,13 @@ impl Market {
             pair.shard,
             qcx_client::FeedCursor::new_unchecked(orders.feed_index() + 1),
         );
-        self.replace_book(Book::new(pair.clone(), orders));
+        let status = StatusTracker::read(sdk, pair).await?;
+        self.replace_book(Book::new(pair.clone(), orders, status));
         loop {
             self.position.send_replace(Some(feed.next_index() - 1));
             tokio::task::coop::consume_budget().await;
             let update = feed.next_update().await?;
-            if update
-                .changes
-                .iter()
-                .any(|change| directory.get_pair(pair.shard, change.pair).is_none())
-            {
+            if update.iter_pairs().any(|id| directory.get_pair(pair.shard, id).is_none()) {
                 while let Err(ClientError::ReadTimeout(_)) =
                     reader.sdk.get_markets(pair.shard).await
                 {}

@@ -9,6 +9,7 @@ mod history_files;
 mod market;
 mod message_log;
 mod sampling;
+mod status;
 mod topics;
 mod trades;
 

@@ -6,6 +6,7 @@ use super::state::describe_unknown_order;
 use crate::error::{ApiError, ApiResult};
 use crate::values::*;
 use qcx_client::{MarketDirectory, Pair};
+use qcx_protocol::codec::deserialize_last_field;
 use qcx_protocol::event::{self, Action, Order, SelfTradePrevention, Side};
 use qcx_protocol::outcome::{self, RejectReason, RemovalCause};
 use qcx_protocol::trade::TradeId;
@@ -312,13 +313,6 @@ pub struct FeedUpdate {
     /// See `ReceiptId::recovery_epoch`.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
     pub recovery_epoch: Option<std::num::NonZeroU64>,
-}
-
-/// A stored value ends before a last field that is `None`.
-fn deserialize_last_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
-    source: D,
-) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(source).unwrap_or_default())
 }
 
 /// The answer to a request that the venue executed and did not reject.

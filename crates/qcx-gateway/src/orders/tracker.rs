@@ -132,6 +132,14 @@ impl<'a> Tracker<'a> {
                 })?;
                 self.add_report(kind, Some(order));
             }
+            Record::RemainderCancelled(remainder) => {
+                // The preceding record has ended with the report of this cancellation.
+                let report = self.update.reports.last_mut();
+                if let Some(order) = report.and_then(|report| report.order.as_mut()) {
+                    order.removal_cause = Some(remainder.cause);
+                    self.state.save_order(order);
+                }
+            }
             &Record::Bot { bot, .. } => {
                 self.state.next_event_bots.insert(self.update.receipt_id.shard, bot);
             }

@@ -103,7 +103,8 @@ fn create_funding_workload() -> Workload {
         [market.base, market.quote].map(|asset| Deposit { account, shard: SHARD, asset, amount })
     });
     let assets = vec!["A".to_owned(), "B".to_owned()];
-    let listing = Listing { assets, markets: vec![market], expected_loads: vec![1] };
+    let listing =
+        Listing { assets, markets: vec![market], expected_loads: vec![1], bands: Vec::new() };
     Workload { listing, deposits: deposits.concat(), rows: Vec::new() }
 }
 

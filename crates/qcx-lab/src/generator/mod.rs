@@ -113,7 +113,7 @@ pub fn create_listing(profile: &Profile) -> Listing {
     Listing {
         assets: std::iter::once("USD".to_owned()).chain(base_assets).collect(),
         markets: (0..profile.pair_count).map(create_market).collect(),
-        expected_loads: Vec::new(),
+        ..Listing::default()
     }
 }
 

@@ -84,7 +84,7 @@ impl From<UntimedMarketUpdate> for MarketUpdate {
             }
             !is_marker
         });
-        Self { shard, feed_index, changes, trade_ids, time: None }
+        Self { shard, feed_index, changes, trade_ids, statuses: Vec::new(), time: None }
     }
 }
 

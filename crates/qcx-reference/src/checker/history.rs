@@ -4,10 +4,10 @@ use super::report::{CheckReport, ExecutedEvent, Trade, report_violation};
 use crate::log::{CompletedRead, EventId, ReceivedUpdate, ShardLog, get_event_id};
 use foldhash::HashMap;
 use qcx_protocol::event::Action;
-use qcx_protocol::outcome::{AccountUpdate, Outcome, Record, SkipCause};
+use qcx_protocol::outcome::{AccountUpdate, CancelledRemainder, Outcome, Record, SkipCause};
 use qcx_protocol::*;
 
-/// A certified `MakerFill` or `OrderRemoved`.
+/// A certified record that has a sequence number and is not an `Executed`.
 pub struct Notification {
     pub sequence: Sequence,
     pub height: Height,
@@ -92,7 +92,7 @@ impl History {
                     .records
                     .iter()
                     .filter(|record| !matches!(record, Record::Tagged { .. } | Record::Bot { .. }))
-                    .map(get_sequence)
+                    .map(Record::get_sequence)
             };
             let is_valid = match received.update.feed_index {
                 None => sequences().all(|sequence| sequence.is_none()),
@@ -121,7 +121,7 @@ impl History {
 
     fn add_records(&mut self, received: ReceivedUpdate) {
         let ReceivedUpdate { received_at, height, update, .. } = received;
-        let AccountUpdate { shard, account, records, .. } = update;
+        let AccountUpdate { shard, account, records, time, .. } = update;
         for record in records {
             match record {
                 Record::Executed { sequence, event, outcome } => self.events.push(ExecutedEvent {
@@ -131,9 +131,12 @@ impl History {
                     account,
                     event,
                     outcome,
+                    time,
                     received_at,
                 }),
-                Record::MakerFill { sequence, .. } | Record::OrderRemoved { sequence, .. } => {
+                Record::MakerFill { sequence, .. }
+                | Record::OrderRemoved { sequence, .. }
+                | Record::RemainderCancelled(CancelledRemainder { sequence, .. }) => {
                     let notification =
                         Notification { sequence, height, account, record, received_at };
                     self.notifications.push(notification);
@@ -176,18 +179,5 @@ impl History {
         let mut trades: Vec<_> = self.notifications.iter().filter_map(join_fill).collect();
         trades.sort_by_key(|(position, _)| *position);
         trades.into_iter().map(|(_, trade)| trade).collect()
-    }
-}
-
-fn get_sequence(record: &Record) -> Option<Sequence> {
-    match record {
-        Record::Executed { sequence, .. }
-        | Record::MakerFill { sequence, .. }
-        | Record::OrderRemoved { sequence, .. } => Some(*sequence),
-        Record::Skipped { .. }
-        | Record::Tagged { .. }
-        | Record::Bot { .. }
-        | Record::SkippedPart { .. }
-        | Record::Unrecognized(_) => None,
     }
 }

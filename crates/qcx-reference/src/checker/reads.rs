@@ -69,11 +69,17 @@ pub fn check_read(
 }
 
 /// Compares two results, ignoring what the record does not determine: zero balances, the market
-/// feed's index, the deduplication floor and the dead-man switch's exact deadline.
+/// feed's index, the deduplication floor, and the deadlines and bands that need an exact time.
 fn is_equivalent(expected: &QueryResult, mut actual: QueryResult) -> bool {
     match (expected, &mut actual) {
         (_, QueryResult::Depth(depth)) => depth.feed_index = 0,
         (_, QueryResult::BookOrders(page)) => page.feed_index = 0,
+        (QueryResult::Catalog(expected), QueryResult::Catalog(catalog)) => {
+            catalog.feed_index = 0;
+            for (pair, expected) in catalog.protections.iter_mut().zip(&expected.protections) {
+                pair.band = expected.band;
+            }
+        }
         (_, QueryResult::Summary(summary)) => summary.balances.retain(is_nonzero),
         (_, QueryResult::Funds(funds)) => funds.balances.retain(is_nonzero),
         (QueryResult::Settings(expected), QueryResult::Settings(settings)) => {

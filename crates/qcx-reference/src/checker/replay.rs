@@ -1,7 +1,7 @@
 //! Feeds the certified order to the reference matcher and compares every result.
 //!
-//! A receipt does not hold its event's exact consensus time, only its header's. So the replay does
-//! not fire timers itself: it applies the certified removals and checks them against the headers.
+//! Not every receipt holds its event's exact consensus time. So the replay does not fire timers
+//! itself: it applies the certified removals and checks them against the headers.
 
 use super::history::{History, Notification};
 use super::reads::check_read;
@@ -103,6 +103,7 @@ impl Replay<'_> {
         let min_time = self.times.find_time(executed.height.saturating_sub(1)) - self.max_lag;
         self.check_expiries(min_time);
         self.reference.set_time(match executed.outcome {
+            _ if let Some(time) = executed.time => time,
             Outcome::Rejected(RejectReason::AlreadyExpired) => {
                 self.times.find_time(executed.height)
             }
@@ -133,7 +134,7 @@ impl Replay<'_> {
             Outcome::Rejected(_) => self.report.rejection_count += 1,
             _ => {}
         }
-        Some(expected.notifications)
+        Some([expected.notifications, expected.later_records].concat())
     }
 
     /// Checks the timer removals and the reads between two events, in height order.

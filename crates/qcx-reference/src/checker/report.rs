@@ -75,6 +75,8 @@ pub struct ExecutedEvent {
     pub account: AccountId,
     pub event: Event,
     pub outcome: Outcome,
+    /// The consensus time of the execution, if its update states it.
+    pub time: Option<Timestamp>,
     pub received_at: Timestamp,
 }
 

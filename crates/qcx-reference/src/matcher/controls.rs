@@ -19,6 +19,7 @@ pub(super) enum Setting {
     Freeze(AccountId),
     OwnerKey(AccountId),
     Rules(PairId),
+    Protection(PairId),
 }
 
 #[derive(Clone, Debug)]
@@ -51,7 +52,11 @@ impl Controls {
         changes.map(|change| change.1).max().unwrap_or(Timestamp::ZERO)
     }
 
-    fn check_order(&self, setting: Setting, proposed_at: Timestamp) -> Result<(), RejectReason> {
+    pub(super) fn check_order(
+        &self,
+        setting: Setting,
+        proposed_at: Timestamp,
+    ) -> Result<(), RejectReason> {
         let mut changes = self.changes.iter().filter(|change| change.0 == setting);
         require_that(changes.all(|change| change.1 <= proposed_at), Superseded)
     }

@@ -2,6 +2,7 @@
 
 use qcx_protocol::event::Side;
 use qcx_protocol::genesis::Market;
+use qcx_protocol::protection::Protection;
 use qcx_protocol::rules::MarketRules;
 use qcx_protocol::*;
 
@@ -12,6 +13,7 @@ pub struct Listing {
     pub base: AssetId,
     pub quote: AssetId,
     pub rules: MarketRules,
+    pub protection: Protection,
     lot_size: u128,
     tick_lot_value: u128,
 }
@@ -23,11 +25,12 @@ pub fn compute_fee(notional: u128, fee_ppm: u32) -> u128 {
 
 impl Listing {
     /// Returns `None` if the tick × lot value of `market` is not representable.
-    pub fn new(market: &Market, rules: MarketRules) -> Option<Self> {
+    pub fn new(market: &Market, rules: MarketRules, protection: Protection) -> Option<Self> {
         Some(Self {
             base: market.base,
             quote: market.quote,
             rules,
+            protection,
             lot_size: market.lot_size.0,
             tick_lot_value: market.tick_lot_value()?.0,
         })

@@ -8,6 +8,7 @@ mod entries;
 mod ledger;
 mod listing;
 mod placement;
+mod protection;
 mod queries;
 mod requests;
 mod tags;
@@ -22,6 +23,7 @@ use entries::EntryHistory;
 use foldhash::HashMap;
 use ledger::Ledger;
 use listing::Listing;
+use protection::RecentPrices;
 use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::funds::RecentDebit;
@@ -41,6 +43,8 @@ pub struct Execution {
     pub outcome: Outcome,
     /// The `MakerFill` and `OrderRemoved` records that the event caused, in execution order.
     pub notifications: Vec<(AccountId, Record)>,
+    /// The records that follow the event's own.
+    pub later_records: Vec<(AccountId, Record)>,
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +62,9 @@ pub struct ReferenceShard {
     /// Each upper-case pair name that this shard has reserved, with the shard that may list it.
     reserved_names: BTreeMap<String, ShardId>,
     listings: HashMap<PairId, Listing>,
+    /// The band of a pair that is listed after genesis.
+    default_band_ppm: u32,
+    recent_prices: HashMap<PairId, RecentPrices>,
     book: Book,
     ledger: Ledger,
     accounts: HashMap<AccountId, AccountKeys>,
@@ -83,13 +90,16 @@ pub struct ReferenceShard {
     time: Timestamp,
     sequence: Sequence,
     notifications: Vec<(AccountId, Record)>,
+    /// The record that follows the outcome of the order that is executing.
+    annotation: Option<(AccountId, Record)>,
 }
 
 impl ReferenceShard {
     pub fn new(genesis: &Genesis, shard: ShardId) -> Self {
         let listings =
             (genesis.markets.iter()).filter(|market| market.shard == shard).filter_map(|market| {
-                Some((market.pair, Listing::new(market, MarketRules::default())?))
+                let protection = genesis.get_initial_protection(market.pair);
+                Some((market.pair, Listing::new(market, MarketRules::default(), protection)?))
             });
         Self {
             shard,
@@ -102,6 +112,8 @@ impl ReferenceShard {
             markets: genesis.markets.clone(),
             reserved_names: BTreeMap::new(),
             listings: listings.collect(),
+            default_band_ppm: genesis.dynamic_bands.as_ref().map_or(0, |bands| bands.default_ppm),
+            recent_prices: HashMap::default(),
             book: Book::default(),
             ledger: Ledger::default(),
             accounts: HashMap::default(),
@@ -119,6 +131,7 @@ impl ReferenceShard {
             time: Timestamp::ZERO,
             sequence: 0,
             notifications: Vec::new(),
+            annotation: None,
         }
     }
 
@@ -159,7 +172,8 @@ impl ReferenceShard {
         self.sequence += 1;
         let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
         let notifications = std::mem::take(&mut self.notifications);
-        Some(Execution { sequence: self.sequence, outcome, notifications })
+        let later_records = Vec::from_iter(self.annotation.take());
+        Some(Execution { sequence: self.sequence, outcome, notifications, later_records })
     }
 
     fn apply_action(&mut self, account: AccountId, event: &Event) -> Result<Outcome, RejectReason> {
@@ -265,6 +279,7 @@ impl ReferenceShard {
             Action::SetVenueStatus { status, proposed_at } => {
                 self.set_venue_status(status, proposed_at)?
             }
+            Action::SetProtection(ref change) => self.set_protection(change)?,
             Action::DelistPair { pair } => self.delist_pair(pair)?,
             Action::ChangeTickSize { pair, successor, tick_size } => {
                 self.change_tick_size(pair, successor, tick_size)?

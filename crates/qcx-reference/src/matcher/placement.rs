@@ -6,7 +6,10 @@ use super::book::{OrderId, RestingOrder};
 use super::listing::{Listing, compute_fee};
 use super::venue::require_that;
 use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
-use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
+use qcx_protocol::outcome::{
+    CancelledRemainder, Fill, Outcome, Record, RejectReason, RemovalCause,
+};
+use qcx_protocol::protection::TradingMode;
 use qcx_protocol::query::OpenOrder;
 use qcx_protocol::rules::{DEFAULT_MAX_OPEN_ORDERS, MarketStatus, RulesVersion};
 use qcx_protocol::*;
@@ -26,10 +29,32 @@ struct Taker {
     replaced: Option<OpenOrder>,
     /// The amount of a `buy_with_quote`, whose order has the largest quantity.
     quote_amount: Option<u128>,
+    band_edge: Option<Price>,
 }
 
 impl Taker {
     fn accepts_price(&self, price: Price) -> bool {
+        self.is_within_limit(price) && self.is_within_band(price)
+    }
+
+    fn is_within_band(&self, price: Price) -> bool {
+        self.band_edge.is_none_or(|edge| match self.order.side {
+            Side::Buy => price <= edge,
+            Side::Sell => price >= edge,
+        })
+    }
+
+    /// Whether the order's own limit accepts a price beyond the dynamic band.
+    fn exceeds_band(&self) -> bool {
+        let band = self.listing.rules.price_band;
+        let limit = self.order.price.or(band.map(|band| match self.order.side {
+            Side::Buy => band.max,
+            Side::Sell => band.min,
+        }));
+        self.band_edge.is_some() && limit.is_none_or(|limit| !self.is_within_band(limit))
+    }
+
+    fn is_within_limit(&self, price: Price) -> bool {
         let (limit, band) = (self.order.price, self.listing.rules.price_band);
         match self.order.side {
             Side::Buy => limit.or(band.map(|band| band.max)).is_none_or(|max| price <= max),
@@ -47,6 +72,8 @@ struct Plan {
     steps: Vec<Step>,
     remainder: Quantity,
     is_taker_cancelled: bool,
+    /// Whether the quantity or the escrow of the taker has run out at a resting order.
+    is_exhausted: bool,
     /// The resting orders that were read, in total and until the first trade above the limit.
     read_count: u64,
     read_count_until_fill_limit: u64,
@@ -64,9 +91,11 @@ impl ReferenceShard {
         let listing = self.find_listing(order.pair)?;
         self.check_not_frozen(account)?;
         require_that(listing.rules.status == MarketStatus::Open, RejectReason::CancelOnly)?;
+        self.check_mode(&order)?;
         let replaced =
             target.map(|target| self.find_target(account, order.pair, target)).transpose()?;
-        let taker = Taker { account, order, listing, replaced, quote_amount };
+        let band_edge = self.find_band_edge(&order);
+        let taker = Taker { account, order, listing, replaced, quote_amount, band_edge };
         match quote_amount {
             Some(amount) => self.validate_quote_amount(&taker, amount)?,
             None => self.validate_order(&taker)?,
@@ -90,14 +119,38 @@ impl ReferenceShard {
             }
         }
         let may_rest = order.time_in_force != TimeInForce::Ioc && !plan.is_taker_cancelled;
+        let next_price = self.find_best_opposite_price(&order);
+        let is_cancelled_by_band = taker.exceeds_band()
+            && plan.remainder.0 > 0
+            && !(plan.is_taker_cancelled || plan.is_exhausted)
+            && ((may_rest && order.price.is_some())
+                || next_price.is_some_and(|price| taker.is_within_limit(price)));
+        if is_cancelled_by_band {
+            let (sequence, cause) = (self.sequence, RemovalCause::DynamicBand);
+            let remainder = CancelledRemainder { sequence, order: number, cause };
+            self.annotation = Some((account, Record::RemainderCancelled(remainder)));
+        }
         let (open_quantity, cancelled_quantity) = match order.price {
-            Some(price) if may_rest && plan.remainder.0 > 0 => {
+            Some(price) if may_rest && plan.remainder.0 > 0 && !is_cancelled_by_band => {
                 self.rest_order(&taker, number, price, plan.remainder);
                 (plan.remainder, Quantity(0))
             }
             _ => (Quantity(0), plan.remainder),
         };
         Ok(Outcome::Placed { fills, open_quantity, cancelled_quantity })
+    }
+
+    fn find_best_opposite_price(&self, order: &Order) -> Option<Price> {
+        Some(self.book.iter_side(order.pair, order.side.opposite(), None).next()?.1.price)
+    }
+
+    fn check_band(&self, taker: &Taker) -> Result<(), RejectReason> {
+        let is_allowed = !taker.exceeds_band()
+            || match self.find_best_opposite_price(&taker.order) {
+                Some(price) => taker.is_within_band(price),
+                None => taker.order.price.is_none(),
+            };
+        require_that(is_allowed, RejectReason::OutsideDynamicBand)
     }
 
     /// A rejection changes only the scan budgets.
@@ -204,7 +257,9 @@ impl ReferenceShard {
             require_that(is_immediate || !is_at_limit, TooManyOpenOrders)?;
         }
         require_that(cost <= self.compute_available_escrow(taker), InsufficientEscrow)?;
-        require_that(!is_post_only || self.iter_crossing_orders(taker).next().is_none(), WouldCross)
+        self.check_band(taker)?;
+        let may_trade = !is_post_only && listing.protection.mode != TradingMode::PostOnly;
+        require_that(may_trade || self.iter_crossing_orders(taker).next().is_none(), WouldCross)
     }
 
     fn validate_quote_amount(&self, taker: &Taker, amount: u128) -> Result<(), RejectReason> {
@@ -220,6 +275,7 @@ impl ReferenceShard {
             require_that(overflowing_amount.is_none_or(|limit| amount < limit), Overflow)?;
         }
         require_that(amount <= self.compute_available_escrow(taker), InsufficientEscrow)?;
+        self.check_band(taker)?;
         require_that(self.iter_crossing_orders(taker).next().is_some(), InsufficientLiquidity)
     }
 
@@ -250,6 +306,7 @@ impl ReferenceShard {
             steps: Vec::new(),
             remainder: order.quantity,
             is_taker_cancelled: false,
+            is_exhausted: false,
             read_count: 0,
             read_count_until_fill_limit: 0,
             trade_count: 0,
@@ -278,6 +335,7 @@ impl ReferenceShard {
                 plan.trade_count += 1;
             }
             if quantity < resting.open_quantity {
+                plan.is_exhausted = true;
                 break;
             }
         }
@@ -300,6 +358,7 @@ impl ReferenceShard {
         let OpenOrder { number, pair, side, price, .. } = resting;
         let Taker { account, listing, .. } = *taker;
         let released = self.remove_quantity((maker, number), quantity);
+        self.record_trade_price(pair, price);
         let compute_amount = |side| {
             listing.compute_cost(side, price, quantity, 0).expect("the maker's order is valid")
         };

@@ -43,6 +43,10 @@ impl ReferenceShard {
                 QueryResult::Catalog(ShardCatalog {
                     markets: self.describe_markets(),
                     reserved_names,
+                    protections: (self.markets.iter())
+                        .filter_map(|market| self.describe_protection(market.pair))
+                        .collect(),
+                    feed_index: 0,
                 })
             }
             Query::OwnerKeys { ref key, .. }

@@ -137,6 +137,7 @@ impl ReferenceShard {
             account,
             Record::Executed { sequence, event: Event::new(number, action), outcome },
         ));
+        records.extend(execution.later_records);
         Ok(records)
     }
 }

@@ -6,6 +6,7 @@ use qcx_protocol::event::{ApiKey, MAX_API_KEYS, MAX_TEXT_BYTES, Scopes};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::outcome::RejectReason::{self, *};
+use qcx_protocol::protection::Protection;
 use qcx_protocol::rules::MarketRules;
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
 use qcx_protocol::*;
@@ -291,7 +292,10 @@ impl ReferenceShard {
             && market.shard == self.shard
             && market.base != market.quote
             && [market.base, market.quote].iter().all(|asset| self.assets.contains_key(asset));
-        let listing = Listing::new(market, rules).filter(|_| is_valid).ok_or(InvalidListing)?;
+        let default = Protection { band_ppm: self.default_band_ppm, ..Protection::default() };
+        let protection = predecessor.map_or(default, |pair| self.listings[&pair].protection);
+        let listing =
+            Listing::new(market, rules, protection).filter(|_| is_valid).ok_or(InvalidListing)?;
         require_that(rules.is_valid(), InvalidRules)?;
         self.markets.push(market.clone());
         self.listings.insert(market.pair, listing);

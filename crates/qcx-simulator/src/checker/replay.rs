@@ -248,7 +248,9 @@ impl<'a> Replay<'a> {
                 Matching,
                 "{event:?} has {outcome:?}; expected {result:?}"
             );
-            expected.extend(execution.into_iter().flat_map(|execution| execution.notifications));
+            expected.extend(execution.into_iter().flat_map(|execution| {
+                execution.notifications.into_iter().chain(execution.later_records)
+            }));
             if (&event.action, &outcome) == (&Action::MoveShard, &Outcome::Applied) {
                 self.shard_groups[usize::from(shard.0)] = shard.to_dedicated_group();
             }
@@ -331,6 +333,8 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
             PairDelisted => "rejections after a delisting",
             Superseded => "superseded proposals",
             OutsidePriceBand => "rejections by price band",
+            OutsideDynamicBand => "rejections by dynamic band",
+            LimitOnlyMode | PostOnlyMode => "rejections by trading mode",
             BelowMinNotional => "rejections by minimum notional",
             TooManyOpenOrders => "rejections by open-order limit",
             TransferAlreadyCredited => "replayed transfer proofs",
@@ -358,6 +362,7 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
         Record::OrderRemoved { cause: RemovalCause::Expired, .. } => "expired orders",
         Record::OrderRemoved { cause: RemovalCause::DeadManSwitch, .. } => "dead-man removals",
         Record::Bot { .. } => "bot events",
+        Record::RemainderCancelled(_) => "remainders cancelled by dynamic band",
         Record::Skipped { cause: SkipCause::Unauthorized, .. } => "unauthorized events",
         _ => return None,
     })

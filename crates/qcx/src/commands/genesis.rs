@@ -5,6 +5,7 @@ use crate::report::Report;
 use anyhow::{Result, ensure};
 use qcx_cluster::balance_shards;
 use qcx_protocol::genesis::{Authority, DEFAULT_CHECKPOINT_INTERVAL, GENESIS_FORMAT_VERSION};
+use qcx_protocol::protection::DEFAULT_BAND_PPM;
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
 use qcx_workload::Listing;
@@ -26,6 +27,9 @@ pub struct Arguments {
     #[arg(long)]
     name: String,
     /// CSV with the columns pair,base,quote,tick_size,lot_size,shard and optionally expected_load
+    /// and band_percent
+    ///
+    /// band_percent is the pair's dynamic band. It is 10 by default, and 0 disables the band.
     #[arg(long = "markets", value_name = "FILE")]
     markets_path: PathBuf,
     /// Public keys that approve registrations and deposits, separated by commas
@@ -88,6 +92,7 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
         name: arguments.name,
         checkpoint_interval: DEFAULT_CHECKPOINT_INTERVAL,
         shard_groups: balance_shards(&shard_loads, group_count),
+        dynamic_bands: listing.to_initial_bands(DEFAULT_BAND_PPM),
         assets: listing.assets,
         operators: std::array::from_fn(|index| descriptors[index].operator.clone()),
         custodians: create_authority(arguments.custodians, arguments.custodian_threshold),

@@ -11,6 +11,7 @@ use qcx_client::{FeedCursor, MarketDirectory, Pair, Wait};
 use qcx_protocol::ShardId;
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason};
+use qcx_protocol::protection::PairStatus;
 use qcx_protocol::trade::TradeId;
 use serde_json::json;
 use std::io::ErrorKind;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Stream verified trades, book changes, depth or an account's feed
+/// Stream verified trades, book changes, depth, a pair's status or an account's feed
 ///
 /// Feed updates are numbered per shard without gaps. To resume, pass the last printed feed index
 /// plus 1 as --from. A stream continues through node failures.
@@ -42,6 +43,8 @@ enum Stream {
     Trades(MarketFeedArguments),
     /// Every addition, removal and trade of a resting order, without account identities
     Changes(MarketFeedArguments),
+    /// Each change of a pair's status or trading mode
+    Status(MarketFeedArguments),
     /// The best price levels whenever they change
     Book(book::Arguments),
     /// An account's outcomes, maker fills and removed orders in one shard
@@ -97,6 +100,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let mut wait_for_update = match arguments.stream {
         Stream::Trades(feed) => watch_market(session, feed, Some(BookChangeKind::Traded))?,
         Stream::Changes(feed) => watch_market(session, feed, None)?,
+        Stream::Status(feed) => watch_status(session, feed)?,
         Stream::Book(book) => watch_book(session, book)?,
         Stream::Account { shard, account, start } => watch_account(session, shard, account, start)?,
     };
@@ -165,18 +169,46 @@ fn resolve_listings(session: &Session, update: &MarketUpdate) -> Result<Arc<Mark
     Ok(session.client.get_directory())
 }
 
+/// Returns the pair and the position of its stream, and starts the stream's notices.
+fn prepare_market_stream(
+    session: &Session,
+    arguments: MarketFeedArguments,
+) -> Result<(Pair, FeedCursor)> {
+    let market = session.resolve_market(&arguments.pair)?;
+    let depth = session.read_shard(market.shard, || session.client.get_depth(&market, 1))?;
+    let current = FeedCursor::from_state(depth.value.feed_index, depth.sequence);
+    let cursor = arguments.start.to_cursor().unwrap_or(current);
+    spawn_connection_monitor(session, market.shard);
+    print_notice(format_args!("Watching from feed index {}", cursor.next_index));
+    Ok((market, cursor))
+}
+
+fn watch_status(session: &Session, arguments: MarketFeedArguments) -> Result<UpdateSource> {
+    let (market, cursor) = prepare_market_stream(session, arguments)?;
+    let mut feed = session.client.subscribe_pair(&market, cursor);
+    Ok(Box::new(move |_| {
+        let statuses = feed.next_statuses().wait()?;
+        let (pair, feed_index, time) =
+            (&market.name, feed.next_index() - 1, format_time(feed.time()));
+        let describe_status = |PairStatus { status, mode, .. }| {
+            let (status, mode) = (get_variant_name(&status), get_variant_name(&mode));
+            let text = format!("{feed_index} {time} {pair} {status}, mode {mode}");
+            Report::new(text, json!({"status": status, "mode": mode}))
+        };
+        let statuses =
+            Report::join("statuses", statuses.into_iter().map(describe_status).collect());
+        let fields = json!({"pair": pair, "feed_index": feed_index, "time": time});
+        Ok(add_recovery_epoch(Report::new("", fields).merge("", statuses), feed.cursor()))
+    }))
+}
+
 fn watch_market(
     session: &Session,
     arguments: MarketFeedArguments,
     kind: Option<BookChangeKind>,
 ) -> Result<UpdateSource> {
-    let market = session.resolve_market(&arguments.pair)?;
-    let depth = session.read_shard(market.shard, || session.client.get_depth(&market, 1))?;
-    let current = FeedCursor::from_state(depth.value.feed_index, depth.sequence);
-    let cursor = arguments.start.to_cursor().unwrap_or(current);
+    let (market, cursor) = prepare_market_stream(session, arguments)?;
     let mut feed = session.client.subscribe_market(market.shard, cursor);
-    spawn_connection_monitor(session, market.shard);
-    print_notice(format_args!("Watching from feed index {}", cursor.next_index));
     Ok(Box::new(move |session| {
         loop {
             let update = feed.next_update().wait()?;

@@ -17,6 +17,7 @@ mod history;
 mod lifecycle;
 mod old_recoveries;
 mod pair_names;
+mod protection;
 mod recovered_ids;
 mod recovery_plans;
 mod recovery_sequences;

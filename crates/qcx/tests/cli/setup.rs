@@ -72,6 +72,7 @@ fn independent_operators_and_custodians_run_a_venue() {
             .push(ChildGuard(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()));
     }
 
+    workspace.assert_result("markets --shard 0", json!({"markets": [{"band_ppm": 100_000}]}));
     let owner_key = workspace.generate_key("trader.key");
     workspace.assert_error("deposit 5 BTC -a 7", 1, "pass --propose");
     workspace

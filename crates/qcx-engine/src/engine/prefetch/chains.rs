@@ -286,6 +286,7 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
             let Some(market) = markets.find_pair(pair) else { continue };
             if previous_market.replace(market) != Some(market) {
                 markets.prefetch_market(market, self.queue);
+                self.queue.push_value(&engine.get_protection(market).protection);
                 books.levels.prefetch_sides(market, self.queue);
                 loaded_sides = [false; 2];
             }

@@ -1,5 +1,6 @@
 mod controls;
 mod listings;
+mod protection;
 mod rules;
 
 use crate::arguments::ShardArguments;
@@ -25,6 +26,7 @@ const LATEST_RULES_VERSION: u32 = RulesVersion::LATEST.to_number();
   qcx admin halt --propose halt.json --valid-for 1year
   qcx admin set-rules BTC-USD --maker-fee-ppm 100 --taker-fee-ppm 400
   qcx admin set-rules BTC-USD --status halted --propose rules.json
+  qcx admin set-protection BTC-USD --mode limit-only --band-percent 5
   qcx admin list-asset DOGE --shard 1
   qcx admin list-pair DOGE USD --shard 1 --tick-size 0.00001 --lot-size 1")]
 pub struct Arguments {
@@ -48,6 +50,10 @@ enum Command {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Change a pair's trading mode or dynamic price band
+    ///
+    /// The settings that are not given keep their values.
+    SetProtection(protection::ProtectionArguments),
     /// Switch shards to this release's execution rules, after all four operators have upgraded
     ///
     /// One proposal covers every shard, unless you select one. The switch cannot be reverted, so
@@ -142,6 +148,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
             session.connect_dedicated_group(shard)?;
             proposal.propose_action(session, shard, VENUE_ACCOUNT, Action::MoveShard)
         }
+        Command::SetProtection(arguments) => protection::propose_protection(session, arguments),
         Command::ListAsset(arguments) => propose_asset(session, arguments),
         Command::ListPair(arguments) => propose_pair(session, arguments),
         Command::ReserveName { pair, proposal } => {

@@ -72,6 +72,7 @@ fn create_spec(arguments: &Arguments) -> Result<ClusterSpec> {
     let spec = match arguments.markets_path.as_deref().map(Listing::read).transpose()? {
         Some(listing) => ClusterSpec {
             shard_loads: listing.compute_shard_loads(),
+            dynamic_bands: listing.to_initial_bands(0),
             ..ClusterSpec::new(listing.assets, listing.markets)
         },
         None => create_sample_spec(),

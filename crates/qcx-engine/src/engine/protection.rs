@@ -1,0 +1,90 @@
+//! Applies a pair's mode and dynamic band to new orders, and publishes changes of its status.
+
+use super::{ActionResult, ShardEngine, reject_if};
+use crate::market::MarketIndex;
+use crate::matching::Taker;
+use crate::protection::ProtectionState;
+use qcx_protocol::capability::Capability;
+use qcx_protocol::event::{Order, Side, TimeInForce};
+use qcx_protocol::outcome::{Outcome, RejectReason};
+use qcx_protocol::protection::*;
+
+impl ShardEngine {
+    #[inline]
+    pub(super) fn get_protection(&self, market: MarketIndex) -> &ProtectionState {
+        &self.protections[usize::from(market)]
+    }
+
+    pub(super) fn set_protection(&mut self, change: &ProtectionChange) -> ActionResult {
+        let market = self.find_listed_market(change.pair)?;
+        let state = &mut self.protections[usize::from(market)];
+        let protection = Protection {
+            mode: change.mode.unwrap_or(state.protection.mode),
+            band_ppm: change.band_ppm.unwrap_or(state.protection.band_ppm),
+            band_window_s: change.band_window_s.unwrap_or(state.protection.band_window_s),
+        };
+        reject_if(!protection.is_valid(), RejectReason::InvalidRules)?;
+        state.proposal.check_order(change.proposed_at)?;
+        state.proposal.record_change(change.proposed_at, self.time);
+        if std::mem::replace(&mut state.protection, protection).mode != protection.mode {
+            self.publish_status(market);
+        }
+        Ok(Outcome::Applied)
+    }
+
+    pub(super) fn publish_status(&mut self, market: MarketIndex) {
+        if self.has_capability(Capability::PriceProtection) {
+            self.output.statuses.push(PairStatus {
+                pair: self.markets.get_pair(market),
+                status: self.get_status(market),
+                mode: self.get_protection(market).protection.mode,
+            });
+        }
+    }
+
+    pub(super) fn describe_protection(&self, market: MarketIndex) -> PairProtection {
+        let state = self.get_protection(market);
+        let mean = state.compute_mean(self.time).filter(|_| state.protection.band_ppm > 0);
+        let band = mean.map(|(mean, _)| state.compute_band(mean));
+        PairProtection { protection: state.protection, band }
+    }
+
+    #[inline]
+    pub(super) fn check_mode(
+        &self,
+        market: MarketIndex,
+        order: &Order,
+    ) -> Result<(), RejectReason> {
+        match self.get_protection(market).protection.mode {
+            TradingMode::Normal => Ok(()),
+            TradingMode::LimitOnly => reject_if(order.price.is_none(), RejectReason::LimitOnlyMode),
+            TradingMode::PostOnly => {
+                let is_immediate =
+                    matches!(order.time_in_force, TimeInForce::Ioc | TimeInForce::Fok);
+                reject_if(order.price.is_none() || is_immediate, RejectReason::PostOnlyMode)
+            }
+        }
+    }
+
+    /// Limits `taker` to what its pair's mode and band allow.
+    #[inline]
+    pub(super) fn apply_protection(&self, taker: &mut Taker) -> Result<(), RejectReason> {
+        let state = self.get_protection(taker.market);
+        taker.is_post_only |= state.protection.mode == TradingMode::PostOnly;
+        if state.protection.band_ppm == 0 {
+            return Ok(());
+        }
+        let Order { side, price, .. } = *taker.order;
+        let best_price = self.books.levels.get_best_price(taker.market, side.opposite());
+        // A limit order can restart a pair whose market has moved away from its last trade.
+        let mean =
+            state.compute_mean(self.time).filter(|&(_, is_recent)| is_recent || price.is_none());
+        let Some(reference) = mean.map(|(mean, _)| mean).or(best_price) else { return Ok(()) };
+        let band = state.compute_band(reference);
+        if !taker.limit_to_band(if side == Side::Buy { band.max } else { band.min }) {
+            return Ok(());
+        }
+        let is_outside = best_price.map_or(price.is_some(), |best| !taker.accepts_price(best));
+        reject_if(is_outside, RejectReason::OutsideDynamicBand)
+    }
+}

@@ -1,0 +1,173 @@
+//! Trading modes, the dynamic band, and statuses in the market feed.
+
+use crate::harness::*;
+use RejectReason::*;
+
+const STEP: Duration = Duration::from_secs(30);
+
+fn set_mode(mode: TradingMode) -> Action {
+    Action::SetProtection(Box::new(ProtectionChange { mode: Some(mode), ..Default::default() }))
+}
+
+fn create_market_order(side: Side, quantity: u64) -> Order {
+    Order { price: None, time_in_force: TimeInForce::Ioc, ..create_order(side, quantity, 1) }
+}
+
+fn execute_trade(shard: &mut TestShard, price: u64) {
+    shard.rest_order(A, create_sell(1, price));
+    assert_eq!(shard.place_order(B, create_buy(1, price)), create_placed(&[(1, price)], 0, 0));
+}
+
+/// The pair has a band of 10%, and has traded at 100.
+fn create_banded_shard() -> TestShard {
+    let dynamic_bands = Some(InitialBands { default_ppm: 100_000, exceptions: Vec::new() });
+    let mut shard = TestShard::new(&Genesis { dynamic_bands, ..GENESIS.clone() }, 0);
+    for account in [A, B, C] {
+        shard.register_account(account, &[(QUOTE, 10_000_000), (BASE, 10_000_000)]);
+    }
+    execute_trade(&mut shard, 100);
+    shard
+}
+
+fn get_band(shard: &TestShard, index: usize) -> Option<(u64, u64)> {
+    shard.get_catalog().protections[index].band.map(|band| (band.min.0, band.max.0))
+}
+
+fn is_cancelled_by_band(shard: &TestShard) -> bool {
+    shard.list_records().any(|(_, record)| record.get_remainder_cause().is_some())
+}
+
+#[test]
+fn market_order_stops_at_the_band() {
+    let mut shard = create_banded_shard();
+    for price in [100, 90, 1] {
+        shard.rest_order(A, create_buy(1, price));
+    }
+    let order = create_market_order(Side::Sell, 5);
+    assert_eq!(shard.place_order(B, order), create_placed(&[(1, 100), (1, 90)], 0, 3));
+    assert!(is_cancelled_by_band(&shard));
+    shard.assert_rejected(B, Action::Place(order), OutsideDynamicBand);
+    // An idle pair still protects a market order.
+    shard.advance_time(100 * STEP);
+    shard.assert_rejected(B, Action::Place(order), OutsideDynamicBand);
+}
+
+#[test]
+fn limit_order_neither_trades_nor_rests_beyond_the_band() {
+    let mut shard = create_banded_shard();
+    shard.assert_rejected(A, Action::Place(create_buy(1, 111)), OutsideDynamicBand);
+    let target = shard.rest_order(A, create_buy(1, 95));
+    let replace = Action::Replace { target, order: create_buy(1, 150) };
+    shard.assert_rejected(A, replace, OutsideDynamicBand);
+    shard.rest_order(B, create_sell(1, 110));
+    shard.rest_order(B, create_sell(1, 111));
+    let order = Order { time_in_force: TimeInForce::Fok, ..create_buy(2, 150) };
+    shard.assert_rejected(A, Action::Place(order), InsufficientLiquidity);
+    assert_eq!(shard.place_order(A, create_buy(3, 150)), create_placed(&[(1, 110)], 0, 2));
+    assert!(is_cancelled_by_band(&shard));
+}
+
+#[test]
+fn band_follows_the_mean_of_ten_steps() {
+    let mut shard = create_banded_shard();
+    execute_trade(&mut shard, 110);
+    assert_eq!(get_band(&shard, 0), Some((90, 110)));
+    shard.advance_time(STEP);
+    assert_eq!(get_band(&shard, 0), Some((91, 111)));
+    shard.advance_time(4 * STEP);
+    execute_trade(&mut shard, 115);
+    assert_eq!(get_band(&shard, 0), Some((95, 115)));
+    shard.advance_time(10 * STEP);
+    assert_eq!(get_band(&shard, 0), Some((104, 126)));
+}
+
+#[test]
+fn limit_orders_restart_a_pair_after_one_window() {
+    let mut shard = create_banded_shard();
+    shard.rest_order(A, create_sell(1, 200));
+    shard.rest_order(A, create_sell(1, 221));
+    shard.advance_time(9 * STEP);
+    shard.assert_rejected(B, Action::Place(create_buy(2, 300)), OutsideDynamicBand);
+    shard.advance_time(STEP);
+    assert_eq!(shard.place_order(B, create_buy(2, 300)), create_placed(&[(1, 200)], 0, 1));
+    assert_eq!(get_band(&shard, 0), Some((180, 220)));
+}
+
+#[test]
+fn cause_stays_in_the_leaf_of_a_large_outcome() {
+    let mut shard = create_banded_shard();
+    for _ in 0..90 {
+        let request = shard.create_request(A, vec![Action::Place(create_sell(1, 100)); 256]);
+        shard.execute_block(&[request]);
+    }
+    shard.place_order(B, create_buy(30_000, 111));
+    let update = shard.updates.iter().find(|update| update.account == B).unwrap();
+    assert!(codec::encode(&update.records[0]).len() > 65_536);
+    assert_eq!(update.records[1].get_remainder_cause(), Some(RemovalCause::DynamicBand));
+}
+
+#[test]
+fn modes_restrict_new_orders() {
+    let mut shard = TestShard::with_escrow(1_000);
+    let target = shard.rest_order(A, create_sell(5, 10));
+    let quote_buy =
+        Action::BuyWithQuote { pair: PAIR, amount: Amount(10), self_trade: Default::default() };
+    shard.assert_applied(A, set_mode(TradingMode::LimitOnly));
+    shard.assert_rejected(B, Action::Place(create_market_order(Side::Buy, 1)), LimitOnlyMode);
+    shard.assert_rejected(B, quote_buy.clone(), LimitOnlyMode);
+    assert_eq!(shard.place_order(B, create_buy(1, 10)), create_placed(&[(1, 10)], 0, 0));
+
+    shard.assert_applied(A, set_mode(TradingMode::PostOnly));
+    shard.assert_rejected(B, quote_buy, PostOnlyMode);
+    let order = Order { time_in_force: TimeInForce::Ioc, ..create_buy(1, 9) };
+    shard.assert_rejected(B, Action::Place(order), PostOnlyMode);
+    shard.assert_rejected(B, Action::Place(create_buy(1, 10)), WouldCross);
+    shard.rest_order(B, create_buy(1, 9));
+    shard.assert_rejected(A, Action::Replace { target, order: create_sell(1, 9) }, WouldCross);
+}
+
+#[test]
+fn invalid_and_superseded_changes_are_rejected() {
+    let mut shard = TestShard::with_escrow(1_000);
+    let create_action = |band_ppm, band_window_s, time| {
+        let proposed_at = Timestamp(time);
+        let change =
+            ProtectionChange { band_ppm, band_window_s, proposed_at, ..Default::default() };
+        Action::SetProtection(Box::new(change))
+    };
+    shard.assert_rejected(A, create_action(Some(1_000_001), None, 0), InvalidRules);
+    shard.assert_rejected(A, create_action(Some(1), Some(0), 0), InvalidRules);
+    shard.assert_applied(A, create_action(Some(5), None, 2));
+    shard.assert_rejected(A, create_action(Some(6), None, 1), Superseded);
+    let expected = Protection { band_ppm: 5, ..Protection::default() };
+    assert_eq!(shard.get_catalog().protections[0].protection, expected);
+}
+
+#[test]
+fn market_feed_has_each_status_of_one_block() {
+    use MarketStatus::{Halted, Open};
+    let mut shard = create_banded_shard();
+    let set_status = |status| Action::SetVenueStatus { status, proposed_at: Timestamp::ZERO };
+    let (successor, tick_size) = (PairId(7), Amount(2 * Amount::ONE.0));
+    let actions = [
+        set_status(Halted),
+        set_mode(TradingMode::PostOnly),
+        set_status(Open),
+        Action::ChangeTickSize { pair: PAIR, successor, tick_size },
+    ];
+    let request = shard.create_request(A, actions);
+    shard.execute_block(&[request]);
+    let expected = [
+        (PAIR, Halted, TradingMode::Normal),
+        (PAIR, Halted, TradingMode::PostOnly),
+        (PAIR, Open, TradingMode::PostOnly),
+        (PAIR, Halted, TradingMode::PostOnly),
+        (successor, Open, TradingMode::PostOnly),
+    ];
+    assert_eq!(
+        shard.statuses,
+        expected.map(|(pair, status, mode)| PairStatus { pair, status, mode })
+    );
+    assert_eq!(shard.get_catalog().protections[1].protection.band_ppm, 100_000);
+    assert_eq!(get_band(&shard, 1), None);
+}
