@@ -1,12 +1,16 @@
-//! Spreads the logins of a new connection over time while three other operators are connected.
-//! Signing thousands of them at once would delay the client's requests.
+//! Spreads the logins of a new connection over time. Signing thousands of them at once would delay
+//! the client's requests, and its other connections' handshakes.
 
 use super::types::KeyId;
 use qcx_protocol::{Digest, Timestamp};
 use std::time::Duration;
 
 /// Fewer keys are signed within half a millisecond.
-pub(super) const MIN_PACED_KEY_COUNT: usize = 32;
+const MIN_PACED_KEY_COUNT: usize = 32;
+/// Bounds how long a step delays a request. Over 8,000 keys therefore exceed `PACING_DURATION`.
+const MAX_KEYS_PER_STEP: usize = 64;
+/// The same while fewer than three other operators are connected, when no request can complete.
+const MAX_KEYS_PER_URGENT_STEP: usize = 1024;
 /// Short, because one of the other three operators may be faulty.
 const PACING_DURATION: Duration = Duration::from_millis(250);
 const STEP_INTERVAL: Duration = Duration::from_millis(2);
@@ -20,6 +24,10 @@ pub(super) struct PacedLogins {
     sent_count: usize,
 }
 
+pub(super) fn needs_pacing(key_count: usize, is_urgent: bool) -> bool {
+    key_count >= if is_urgent { MAX_KEYS_PER_URGENT_STEP } else { MIN_PACED_KEY_COUNT }
+}
+
 impl PacedLogins {
     pub fn new(now: Timestamp, challenge: Digest, node_time: Timestamp, keys: Vec<KeyId>) -> Self {
         Self { challenge, node_time, started_at: now, next_step_at: now, keys, sent_count: 0 }
@@ -27,10 +35,12 @@ impl PacedLogins {
 
     pub fn take_due_keys(&mut self, now: Timestamp, is_urgent: bool) -> &[KeyId] {
         self.next_step_at = now + STEP_INTERVAL;
-        let progress =
-            if is_urgent { 1.0 } else { (now - self.started_at).div_duration_f64(PACING_DURATION) };
-        let due_count =
-            ((self.keys.len() as f64 * progress) as usize).clamp(self.sent_count, self.keys.len());
+        let progress = (now - self.started_at).div_duration_f64(PACING_DURATION);
+        let step_count = match is_urgent {
+            true => MAX_KEYS_PER_URGENT_STEP,
+            false => MAX_KEYS_PER_STEP.min(((self.keys.len() as f64 * progress) as usize).saturating_sub(self.sent_count)),
+        };
+        let due_count = self.keys.len().min(self.sent_count + step_count);
         &self.keys[std::mem::replace(&mut self.sent_count, due_count)..due_count]
     }
 

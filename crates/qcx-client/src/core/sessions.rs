@@ -2,7 +2,7 @@
 
 use super::group_table::GroupTable;
 use super::outputs::OutputQueue;
-use super::paced_logins::{MIN_PACED_KEY_COUNT, PacedLogins};
+use super::paced_logins::{PacedLogins, needs_pacing};
 use super::types::{InputError, KeyId, NodeIndex, OperatorSet};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::coverage::RarePath;
@@ -421,9 +421,9 @@ impl Sessions {
         challenge: Digest,
         node_time: Timestamp,
     ) -> bool {
-        if self.nodes[node].paced_logins.is_none() && self.has_quorum_in_each_group(node) {
-            let keys = self.list_keys(node);
-            self.nodes[node].paced_logins = (keys.len() >= MIN_PACED_KEY_COUNT)
+        if self.nodes[node].paced_logins.is_none() {
+            let (keys, is_urgent) = (self.list_keys(node), !self.has_quorum_in_each_group(node));
+            self.nodes[node].paced_logins = needs_pacing(keys.len(), is_urgent)
                 .then(|| PacedLogins::new(now, challenge, node_time, keys));
         }
         self.nodes[node].paced_logins.is_some()

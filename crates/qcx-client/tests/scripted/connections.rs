@@ -84,6 +84,41 @@ fn many_logins_delay_a_session_only_while_three_others_are_open() {
 }
 
 #[test]
+fn no_step_signs_all_logins_of_a_client_with_many_keys() {
+    const KEY_COUNT: usize = 2_500;
+    let venue = &mut Venue::new();
+    let cluster_id = venue.core.committee().cluster_id;
+    for account in 100..100 + KEY_COUNT as u64 {
+        let key = venue.core.add_key(derive_account_key(AccountId(account)));
+        venue.core.log_in(key, SHARD).unwrap();
+    }
+    let core = &mut venue.core;
+    (0..OPERATOR_COUNT).for_each(|node| core.on_disconnected(node));
+    // The fourth node connects while three are open. Each flush is late, as on a busy thread.
+    let mut now = Timestamp(1 << 60);
+    for (node, max_step_count) in [(0, 1024), (1, 1024), (2, 1024), (3, 64)] {
+        let welcome = NodeMessage::Welcome {
+            protocol_version: PROTOCOL_VERSION,
+            cluster_id,
+            challenge: Digest::ZERO,
+            time: now,
+            committee_changes: Vec::new(),
+        };
+        core.on_message(now, node, welcome);
+        let mut login_count = 0;
+        while core.list_connected_operators(SHARD).len() == node || login_count == 0 {
+            now = now + std::time::Duration::from_millis(20);
+            core.flush(now);
+            let outputs = std::iter::from_fn(|| core.pop_output());
+            let step_count = outputs.filter(|output| matches!(output, ClientOutput::Send(_, ClientMessage::Login { .. }))).count();
+            assert!((1..=max_step_count).contains(&step_count), "node {node}: {step_count} logins");
+            login_count += step_count;
+        }
+        assert!(login_count >= KEY_COUNT);
+    }
+}
+
+#[test]
 fn node_reports_its_versions_for_as_long_as_its_connection_lasts() {
     let mut venue = Venue::new();
     venue.run_milliseconds(5);

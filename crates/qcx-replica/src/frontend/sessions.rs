@@ -14,6 +14,8 @@ use std::hash::Hash;
 /// Deliveries that keep their leaves after a login or subscription, which the nodes that the client
 /// has chosen for its leaves may not have processed yet.
 const INITIAL_LEAF_DELIVERY_COUNT: u8 = 8;
+/// The logins of a closed connection that are prefetched together.
+const REMOVAL_BATCH_SIZE: usize = 32;
 
 pub struct Session {
     pub challenge: Digest,
@@ -92,8 +94,9 @@ impl Sessions {
         let Some(session) = self.sessions.remove(&connection) else { return false };
         self.login_count -= session.keys.len();
         self.closed_readers.extend(session.read_groups.iter().map(|&group| (connection, group)));
-        for key in session.keys {
-            remove_from_index(&mut self.connections_by_key, key, connection);
+        for keys in session.keys.chunks(REMOVAL_BATCH_SIZE) {
+            self.prefetch_keys(keys.iter().copied());
+            keys.iter().for_each(|&key| remove_from_index(&mut self.connections_by_key, key, connection));
         }
         for shard in session.subscribed_shards {
             remove_from_index(&mut self.subscribers_by_shard, shard, connection);
