@@ -84,6 +84,9 @@ pub struct DriverOptions {
     /// Give each account its own client and connections
     #[arg(long, conflicts_with = "clients")]
     client_per_account: bool,
+    /// Log an account without resting orders in only when it sends its first timed event
+    #[arg(long)]
+    log_in_on_demand: bool,
     /// Make each client verify every header's signatures itself
     #[arg(long)]
     no_shared_cache: bool,
@@ -115,6 +118,7 @@ impl DriverOptions {
         LoadOptions {
             client_count: self.clients,
             has_client_per_account: self.client_per_account,
+            logs_in_on_demand: self.log_in_on_demand,
             shares_verification_cache: !self.no_shared_cache,
             thread_count: self.threads.unwrap_or(LoadOptions::default().thread_count),
             send_interval: Duration::from_micros(self.send_interval_us.into()),

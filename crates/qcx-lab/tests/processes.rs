@@ -310,3 +310,12 @@ fn gateway_benchmark_runs_each_measurement() {
         assert_eq!(table.lines().count(), 1 + row_count, "{table}");
     }
 }
+
+#[test]
+fn dormant_accounts_log_in_on_demand_while_new_accounts_deposit_and_read() {
+    let report = Lab::new().run_checked(
+        "bench --profile dormant --rate 1000 --seconds 2 --accounts 600 --shards 2 \
+         --resting-orders 500 --clients 4 --new-accounts-per-second 20 --log-in-on-demand",
+    );
+    assert!(report["onboarding_latency_ms"]["max"].is_f64());
+}

@@ -73,6 +73,12 @@ pub enum ClientMessage {
     GetSubkeys {
         key: PublicKey,
     },
+    /// Like `Login`, with one signature for a connection to each operator. It needs protocol 2.
+    SharedLogin {
+        key: PublicKey,
+        statement: Box<SharedLoginStatement>,
+        signature: Signature,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,6 +109,18 @@ impl LoginStatement {
 }
 
 impl Statement for LoginStatement {
+    const DOMAIN: SignatureDomain = SignatureDomain::Login;
+}
+
+/// An operator chooses only its own challenge, so it cannot replay this to another one either.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedLoginStatement {
+    /// Indexed by operator. `Digest::ZERO` stands for no connection.
+    pub challenges: [Digest; OPERATOR_COUNT],
+}
+
+/// Its encoding is longer than that of any `LoginStatement`.
+impl Statement for SharedLoginStatement {
     const DOMAIN: SignatureDomain = SignatureDomain::Login;
 }
 

@@ -176,7 +176,8 @@ impl Simulation {
         if let Some((&id, connection)) = connections
             .find(|(_, connection)| connection.initiator == Initiator::DedicatedNode(node))
         {
-            connection.is_logged_in |= matches!(message, ClientMessage::Login { .. });
+            connection.is_logged_in |=
+                matches!(message, ClientMessage::Login { .. } | ClientMessage::SharedLogin { .. });
             if connection.is_logged_in {
                 self.send_to_frontend(id, message);
             }

@@ -167,7 +167,7 @@ impl ClientCore {
     }
 
     /// Logs `key` in at the shard's nodes. Every call that uses a key does this when necessary;
-    /// calling it beforehand takes four signatures out of that call's latency.
+    /// calling it beforehand takes a signature out of that call's latency.
     pub fn log_in(&mut self, key: KeyId, shard: ShardId) -> Result<(), InputError> {
         self.context.sessions.log_in(key, shard)
     }

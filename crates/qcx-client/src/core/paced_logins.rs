@@ -38,7 +38,9 @@ impl PacedLogins {
         let progress = (now - self.started_at).div_duration_f64(PACING_DURATION);
         let step_count = match is_urgent {
             true => MAX_KEYS_PER_URGENT_STEP,
-            false => MAX_KEYS_PER_STEP.min(((self.keys.len() as f64 * progress) as usize).saturating_sub(self.sent_count)),
+            false => MAX_KEYS_PER_STEP.min(
+                ((self.keys.len() as f64 * progress) as usize).saturating_sub(self.sent_count),
+            ),
         };
         let due_count = self.keys.len().min(self.sent_count + step_count);
         &self.keys[std::mem::replace(&mut self.sent_count, due_count)..due_count]

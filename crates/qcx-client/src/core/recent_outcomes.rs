@@ -16,8 +16,8 @@ const MAX_RECORD_COUNT: usize = 1024;
 pub(super) struct RecentOutcomes {
     /// A client that never resubmits keeps no update.
     is_enabled: bool,
-    /// Oldest first, each with the key of the submission that it completed.
-    updates: VecDeque<(NumberSpace, KeyId, Arc<CertifiedUpdate>)>,
+    /// Oldest first, each with the key of the submission that it completed, and its `count_records`.
+    updates: VecDeque<(NumberSpace, KeyId, usize, Arc<CertifiedUpdate>)>,
     record_count: usize,
 }
 
@@ -33,19 +33,20 @@ impl RecentOutcomes {
         key: KeyId,
         certified: &Arc<CertifiedUpdate>,
     ) {
-        let is_latest = |(.., latest): &(_, _, _)| Arc::ptr_eq(latest, certified);
+        let is_latest = |(.., latest): &(_, _, _, _)| Arc::ptr_eq(latest, certified);
         if !self.is_enabled
             || self.updates.back().is_some_and(is_latest)
             || certified.update.records.len() > MAX_RECORD_COUNT
         {
             return;
         }
-        self.updates.push_back((space, key, certified.clone()));
-        self.record_count += count_records(certified);
-        while let Some((.., oldest)) =
+        let record_count = count_records(certified);
+        self.updates.push_back((space, key, record_count, certified.clone()));
+        self.record_count += record_count;
+        while let Some((.., oldest_count, _)) =
             self.updates.pop_front_if(|_| self.record_count > MAX_RECORD_COUNT)
         {
-            self.record_count -= count_records(&oldest);
+            self.record_count -= oldest_count;
         }
     }
 
@@ -63,7 +64,7 @@ impl RecentOutcomes {
             matches!(record, Record::Executed { event, .. }
                 if event.number == id.number && event.action.authorizer() == id.space.authorizer)
         };
-        let mut updates = self.updates.iter().rev().filter(|(space, recipient, certified)| {
+        let mut updates = self.updates.iter().rev().filter(|(space, recipient, _, certified)| {
             (*space, *recipient) == (id.space, key) && certified.header().epoch == epoch
         });
         updates.find_map(|(.., certified)| {

@@ -8,9 +8,11 @@ use foldhash::{HashMap, HashSet};
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::message::{
     CallId, ClientMessage, LoginStatement, NodeVersions, PROTOCOL_VERSION, RefusalCause,
+    SharedLoginStatement,
 };
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
+use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +51,15 @@ struct Session {
     silence: Duration,
     /// How much longer the node may be verifying logins, which it does not acknowledge.
     login_allowance: Duration,
+}
+
+impl Session {
+    /// Returns whether the caller must send a login of `key`.
+    fn add_login(&mut self, key: KeyId) -> bool {
+        let is_new = self.logged_in_keys.insert(key);
+        self.login_allowance += LOGIN_ALLOWANCE * u32::from(is_new);
+        is_new
+    }
 }
 
 struct Node {
@@ -327,18 +338,40 @@ impl Sessions {
                 && group.latest_key.replace(key) != Some(key)
                 && group.keys.insert(key)
             {
-                for node in group.nodes.into_iter().flatten() {
-                    self.send_login(node, key);
-                }
+                let nodes = group.nodes;
+                self.send_shared_login(nodes, key);
+                nodes.into_iter().flatten().for_each(|node| self.send_login(node, key));
             }
         }
         Ok(())
     }
 
+    /// Logs `key` in with one signature at those of `nodes` that have reported their versions.
+    /// Nodes of earlier releases report none.
+    fn send_shared_login(&mut self, nodes: [Option<NodeIndex>; OPERATOR_COUNT], key: KeyId) {
+        let mut challenges = [Digest::ZERO; OPERATOR_COUNT];
+        let recipients = nodes.into_iter().flatten().filter(|&node| {
+            let Node { operator, session: Some(session), versions: Some(_), .. } =
+                &mut self.nodes[node]
+            else {
+                return false;
+            };
+            challenges[operator.index()] = session.challenge;
+            session.add_login(key)
+        });
+        let recipients = SmallVec::<[_; OPERATOR_COUNT]>::from_iter(recipients);
+        if !recipients.is_empty() {
+            let (key, statement) =
+                (self.get_key(key), Box::new(SharedLoginStatement { challenges }));
+            let signature = key.sign(&self.cluster_id, &*statement);
+            let login = ClientMessage::SharedLogin { key: key.public_key(), statement, signature };
+            self.outputs.push_message(recipients, login);
+        }
+    }
+
     fn send_login(&mut self, node: NodeIndex, key: KeyId) {
         let Node { operator, session: Some(session), .. } = &mut self.nodes[node] else { return };
-        if session.logged_in_keys.insert(key) {
-            session.login_allowance += LOGIN_ALLOWANCE;
+        if session.add_login(key) {
             let statement = LoginStatement { operator: *operator, challenge: session.challenge };
             let login = create_login(&self.keys[key.0 as usize], &self.cluster_id, &statement);
             self.outputs.push_message([node], login);

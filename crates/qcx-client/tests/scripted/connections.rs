@@ -110,12 +110,46 @@ fn no_step_signs_all_logins_of_a_client_with_many_keys() {
             now = now + std::time::Duration::from_millis(20);
             core.flush(now);
             let outputs = std::iter::from_fn(|| core.pop_output());
-            let step_count = outputs.filter(|output| matches!(output, ClientOutput::Send(_, ClientMessage::Login { .. }))).count();
+            let step_count = outputs
+                .filter(|output| {
+                    matches!(output, ClientOutput::Send(_, ClientMessage::Login { .. }))
+                })
+                .count();
             assert!((1..=max_step_count).contains(&step_count), "node {node}: {step_count} logins");
             login_count += step_count;
         }
         assert!(login_count >= KEY_COUNT);
     }
+}
+
+#[test]
+fn key_logs_in_with_one_signature_at_the_nodes_that_have_reported_their_versions() {
+    let mut venue = Venue::new();
+    venue.run_milliseconds(20);
+    let (now, cluster_id) = (venue.get_client_time(), venue.core.committee().cluster_id);
+    let core = &mut venue.core;
+    core.on_disconnected(3);
+    let welcome = NodeMessage::Welcome {
+        protocol_version: 1,
+        cluster_id,
+        challenge: Digest([9; 32]),
+        time: now,
+        committee_changes: Vec::new(),
+    };
+    core.on_message(now, 3, welcome);
+    while core.pop_output().is_some() {}
+    let key = core.add_key(derive_account_key(AccountId(100)));
+    core.log_in(key, SHARD).unwrap();
+    let logins =
+        Vec::from_iter(std::iter::from_fn(|| core.pop_output()).map(|output| match output {
+            ClientOutput::Send(node, ClientMessage::SharedLogin { signature, .. }) => {
+                (node, Some(signature))
+            }
+            ClientOutput::Send(node, ClientMessage::Login { .. }) => (node, None),
+            _ => panic!("expected only logins"),
+        }));
+    let signature = Some(logins[0].1.unwrap());
+    assert_eq!(logins, [(0, signature), (1, signature), (2, signature), (3, None)]);
 }
 
 #[test]

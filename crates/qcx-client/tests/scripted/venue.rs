@@ -389,6 +389,15 @@ impl Venue {
                 assert!(connection.keys.insert(key), "the key logged in twice");
                 connection.delivery_count = 0;
             }
+            ClientMessage::SharedLogin { key, statement, signature } => {
+                assert_eq!(
+                    statement.challenges[node],
+                    Digest([replica.connection_count as u8; 32])
+                );
+                assert!(key.verify(&self.committee.cluster_id, &*statement, &signature));
+                assert!(connection.keys.insert(key), "the key logged in twice");
+                connection.delivery_count = 0;
+            }
             ClientMessage::Ping { call } => {
                 connection.outbox.push_back(NodeMessage::Pong { call, time: self.time })
             }

@@ -488,7 +488,11 @@ fn estimate_call_cost(message: &ClientFrame, frame_size: usize, has_account: boo
     match message {
         ClientFrame::Request(_) if has_account => 0,
         ClientFrame::Request(_)
-        | ClientFrame::Other(ClientMessage::Submit(_) | ClientMessage::Login { .. }) => 16,
+        | ClientFrame::Other(
+            ClientMessage::Submit(_)
+            | ClientMessage::Login { .. }
+            | ClientMessage::SharedLogin { .. },
+        ) => 16,
         ClientFrame::Other(ClientMessage::SubscribeMarket { .. }) => 4,
         _ => 1 + frame_size / 256,
     }

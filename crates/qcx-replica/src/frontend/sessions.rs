@@ -96,7 +96,8 @@ impl Sessions {
         self.closed_readers.extend(session.read_groups.iter().map(|&group| (connection, group)));
         for keys in session.keys.chunks(REMOVAL_BATCH_SIZE) {
             self.prefetch_keys(keys.iter().copied());
-            keys.iter().for_each(|&key| remove_from_index(&mut self.connections_by_key, key, connection));
+            keys.iter()
+                .for_each(|&key| remove_from_index(&mut self.connections_by_key, key, connection));
         }
         for shard in session.subscribed_shards {
             remove_from_index(&mut self.subscribers_by_shard, shard, connection);

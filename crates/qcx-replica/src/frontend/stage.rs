@@ -21,7 +21,8 @@ use crate::status_reporter::StatusReporter;
 use crate::verification::Verdicts;
 use crate::{ClockOffset, ConnectionId, Effect, Outbox, ReplicaInput, Stage};
 use qcx_protocol::message::{
-    ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause, get_min_protocol_version,
+    ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause, SharedLoginStatement,
+    get_min_protocol_version,
 };
 use qcx_protocol::query::Read;
 use qcx_protocol::signature::{SignatureDomain, SignedBytes};
@@ -52,7 +53,7 @@ pub struct Frontend {
     shared_clock_offset: Option<ClockOffset>,
     /// In a follower: the groups that are not behind their sources.
     current_groups: Vec<GroupId>,
-    queued_logins: Vec<(ConnectionId, PublicKey, Signature)>,
+    queued_logins: Vec<(ConnectionId, PublicKey, Signature, Option<Box<SharedLoginStatement>>)>,
     queued_messages: Vec<(ConnectionId, ClientMessage, Timestamp)>,
     /// Their sessions stay open until their queued messages are processed.
     closed_connections: Vec<ConnectionId>,
@@ -227,12 +228,21 @@ impl Frontend {
     }
 
     fn process_logins(&mut self, outbox: &mut Outbox) {
+        self.sessions.prefetch_keys(self.queued_logins.iter().map(|login| login.1));
         let logins: Vec<_> = (std::mem::take(&mut self.queued_logins).into_iter())
-            .filter_map(|(connection, key, signature)| {
+            .filter_map(|(connection, key, signature, shared)| {
                 let session = self.sessions.get(connection)?;
                 let statement = self.create_login_statement(session.challenge);
+                let message = match shared {
+                    // The signature is then invalid unless it covers this connection's challenge.
+                    Some(mut shared) => {
+                        shared.challenges[statement.operator.index()] = statement.challenge;
+                        codec::encode(&shared)
+                    }
+                    None => codec::encode(&statement),
+                };
                 let is_new = !self.sessions.is_logged_in(connection, &key);
-                is_new.then(|| (connection, key, signature, codec::encode(&statement)))
+                is_new.then_some((connection, key, signature, message))
             })
             .collect();
         let items: Vec<_> = (logins.iter())
@@ -309,7 +319,10 @@ impl Stage for Frontend {
             FrontendInput::Notice(group, notice) => self.handle_notice(group, notice, now, outbox),
             FrontendInput::Message(connection, message) => match message {
                 ClientMessage::Login { key, signature } => {
-                    self.queued_logins.push((connection, key, signature));
+                    self.queued_logins.push((connection, key, signature, None));
+                }
+                ClientMessage::SharedLogin { key, statement, signature } => {
+                    self.queued_logins.push((connection, key, signature, Some(statement)));
                 }
                 ClientMessage::SubscribeMarket { shard, is_enabled } => {
                     let is_hosted = self.admission.find_group(shard).is_ok();

@@ -106,6 +106,25 @@ fn replayed_login_closes_only_the_replaying_connection() {
 }
 
 #[test]
+fn shared_login_needs_the_challenge_of_its_connection_at_the_index_of_the_operator() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let ((owner, challenge), (replayer, other_challenge)) =
+        (harness.open_connection(), harness.open_connection());
+    // Operator 1 has passed the challenge of its own connection to this node on to the owner.
+    let challenges = [challenge, other_challenge, Digest::ZERO, Digest::ZERO];
+    let (key, statement) = (
+        derive_account_key(1),
+        Box::new(qcx_protocol::message::SharedLoginStatement { challenges }),
+    );
+    let signature = key.sign(&harness.venue.committee.cluster_id, &*statement);
+    let login = ClientMessage::SharedLogin { key: key.public_key(), statement, signature };
+    harness.send_message(replayer, login.clone());
+    harness.send_message(owner, login);
+    assert_eq!(list_disconnections(&harness.poll_effects()), [replayer]);
+    assert_eq!(send_calls(&mut harness, owner, 1), [Ok(()); 2]);
+}
+
+#[test]
 fn excess_logins_evict_a_connection_without_an_account() {
     let mut harness = FrontendHarness::new(FrontendConfig { max_logins: 10, ..Default::default() });
     harness.change_account_key(0, true);

@@ -2,6 +2,7 @@
 //! from its scheduled send time to its verified receipt.
 
 mod latency;
+mod on_demand_logins;
 mod onboarding;
 mod origins;
 mod pending;
@@ -60,7 +61,9 @@ pub fn run_load(
     let mut workers = (plan::plan_threads(workload, &context.shards, target, options).into_iter())
         .map(|plan| Worker::new(&context, plan))
         .collect::<Result<Vec<_>, _>>()?;
-    let mut phases = vec![Phase::Connect, Phase::Fund, Phase::Preload, Phase::Timed];
+    let mut phases = vec![Phase::Connect, Phase::Fund, Phase::Preload];
+    phases.extend(options.logs_in_on_demand.then_some(Phase::Reconnect));
+    phases.push(Phase::Timed);
     if options.is_recording {
         phases.extend(options.share.map(|_| Phase::Settle));
         phases.push(Phase::Verify);

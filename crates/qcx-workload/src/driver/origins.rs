@@ -17,6 +17,8 @@ pub struct OriginState {
     pub was_refused: bool,
     /// When a row last completed, or became the only pending one.
     pub last_progress_at: Timestamp,
+    /// The next index of a feed that waits for the account's login.
+    pub suspended_feed_index: Option<u64>,
     may_be_queueing: bool,
 }
 
@@ -30,6 +32,7 @@ impl OriginState {
             pending_row_count: 0,
             was_refused: false,
             last_progress_at: Timestamp::ZERO,
+            suspended_feed_index: None,
             may_be_queueing: false,
         }
     }

@@ -51,6 +51,9 @@ pub struct LoadOptions {
     /// Accounts per second that log in, register, deposit and read their balance during the timed
     /// phase. They are in addition to those of the workload.
     pub new_accounts_per_second: u32,
+    /// Replaces the clients after the preload, and logs an account without preload rows in only with
+    /// its first timed row. Otherwise all accounts are logged in from the start.
+    pub logs_in_on_demand: bool,
     pub share: Option<LoadShare>,
     /// The clients follow the changes of this file.
     pub topology_file: Option<PathBuf>,
@@ -74,6 +77,7 @@ impl Default for LoadOptions {
             is_recording: false,
             probes_per_second: 0,
             new_accounts_per_second: 0,
+            logs_in_on_demand: false,
             share: None,
             topology_file: None,
             is_stop_requested: Arc::default(),
@@ -98,6 +102,8 @@ pub enum Phase {
     /// Registers the accounts and makes their deposits.
     Fund,
     Preload,
+    /// Only with `LoadOptions::logs_in_on_demand`.
+    Reconnect,
     Timed,
     /// Waits until the other processes of a `LoadShare` have finished.
     Settle,

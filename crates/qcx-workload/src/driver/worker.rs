@@ -123,7 +123,7 @@ impl<'a> Worker<'a> {
                 max_polled_feeds: 1,
                 max_events_per_request: options.max_events_per_request,
                 max_requests_in_flight: options.max_requests_in_flight,
-                connects_on_demand: true,
+                connects_on_demand: !options.logs_in_on_demand,
                 committee_changes: target.committee_changes.to_vec(),
                 seed: self.get_client_id(client).into(),
                 ..ClientConfig::default()
@@ -134,6 +134,10 @@ impl<'a> Worker<'a> {
                 false => core,
             });
         }
+        Ok(())
+    }
+
+    pub fn add_accounts(&mut self) -> Result<(), LoadError> {
         for (plan, client) in self.plan.accounts.iter().zip((0..self.plan.client_count).cycle()) {
             let (core, key) =
                 (self.driver.core_mut(client), self.context.derive_account_key(plan.account));
@@ -261,7 +265,7 @@ impl<'a> Worker<'a> {
         (self.context.shards[&row.pair], row.account)
     }
 
-    fn find_origin_index(&self, row_index: u32) -> OriginIndex {
+    pub fn find_origin_index(&self, row_index: u32) -> OriginIndex {
         self.origins.indexes[&self.get_row_origin(row_index)]
     }
 
@@ -278,6 +282,7 @@ impl<'a> Worker<'a> {
     ) {
         let row = &self.context.workload.rows[row_index as usize];
         let event = row.to_event();
+        self.resume_feed(origin_index);
         let max_requests_in_flight = self.context.options.max_requests_in_flight;
         let state = &mut self.origins.states[origin_index as usize];
         let is_repeated = state.highest_number >= Some(event.number);
@@ -374,6 +379,7 @@ impl<'a> Worker<'a> {
         origin @ (shard, account): OriginId,
         query: AccountQuery,
     ) -> Result<(), LoadError> {
+        self.resume_feed(self.origins.indexes[&origin]);
         let OriginState { client, public_key: key, .. } = self.origins[&origin];
         self.start_read(client, shard, Query::Account { account, key, query })
     }

@@ -36,6 +36,7 @@ impl Frontend {
             ClientMessage::GetSubkeys { key } => return self.send_subkeys(connection, key, outbox),
             ClientMessage::Submit(_)
             | ClientMessage::Login { .. }
+            | ClientMessage::SharedLogin { .. }
             | ClientMessage::Hello { .. }
             | ClientMessage::SetDelivery(_)
             | ClientMessage::SubscribeMarket { .. } => return,

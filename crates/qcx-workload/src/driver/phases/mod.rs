@@ -31,6 +31,11 @@ pub fn create_source(
     Ok(match phase {
         Phase::Connect => {
             worker.create_clients()?;
+            worker.add_accounts()?;
+            Box::new(setup::Connection::default())
+        }
+        Phase::Reconnect => {
+            worker.replace_clients()?;
             Box::new(setup::Connection::default())
         }
         Phase::Fund => Box::new(setup::Funding::default()),
@@ -52,7 +57,7 @@ impl Worker<'_> {
     pub fn count_tasks(&self, phase: Phase) -> usize {
         let deposits = self.plan.accounts.iter().flat_map(|plan| plan.deposits.values());
         match phase {
-            Phase::Connect => self.plan.client_count,
+            Phase::Connect | Phase::Reconnect => self.plan.client_count,
             Phase::Fund => deposits.map(|deposits| deposits.len() + 1).sum(),
             Phase::Preload => self.plan.preload_rows.len(),
             Phase::Timed => self.plan.timed_rows.len(),
