@@ -154,6 +154,14 @@ class ClientMessageGetSubkeys:
     key: PublicKey
 
 
+@dataclass(frozen=True, slots=True)
+class ClientMessageSharedLogin:
+    tag: ClassVar[str] = "SharedLogin"
+    key: PublicKey
+    statement: SharedLoginStatement
+    signature: Signature
+
+
 ClientMessage: TypeAlias = (
     ClientMessageSubmit
     | ClientMessageLogin
@@ -165,6 +173,7 @@ ClientMessage: TypeAlias = (
     | ClientMessageCallSource
     | ClientMessageHello
     | ClientMessageGetSubkeys
+    | ClientMessageSharedLogin
 )
 
 
@@ -200,6 +209,11 @@ class DeliveryMode(StrEnum):
 class LoginStatement:
     operator: OperatorId
     challenge: Digest
+
+
+@dataclass(frozen=True, slots=True)
+class SharedLoginStatement:
+    challenges: tuple[Digest, Digest, Digest, Digest]
 
 
 @dataclass(frozen=True, slots=True)
