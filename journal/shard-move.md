@@ -1,5 +1,7 @@
 # Moving one shard out of its group
 
+[Added groups](added-groups.md) have replaced this design, and keep its transfer and forwarding.
+
 ## Problem
 
 The unit of placement was the group, fixed in the genesis. A venue with one group could never add a machine, and
@@ -66,3 +68,9 @@ both keep the higher time, but the check required an update's `time` to equal it
 Lowering the shard's time instead would revive expired requests. `shard_time_does_not_follow_a_dedicated_group_whose_clocks_are_behind` scripts the case.
 
 Seed 5009001 still needs 1,230 ms, and was not traced.
+
+## A liveness check that mixed two clocks
+
+Seeds 24001459 and 24002673 failed `Liveness` with a denial that never came, and looked like a regression of streams and fences. The check was wrong. A power loss had taken back a step of the source
+group's clocks, so the denial rightly waited for its request's expiry. The check allowed for that, but compared the client's highest expiry with the clock of its first pending shard, which had moved
+to a group whose clocks were ahead. It now compares each shard's own values. The same trace showed that odd clients took node 4 for a twin of node 0, and so never reached operator 0 in these runs.

@@ -5,7 +5,9 @@ use crate::directory::{
 };
 use crate::*;
 use qcx_config::KeyFile;
-use qcx_protocol::topology::Topology;
+use qcx_protocol::ShardId;
+use qcx_protocol::shard_move::DEFINED_GROUP_IDS;
+use qcx_protocol::topology::{AddedGroup, Topology};
 use qcx_protocol::{Genesis, GroupId, OPERATOR_COUNT, OperatorId, SecretKey};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -142,12 +144,33 @@ impl Cluster {
             peer_listen_address = (peer_address.to_string())
             status_listen_address = (status_address.to_string())
         })?;
-        let nodes: Vec<_> =
-            self.nodes.iter().chain([&node]).map(|node| node.info.clone()).collect();
+        self.nodes.push(node);
+        self.save_topology()?;
+        Ok(self.nodes.last_mut().expect("a node was added"))
+    }
+
+    /// Adds the next added group to the topology, and raises its version.
+    pub fn define_group(&mut self, shards: Vec<ShardId>) -> Result<GroupId, ClusterError> {
+        let group = GroupId(DEFINED_GROUP_IDS.start + self.topology.added_groups.len() as u16);
+        self.topology.added_groups.push(AddedGroup { group, shards });
+        self.topology.version += 1;
+        self.save_topology().map(|()| group)
+    }
+
+    /// Makes an existing node host `group` from its next start.
+    pub fn add_replica(&mut self, node_index: usize, group: GroupId) -> Result<(), ClusterError> {
+        let node = &mut self.nodes[node_index];
+        node.info.groups.push(group);
+        let groups = Vec::from_iter(node.info.groups.iter().map(|group| i64::from(group.0)));
+        node.override_config(&toml::toml!(groups = groups))?;
+        self.save_topology()
+    }
+
+    fn save_topology(&mut self) -> Result<(), ClusterError> {
+        let nodes = Vec::from_iter(self.nodes.iter().map(|node| node.info.clone()));
         self.topology.nodes = nodes.iter().map(NodeInfo::to_address).collect();
         qcx_config::save_topology(&self.directory.join("topology.toml"), &self.topology)?;
-        qcx_config::save_toml(&self.directory.join(MANIFEST_FILE), &Manifest { nodes })?;
-        Ok(self.nodes.push_mut(node))
+        Ok(qcx_config::save_toml(&self.directory.join(MANIFEST_FILE), &Manifest { nodes })?)
     }
 
     /// Configures a stopped follower of all groups, with the settings of node 0. It is not one of

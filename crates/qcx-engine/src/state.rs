@@ -13,6 +13,7 @@ use crate::state_root::RecordVec;
 use crate::streams::Streams;
 use crate::waiting::WaitingSlots;
 use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::{Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -36,8 +37,8 @@ pub(crate) struct ShardState {
     pub lost_sequences: Vec<RangeInclusive<Sequence>>,
     pub time: Timestamp,
     pub market_feed_index: u64,
-    /// Whether `Action::MoveShard` has executed.
-    pub has_moved: bool,
+    /// The group of the shard's latest move.
+    pub destination: Option<Arc<GroupDefinition>>,
     pub controls: ShardControlState,
     pub scans: ScanState,
     pub catalog: Arc<Catalog>,

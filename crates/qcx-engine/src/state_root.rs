@@ -377,7 +377,12 @@ fn encode_root_input(engine: &ShardEngine) -> Node {
     bytes[108..112].copy_from_slice(&balances.len().to_le_bytes());
     bytes[112..114].copy_from_slice(&engine.shard().0.to_le_bytes());
     bytes[114] = (engine.rules_version().to_number() - 1) as u8;
-    bytes[115] = engine.has_moved.into();
+    let destination = engine.get_destination().map(|definition| definition.group);
+    bytes[115] = destination.is_some().into();
     bytes[116] = engine.controls.venue_status as u8;
+    // The shard's ID implies its dedicated group.
+    if let Some(group) = destination.filter(|group| group.get_dedicated_shard().is_none()) {
+        bytes[117..119].copy_from_slice(&group.0.to_le_bytes());
+    }
     Node(bytes)
 }

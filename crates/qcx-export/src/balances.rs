@@ -42,7 +42,7 @@ pub fn write_balances(
     let (state, group_id, mut coverage) =
         (audit.state(), history.group(), BalanceCoverage::default());
     // A shard that moves before `end_time` is frozen in its source group. Otherwise its time in its
-    // dedicated group, which starts at that of the move, is not before `end_time`.
+    // next group, which starts at that of the move, is not before `end_time`.
     let is_hosted = |engine: &&ShardEngine| !engine.is_frozen() && engine.time() < request.end_time;
     for mut engine in state.iter_engines().filter(is_hosted) {
         let shard = engine.shard();

@@ -261,8 +261,8 @@ fn single_shard_moves_to_new_nodes_while_it_trades() {
 }
 
 #[test]
-fn busiest_shard_leaves_its_group_while_it_trades() {
-    run_procedure("move-shard --shards 3 --groups 1");
+fn shards_move_to_new_cells_and_back_while_they_trade() {
+    run_procedure("add-cell --shards 6 --groups 1");
 }
 
 #[test]

@@ -81,16 +81,16 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
     }
 }
 
-/// Like `initialize`, in any epoch, for dedicated groups that have never run: all groups of a new
+/// Like `initialize`, in any epoch, for added groups that have never run: all groups of a new
 /// node, or the one that is added to an existing node. Beside existing groups, a second empty
 /// directory may be that of a replica that has lost its votes.
-pub fn initialize_dedicated_groups(config: &NodeConfig) -> Result<(), NodeError> {
+pub fn initialize_added_groups(config: &NodeConfig) -> Result<(), NodeError> {
     let identity = NodeIdentity::load_voter(config)?;
     let _lock = lock_data_directory(config, &identity)?;
     let (empty_groups, used_groups) = partition_empty_groups(config, &identity)?;
     let mut candidates = if empty_groups.is_empty() { &used_groups } else { &empty_groups }.iter();
-    if let Some(&group) = candidates.find(|group| group.get_dedicated_shard().is_none()) {
-        return Err(NodeError::NotDedicated(group));
+    if let Some(&group) = candidates.find(|group| !group.is_added()) {
+        return Err(NodeError::NotAdded(group));
     }
     match (&empty_groups[..], used_groups.last()) {
         ([], Some(&group)) => Err(NodeError::AlreadyInitialized(config.get_group_directory(group))),

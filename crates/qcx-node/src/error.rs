@@ -11,12 +11,8 @@ pub enum NodeError {
     Config(#[from] qcx_config::ConfigError),
     #[error("groups lists group {0}, which is not in the genesis")]
     UnknownGroup(GroupId),
-    #[error(
-        "groups lists the dedicated group {group} and its source group {source_group}; they need separate nodes"
-    )]
-    HostedSourceGroup { group: GroupId, source_group: GroupId },
-    #[error("group {0} is in the genesis, so it is not a dedicated group")]
-    NotDedicated(GroupId),
+    #[error("group {0} is in the genesis, so it is not an added group")]
+    NotAdded(GroupId),
     #[error(
         "the directories of groups {0} and {1} are both empty; add one group at a time to a node that has data"
     )]

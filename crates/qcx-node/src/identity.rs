@@ -2,6 +2,7 @@
 
 use crate::{FollowerConfig, NodeConfig, NodeError};
 use qcx_config::{ConfigError, KeyFile};
+use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{CommitteeChain, Digest, Genesis, GroupId, OperatorId, PublicKey, SecretKey};
 use qcx_replica::frontend::FrontendContext;
@@ -19,6 +20,8 @@ pub(crate) struct NodeIdentity {
     pub follower: Option<FollowerIdentity>,
     /// The hosted groups, in ascending order.
     pub groups: Vec<GroupId>,
+    /// Of the hosted added groups, once `define_groups` has run.
+    definitions: Vec<Arc<GroupDefinition>>,
     pub signing_key: SecretKey,
     pub tls: TlsIdentity,
 }
@@ -78,8 +81,8 @@ fn create_follower_identity(
         );
         return Err(ConfigError::new_invalid(&config.tls_key_file, cause).into());
     }
-    if config.groups.iter().any(|group| group.get_dedicated_shard().is_some()) {
-        return Err(NodeError::InvalidFollower("a follower cannot host a dedicated group"));
+    if config.groups.iter().any(|group| group.is_added()) {
+        return Err(NodeError::InvalidFollower("a follower cannot host an added group"));
     }
     Ok((operator, FollowerIdentity { tls_key, sources, is_successor: follower.seat.is_some() }))
 }
@@ -118,18 +121,18 @@ impl NodeIdentity {
         let cluster_id = chain.latest().cluster_id;
         let committees = SharedCommittees::new(chain, follower.is_none().then_some(operator));
         let tls = TlsIdentity::from_seed(tls_key.seed());
-        let identity =
-            Self { genesis, cluster_id, committees, operator, follower, groups, signing_key, tls };
-        match identity
-            .list_source_groups()
-            .into_iter()
-            .find(|(_, source)| identity.groups.contains(source))
-        {
-            Some((group, source_group)) => {
-                Err(NodeError::HostedSourceGroup { group, source_group })
-            }
-            None => Ok(identity),
-        }
+        let definitions = Vec::new();
+        Ok(Self {
+            genesis,
+            cluster_id,
+            committees,
+            operator,
+            follower,
+            groups,
+            definitions,
+            signing_key,
+            tls,
+        })
     }
 
     /// The operators to whose nodes this one has connections.
@@ -146,16 +149,48 @@ impl NodeIdentity {
             .map(|follower| follower.tls_key)
     }
 
-    /// Returns each hosted dedicated group with its source group.
-    pub fn list_source_groups(&self) -> Vec<(GroupId, GroupId)> {
-        let find_source =
-            |&group: &GroupId| Some((group, self.genesis.get_group(group.get_dedicated_shard()?)?));
-        self.groups.iter().filter_map(find_source).collect()
+    /// Reads the definitions of the hosted added groups from the topology file.
+    pub fn define_groups(&mut self, path: &Path) -> Result<(), ConfigError> {
+        self.definitions = self.select_definitions(&qcx_config::load_topology(path)?, path)?;
+        Ok(())
     }
 
-    /// Requires an address for every peer of every hosted group.
+    fn select_definitions(
+        &self,
+        topology: &Topology,
+        path: &Path,
+    ) -> Result<Vec<Arc<GroupDefinition>>, ConfigError> {
+        let definitions = (topology.define_groups(&self.genesis))
+            .map_err(|error| ConfigError::new_invalid(path, error.to_string()))?;
+        let find_definition = |&group: &GroupId| {
+            let definition = definitions.iter().find(|definition| definition.group == group);
+            let definition =
+                definition.cloned().or_else(|| self.genesis.define_dedicated_group(group));
+            let cause = || format!("added_groups lacks group {group}, which this node hosts");
+            definition.map(Arc::new).ok_or_else(|| ConfigError::new_invalid(path, cause()))
+        };
+        self.groups.iter().filter(|group| group.is_added()).map(find_definition).collect()
+    }
+
+    pub fn find_definition(&self, group: GroupId) -> Option<&Arc<GroupDefinition>> {
+        self.definitions.iter().find(|definition| definition.group == group)
+    }
+
+    /// Returns each hosted added group with each of its source groups.
+    pub fn list_source_groups(&self) -> Vec<(GroupId, GroupId)> {
+        let links = self.definitions.iter().flat_map(|definition| {
+            definition.list_sources().into_iter().map(|source| (definition.group, source))
+        });
+        links.collect()
+    }
+
+    /// Requires an address for every peer and source of every hosted group, and unchanged definitions.
     pub fn load_topology(&self, path: &Path) -> Result<Topology, ConfigError> {
         let topology = qcx_config::load_topology(path)?;
+        if self.select_definitions(&topology, path)? != self.definitions {
+            let cause = "the shards or the sources of a running group have changed".to_owned();
+            return Err(ConfigError::new_invalid(path, cause));
+        }
         for &group in &self.groups {
             let mut peers = self.list_peers().into_iter();
             if let Some(peer) = peers.find(|&peer| topology.find_node(group, peer).is_none()) {
@@ -166,7 +201,7 @@ impl NodeIdentity {
         for (group, source) in self.list_source_groups() {
             if topology.find_node(source, self.operator).is_none() {
                 let cause = format!(
-                    "no node of operator {} hosts group {source}, the source of group {group}",
+                    "no node of operator {} hosts group {source}, a source of group {group}",
                     self.operator
                 );
                 return Err(ConfigError::new_invalid(path, cause));
@@ -202,6 +237,7 @@ impl NodeIdentity {
             cluster_id: self.cluster_id,
             committees: self.committees.clone(),
             group,
+            definition: self.find_definition(group).cloned(),
             operator: self.operator,
             signing_key: self.signing_key.clone(),
             follower_sources: self.follower.as_ref().map(|follower| follower.sources.clone()),
@@ -215,6 +251,7 @@ impl NodeIdentity {
             operator: self.operator,
             groups: self.groups.clone(),
             follower: self.follower.as_ref().map(|follower| follower.tls_key),
+            definitions: self.definitions.clone(),
             committees: self.committees.clone(),
         }
     }

@@ -9,7 +9,7 @@
 //! | `log-0` | the write-ahead log of all groups |
 //! | `worker-N` | the verification and execution stages of all groups, and their jobs |
 //! | `history-N`, `checkpoint-N` | those stages of all groups |
-//! | `source-N` | dedicated group N's connection to the node of its source group |
+//! | `source-N` | an added group's connection to the node of one of its source groups |
 //! | `followers-0` | the connections of followers |
 //! | `status` | HTTP endpoints |
 
@@ -46,7 +46,7 @@ mod source_thread;
 mod wal_thread;
 
 pub use config::{FollowerConfig, LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
-pub use data_directory::{initialize, initialize_dedicated_groups};
+pub use data_directory::{initialize, initialize_added_groups};
 pub use error::NodeError;
 pub use heap::start_heap_reserve;
 pub use monitoring::status::{GroupStatus, NodeStatus, ReplicaState, ThreadStatus};

@@ -2,6 +2,7 @@
 
 use crate::acceptor::{bind_client_listener, bind_listener};
 use crate::approvals::check_approvals_are_applied;
+use crate::clients::FrontendCommand;
 use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
 use crate::committee_watcher::run_committee_watcher;
 use crate::data_directory::{lock_data_directory, open_replicas};
@@ -69,7 +70,8 @@ impl Node {
         config: NodeConfig,
         wrapper: &mut dyn StageWrapper,
     ) -> Result<Self, NodeError> {
-        let identity = NodeIdentity::load(&config)?;
+        let mut identity = NodeIdentity::load(&config)?;
+        identity.define_groups(&config.topology_file)?;
         let topology = identity.load_topology(&config.topology_file)?;
         identity.check_group_selection(&config, &topology)?;
         let directory_lock = lock_data_directory(&config, &identity)?;
@@ -123,9 +125,9 @@ impl Node {
                 run_frontend_thread(shared, index, stage, inbox)
             })?;
         }
-        for (group, inbox) in source_inboxes {
+        for (link, inbox) in source_inboxes {
             node.spawn_thread(inbox.get_thread_name(), Batch, move |shared| {
-                run_source_thread(shared, group, inbox)
+                run_source_thread(shared, link, inbox)
             })?;
         }
         // A follower reads committee.toml only at its start, when it also checks for abandoned batches.
@@ -228,10 +230,14 @@ impl Node {
 
     fn apply_topology(&self, topology: Topology) {
         let (topology, mut wake_list) = (Arc::new(topology), WakeList::default());
-        for (group, source_group) in self.shared.identity.list_source_groups() {
-            let node = topology.find_node(source_group, self.shared.identity.operator);
+        for (&(_, source), mailbox) in &self.shared.sources {
+            let node = topology.find_node(source, self.shared.identity.operator);
             let address = node.expect("load_topology requires it").client_address.clone();
-            self.shared.sources[&group].push(SourceCommand::SetAddress(address), &mut wake_list);
+            mailbox.push(SourceCommand::SetAddress(address), &mut wake_list);
+        }
+        let served = Arc::new(topology.to_served());
+        for frontend in &self.shared.frontends {
+            frontend.mailbox.push(FrontendCommand::SetTopology(served.clone()), &mut wake_list);
         }
         for channel in &self.shared.channels {
             for lane in [Lane::Consensus, Lane::Bulk] {

@@ -82,8 +82,9 @@ impl<'a> Router<'a> {
             Effect::SendToClients(..) | Effect::MarkAccountClient(_) => {
                 unreachable!("a frontend thread carries these out itself")
             }
-            Effect::SendToSource(group, message) => {
-                self.shared.sources[&group].push(SourceCommand::Send(message), &mut self.wake_list);
+            Effect::SendToSource { group, source, message } => {
+                self.shared.sources[&(group, source)]
+                    .push(SourceCommand::Send(message), &mut self.wake_list);
             }
             Effect::DisconnectClient(connection) => {
                 self.send_to_frontend(connection, FrontendCommand::Close(connection));

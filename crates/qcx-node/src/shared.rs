@@ -13,7 +13,7 @@ use crate::ordering_thread::OrderingCommand;
 use crate::peers::{FollowerCommand, Lane, LinkCommand, QueueQuota};
 use crate::pool::Pool;
 use crate::router::Delivery;
-use crate::source_thread::SourceCommand;
+use crate::source_thread::{SourceCommand, SourceLinkId};
 use prometheus::Histogram;
 use qcx_config::AuthorizedFollower;
 use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, PublicKey, Timestamp};
@@ -60,8 +60,7 @@ pub(crate) struct Shared {
     pub groups: Vec<GroupHandle>,
     pub channels: Vec<ChannelHandle>,
     pub frontends: Vec<FrontendHandle>,
-    /// For each dedicated group.
-    pub sources: BTreeMap<GroupId, Arc<Mailbox<SourceCommand>>>,
+    pub sources: BTreeMap<SourceLinkId, Arc<Mailbox<SourceCommand>>>,
 }
 
 pub(crate) struct GroupHandle {
@@ -208,12 +207,12 @@ impl Shared {
         Ok(inbox)
     }
 
-    pub fn add_sources(&mut self) -> io::Result<Vec<(GroupId, Inbox<SourceCommand>)>> {
+    pub fn add_sources(&mut self) -> io::Result<Vec<(SourceLinkId, Inbox<SourceCommand>)>> {
         let mut inboxes = Vec::new();
-        for (group, _) in self.identity.list_source_groups() {
-            let inbox = self.create_inbox("source", group.0.into())?;
-            self.sources.insert(group, inbox.mailbox.clone());
-            inboxes.push((group, inbox));
+        for link in self.identity.list_source_groups() {
+            let inbox = self.create_inbox("source", inboxes.len())?;
+            self.sources.insert(link, inbox.mailbox.clone());
+            inboxes.push((link, inbox));
         }
         Ok(inboxes)
     }

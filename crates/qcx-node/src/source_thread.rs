@@ -1,4 +1,4 @@
-//! Connects a dedicated group to the client port of this operator's node of the source group.
+//! Connects an added group to the client port of this operator's node of one source group.
 
 use crate::NodeError;
 use crate::mailbox::Inbox;
@@ -7,11 +7,11 @@ use crate::peers::Lane;
 use crate::router::Router;
 use crate::shared::Shared;
 use qcx_protocol::message::{CallId, ClientMessage, MAX_NODE_FRAME_BYTES, NodeMessage};
-use qcx_protocol::shard_move::SourceRequest;
+use qcx_protocol::shard_move::{ReadinessReport, SourceRequest};
 use qcx_protocol::{GroupId, Timestamp, codec};
 use qcx_replica::ReplicaInput;
 use qcx_replica::execution::ExecutionInput;
-use qcx_replica::shard_move::DedicatedInput;
+use qcx_replica::shard_move::DestinationInput;
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector};
 use std::error::Error;
 use std::time::Duration;
@@ -21,6 +21,9 @@ const LIMITS: ConnectionLimits =
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// An added group and one of its source groups.
+pub(crate) type SourceLinkId = (GroupId, GroupId);
+
 pub(crate) enum SourceCommand {
     SetAddress(String),
     Send(Box<ClientMessage>),
@@ -29,6 +32,7 @@ pub(crate) enum SourceCommand {
 struct SourceConnection<'a> {
     shared: &'a Shared,
     group: GroupId,
+    source: GroupId,
     dialer: Option<Dialer>,
     connection: Option<Connection>,
     /// Messages that precede a connection's `Login` were meant for the previous connection.
@@ -40,12 +44,13 @@ struct SourceConnection<'a> {
 
 pub(crate) fn run_source_thread(
     shared: &Shared,
-    group: GroupId,
+    (group, source): SourceLinkId,
     mut inbox: Inbox<SourceCommand>,
 ) -> Result<(), NodeError> {
-    let mut source = SourceConnection {
+    let mut link = SourceConnection {
         shared,
         group,
+        source,
         dialer: None,
         connection: None,
         is_logged_in: false,
@@ -54,9 +59,9 @@ pub(crate) fn run_source_thread(
         timeout_at: Timestamp::ZERO,
     };
     while !shared.lifecycle.is_stopped() {
-        inbox.wait(source.get_deadline())?;
-        if let Err(error) = source.exchange_messages(&mut inbox) {
-            source.close_connection(&*error);
+        inbox.wait(link.get_deadline())?;
+        if let Err(error) = link.exchange_messages(&mut inbox) {
+            link.close_connection(&*error);
         }
     }
     Ok(())
@@ -71,9 +76,19 @@ impl SourceConnection<'_> {
         }
     }
 
-    fn deliver_input(&self, input: DedicatedInput) {
-        let input = ReplicaInput::Execution(ExecutionInput::Dedicated(input));
+    fn deliver_input(&self, input: DestinationInput) {
+        let input = ReplicaInput::Execution(ExecutionInput::Destination(input));
         Router::new(self.shared, Lane::Bulk).deliver_input(self.group, input, None);
+    }
+
+    fn create_readiness_report(&self) -> ClientMessage {
+        let identity = &self.shared.identity;
+        let definition = identity.find_definition(self.group).expect("the group is an added one");
+        let signature = identity.signing_key.sign(&identity.cluster_id, &**definition);
+        let report = ReadinessReport { definition: (**definition).clone(), signature };
+        let request = SourceRequest::ReportReadiness(Box::new(report));
+        // The link ignores a refusal of a call that it has not made.
+        ClientMessage::CallSource { call: CallId::MAX, group: self.source, request }
     }
 
     fn close_connection(&mut self, error: &dyn Error) {
@@ -82,7 +97,7 @@ impl SourceConnection<'_> {
             tracing::warn!(group = %self.group, address, %error, "no connection to the source node");
         }
         (self.connection, self.is_logged_in) = (None, false);
-        self.deliver_input(DedicatedInput::Disconnected);
+        self.deliver_input(DestinationInput::Disconnected(self.source));
     }
 
     fn apply_command(&mut self, command: SourceCommand) -> Result<(), Box<dyn Error>> {
@@ -137,19 +152,14 @@ impl SourceConnection<'_> {
         while let Some(frame) = connection.next_frame()? {
             self.has_logged_failure = false;
             if !codec::has_unknown_variant::<NodeMessage>(frame) {
-                self.deliver_input(DedicatedInput::Message(codec::decode(frame)?));
+                self.deliver_input(DestinationInput::Message(self.source, codec::decode(frame)?));
             }
         }
         if now >= self.next_ping_at {
             self.next_ping_at = now + PING_INTERVAL;
             connection.queue_message(&ClientMessage::Ping { call: 0 })?;
-            if let Some(shard) = self.group.get_dedicated_shard()
-                && self.is_logged_in
-                && is_awaiting_shard(self.shared, self.group)
-            {
-                // The link ignores a refusal of a call that it has not made.
-                let (call, request) = (CallId::MAX, SourceRequest::ReportReadiness);
-                connection.queue_message(&ClientMessage::CallSource { call, shard, request })?;
+            if self.is_logged_in && is_awaiting_shard(self.shared, self.group) {
+                connection.queue_message(&self.create_readiness_report())?;
             }
         }
         connection.flush()?;

@@ -59,6 +59,7 @@ impl Action {
             | Self::SetRules { .. }
             | Self::ActivateRules { .. }
             | Self::MoveShard
+            | Self::MoveShards(_)
             | Self::SetVenueStatus { .. }
             | Self::DelistPair { .. }
             | Self::ChangeTickSize { .. }
@@ -165,6 +166,7 @@ impl Action {
             | Self::ListPair { .. }
             | Self::ActivateRules { .. }
             | Self::MoveShard
+            | Self::MoveShards(_)
             | Self::SetVenueStatus { .. }
             | Self::SetAdministrators { .. }
             | Self::CollectFees { .. }

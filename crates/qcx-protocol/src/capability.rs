@@ -56,6 +56,8 @@ pub enum Capability {
     Grants,
     /// A pair has the mode and the band of `crate::protection`, and the market feed its status.
     PriceProtection,
+    /// A shard moves with `Action::MoveShards`, and no longer with `Action::MoveShard`.
+    MovePlans,
 }
 
 impl Capability {
@@ -83,6 +85,7 @@ impl Capability {
             | Self::NominalQueue
             | Self::Grants
             | Self::PriceProtection
+            | Self::MovePlans
             | Self::PairNameReservation => V5,
         }
     }
@@ -137,6 +140,7 @@ impl Action {
                 Capability::Grants.get_first_version()
             }
             Self::SetProtection(_) => Capability::PriceProtection.get_first_version(),
+            Self::MoveShards(_) => Capability::MovePlans.get_first_version(),
             #[cfg(feature = "next-rules")]
             Self::Echo(_) => RulesVersion::V6,
             Self::Unrecognized(_) => return None,

@@ -6,6 +6,7 @@ use crate::genesis::{Authority, Market};
 use crate::open_enum::{UnrecognizedVariant, impl_open_enum};
 use crate::protection::ProtectionChange;
 use crate::rules::{MarketRules, MarketStatus, RulesNumber};
+use crate::shard_move::MovePlan;
 use crate::transfer::TransferProof;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -143,7 +144,7 @@ pub enum Action {
     ActivateRules {
         version: RulesNumber,
     },
-    /// Freezes the shard at the end of this batch. It continues in its dedicated group.
+    /// Before rules version 5: a `MoveShards` to the dedicated group, without a certificate.
     MoveShard,
     /// A market buy of the whole lots that `amount` of the quote asset pays for, fees included.
     BuyWithQuote {
@@ -215,6 +216,8 @@ pub enum Action {
     EnterShard(Box<EntryProof>),
     /// Changes a pair's trading mode or dynamic band.
     SetProtection(Box<ProtectionChange>),
+    /// Freezes the shard at the end of this batch. It continues in the plan's group that has it.
+    MoveShards(Box<MovePlan>),
     /// Has the outcome `Outcome::Echoed` with the same value.
     #[cfg(feature = "next-rules")]
     Echo(u64),

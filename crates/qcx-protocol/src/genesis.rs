@@ -123,9 +123,10 @@ impl Genesis {
         self.shard_groups.iter().copied().collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// Returns the shards for which `can_host_shard` holds.
     pub fn list_shards(&self, group: GroupId) -> Vec<ShardId> {
         let shards = (0..self.shard_groups.len() as u16).map(ShardId);
-        shards.filter(|&shard| self.is_group_of_shard(group, shard)).collect()
+        shards.filter(|&shard| self.can_host_shard(group, shard)).collect()
     }
 
     /// Finds a market by name, ignoring ASCII case.

@@ -11,8 +11,9 @@ use crate::open_enum::impl_open_unit_enum;
 use crate::query::{Read, ReadAnswer};
 use crate::rules::{RulesNumber, RulesVersion};
 use crate::sealing::Subkey;
-use crate::shard_move::SourceRequest;
+use crate::shard_move::{SourceReport, SourceRequest};
 use crate::signature::{SignatureDomain, Statement};
+use crate::topology::ServedTopology;
 use crate::*;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -62,7 +63,7 @@ pub enum ClientMessage {
     /// Needs a login of the signing key of the node's own operator.
     CallSource {
         call: CallId,
-        shard: ShardId,
+        group: GroupId,
         request: SourceRequest,
     },
     /// States the client's latest protocol. The node answers with `NodeMessage::Versions`.
@@ -79,6 +80,8 @@ pub enum ClientMessage {
         statement: Box<SharedLoginStatement>,
         signature: Signature,
     },
+    /// The node answers with `NodeMessage::Readiness`.
+    RequestReadiness,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -142,6 +145,18 @@ pub enum Lookup {
     /// A prefix of each range, in one pass over the batches of the first range's group. A range of
     /// another group, or one that its key may not read, is ignored.
     Feeds(Vec<FeedRange>),
+}
+
+impl Lookup {
+    pub fn iter_shards(&self) -> impl Iterator<Item = ShardId> {
+        let (shard, ranges) = match self {
+            Self::Outcome { shard, .. }
+            | Self::AccountFeed { shard, .. }
+            | Self::MarketFeed { shard, .. } => (Some(*shard), &[][..]),
+            Self::Feeds(ranges) => (None, &ranges[..]),
+        };
+        shard.into_iter().chain(ranges.iter().map(|range| range.shard))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,7 +232,7 @@ pub enum NodeMessage {
         signature: Signature,
         leaf_count: u32,
     },
-    /// From a node of the shard's dedicated group: the move is final, and the node has the state.
+    /// Stands for the `GroupStarted` of the shard's dedicated group.
     ShardMoved {
         shard: ShardId,
     },
@@ -235,6 +250,12 @@ pub enum NodeMessage {
         epoch: Epoch,
         subkeys: Box<[Subkey; OPERATOR_COUNT - 1]>,
     },
+    /// From a node of this added group: its shards' moves are final, and the node has their states.
+    GroupStarted(GroupId),
+    /// Follows the `Welcome`, and each change, unless its version is 0.
+    Topology(ServedTopology),
+    /// The added groups that this operator could start now with shards of this node.
+    Readiness(Vec<SourceReport>),
 }
 
 /// What a node's release supports. The node does not sign it.

@@ -302,7 +302,9 @@ pub enum RejectReason {
     RulesAlreadyActive,
     #[error("checking the order exceeds a scan budget; send a smaller order")]
     ScanLimitExceeded,
-    #[error("the shard has already moved, or still applies rules version 1")]
+    #[error(
+        "the shard is not in the move's source group, or its rules or the readiness certificate do not allow the move"
+    )]
     ShardNotMovable,
     #[error("the action needs a later rules version than this shard has activated")]
     UnsupportedAction,

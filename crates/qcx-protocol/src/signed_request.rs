@@ -158,7 +158,7 @@ impl SignedRequest {
     }
 
     pub fn is_for_group(&self, genesis: &Genesis, group: GroupId) -> bool {
-        self.iter_part_summaries().all(|part| genesis.is_group_of_shard(group, part.shard))
+        self.iter_part_summaries().all(|part| genesis.can_host_shard(group, part.shard))
     }
 
     #[inline]

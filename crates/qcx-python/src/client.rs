@@ -5,7 +5,7 @@ use crate::error::convert_error;
 use crate::key::SigningKey;
 use crate::operation::{Feed, Operation};
 use crate::ready_queue::{ReadyQueue, Token};
-use crate::values::{Follower, Node, Output, build_topology, decode_argument, locate_execution};
+use crate::values::{Output, TopologyValue, build_topology, decode_argument, locate_execution};
 use futures_util::FutureExt;
 use pyo3::exceptions::PyKeyError;
 use pyo3::prelude::*;
@@ -132,8 +132,7 @@ impl Client {
     fn new(
         genesis: &[u8],
         committee_changes: &[u8],
-        nodes: Vec<Node>,
-        followers: Vec<Follower>,
+        topology: TopologyValue,
         timeout: Duration,
         seed: u64,
     ) -> PyResult<Self> {
@@ -146,7 +145,7 @@ impl Client {
             seed,
             ..ClientConfig::default()
         };
-        let (genesis, topology) = (decode_argument(genesis)?, build_topology(nodes, followers)?);
+        let (genesis, topology) = (decode_argument(genesis)?, build_topology(topology)?);
         let client = qcx_client::Client::new(&genesis, &topology, config).map_err(convert_error)?;
         let ready_queue = ReadyQueue::new()?;
         let state = State {
@@ -205,13 +204,8 @@ impl Client {
     }
 
     /// Waits for the SDK's thread, which validates `nodes` without any I/O.
-    fn set_topology(
-        &self,
-        python: Python<'_>,
-        nodes: Vec<Node>,
-        followers: Vec<Follower>,
-    ) -> PyResult<()> {
-        let topology = build_topology(nodes, followers)?;
+    fn set_topology(&self, python: Python<'_>, topology: TopologyValue) -> PyResult<()> {
+        let topology = build_topology(topology)?;
         let client = self.with_state(|state| Ok(state.client.clone()))?;
         python.detach(move || client.set_topology(topology).wait()).map_err(convert_error)
     }

@@ -3,7 +3,7 @@
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use qcx_client::{CertifiedUpdate, Execution};
-use qcx_protocol::topology::{FollowerAddress, NodeAddress, Topology};
+use qcx_protocol::topology::{AddedGroup, FollowerAddress, NodeAddress, Topology};
 use qcx_protocol::trade::TradeId;
 use qcx_protocol::{GroupId, OperatorId, PublicKey, codec};
 use serde::de::DeserializeOwned;
@@ -14,6 +14,8 @@ use std::sync::Arc;
 pub type Node = (usize, Vec<u16>, String);
 /// The groups, the client address and the TLS key of a follower.
 pub type Follower = (Vec<u16>, String, [u8; 32]);
+/// The version, the nodes, each added group with its shards, and the followers.
+pub type TopologyValue = (u64, Vec<Node>, Vec<(u16, Vec<u16>)>, Vec<Follower>);
 /// An update, and the index of an execution among its records.
 pub type ExecutionLocation = (Update, usize);
 
@@ -67,7 +69,9 @@ pub fn decode_argument<T: DeserializeOwned>(bytes: &[u8]) -> PyResult<T> {
     codec::decode(bytes).map_err(|error| PyValueError::new_err(error.to_string()))
 }
 
-pub fn build_topology(nodes: Vec<Node>, followers: Vec<Follower>) -> PyResult<Topology> {
+pub fn build_topology(
+    (version, nodes, added_groups, followers): TopologyValue,
+) -> PyResult<Topology> {
     let nodes = nodes.into_iter().map(|(index, groups, client_address)| {
         let operator = *OperatorId::ALL.get(index).ok_or_else(|| {
             PyValueError::new_err(format!("topology has operator {index}, expected 0 to 3"))
@@ -79,7 +83,12 @@ pub fn build_topology(nodes: Vec<Node>, followers: Vec<Follower>) -> PyResult<To
         let groups = groups.into_iter().map(GroupId).collect();
         FollowerAddress { groups, client_address, tls_key: PublicKey(tls_key) }
     });
-    Ok(Topology { nodes: nodes.collect::<PyResult<_>>()?, followers: followers.collect() })
+    let added_groups = added_groups.into_iter().map(|(group, shards)| AddedGroup {
+        group: GroupId(group),
+        shards: shards.into_iter().map(qcx_protocol::ShardId).collect(),
+    });
+    let (nodes, added_groups) = (nodes.collect::<PyResult<_>>()?, added_groups.collect());
+    Ok(Topology { version, nodes, added_groups, followers: followers.collect() })
 }
 
 #[pyfunction]

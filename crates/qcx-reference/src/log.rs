@@ -32,11 +32,21 @@ pub fn is_recorded_as(sent: &Event, executed: &Event, bot: Option<u8>) -> bool {
     }
 }
 
-/// Added to the heights of a dedicated group, so that a shard's heights increase across its move.
-pub(crate) const DEDICATED_HEIGHT_OFFSET: Height = 1_000_000_000_000_000;
+/// Above every height of one group, and a power of ten so that reports are readable.
+const HEIGHTS_PER_GROUP: Height = 100_000_000_000_000;
+
+/// Returns what is added to the heights of `group`, so that a shard's heights increase across its moves.
+pub(crate) fn get_height_offset(group: GroupId) -> Height {
+    if group.is_added() { Height::from(group.0) * HEIGHTS_PER_GROUP } else { 0 }
+}
+
+/// Whether two results of `get_shard_height` are in one group.
+pub(crate) fn are_in_same_group(left: Height, right: Height) -> bool {
+    left / HEIGHTS_PER_GROUP == right / HEIGHTS_PER_GROUP
+}
 
 pub(crate) fn get_shard_height(header: &Header) -> Height {
-    header.height + header.group.get_dedicated_shard().map_or(0, |_| DEDICATED_HEIGHT_OFFSET)
+    header.height + get_height_offset(header.group)
 }
 
 /// When an event was sent.

@@ -1,6 +1,7 @@
 //! The identity that all stages of a replica share.
 
 use crate::SharedCommittees;
+use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::signature::Statement;
 use qcx_protocol::{CommitteeChain, Digest, Genesis, GroupId, OperatorId, SecretKey, Signature};
 use std::sync::Arc;
@@ -11,6 +12,8 @@ pub struct ReplicaContext {
     pub cluster_id: Digest,
     pub committees: SharedCommittees,
     pub group: GroupId,
+    /// Of an added group.
+    pub definition: Option<Arc<GroupDefinition>>,
     pub operator: OperatorId,
     pub signing_key: SecretKey,
     /// Present in a follower. `operator` is then a seat that it does not follow, and nobody accepts
@@ -30,6 +33,7 @@ impl ReplicaContext {
         let cluster_id = chain.latest().cluster_id;
         let committees = SharedCommittees::new(chain, operator);
         Self {
+            definition: genesis.define_dedicated_group(group).map(Arc::new),
             genesis,
             cluster_id,
             committees,

@@ -6,7 +6,7 @@ use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInpu
 use crate::follower::Following;
 use crate::history::{HistoryConfig, HistoryInput, HistoryStage, LookupInput};
 use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
-use crate::shard_move::DedicatedExecution;
+use crate::shard_move::DestinationExecution;
 use crate::verification::{Verification, VerificationInput};
 use crate::wal_writer::{VotingState, WalInput, WalRecord, WalWriter};
 use crate::{Outbox, ReplicaContext, Stage};
@@ -31,6 +31,8 @@ pub struct ReplicaConfig {
 pub enum ReplicaError {
     #[error("the data directory is not empty: it holds {0}")]
     AlreadyInitialized(String),
+    #[error("added_groups of the topology lacks group {0}")]
+    UndefinedGroup(qcx_protocol::GroupId),
     #[error("write-ahead log record {sequence}: {source}")]
     UnreadableRecord { sequence: u64, source: DecodeError },
     #[error("the stored committee changes are invalid: {0}")]
@@ -100,17 +102,18 @@ impl Replica {
                 snapshot.map(|snapshot| (snapshot.ordering, snapshot.execution)).unzip();
             let header = execution_state.as_ref().map(|state| state.header);
             let (context, config) = (context.clone(), config.execution);
-            let execution: Box<dyn Stage<Input = ExecutionInput>> =
-                match group.get_dedicated_shard() {
-                    Some(shard) => Box::new(DedicatedExecution::new(
-                        context,
-                        config,
-                        disk.clone(),
-                        shard,
-                        execution_state,
-                    )?),
-                    None => Box::new(Execution::new(context, config, execution_state)?),
-                };
+            let execution: Box<dyn Stage<Input = ExecutionInput>> = match context.definition.clone()
+            {
+                None if group.is_added() => return Err(ReplicaError::UndefinedGroup(group)),
+                Some(definition) => Box::new(DestinationExecution::new(
+                    context,
+                    config,
+                    disk.clone(),
+                    definition,
+                    execution_state,
+                )?),
+                None => Box::new(Execution::new(context, config, execution_state)?),
+            };
             Ok((checkpoints, ordering_state.unwrap_or_default(), header, execution))
         };
         let open_history = || HistoryStage::open(context.clone(), config.history, disk.clone());

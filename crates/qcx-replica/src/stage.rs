@@ -134,8 +134,12 @@ pub enum Effect {
     SendToClient(ConnectionId, NodeMessage),
     /// From a frontend to its own connections, which share one encoding of the message.
     SendToClients(Vec<ConnectionId>, NodeMessage),
-    /// Sends a message from a dedicated group to this operator's node of the source group.
-    SendToSource(GroupId, Box<qcx_protocol::message::ClientMessage>),
+    /// Sends a message from the added `group` to this operator's node of the group `source`.
+    SendToSource {
+        group: GroupId,
+        source: GroupId,
+        message: Box<qcx_protocol::message::ClientMessage>,
+    },
     /// Closes the connection after its queued frames.
     DisconnectClient(ConnectionId),
     /// A registered account uses the connection, so its requests are read as fast as they arrive.

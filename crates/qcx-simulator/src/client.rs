@@ -2,13 +2,13 @@
 
 use crate::node::START_TIME;
 use crate::scheduler::{Task, TaskId};
+use crate::shard_move::create_topology;
 use crate::{Check, GROUP, Simulation};
 use qcx_client::*;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::query::{Query, ReadAnswer};
 use qcx_protocol::testing::derive_test_key;
-use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use qcx_reference::SendInterval;
@@ -67,17 +67,9 @@ impl Simulation {
 
     /// Connects a client that signs for `account` with `secret_key`, and returns its index.
     pub fn add_client_with_key(&mut self, account: AccountId, secret_key: SecretKey) -> usize {
-        let create_address = |(group, operator)| NodeAddress {
-            operator,
-            groups: vec![group],
-            client_address: String::new(),
-            peer_address: String::new(),
-        };
-        let replicas = self
-            .list_groups()
-            .into_iter()
-            .flat_map(|group| OperatorId::ALL.map(|operator| (group, operator)));
-        let topology = Topology::new(replicas.map(create_address).collect());
+        // Every third client has the first topology, and learns of the added groups from the nodes.
+        let is_outdated = self.clients.len() % 3 == 1;
+        let topology = create_topology(if is_outdated { &[] } else { &self.config.added_groups });
         let config = ClientConfig { seed: self.rng.random(), ..ClientConfig::default() };
         let mut core =
             ClientCore::new(self.genesis(), &topology, config).expect("the topology is complete");
@@ -249,10 +241,8 @@ impl Simulation {
         let mut record_update = |certified: &CertifiedUpdate| {
             let receipt = certified.to_receipt();
             self.checker.record_confirmed_index(&receipt.update);
-            match receipt.certificate.header.group {
-                GROUP => self.checker.observe_receipt(&receipt),
-                _ => self.dedicated_checker.observe_receipt(&receipt),
-            }
+            let added_checker = self.added_checkers.get_mut(&receipt.certificate.header.group);
+            added_checker.unwrap_or(&mut self.checker).observe_receipt(&receipt);
             self.client_log.record_update(
                 index as u32,
                 START_TIME + now,
@@ -271,6 +261,9 @@ impl Simulation {
                 let transfer = (result.as_ref().ok())
                     .and_then(|execution| TransferProof::from_receipt(&execution.to_receipt()));
                 (record.completed_at, record.result) = (Some(now), Some(result));
+                if matches!(record.event.action, Action::MoveShards(_)) {
+                    self.continue_shard_moves();
+                }
                 if let Some((destination, proof)) = transfer {
                     self.credit_transfer(index, destination, proof);
                 }
@@ -279,10 +272,9 @@ impl Simulation {
             ClientEvent::ReadCompleted(id, result) => {
                 let answer = *result.expect("a read without a deadline does not time out");
                 let started_at = client.pending_reads.remove(&id).expect("a read completes once");
-                match client.core.list_shard_groups()[usize::from(answer.read.shard.0)] {
-                    GROUP => self.checker.observe_answer(&answer),
-                    _ => self.dedicated_checker.observe_answer(&answer),
-                }
+                let group = client.core.list_shard_groups()[usize::from(answer.read.shard.0)];
+                let added_checker = self.added_checkers.get_mut(&group);
+                added_checker.unwrap_or(&mut self.checker).observe_answer(&answer);
                 self.client_log.record_read(
                     index as u32,
                     START_TIME + started_at,

@@ -21,7 +21,7 @@ pub struct Arguments {
     /// Run Twins scenarios, in which two nodes share one operator's key.
     #[arg(long)]
     twins: bool,
-    /// Run scenarios in which a shard moves to its dedicated group.
+    /// Run scenarios in which shards move to added groups.
     #[arg(long, conflicts_with = "twins")]
     move_shard: bool,
     /// Run scenarios in which the operators recover from lost disks.

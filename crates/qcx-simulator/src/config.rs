@@ -10,9 +10,8 @@ use std::time::Duration;
 pub struct SimulationConfig {
     pub seed: u64,
     pub shard_count: u16,
-    /// Nodes 4 to 7 host this shard's dedicated group. It excludes `Adversary::Twins`.
-    pub moved_shard: Option<qcx_protocol::ShardId>,
-    /// Client `i` owns `AccountId(i)` in every shard, with `derive_test_key("account", i)`.
+    /// Nodes 4 to 7 host the first, and nodes 8 to 11 the second. They exclude `Adversary::Twins`.
+    pub added_groups: Vec<qcx_protocol::topology::AddedGroup>,
     pub client_count: usize,
     pub checkpoint_interval: u64,
     /// The rules version with which the venue starts.
@@ -44,7 +43,7 @@ impl SimulationConfig {
         Self {
             seed,
             shard_count: 1,
-            moved_shard: None,
+            added_groups: Vec::new(),
             client_count: 2,
             checkpoint_interval: 1000,
             genesis_format_version: GENESIS_FORMAT_VERSION,

@@ -3,12 +3,12 @@
 use crate::network::Stream;
 use crate::node::{Input, START_TIME};
 use crate::scheduler::Task;
-use crate::{GROUP, NodeIndex, Simulation};
+use crate::{NodeIndex, Simulation};
 use qcx_protocol::message::{ClientMessage, NodeMessage};
-use qcx_protocol::{OPERATOR_COUNT, codec};
+use qcx_protocol::{GroupId, OPERATOR_COUNT, codec};
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendInput;
-use qcx_replica::shard_move::DedicatedInput;
+use qcx_replica::shard_move::DestinationInput;
 use qcx_replica::{ConnectionId, ReplicaInput};
 use std::time::Duration;
 
@@ -17,12 +17,12 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, PartialEq)]
 enum Initiator {
     Client(usize),
-    DedicatedNode(NodeIndex),
+    AddedNode(NodeIndex),
 }
 
 pub(crate) struct Connection {
     initiator: Initiator,
-    /// A dedicated node's messages before its `Login` were meant for its previous connection.
+    /// An added group's messages before its `Login` were meant for its previous connection.
     is_logged_in: bool,
     node: NodeIndex,
     to_node: Stream,
@@ -42,25 +42,32 @@ impl Simulation {
         self.insert_connection(Initiator::Client(client), node);
     }
 
-    pub(crate) fn connect_to_source(&mut self, node: NodeIndex) {
-        let (context, initiator) = (&self.nodes[node].context, Initiator::DedicatedNode(node));
-        let source = context.operator.index();
-        if context.group == GROUP
-            || self.nodes[node].process.is_none()
-            || self.find_initiated_connection(initiator, source).is_some()
-        {
-            return;
+    pub(crate) fn connect_to_sources(&mut self, node: NodeIndex) {
+        let (context, initiator) = (&self.nodes[node].context, Initiator::AddedNode(node));
+        let groups = context.definition.iter().flat_map(|definition| definition.list_sources());
+        let sources = Vec::from_iter(groups.map(|group| self.find_node(group, context.operator)));
+        let mut needs_retry = false;
+        for source in sources {
+            if self.nodes[node].process.is_none()
+                || self.find_initiated_connection(initiator, source).is_some()
+            {
+                continue;
+            }
+            match self.nodes[source].process {
+                Some(_) => self.insert_connection(initiator, source),
+                None => needs_retry = true,
+            }
         }
-        if self.nodes[source].process.is_some() {
-            return self.insert_connection(initiator, source);
+        if needs_retry {
+            let task = Task::ConnectToSource(node);
+            self.scheduler.schedule_task(self.now() + RECONNECT_INTERVAL, task);
         }
-        self.scheduler.schedule_task(self.now() + RECONNECT_INTERVAL, Task::ConnectToSource(node));
     }
 
-    fn enqueue_dedicated_input(&mut self, node: NodeIndex, input: DedicatedInput) {
+    fn enqueue_destination_input(&mut self, node: NodeIndex, input: DestinationInput) {
         self.enqueue_input(
             node,
-            Input::Replica(ReplicaInput::Execution(ExecutionInput::Dedicated(input))),
+            Input::Replica(ReplicaInput::Execution(ExecutionInput::Destination(input))),
         );
     }
 
@@ -83,9 +90,10 @@ impl Simulation {
                 self.schedule_flush(client);
                 Task::Connect { client, node }
             }
-            Initiator::DedicatedNode(node) => {
-                self.enqueue_dedicated_input(node, DedicatedInput::Disconnected);
-                Task::ConnectToSource(node)
+            Initiator::AddedNode(added_node) => {
+                let input = DestinationInput::Disconnected(self.nodes[node].context.group);
+                self.enqueue_destination_input(added_node, input);
+                Task::ConnectToSource(added_node)
             }
         };
         self.scheduler.schedule_task(self.now() + downtime.max(RECONNECT_INTERVAL), task);
@@ -93,7 +101,7 @@ impl Simulation {
 
     pub(crate) fn close_node_connections(&mut self, node: NodeIndex, downtime: Duration) {
         let connections = self.connections.iter().filter(|(_, connection)| {
-            connection.node == node || connection.initiator == Initiator::DedicatedNode(node)
+            connection.node == node || connection.initiator == Initiator::AddedNode(node)
         });
         for id in connections.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.close_connection(id, downtime);
@@ -171,10 +179,15 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn send_to_source(&mut self, node: NodeIndex, message: &ClientMessage) {
-        let mut connections = self.connections.iter_mut();
-        if let Some((&id, connection)) = connections
-            .find(|(_, connection)| connection.initiator == Initiator::DedicatedNode(node))
+    pub(crate) fn send_to_source(
+        &mut self,
+        node: NodeIndex,
+        source: GroupId,
+        message: &ClientMessage,
+    ) {
+        let source_node = self.find_node(source, self.nodes[node].context.operator);
+        if let Some(id) = self.find_initiated_connection(Initiator::AddedNode(node), source_node)
+            && let Some(connection) = self.connections.get_mut(&id)
         {
             connection.is_logged_in |=
                 matches!(message, ClientMessage::Login { .. } | ClientMessage::SharedLogin { .. });
@@ -223,12 +236,13 @@ impl Simulation {
 
     pub(crate) fn receive_node_frame(&mut self, id: ConnectionId, frame: &[u8]) {
         let Some(&Connection { initiator, node, .. }) = self.connections.get(&id) else { return };
-        let message = codec::decode(frame).expect("an encoded NodeMessage decodes");
+        let message: NodeMessage = codec::decode(frame).expect("an encoded NodeMessage decodes");
         let client = match initiator {
             Initiator::Client(client) => client,
-            Initiator::DedicatedNode(node) => {
-                return self
-                    .enqueue_dedicated_input(node, DedicatedInput::Message(Box::new(message)));
+            Initiator::AddedNode(added_node) => {
+                let input =
+                    DestinationInput::Message(self.nodes[node].context.group, message.into());
+                return self.enqueue_destination_input(added_node, input);
             }
         };
         let topology_index = self.get_topology_index(node);
@@ -242,6 +256,11 @@ impl Simulation {
             return self.close_connection(id, Duration::ZERO);
         }
         core.on_message(now, topology_index, message);
+        if let Some(topology) = core.take_served_topology() {
+            for node in core.set_topology(&topology).expect("the served topology is valid") {
+                self.open_connection(client, node);
+            }
+        }
         self.flush_client(client);
     }
 }

@@ -4,6 +4,7 @@ use crate::node::{Input, Process, START_TIME};
 use crate::scheduler::Task;
 use crate::*;
 use qcx_protocol::{OperatorId, Timestamp, codec};
+use qcx_replica::Stage;
 use qcx_replica::frontend::{Frontend, FrontendConfig, FrontendContext, FrontendInput};
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::ordering::ProposalCompactor;
@@ -44,10 +45,14 @@ impl Simulation {
             cluster_id: node.context.cluster_id,
             operator: node.context.operator,
             groups: vec![node.context.group],
+            definitions: Vec::from_iter(node.context.definition.clone()),
             committees: node.context.committees.clone(),
         };
-        let frontend =
+        let mut frontend =
             Frontend::new(frontend_context, FrontendConfig::default(), self.rng.random());
+        let topology = crate::shard_move::create_topology(&self.config.added_groups).to_served();
+        let input = qcx_replica::frontend::FrontendInput::Topology(Arc::new(topology));
+        frontend.handle(input, Timestamp::ZERO, &mut Outbox::new());
         let mut stages = NodeStages { replica, frontend: Box::new(frontend) };
         if let Some(Adversary::Wrapped(operator, wrap_stages)) = &mut self.adversary
             && *operator == node.context.operator
@@ -68,7 +73,7 @@ impl Simulation {
             self.schedule_stage(index, stage, now);
         }
         self.schedule_link_reports(index, true);
-        self.connect_to_source(index);
+        self.connect_to_sources(index);
     }
 
     pub(crate) fn stop_node(&mut self, index: NodeIndex, downtime: Duration) {
@@ -221,7 +226,9 @@ impl Simulation {
                 connections.into_iter().for_each(|id| self.send_to_client(id, &message));
             }
             Effect::SendToFollower(..) => unreachable!("the simulator has no follower"),
-            Effect::SendToSource(_, message) => self.send_to_source(index, &message),
+            Effect::SendToSource { source, message, .. } => {
+                self.send_to_source(index, source, &message)
+            }
             Effect::DisconnectClient(connection) => self.close_after_queued_frames(connection),
             Effect::MarkAccountClient(_) => {}
             Effect::Halt(cause) => self.halt_node(index, &cause),

@@ -36,5 +36,6 @@ pub use phases::LIVENESS_LIMIT;
 pub use qcx_protocol::coverage::RarePath;
 pub use scenario::{Scenario, Step, run_seed};
 pub use sealed_workload::SealDefect;
+pub use shard_move::define_added_groups;
 pub use simulation::{GROUP, Simulation, Statistics};
 pub use twins::run_twins_seed;

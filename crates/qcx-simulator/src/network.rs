@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const MAX_NODE_COUNT: usize = 2 * OPERATOR_COUNT;
+const MAX_NODE_COUNT: usize = 3 * OPERATOR_COUNT;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkConditions {

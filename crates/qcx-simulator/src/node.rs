@@ -17,7 +17,7 @@ use std::time::Duration;
 /// The wall time at which every run starts.
 pub(crate) const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000_000);
 
-/// Node `i` belongs to operator `i`. Further nodes are a twin or a dedicated group.
+/// Node `i` belongs to operator `i`. Further nodes are a twin or of added groups.
 pub type NodeIndex = usize;
 
 pub struct NodeStages {

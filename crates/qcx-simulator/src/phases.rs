@@ -176,11 +176,13 @@ impl Simulation {
         let mut blocks = self.execution_order.clone();
         blocks.retain(|(group, height)| *height <= heights[group]);
         let max_shard_lag = self.replay_history(&blocks)?;
+        let mut last_sequences = BTreeMap::new();
         for group in self.list_groups() {
-            let initial_sequence = group
-                .get_dedicated_shard()
-                .map_or(0, |shard| self.checker.get_last_sequence(shard));
-            self.get_checker_mut(group).check_answer_sequences(initial_sequence)?;
+            self.get_checker_mut(group).check_answer_sequences(&last_sequences)?;
+            for shard in (0..self.config.shard_count).map(ShardId) {
+                let last = last_sequences.entry(shard).or_default();
+                *last = self.get_checker_mut(group).get_last_sequence(shard).max(*last);
+            }
             for faulty in OperatorId::ALL {
                 if faulty.peers().into_iter().all(|operator| self.checker.is_honest(operator)) {
                     let count = self.get_checker_mut(group).fair_order.check_order(faulty)?;

@@ -62,8 +62,9 @@ pub struct Simulation {
     /// Those of two seats, for each epoch for which `seal_request` has run.
     pub(crate) master_keys: BTreeMap<Epoch, [sealing::MasterKeys; 2]>,
     pub(crate) checker: Checker,
-    pub(crate) dedicated_checker: Checker,
-    /// The blocks of both groups, in the order of their first execution, which is causal.
+    pub(crate) added_checkers: BTreeMap<GroupId, Checker>,
+    pub(crate) moves: crate::shard_move::MoveProgress,
+    /// The blocks of all groups, in the order of their first execution, which is causal.
     pub(crate) execution_order: Vec<(GroupId, Height)>,
     pub(crate) client_log: ClientLog,
     pub(crate) statistics: Statistics,
@@ -88,13 +89,20 @@ impl Simulation {
         if let Some(Adversary::Twins(operator)) = adversary {
             operators.push(operator);
         }
+        let definitions = (crate::shard_move::create_topology(&config.added_groups))
+            .define_groups(&genesis)
+            .expect("added_groups is valid");
         let create_node = |(group, operator): (GroupId, OperatorId)| {
             let signing_key = derive_test_key("operator", operator.index() as u64);
-            Node::new(ReplicaContext::new(genesis.clone(), group, operator, signing_key))
+            let definition = definitions.iter().find(|definition| definition.group == group);
+            Node::new(ReplicaContext {
+                definition: definition.cloned().map(Arc::new),
+                ..ReplicaContext::new(genesis.clone(), group, operator, signing_key)
+            })
         };
         let mut replicas = Vec::from_iter(operators.into_iter().map(|operator| (GROUP, operator)));
-        if let Some(shard) = config.moved_shard {
-            replicas.extend(OperatorId::ALL.map(|operator| (shard.to_dedicated_group(), operator)));
+        for added in &definitions {
+            replicas.extend(OperatorId::ALL.map(|operator| (added.group, operator)));
         }
         let checker =
             Checker::new(committee.cluster_id, adversary.as_ref().map(Adversary::operator));
@@ -109,8 +117,11 @@ impl Simulation {
             venue_clients: VenueClients::default(),
             connections: BTreeMap::new(),
             connection_count: 0,
+            added_checkers: (definitions.iter())
+                .map(|added| (added.group, checker.create_for_added_group()))
+                .collect(),
             master_keys: BTreeMap::new(),
-            dedicated_checker: checker.create_for_dedicated_group(),
+            moves: Default::default(),
             checker,
             execution_order: Vec::new(),
             client_log: ClientLog::default(),
@@ -183,7 +194,7 @@ impl Simulation {
         let deadline = self.now() + timeout;
         loop {
             self.checker.take_violation()?;
-            self.dedicated_checker.take_violation()?;
+            self.added_checkers.values_mut().try_for_each(Checker::take_violation)?;
             if condition(self) {
                 return Ok(true);
             }
@@ -204,7 +215,7 @@ impl Simulation {
                 self.report_link(node, peer, is_connected)
             }
             Task::Connect { client, node } => self.open_connection(client, node),
-            Task::ConnectToSource(node) => self.connect_to_source(node),
+            Task::ConnectToSource(node) => self.connect_to_sources(node),
             Task::Disconnect(connection) => self.close_connection(connection, Duration::ZERO),
             Task::DeliverToFrontend(connection, frame) => {
                 self.receive_client_frame(connection, &frame)

@@ -1,4 +1,4 @@
-//! The file in which a dedicated group keeps the final state of its shard's source group.
+//! The file in which an added group keeps the final states of its shards.
 
 use crate::disk::Disk;
 use crate::frame::{is_data_loss, parse_frame, write_frame_file};

@@ -9,6 +9,7 @@ use qcx_protocol::outcome::*;
 use qcx_protocol::protection::ProtectionChange;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::rules::MarketRules;
+use qcx_protocol::shard_move::ReadinessCertificate;
 use qcx_protocol::trade::TradeId;
 use qcx_protocol::*;
 use serde_json::json;
@@ -168,6 +169,25 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             describe!("activate rules version {rules_version}", rules_version)
         }
         Action::MoveShard => describe!("move the shard to its dedicated group"),
+        Action::MoveShards(ref plan) => {
+            let moves =
+                plan.groups.iter().flat_map(|ReadinessCertificate { definition, .. }| {
+                    definition.list_sources().into_iter().map(|source| {
+                        let (group, shards) = (
+                            definition.group,
+                            Vec::from_iter(definition.iter_shards_of_source(source)),
+                        );
+                        let text = format!(
+                            "shards {} from group {source} to group {group}",
+                            join_values(&shards)
+                        );
+                        (text, json!({"shards": shards, "source": source, "group": group}))
+                    })
+                });
+            let (texts, moves): (Vec<_>, Vec<_>) = moves.unzip();
+            let text = texts.join("; ");
+            describe!("move {text}", moves)
+        }
         Action::SetVenueStatus { status, proposed_at } => {
             let venue_status = get_variant_name(&status);
             add_proposal_time(

@@ -9,8 +9,8 @@ use qcx_protocol::event::Action;
 use qcx_protocol::message::NodeVersions;
 use qcx_protocol::rules::RulesNumber;
 use qcx_protocol::topology::NodeAddress;
-use qcx_protocol::{Genesis, OperatorId, ShardId};
-use std::collections::BTreeSet;
+use qcx_protocol::{GroupId, OperatorId, ShardId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 type NodeReport = (NodeAddress, Option<NodeVersions>);
@@ -26,8 +26,12 @@ pub fn check_activation(session: &Session, submissions: &[Submission]) -> Result
     }
     let shards = submissions.iter().map(|submission| session.check_shard(submission.shard));
     let shards = shards.collect::<Result<Vec<_>>>()?;
-    let reports = fetch_reports(session, &shards)?;
-    let list_causes = |shard| list_blocking_nodes(genesis, &reports, shard, version);
+    let topology = session.client.get_topology().wait()?;
+    let reports = fetch_reports(session, &topology.list_shard_groups(genesis, &shards)?)?;
+    let list_groups =
+        |&shard: &ShardId| Ok((shard, topology.list_shard_groups(genesis, &[shard])?));
+    let shard_groups: BTreeMap<_, _> = shards.iter().map(list_groups).collect::<Result<_>>()?;
+    let list_causes = |shard| list_blocking_nodes(&shard_groups[&shard], &reports, shard, version);
     let causes = BTreeSet::from_iter(shards.iter().copied().flat_map(list_causes));
     let mut message = format!("not every node reports rules version {version}:");
     message.extend(causes.iter().map(|cause| format!("\n  {cause}")));
@@ -40,19 +44,16 @@ pub fn check_activation(session: &Session, submissions: &[Submission]) -> Result
     Ok(())
 }
 
-/// A node of the dedicated group counts before the move too, because the move may come next.
-fn is_shard_host(genesis: &Genesis, node: &NodeAddress, shard: ShardId) -> bool {
-    let groups = [genesis.shard_groups[usize::from(shard.0)], shard.to_dedicated_group()];
-    groups.iter().any(|group| node.groups.contains(group))
+/// A node of an added group counts before the move too, because the move may come next.
+fn hosts_any_group(node: &NodeAddress, groups: &BTreeSet<GroupId>) -> bool {
+    node.groups.iter().any(|group| groups.contains(group))
 }
 
-/// Waits until every host of `shards` has reported its versions, or until the command's timeout.
-fn fetch_reports(session: &Session, shards: &[ShardId]) -> Result<Vec<NodeReport>> {
+/// Waits until every host of `groups` has reported its versions, or until the command's timeout.
+fn fetch_reports(session: &Session, groups: &BTreeSet<GroupId>) -> Result<Vec<NodeReport>> {
     let started_at = Instant::now();
-    let is_pending = |(node, versions): &NodeReport| {
-        versions.is_none()
-            && shards.iter().any(|&shard| is_shard_host(session.genesis(), node, shard))
-    };
+    let is_pending =
+        |(node, versions): &NodeReport| versions.is_none() && hosts_any_group(node, groups);
     loop {
         let reports = session.client.list_node_versions().wait()?;
         if !reports.iter().any(is_pending) || started_at.elapsed() >= session.context.timeout {
@@ -64,12 +65,12 @@ fn fetch_reports(session: &Session, shards: &[ShardId]) -> Result<Vec<NodeReport
 
 /// Describes each host of `shard` that does not report `version`, and each operator without a host.
 fn list_blocking_nodes(
-    genesis: &Genesis,
+    groups: &BTreeSet<GroupId>,
     reports: &[NodeReport],
     shard: ShardId,
     version: RulesNumber,
 ) -> Vec<String> {
-    let hosts = reports.iter().filter(|(node, _)| is_shard_host(genesis, node, shard));
+    let hosts = reports.iter().filter(|(node, _)| hosts_any_group(node, groups));
     let unlisted = (OperatorId::ALL.into_iter())
         .filter(|&operator| hosts.clone().all(|(node, _)| node.operator != operator))
         .map(|operator| {

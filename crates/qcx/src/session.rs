@@ -14,7 +14,7 @@ use qcx_protocol::event::Authorizer;
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::query::ShardMarkets;
 use qcx_protocol::receipt::Receipt;
-use qcx_protocol::topology::{NodeAddress, Topology};
+use qcx_protocol::topology::NodeAddress;
 use qcx_protocol::*;
 use std::time::{Duration, Instant};
 
@@ -26,7 +26,6 @@ const STOPPED_CHECK_DELAY: Duration = Duration::from_millis(500);
 pub struct Session {
     pub context: Context,
     pub client: Client,
-    topology: Topology,
 }
 
 impl Session {
@@ -37,14 +36,11 @@ impl Session {
         let config =
             ClientConfig { seed: rand::random(), committee_changes, ..ClientConfig::default() };
         let client = Client::new(&genesis, &topology, config)?.with_timeout(context.timeout);
-        Ok(Self { context: context.clone(), client, topology })
+        Ok(Self { context: context.clone(), client })
     }
 
-    pub fn reload_topology(&mut self) -> Result<()> {
-        let topology = self.context.load_topology()?;
-        self.client.set_topology(topology.clone()).wait()?;
-        self.topology = topology;
-        Ok(())
+    pub fn reload_topology(&self) -> Result<()> {
+        Ok(self.client.set_topology(self.context.load_topology()?).wait()?)
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -71,30 +67,12 @@ impl Session {
 
     /// `shards` is not empty.
     pub fn connect_any_shard(&self, shards: &[ShardId]) -> Result<()> {
-        let mut groups = Vec::new();
-        for &shard in shards {
-            let source_group = self.genesis().shard_groups[usize::from(self.check_shard(shard)?.0)];
-            groups.extend([source_group, shard.to_dedicated_group()]);
-        }
-        self.connect_any_group(shards[0], &groups)
-    }
-
-    /// Waits for a quorum of the nodes without which a moved shard would not trade.
-    pub fn connect_dedicated_group(&self, shard: ShardId) -> Result<()> {
-        let group = self.check_shard(shard)?.to_dedicated_group();
-        let host_count =
-            self.topology.nodes.iter().filter(|node| node.groups.contains(&group)).count();
-        ensure!(
-            host_count == OPERATOR_COUNT,
-            "topology.toml lists {host_count} nodes of group {group}, to which shard {shard} moves; expected {OPERATOR_COUNT}"
-        );
-        self.connect_any_group(shard, &[group])
-            .with_context(|| format!("start the nodes of group {group} before the move"))
-    }
-
-    fn connect_any_group(&self, shard: ShardId, groups: &[GroupId]) -> Result<()> {
-        let (start, mut is_stopped) = (Instant::now(), None);
+        shards.iter().try_for_each(|&shard| self.check_shard(shard).map(drop))?;
+        let (shard, start, mut is_stopped) = (shards[0], Instant::now(), None);
         loop {
+            // The nodes can serve a later topology at any time.
+            let topology = self.client.get_topology().wait()?;
+            let groups = topology.list_shard_groups(self.genesis(), shards)?;
             let mut failures = self.client.get_status().wait()?.disconnected_nodes;
             failures.retain(|(node, _)| groups.iter().any(|group| node.groups.contains(group)));
             let count_connected = |group| {
@@ -102,7 +80,7 @@ impl Session {
                     node.groups.contains(group)
                         && failures.iter().all(|(failed, _)| failed != *node)
                 };
-                self.topology.nodes.iter().filter(is_connected).count()
+                topology.nodes.iter().filter(is_connected).count()
             };
             let connected_count = groups.iter().map(count_connected).max().unwrap_or(0);
             if connected_count >= QUORUM {

@@ -60,7 +60,8 @@ fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
 }
 
 fn have_all_shards_moved(history: &mut CertifiedHistory) -> Result<bool> {
-    if history.group().get_dedicated_shard().is_some() {
+    // An added group that has no batch may have no state either.
+    if history.group().is_added() && history.last_height() == 0 {
         return Ok(false);
     }
     let last_height = history.last_height();

@@ -9,6 +9,7 @@ __all__ = ["Client", "Directory", "NativeError", "SigningKey", "Update", "format
 _Output_co = TypeVar("_Output_co", covariant=True)
 _Node: TypeAlias = tuple[int, list[int], str]
 _Follower: TypeAlias = tuple[list[int], str, bytes]
+_Topology: TypeAlias = tuple[int, list[_Node], list[tuple[int, list[int]]], list[_Follower]]
 _Submission: TypeAlias = tuple[int, int, bytes, int | None, int, float]
 _ExecutionLocation: TypeAlias = tuple[Update, int]
 _MarketUpdate: TypeAlias = tuple[int, int, int, bytes]
@@ -49,8 +50,7 @@ class Client:
         cls,
         genesis: bytes,
         committee_changes: bytes,
-        nodes: list[_Node],
-        followers: list[_Follower],
+        topology: _Topology,
         timeout: timedelta,
         seed: int,
     ) -> Self: ...
@@ -61,7 +61,7 @@ class Client:
     def drop_operation(self, token: Token[object]) -> None: ...
     def expire_dropped_events(self) -> None: ...
     def allocate_number(self) -> int: ...
-    def set_topology(self, nodes: list[_Node], followers: list[_Follower]) -> None: ...
+    def set_topology(self, topology: _Topology) -> None: ...
     def open_account(self, account_id: int, key: SigningKey) -> int: ...
     def start_events(
         self, submissions: list[_Submission]

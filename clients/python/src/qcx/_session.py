@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from datetime import timedelta
 from functools import lru_cache
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from . import _native, wire
 from ._bridge import Bridge, Call, ExecutionLocation
@@ -28,6 +28,9 @@ from .errors import (
 from .results import Execution, Market
 from .venue import Topology, Venue
 
+if TYPE_CHECKING:
+    from ._native import _Topology
+
 _LOGGER = logging.getLogger("qcx")
 _CONNECTION_CHECK_INTERVAL_SECONDS = 1
 # Lets a read's own timeout, whose error has more detail, fire first.
@@ -45,8 +48,7 @@ class Session:
             committee_changes=encode(
                 venue.committees.changes, tuple[wire.CertifiedCommitteeChange, ...]
             ),
-            nodes=list_nodes(topology),
-            followers=list_followers(topology),
+            topology=convert_topology(topology),
             timeout=timedelta(seconds=self._timeout),
             seed=secrets.randbits(64),
         )
@@ -176,18 +178,16 @@ def _decode_receipt(update: _native.Update) -> wire.Receipt:
     return receipt
 
 
-def list_nodes(topology: Topology) -> list[tuple[int, list[int], str]]:
-    """Returns the operator, the groups and the address of each node."""
+def convert_topology(topology: Topology) -> "_Topology":
+    """Returns the version, the nodes, the added groups and the followers."""
     groups_by_node = defaultdict[tuple[int, str], list[int]](list)
     for (group, operator), (host, port) in topology.addresses.items():
         address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         groups_by_node[operator, address].append(group)
-    return [(operator, groups, address) for (operator, address), groups in groups_by_node.items()]
-
-
-def list_followers(topology: Topology) -> list[tuple[list[int], str, bytes]]:
-    """Returns the groups, the address and the TLS key of each follower."""
-    return [
+    nodes = [(operator, groups, address) for (operator, address), groups in groups_by_node.items()]
+    added_groups = [(group, list(shards)) for group, shards in topology.added_groups.items()]
+    followers = [
         (list(follower.groups), follower.client_address, follower.tls_key)
         for follower in topology.followers
     ]
+    return topology.version, nodes, added_groups, followers

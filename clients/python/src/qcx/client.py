@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Self
 
 from . import wire
 from ._native import SigningKey
-from ._session import Session, list_followers, list_nodes
+from ._session import Session, convert_topology
 from .account import Account
 from .feed import check_first_index
 from .market_data import BookFeed, MarketFeed, StatusFeed, convert_depth
@@ -57,7 +57,7 @@ class Client:
 
     def set_topology(self, topology: Topology) -> None:
         """Follows changed addresses, such as those of a replacement operator."""
-        self._session.bridge.client.set_topology(list_nodes(topology), list_followers(topology))
+        self._session.bridge.client.set_topology(convert_topology(topology))
 
     def open_account(self, account_id: int, key: SigningKey) -> Account:
         """Returns a handle that signs with `key`, the owner key or an API key. Sends nothing."""

@@ -2,14 +2,14 @@
 
 import tomllib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 from typing import Self
 from urllib.parse import urlsplit
 
 from . import wire
-from .codec import OperatorId, encode
+from .codec import U64, OperatorId, encode
 from .committees import CommitteeHistory
 from .crypto import compute_hash
 from .errors import VerificationError
@@ -72,6 +72,10 @@ class Topology:
 
     addresses: Mapping[tuple[int, int], tuple[str, int]]
     followers: tuple[FollowerAddress, ...] = ()
+    version: int = 0
+    """A client follows a topology of a higher version that two operators serve."""
+    added_groups: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
+    """The shards of each group that was added to the genesis."""
 
     @classmethod
     def from_file(cls, path: str | PathLike[str]) -> Self:
@@ -80,6 +84,13 @@ class Topology:
         try:
             tables = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
             followers = from_text(tables.get("followers", []), tuple[FollowerAddress, ...])
+            version = from_text(tables.get("version", 0), U64)
+            added_groups = {
+                from_text(added["group"], wire.GroupId): from_text(
+                    added["shards"], tuple[wire.ShardId, ...]
+                )
+                for added in tables.get("added_groups", [])
+            }
             for node in tables["nodes"]:
                 operator = from_text(node["operator"], OperatorId)
                 address = urlsplit(f"//{node['client_address']}")
@@ -91,4 +102,4 @@ class Topology:
             raise ValueError(f"invalid topology file {path}: missing field {error}") from None
         except (TypeError, ValueError) as error:
             raise ValueError(f"invalid topology file {path}: {error}") from None
-        return cls(addresses, followers)
+        return cls(addresses, followers, version, added_groups)

@@ -138,7 +138,7 @@ class ClientMessageSetDelivery:
 class ClientMessageCallSource:
     tag: ClassVar[str] = "CallSource"
     call: U64
-    shard: ShardId
+    group: GroupId
     request: SourceRequest
 
 
@@ -162,6 +162,11 @@ class ClientMessageSharedLogin:
     signature: Signature
 
 
+@dataclass(frozen=True, slots=True)
+class ClientMessageRequestReadiness:
+    tag: ClassVar[str] = "RequestReadiness"
+
+
 ClientMessage: TypeAlias = (
     ClientMessageSubmit
     | ClientMessageLogin
@@ -174,12 +179,14 @@ ClientMessage: TypeAlias = (
     | ClientMessageHello
     | ClientMessageGetSubkeys
     | ClientMessageSharedLogin
+    | ClientMessageRequestReadiness
 )
 
 
 @dataclass(frozen=True, slots=True)
 class SourceRequestFinalState:
     tag: ClassVar[str] = "FinalState"
+    shard: ShardId
     offset: U64
 
 
@@ -192,6 +199,7 @@ class SourceRequestLookup:
 @dataclass(frozen=True, slots=True)
 class SourceRequestReportReadiness:
     tag: ClassVar[str] = "ReportReadiness"
+    value: ReadinessReport
 
 
 SourceRequest: TypeAlias = (
@@ -374,6 +382,24 @@ class NodeMessageSubkeys:
     subkeys: tuple[Digest, Digest, Digest]
 
 
+@dataclass(frozen=True, slots=True)
+class NodeMessageGroupStarted:
+    tag: ClassVar[str] = "GroupStarted"
+    value: GroupId
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageTopology:
+    tag: ClassVar[str] = "Topology"
+    value: ServedTopology
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageReadiness:
+    tag: ClassVar[str] = "Readiness"
+    value: tuple[SourceReport, ...]
+
+
 NodeMessage: TypeAlias = (
     NodeMessageWelcome
     | NodeMessageBatch
@@ -390,7 +416,43 @@ NodeMessage: TypeAlias = (
     | NodeMessageFinalStateChunk
     | NodeMessageVersions
     | NodeMessageSubkeys
+    | NodeMessageGroupStarted
+    | NodeMessageTopology
+    | NodeMessageReadiness
 )
+
+
+@dataclass(frozen=True, slots=True)
+class SourceReport:
+    source: GroupId
+    report: ReadinessReport
+
+
+@dataclass(frozen=True, slots=True)
+class ReadinessReport:
+    definition: GroupDefinition
+    signature: Signature
+
+
+@dataclass(frozen=True, slots=True)
+class ServedTopology:
+    version: U64
+    nodes: tuple[NodeAddress, ...]
+    added_groups: tuple[AddedGroup, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class NodeAddress:
+    operator: OperatorId
+    groups: tuple[GroupId, ...]
+    client_address: str
+    peer_address: str
+
+
+@dataclass(frozen=True, slots=True)
+class AddedGroup:
+    group: GroupId
+    shards: tuple[ShardId, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -746,6 +808,12 @@ class ActionSetProtection:
     value: ProtectionChange
 
 
+@dataclass(frozen=True, slots=True)
+class ActionMoveShards:
+    tag: ClassVar[str] = "move_shards"
+    value: MovePlan
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -792,6 +860,7 @@ Action: TypeAlias = (
     | ActionAuthorizeEntry
     | ActionEnterShard
     | ActionSetProtection
+    | ActionMoveShards
 )
 
 
@@ -972,6 +1041,30 @@ class TransferProof:
     proof: MerkleProof
     certificate: SignedHeader
     signer_epoch: U32
+
+
+@dataclass(frozen=True, slots=True)
+class MovePlan:
+    groups: tuple[ReadinessCertificate, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ReadinessCertificate:
+    definition: GroupDefinition
+    signer_epoch: U32
+    signatures: tuple[OperatorSignature, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class GroupDefinition:
+    group: GroupId
+    shards: tuple[MovedShard, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class MovedShard:
+    shard: ShardId
+    source: GroupId
 
 
 @dataclass(frozen=True, slots=True)

@@ -31,6 +31,7 @@ use qcx_protocol::market_data::Depth;
 use qcx_protocol::message::FeedReader;
 use qcx_protocol::message::NodeVersions;
 use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardCatalog, ShardMarkets};
+use qcx_protocol::shard_move::{GroupDefinition, ReadinessCertificate};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -210,7 +211,7 @@ impl Client {
         .await
     }
 
-    /// The topology that `new` or `set_topology` last applied, in any order.
+    /// The topology that was last passed to the client or served by the nodes, in any order.
     pub async fn get_topology(&self) -> Result<Topology, ClientError> {
         self.call_worker(|Worker { driver, core_index, .. }, reply| {
             let mut topology = driver.core(*core_index).topology().clone();
@@ -280,6 +281,20 @@ impl Client {
             let core = driver.core(*core_index);
             let versions = (0..).map(|node| core.get_node_versions(node));
             _ = reply.send(Ok(core.topology().nodes.iter().cloned().zip(versions).collect()));
+        })
+        .await
+    }
+
+    /// Asks the nodes whether the added group could run its shards, and returns what they have
+    /// answered so far. See `ClientCore::find_readiness_certificate`.
+    pub async fn poll_readiness(
+        &self,
+        definition: GroupDefinition,
+    ) -> Result<Result<ReadinessCertificate, Vec<(GroupId, OperatorId)>>, ClientError> {
+        self.call_worker(move |Worker { driver, core_index, .. }, reply| {
+            let core = driver.core_mut(*core_index);
+            core.request_readiness();
+            _ = reply.send(Ok(core.find_readiness_certificate(&definition)));
         })
         .await
     }

@@ -278,8 +278,14 @@ impl Feeds {
         }
     }
 
-    pub fn on_shard_moved(&mut self, context: &mut Context, lookups: &mut Lookups, shard: ShardId) {
-        // The shard may have been the one that names its previous group's shared lookup.
+    pub fn on_shards_moved(
+        &mut self,
+        context: &mut Context,
+        lookups: &mut Lookups,
+        shards: &[ShardId],
+        group: GroupId,
+    ) {
+        // A shard may have been the one that names its previous group's shared lookup.
         let shared_ids = Vec::from_iter(self.shared.values().flatten().copied());
         for first_shard in std::mem::take(&mut self.shared).into_keys() {
             lookups.cancel_lookup(LookupTarget::Gaps(first_shard));
@@ -289,10 +295,12 @@ impl Feeds {
             feed.lookup = FeedLookup::Idle;
             feed.update_lookup(context, lookups, &mut self.shared, id);
         }
-        if self.feeds.contains_key(&FeedId::Market(shard)) {
+        for &shard in
+            shards.iter().filter(|&&shard| self.feeds.contains_key(&FeedId::Market(shard)))
+        {
             context.followers.set_market_delivery(context.now, &mut context.sessions, shard, true);
         }
-        self.synchronize_group(context, lookups, shard.to_dedicated_group());
+        self.synchronize_group(context, lookups, group);
     }
 
     /// Synchronizes feeds in rotation. This finds a last update that only one node delivered, and

@@ -6,36 +6,36 @@ use std::ops::{Index, IndexMut};
 
 pub(super) struct GroupTable<T> {
     genesis_groups: Vec<T>,
-    dedicated_groups: BTreeMap<GroupId, T>,
+    added_groups: BTreeMap<GroupId, T>,
 }
 
 impl<T: Clone + Default> GroupTable<T> {
     pub fn new(genesis_group_count: usize) -> Self {
         Self {
             genesis_groups: vec![T::default(); genesis_group_count],
-            dedicated_groups: BTreeMap::new(),
+            added_groups: BTreeMap::new(),
         }
     }
 }
 
 impl<T> GroupTable<T> {
-    pub fn insert_dedicated(&mut self, group: GroupId, value: T) {
-        self.dedicated_groups.insert(group, value);
+    pub fn insert_added(&mut self, group: GroupId, value: T) {
+        self.added_groups.insert(group, value);
     }
 
     pub fn get(&self, group: GroupId) -> Option<&T> {
-        self.genesis_groups.get(usize::from(group.0)).or_else(|| self.dedicated_groups.get(&group))
+        self.genesis_groups.get(usize::from(group.0)).or_else(|| self.added_groups.get(&group))
     }
 
     pub fn get_mut(&mut self, group: GroupId) -> Option<&mut T> {
         self.genesis_groups
             .get_mut(usize::from(group.0))
-            .or_else(|| self.dedicated_groups.get_mut(&group))
+            .or_else(|| self.added_groups.get_mut(&group))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (GroupId, &mut T)> {
-        let dedicated = self.dedicated_groups.iter_mut().map(|(&group, value)| (group, value));
-        (0..).map(GroupId).zip(&mut self.genesis_groups).chain(dedicated)
+        let added = self.added_groups.iter_mut().map(|(&group, value)| (group, value));
+        (0..).map(GroupId).zip(&mut self.genesis_groups).chain(added)
     }
 }
 

@@ -37,9 +37,15 @@ impl ClientCore {
             return self.on_follower_message(node, message);
         }
         let context = &mut self.context;
-        // A node announces a move and its versions once, possibly while its session waits for paced logins.
+        // A node makes each announcement once, possibly while its session waits for paced logins.
         if context.sessions.record_activity(node) == matches!(message, NodeMessage::Welcome { .. })
-            && !matches!(message, NodeMessage::ShardMoved { .. } | NodeMessage::Versions(_))
+            && !matches!(
+                message,
+                NodeMessage::ShardMoved { .. }
+                    | NodeMessage::GroupStarted(_)
+                    | NodeMessage::Topology(_)
+                    | NodeMessage::Versions(_)
+            )
         {
             return;
         }
@@ -116,7 +122,12 @@ impl ClientCore {
                     self.context.sessions.reconnect_node(node);
                 }
             }
-            NodeMessage::ShardMoved { shard } => self.on_shard_moved(node, shard),
+            NodeMessage::ShardMoved { shard } => {
+                self.on_group_started(node, shard.to_dedicated_group())
+            }
+            NodeMessage::GroupStarted(group) => self.on_group_started(node, group),
+            NodeMessage::Topology(topology) => self.on_served_topology(node, topology),
+            NodeMessage::Readiness(reports) => self.on_readiness(node, reports),
             NodeMessage::Versions(versions) => context.sessions.set_versions(node, versions),
             NodeMessage::FinalStateChunk { .. } | NodeMessage::Subkeys { .. } => {}
             NodeMessage::Error { description }

@@ -56,7 +56,7 @@ use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::message::NodeVersions;
 use qcx_protocol::query::{Query, Read};
 use qcx_protocol::request::*;
-use qcx_protocol::topology::Topology;
+use qcx_protocol::topology::{ServedTopology, Topology};
 use qcx_protocol::*;
 use reads::{ReadPurpose, Reads};
 use sessions::Sessions;
@@ -80,7 +80,11 @@ const CLOCK_SAMPLE_DELAY: Duration = Duration::from_millis(100);
 /// `pop_output` and `pop_event`. `now` is any monotonic clock; it need not agree with the nodes'.
 pub struct ClientCore {
     context: Context,
+    genesis: Arc<Genesis>,
     topology: Topology,
+    /// The latest that each operator has served, if its version is above that of `topology`.
+    served_topologies: [Option<ServedTopology>; OPERATOR_COUNT],
+    readiness_reports: BTreeMap<NodeIndex, Vec<shard_move::SourceReport>>,
     assembler: Assembler,
     delivery_modes: DeliveryModes,
     submissions: Submissions,
@@ -134,7 +138,10 @@ impl ClientCore {
         };
         Ok(Self {
             context,
+            genesis: Arc::new(genesis.clone()),
             topology: topology.clone(),
+            served_topologies: Default::default(),
+            readiness_reports: BTreeMap::new(),
             assembler: Assembler::new(topology.nodes.len()),
             delivery_modes: DeliveryModes::default(),
             submissions,

@@ -93,12 +93,12 @@ impl Reads {
     }
 
     /// Discards the answers and the `min_height` that belong to the shard's previous group.
-    pub fn restart_reads(&mut self, shard: ShardId) {
+    pub fn restart_reads(&mut self, shard: ShardId, group: GroupId) {
         let reads = self.table.iter().filter(|(_, pending)| pending.read.shard == shard);
         for call in Vec::from_iter(reads.map(|(&call, _)| call)) {
             let mut pending = self.table.remove(call).expect("the call is pending");
             (pending.attempt_count, pending.answers) = (0, Vec::new());
-            self.table.insert(shard.to_dedicated_group(), call, pending);
+            self.table.insert(group, call, pending);
         }
     }
 
@@ -251,6 +251,7 @@ impl PendingRead {
         let operator = context.sessions.get_operator(node);
         let is_expected = self.attempt_count > 0
             && context.sessions.hosts_shard(node, self.read.shard)
+            && !context.sessions.has_announced_move(node, self.read.shard)
             && !self.responders.contains(operator);
         if is_expected {
             self.responders.insert(operator);

@@ -102,10 +102,10 @@ struct Group {
     /// Whether a call has named one of the group's shards.
     is_used: bool,
     verified_height: Height,
-    /// Of a dedicated group: the operators that have announced its shard's move.
+    /// Of an added group: the operators that have announced its start.
     announcers: OperatorSet,
     /// After two announcements, signing waits for a third until this time. Nodes without the
-    /// shard's state refuse requests, and a receipt needs three that have it.
+    /// shards' states refuse requests, and a receipt needs three that have it.
     usable_at: Timestamp,
 }
 
@@ -114,6 +114,8 @@ pub(super) struct Sessions {
     pub outputs: OutputQueue,
     /// Each shard's current group.
     shard_groups: Vec<GroupId>,
+    /// Each shard's added groups above the current one, in ascending order.
+    later_groups: Vec<Vec<GroupId>>,
     groups: GroupTable<Group>,
     nodes: Vec<Node>,
     keys: Vec<Arc<SecretKey>>,
@@ -137,6 +139,7 @@ impl Sessions {
             cluster_id,
             outputs: OutputQueue::default(),
             shard_groups: genesis.shard_groups.clone(),
+            later_groups: Vec::new(),
             groups: GroupTable::new(genesis.list_groups().len()),
             nodes: Vec::new(),
             keys: Vec::new(),
@@ -145,19 +148,18 @@ impl Sessions {
             next_resample_at: Timestamp::ZERO,
             silence_checked_at: Timestamp::ZERO,
         };
-        sessions.set_routes(topology).map(|()| sessions)
+        sessions.set_routes(genesis, topology).map(|()| sessions)
     }
 
     /// Each known node keeps its index and operator in `topology`.
-    pub fn set_routes(&mut self, topology: &Topology) -> Result<(), InputError> {
+    pub fn set_routes(&mut self, genesis: &Genesis, topology: &Topology) -> Result<(), InputError> {
         let mut routes = HashMap::<GroupId, [Option<NodeIndex>; OPERATOR_COUNT]>::default();
-        let find_dedicated_shard = |group: GroupId| {
-            group.get_dedicated_shard().filter(|&shard| self.check_shard(shard).is_ok())
-        };
+        let definitions = topology.define_groups(genesis)?;
+        let is_defined = |group| definitions.iter().any(|definition| definition.group == group);
         let mut hosted_groups = vec![Vec::new(); topology.nodes.len()];
         for (index, address) in topology.nodes.iter().enumerate() {
             for &group in &address.groups {
-                if (self.groups.get(group).is_some() || find_dedicated_shard(group).is_some())
+                if (self.groups.get(group).is_some() || is_defined(group))
                     && let slot @ None =
                         &mut routes.entry(group).or_default()[address.operator.index()]
                 {
@@ -189,15 +191,21 @@ impl Sessions {
             round_trip: Duration::ZERO,
         }));
         self.nodes.iter_mut().zip(hosted_groups).for_each(|(node, groups)| node.groups = groups);
-        for shard in self.iter_shards() {
-            let group = shard.to_dedicated_group();
-            if routes.contains_key(&group) && self.groups.get(group).is_none() {
-                let Group { ref keys, is_used, .. } = self.groups[self.get_group(shard)];
-                self.groups.insert_dedicated(
-                    group,
-                    Group { keys: keys.clone(), is_used, ..Group::default() },
-                );
+        self.later_groups = vec![Vec::new(); self.shard_groups.len()];
+        for definition in definitions.iter().filter(|added| routes.contains_key(&added.group)) {
+            let mut added = self.groups.get(definition.group).cloned().unwrap_or_default();
+            let mut current_groups = HashSet::default();
+            for shard in definition.iter_shards() {
+                if self.get_group(shard) < definition.group {
+                    self.later_groups[usize::from(shard.0)].push(definition.group);
+                    current_groups.insert(self.get_group(shard));
+                }
             }
+            for group in current_groups {
+                added.keys.extend(&self.groups[group].keys);
+                added.is_used |= self.groups[group].is_used;
+            }
+            self.groups.insert_added(definition.group, added);
         }
         for (id, group) in self.groups.iter_mut() {
             group.nodes = routes.remove(&id).unwrap_or_default();
@@ -229,8 +237,8 @@ impl Sessions {
     pub fn mark_shard_used(&mut self, shard: ShardId) -> Result<GroupId, InputError> {
         let group = self.check_shard(shard)?;
         self.groups[group].is_used = true;
-        if let Some(dedicated) = self.groups.get_mut(shard.to_dedicated_group()) {
-            dedicated.is_used = true;
+        for &later in &self.later_groups[usize::from(shard.0)] {
+            self.groups[later].is_used = true;
         }
         Ok(group)
     }
@@ -248,29 +256,39 @@ impl Sessions {
         self.shard_groups[usize::from(shard.0)]
     }
 
-    /// Returns whether this announcement has routed `shard` to its dedicated group.
-    pub fn record_move_announcement(
+    /// Returns the shards that this announcement has routed to `group`.
+    pub fn record_group_start(
         &mut self,
         now: Timestamp,
         node: NodeIndex,
-        shard: ShardId,
-    ) -> bool {
-        let group = shard.to_dedicated_group();
+        group: GroupId,
+    ) -> Vec<ShardId> {
         if !self.hosts_group(node, group) || !self.has_received_welcome(node) {
-            return false;
+            return Vec::new();
         }
-        let was_routed = self.get_group(shard) == group;
         let state = &mut self.groups[group];
         state.announcers.insert(self.nodes[node].operator);
-        let is_new_route = !was_routed && state.announcers.len() >= WEAK_QUORUM;
-        if is_new_route {
-            self.shard_groups[usize::from(shard.0)] = group;
-            state.usable_at = now + THIRD_SESSION_TIMEOUT;
+        let mut moved_shards = Vec::new();
+        for (shard, later) in (0..).map(ShardId).zip(&mut self.later_groups) {
+            if state.announcers.len() >= WEAK_QUORUM && later.contains(&group) {
+                later.retain(|&other| other > group);
+                self.shard_groups[usize::from(shard.0)] = group;
+                state.usable_at = now + THIRD_SESSION_TIMEOUT;
+                moved_shards.push(shard);
+            }
         }
         if state.announcers.len() >= QUORUM {
             state.usable_at = Timestamp::ZERO;
         }
-        is_new_route
+        moved_shards
+    }
+
+    /// Whether `node` answers for `shard` from a later group than the client's.
+    pub fn has_announced_move(&self, node: NodeIndex, shard: ShardId) -> bool {
+        self.later_groups[usize::from(shard.0)].iter().any(|&later| {
+            self.hosts_group(node, later)
+                && self.groups[later].announcers.contains(self.nodes[node].operator)
+        })
     }
 
     pub fn observe_height(&mut self, group: GroupId, height: Height) {
@@ -333,17 +351,20 @@ impl Sessions {
         if key.0 as usize >= self.keys.len() {
             return Err(InputError::UnknownKey);
         }
-        for group in [current_group, shard.to_dedicated_group()] {
-            if let Some(group) = self.groups.get_mut(group)
-                && group.latest_key.replace(key) != Some(key)
-                && group.keys.insert(key)
-            {
-                let nodes = group.nodes;
-                self.send_shared_login(nodes, key);
-                nodes.into_iter().flatten().for_each(|node| self.send_login(node, key));
-            }
+        self.log_in_at_group(key, current_group);
+        for index in 0..self.later_groups[usize::from(shard.0)].len() {
+            self.log_in_at_group(key, self.later_groups[usize::from(shard.0)][index]);
         }
         Ok(())
+    }
+
+    fn log_in_at_group(&mut self, key: KeyId, group: GroupId) {
+        let group = &mut self.groups[group];
+        if group.latest_key.replace(key) != Some(key) && group.keys.insert(key) {
+            let nodes = group.nodes;
+            self.send_shared_login(nodes, key);
+            nodes.into_iter().flatten().for_each(|node| self.send_login(node, key));
+        }
     }
 
     /// Logs `key` in with one signature at those of `nodes` that have reported their versions.
@@ -582,6 +603,11 @@ impl Sessions {
         self.outputs.push_message(recipients, message.clone());
     }
 
+    pub fn send_to_all_nodes(&mut self, message: ClientMessage) {
+        let recipients = (0..self.nodes.len()).filter(|&node| self.nodes[node].session.is_some());
+        self.outputs.push_message(recipients, message);
+    }
+
     pub fn ping_nodes(&mut self, now: Timestamp) {
         (0..self.nodes.len()).for_each(|node| self.send_ping(now, node));
     }
@@ -697,17 +723,19 @@ impl Sessions {
         can_send.then_some(time)
     }
 
-    /// A new client waits for a listed dedicated group, whose announcements precede its first pongs.
-    /// It would otherwise send to the former group first, and take a resubmission for its own retry.
+    /// A new client waits for each later group, whose announcements precede its first pongs. It
+    /// would otherwise send to the former group first, and take a resubmission for its own retry.
     fn is_route_uncertain(&self, now: Timestamp, shard: ShardId) -> bool {
-        let Some(dedicated) = self.groups.get(shard.to_dedicated_group()) else { return false };
-        let nodes = dedicated.nodes.iter().flatten().map(|&index| &self.nodes[index]);
-        let is_waiting_for_move = |node: &&Node| {
-            (node.has_disconnected || !node.round_trip.is_zero())
-                && !dedicated.announcers.contains(node.operator)
+        let may_have_started = |&later: &GroupId| {
+            let Group { nodes, announcers, .. } = &self.groups[later];
+            let nodes = nodes.iter().flatten().map(|&index| &self.nodes[index]);
+            let is_waiting_for_move = |node: &&Node| {
+                (node.has_disconnected || !node.round_trip.is_zero())
+                    && !announcers.contains(node.operator)
+            };
+            nodes.filter(is_waiting_for_move).count() < WEAK_QUORUM
         };
-        dedicated.announcers.len() < WEAK_QUORUM
-            && nodes.filter(is_waiting_for_move).count() < WEAK_QUORUM
+        self.later_groups[usize::from(shard.0)].iter().any(may_have_started)
             && self
                 .iter_nodes(shard)
                 .filter_map(|node| node.first_welcome_at)

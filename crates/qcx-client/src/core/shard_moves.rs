@@ -1,10 +1,16 @@
-//! Follows a shard to its dedicated group.
+//! Follows shards to an added group.
 //!
 //! The client connects and logs in there as soon as its topology lists the group. It switches when
-//! two of those nodes have announced the move, because one of them is honest.
+//! two of those nodes have announced the group's start, because one of them is honest.
 
 use super::{ClientCore, NodeIndex};
-use qcx_protocol::{GroupId, ShardId};
+use qcx_protocol::committee::OperatorSignature;
+use qcx_protocol::message::ClientMessage;
+use qcx_protocol::shard_move::{
+    GroupDefinition, ReadinessCertificate, ReadinessReport, SourceReport,
+};
+use qcx_protocol::{GroupId, OperatorId, QUORUM};
+use std::collections::BTreeMap;
 
 impl ClientCore {
     /// The group to which the client sends each shard's requests, indexed by `ShardId`.
@@ -13,16 +19,67 @@ impl ClientCore {
         sessions.iter_shards().map(|shard| sessions.get_group(shard)).collect()
     }
 
-    pub(super) fn on_shard_moved(&mut self, node: NodeIndex, shard: ShardId) {
-        if !self.context.sessions.record_move_announcement(self.context.now, node, shard) {
+    pub(super) fn on_group_started(&mut self, node: NodeIndex, group: GroupId) {
+        let shards = self.context.sessions.record_group_start(self.context.now, node, group);
+        if shards.is_empty() {
             return;
         }
         // The deduplication state has moved too, so no event executes twice.
-        self.submissions.retry_group(&self.context, shard.to_dedicated_group());
-        self.submissions.reset_backoffs(shard);
-        self.reads.restart_reads(shard);
-        self.feeds.on_shard_moved(&mut self.context, &mut self.lookups, shard);
+        self.submissions.retry_group(&self.context, group);
+        for &shard in &shards {
+            self.submissions.reset_backoffs(shard);
+            self.reads.restart_reads(shard, group);
+        }
+        self.feeds.on_shards_moved(&mut self.context, &mut self.lookups, &shards, group);
         self.context.sessions.resample_clocks(self.context.now);
         self.next_tick_at = self.context.now;
+    }
+
+    /// Asks the connected nodes for the reports that `find_readiness_certificate` uses.
+    pub fn request_readiness(&mut self) {
+        self.context.sessions.send_to_all_nodes(ClientMessage::RequestReadiness);
+    }
+
+    pub(super) fn on_readiness(&mut self, node: NodeIndex, reports: Vec<SourceReport>) {
+        self.readiness_reports.insert(node, reports);
+    }
+
+    /// Returns the certificate if three operators' nodes of every source group have reported the
+    /// added group as ready. Otherwise it returns the source groups and operators without a report.
+    pub fn find_readiness_certificate(
+        &self,
+        definition: &GroupDefinition,
+    ) -> Result<ReadinessCertificate, Vec<(GroupId, OperatorId)>> {
+        let (sessions, committee) = (&self.context.sessions, self.committee());
+        let (mut signatures, mut missing) = (BTreeMap::new(), Vec::new());
+        for source in definition.list_sources() {
+            let mut operators = OperatorId::ALL.to_vec();
+            for (&node, reports) in &self.readiness_reports {
+                let operator = sessions.get_operator(node);
+                let reports = reports.iter().filter(|other| other.source == source);
+                let mut reports = reports.map(|other| &other.report);
+                if let Some(ReadinessReport { signature, .. }) =
+                    reports.find(|report| report.definition == *definition)
+                    && committee.verify_signature(operator, definition, signature).is_ok()
+                {
+                    signatures.insert(operator, *signature);
+                    operators.retain(|&other| other != operator);
+                }
+            }
+            if OperatorId::ALL.len() - operators.len() < QUORUM {
+                missing.extend(operators.into_iter().map(|operator| (source, operator)));
+            }
+        }
+        if !missing.is_empty() {
+            return Err(missing);
+        }
+        let signatures = signatures.into_iter().take(QUORUM);
+        Ok(ReadinessCertificate {
+            definition: definition.clone(),
+            signer_epoch: committee.epoch,
+            signatures: (signatures)
+                .map(|(operator, signature)| OperatorSignature { operator, signature })
+                .collect(),
+        })
     }
 }

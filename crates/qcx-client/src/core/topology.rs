@@ -1,7 +1,9 @@
 //! Changes the topology of a running client.
 
 use super::{ClientCore, InputError, NodeIndex};
-use qcx_protocol::topology::Topology;
+use qcx_protocol::WEAK_QUORUM;
+use qcx_protocol::topology::{NodeAddress, ServedTopology, Topology};
+use std::collections::BTreeSet;
 
 impl ClientCore {
     /// Routes to the nodes of `topology`. Pending calls and subscriptions continue, and unchanged
@@ -11,7 +13,7 @@ impl ClientCore {
     /// also replace all of theirs.
     pub fn set_topology(&mut self, topology: &Topology) -> Result<Vec<NodeIndex>, InputError> {
         let merged = merge_topology(&self.topology, topology);
-        self.context.sessions.set_routes(&merged)?;
+        self.context.sessions.set_routes(&self.genesis, &merged)?;
         self.assembler.set_node_count(merged.nodes.len());
         let changed_nodes: Vec<_> = (0..merged.nodes.len())
             .filter(|&node| self.topology.nodes.get(node) != merged.nodes.get(node))
@@ -23,20 +25,59 @@ impl ClientCore {
         self.topology = merged;
         Ok(changed_nodes)
     }
+
+    pub(super) fn on_served_topology(&mut self, node: NodeIndex, served: ServedTopology) {
+        let sessions = &self.context.sessions;
+        if served.version <= self.topology.version || !sessions.has_received_welcome(node) {
+            return;
+        }
+        let latest = &mut self.served_topologies[sessions.get_operator(node).index()];
+        // An operator's nodes reload one after another.
+        if latest.as_ref().is_none_or(|latest| latest.version <= served.version) {
+            *latest = Some(served);
+        }
+    }
+
+    /// Returns a later topology once two operators serve it, because one of them is honest. Their TLS
+    /// keys authenticate it. The driver passes it to `set_topology`.
+    pub fn take_served_topology(&mut self) -> Option<Topology> {
+        let offers = || self.served_topologies.iter().flatten();
+        let is_confirmed = |served: &&ServedTopology| {
+            offers().filter(|other| other == served).count() >= WEAK_QUORUM
+        };
+        let ServedTopology { version, nodes, added_groups } = offers().find(is_confirmed)?.clone();
+        for served in &mut self.served_topologies {
+            served.take_if(|served| served.version <= version);
+        }
+        let followers = self.topology.followers.clone();
+        (version > self.topology.version).then_some(Topology {
+            version,
+            nodes,
+            added_groups,
+            followers,
+        })
+    }
 }
 
-/// An index never changes its operator, because buffered signatures refer to it.
+/// An index never changes its operator, because buffered signatures refer to it. A node keeps its
+/// entry if the client uses it alike.
 fn merge_topology(current: &Topology, next: &Topology) -> Topology {
+    let is_listed = |node: &NodeAddress, topology: &Topology| {
+        topology.nodes.iter().any(|other| {
+            (other.operator, &other.client_address) == (node.operator, &node.client_address)
+                && BTreeSet::from_iter(&other.groups) == BTreeSet::from_iter(&node.groups)
+        })
+    };
     let mut nodes = current.nodes.clone();
-    for removed in nodes.iter_mut().filter(|node| !next.nodes.contains(node)) {
+    for removed in nodes.iter_mut().filter(|node| !is_listed(node, next)) {
         removed.groups.clear();
     }
-    for added in next.nodes.iter().filter(|node| !current.nodes.contains(node)) {
+    for added in next.nodes.iter().filter(|node| !is_listed(node, current)) {
         let mut vacant_entries = nodes.iter_mut().filter(|node| node.groups.is_empty());
         match vacant_entries.find(|node| node.operator == added.operator) {
             Some(entry) => *entry = added.clone(),
             None => nodes.push(added.clone()),
         }
     }
-    Topology { nodes, followers: next.followers.clone() }
+    Topology { nodes, ..next.clone() }
 }

@@ -339,6 +339,8 @@ pub enum InputError {
     UnknownShard(ShardId),
     #[error("the topology lists {node_count} operators for group {group}; 3 are required")]
     TooFewNodes { group: GroupId, node_count: usize },
+    #[error("the topology is invalid: {0}")]
+    Topology(#[from] topology::TopologyError),
     #[error("the key was not added to this client")]
     UnknownKey,
     #[error("max_pending_count ({0}) submissions or reads are pending in the shard's group")]

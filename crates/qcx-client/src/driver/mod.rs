@@ -186,8 +186,13 @@ impl Driver {
             self.cores[index].timer = None;
             self.cores[index].activate(index, &mut self.active_cores);
         }
-        for &index in &self.active_cores {
+        for position in 0..self.active_cores.len() {
+            let index = self.active_cores[position];
             self.cores[index].receive_messages(self.clock.now());
+            if let Some(topology) = self.cores[index].core.take_served_topology() {
+                // The core keeps its topology if this one lacks a group that it uses.
+                _ = self.set_topology(index, &topology);
+            }
             self.cores[index].deliver_events(|event| handle_event(index, event));
         }
         Ok(())

@@ -3,18 +3,18 @@
 use crate::venue::*;
 use qcx_protocol::topology::Topology;
 
-const NOW: Timestamp = Timestamp(1 << 40);
+pub const NOW: Timestamp = Timestamp(1 << 40);
 const STALLED_SHARD: ShardId = ShardId(1);
 
 /// Nodes 0 to 3 host group 0, and nodes 4 to 7 host `other_group`.
-fn create_two_group_topology(other_group: GroupId) -> Topology {
+pub fn create_two_group_topology(other_group: GroupId) -> Topology {
     let mut topology = create_topology();
     topology.nodes.extend_from_within(..);
     topology.nodes[OPERATOR_COUNT..].iter_mut().for_each(|node| node.groups = vec![other_group]);
     topology
 }
 
-fn connect_nodes(core: &mut ClientCore, node_count: usize) {
+pub fn connect_nodes(core: &mut ClientCore, node_count: usize) {
     for node in 0..node_count {
         let welcome = NodeMessage::Welcome {
             protocol_version: PROTOCOL_VERSION,

@@ -16,4 +16,5 @@ mod random;
 mod reads;
 mod recovery;
 mod submissions;
+mod topology;
 mod venue;

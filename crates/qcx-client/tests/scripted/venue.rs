@@ -364,7 +364,9 @@ impl Venue {
         let Some(mut connection) = self.replicas[node].connection.take() else { return };
         let replica = &mut self.replicas[node];
         match message {
-            ClientMessage::CallSource { .. } => panic!("a client sent CallSource"),
+            ClientMessage::CallSource { .. } | ClientMessage::RequestReadiness => {
+                panic!("a client sent CallSource")
+            }
             ClientMessage::GetSubkeys { .. } => panic!("the venue does not seal"),
             ClientMessage::Hello { .. } => {
                 connection.outbox.push_back(NodeMessage::Versions(NodeVersions::OWN))

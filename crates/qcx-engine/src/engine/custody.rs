@@ -174,8 +174,7 @@ impl ShardEngine {
         certificate: &SignedHeader,
         signer_epoch: Epoch,
     ) -> Result<&Committee, RejectReason> {
-        let is_wrong_group =
-            !self.venue.genesis.is_group_of_shard(certificate.header.group, source);
+        let is_wrong_group = !self.venue.genesis.can_host_shard(certificate.header.group, source);
         reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
         self.committees.get(signer_epoch as usize).ok_or(RejectReason::FutureTransferEpoch)
     }

@@ -36,9 +36,11 @@ use crate::state::{ShardState, TransferChannel};
 use crate::streams::Streams;
 use crate::waiting::WaitingRequests;
 use crate::{KeyChange, LeafBuffer, ShardSnapshot, Venue};
+use qcx_protocol::GroupId;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
+use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::{AccountId, Committee, Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -75,7 +77,7 @@ pub struct ShardEngine {
     returned_debits: triomphe::Arc<BTreeSet<(ShardId, Sequence)>>,
     waiting: WaitingRequests,
     streams: Streams,
-    pub(crate) has_moved: bool,
+    destination: Option<triomphe::Arc<GroupDefinition>>,
     pub(crate) controls: ShardControlState,
     scans: ScanState,
     /// Each with its account and bot.
@@ -85,7 +87,8 @@ pub struct ShardEngine {
     is_remainder_cancelled_by_band: bool,
     meter: WorkMeter,
     is_frozen: bool,
-    is_in_dedicated_group: bool,
+    /// The group that runs this engine. It is not part of a snapshot.
+    host_group: GroupId,
     missing_rules: Option<RulesNumber>,
 }
 
@@ -131,10 +134,10 @@ impl ShardEngine {
             returned_debits: state.returned_debits,
             waiting: WaitingRequests::new(&state.waiting),
             streams: state.streams,
-            is_frozen: state.has_moved,
-            is_in_dedicated_group: false,
+            is_frozen: state.destination.is_some(),
+            host_group: venue.genesis.shard_groups[usize::from(state.shard.0)],
             missing_rules: None,
-            has_moved: state.has_moved,
+            destination: state.destination,
             controls: state.controls,
             scans: state.scans,
             dead_man_deadlines,
@@ -167,7 +170,7 @@ impl ShardEngine {
             lost_sequences: self.lost_sequences.clone(),
             time: self.time,
             market_feed_index: self.market_feed_index,
-            has_moved: self.has_moved,
+            destination: self.destination.clone(),
             controls: self.controls.clone(),
             scans: self.scans.clone(),
             catalog: self.markets.catalog().clone(),
@@ -213,7 +216,7 @@ impl ShardEngine {
         if !self.is_frozen {
             self.skip_expired_requests();
         }
-        self.is_frozen = self.has_moved && !self.is_in_dedicated_group;
+        self.is_frozen = self.has_left_host_group();
         self.books.remove_expired_indexes(self.sequence);
         self.output.account_work = self.meter.finish_batch();
         let time = self.has_capability(Capability::ExecutionTime).then_some(self.time);

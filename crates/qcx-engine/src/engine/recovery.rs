@@ -11,7 +11,7 @@ impl ShardEngine {
             return;
         }
         let epoch = self.committees.last().map_or(0, |latest| latest.epoch);
-        // A dedicated group also executes the anchors from before its shard's move. A range that
+        // An added group also executes the anchors from before its shards' move. A range that
         // ends at a multiple of the step identifies its anchor's epoch, and covers all earlier ones.
         let is_applied = (self.lost_sequences.iter())
             .filter(|range| range.end().is_multiple_of(RECOVERY_SEQUENCE_STEP))

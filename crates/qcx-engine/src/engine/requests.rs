@@ -530,7 +530,8 @@ impl ShardEngine {
             Action::ActivateRules { version } => self.activate_rules(version),
             #[cfg(feature = "next-rules")]
             Action::Echo(value) => Ok(Outcome::Echoed(value)),
-            Action::MoveShard => self.move_shard(),
+            Action::MoveShard => self.move_to_dedicated_group(),
+            Action::MoveShards(ref plan) => self.move_by_plan(plan),
             Action::ReturnTransfer(ref proof) => self.return_transfer(proof),
             Action::TransferBack { .. } | Action::NoOperation | Action::Unrecognized(_) => {
                 unreachable!("the event has a SkipCause")

@@ -1,22 +1,49 @@
-//! Freezes a shard in its source group, and resumes it in its dedicated group.
+//! Freezes a shard in its source group, and resumes it in an added group.
 
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::{Account, AccountIndex, Accounts};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::rules::RulesVersion;
-use qcx_protocol::{AccountId, OrderNumber, Timestamp};
+use qcx_protocol::shard_move::{GroupDefinition, MovePlan};
+use qcx_protocol::{AccountId, GroupId, OrderNumber, Timestamp};
 use std::collections::BTreeMap;
 
 impl ShardEngine {
-    pub(super) fn move_shard(&mut self) -> ActionResult {
-        reject_if(self.has_moved, RejectReason::ShardNotMovable)?;
-        self.has_moved = true;
+    pub(super) fn move_to_dedicated_group(&mut self) -> ActionResult {
+        let is_refused = self.destination.is_some() || self.has_capability(Capability::MovePlans);
+        reject_if(is_refused, RejectReason::ShardNotMovable)?;
+        let definition = self.venue.genesis.define_dedicated_group(self.shard.to_dedicated_group());
+        self.destination = definition.map(triomphe::Arc::new);
         Ok(Outcome::Applied)
     }
 
-    /// Holds from the end of the batch of an `Action::MoveShard`, and after each later `restore`.
-    /// A frozen engine ignores requests and consensus time.
+    /// Group IDs increase along a shard's moves, so the highest group that has started is its current one.
+    pub(super) fn move_by_plan(&mut self, plan: &MovePlan) -> ActionResult {
+        let certificate = plan.find_destination(self.shard, self.host_group).filter(|ready| {
+            let group = ready.definition.group;
+            !self.has_left_host_group()
+                && group > self.host_group
+                && self.venue.genesis.can_host_shard(group, self.shard)
+                && ready.is_valid(&self.committees)
+        });
+        let definition = &certificate.ok_or(RejectReason::ShardNotMovable)?.definition;
+        self.destination = Some(triomphe::Arc::new(definition.clone()));
+        Ok(Outcome::Applied)
+    }
+
+    pub(super) fn has_left_host_group(&self) -> bool {
+        self.destination.as_ref().is_some_and(|destination| destination.group != self.host_group)
+    }
+
+    /// The group of the shard's latest move.
+    pub fn get_destination(&self) -> Option<&GroupDefinition> {
+        self.destination.as_deref()
+    }
+
+    /// Holds from the end of the batch of a move, in every group but its destination. A frozen
+    /// engine ignores requests and consensus time.
     pub fn is_frozen(&self) -> bool {
         self.is_frozen
     }
@@ -26,9 +53,10 @@ impl ShardEngine {
         self.time
     }
 
-    /// Only the shard's dedicated group may call this.
-    pub fn resume_after_move(&mut self) {
-        (self.is_frozen, self.is_in_dedicated_group) = (false, true);
+    /// Names the group that runs the engine. A restored engine is in the group of the genesis.
+    pub fn set_host_group(&mut self, group: GroupId) {
+        self.host_group = group;
+        self.is_frozen = self.has_left_host_group();
     }
 
     pub fn get_history_extent(&self) -> HistoryExtent {

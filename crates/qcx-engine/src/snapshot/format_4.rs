@@ -19,7 +19,7 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     writer.write_value(&state.lost_sequences);
     writer.write_value(state.time);
     writer.write_value(state.market_feed_index);
-    writer.write_value(state.has_moved);
+    writer.write_value(&state.destination);
     writer.write_value(&state.controls.rules_proposals);
     writer.write_value(ControlsV1::from_state(&state.controls));
     writer.write_value(state.scans.shard_budget);
@@ -55,7 +55,7 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         lost_sequences: reader.read_value()?,
         time: reader.read_value()?,
         market_feed_index: reader.read_value()?,
-        has_moved: reader.read_value()?,
+        destination: reader.read_value()?,
         controls: ShardControlState {
             rules_proposals: reader.read_value()?,
             ..ControlsV1::into_state(reader.read_value()?)

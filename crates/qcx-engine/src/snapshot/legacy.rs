@@ -12,6 +12,7 @@ use crate::book::NO_BOT;
 use crate::controls::LatestProposal;
 use crate::metering::UnindexedScanBudget;
 use crate::state::ShardState;
+use qcx_protocol::Genesis;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::event::Side;
@@ -53,6 +54,7 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
 /// Reads what follows `format_version`.
 pub(super) fn read_state(
     reader: &mut Reader,
+    genesis: &Genesis,
     mut format_version: u32,
 ) -> Result<ShardState, SnapshotError> {
     let mut prefix = Prefix::default();
@@ -64,7 +66,7 @@ pub(super) fn read_state(
     }
     let mut state = read_base(reader)?;
     if format_version == 2 {
-        read_extension(reader, &mut state)?;
+        read_extension(reader, genesis, &mut state)?;
     }
     state.protections.resize(state.catalog.listings.len(), Default::default());
     state.lost_sequences = prefix.lost_sequences;
@@ -106,7 +108,8 @@ fn read_base(reader: &mut Reader) -> Result<ShardState, DecodeError> {
 }
 
 fn write_extension(writer: &mut Writer, state: &ShardState) {
-    writer.write_value((state.rules_version, state.scans.shard_budget, state.has_moved));
+    let has_moved = state.destination.is_some();
+    writer.write_value((state.rules_version, state.scans.shard_budget, has_moved));
     writer.write_value(ControlsV1::from_state(&state.controls));
     writer.write_table(state.accounts.iter().map(AccountExtensionV1::from_state));
     let bots = (0u32..).zip(state.order_slots.iter()).filter_map(|(slot, contents)| {
@@ -115,8 +118,15 @@ fn write_extension(writer: &mut Writer, state: &ShardState) {
     writer.write_value(Vec::from_iter(bots));
 }
 
-fn read_extension(reader: &mut Reader, state: &mut ShardState) -> Result<(), SnapshotError> {
-    (state.rules_version, state.scans.shard_budget, state.has_moved) = reader.read_value()?;
+fn read_extension(
+    reader: &mut Reader,
+    genesis: &Genesis,
+    state: &mut ShardState,
+) -> Result<(), SnapshotError> {
+    let has_moved: bool;
+    (state.rules_version, state.scans.shard_budget, has_moved) = reader.read_value()?;
+    let dedicated = genesis.define_dedicated_group(state.shard.to_dedicated_group());
+    state.destination = dedicated.filter(|_| has_moved).map(triomphe::Arc::new);
     state.controls = ControlsV1::into_state(reader.read_value()?);
     if reader.read_value::<u32>()? != state.accounts.len() {
         return Err(SnapshotError::Inconsistent("every account has one extension"));

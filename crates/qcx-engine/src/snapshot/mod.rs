@@ -14,6 +14,7 @@ use qcx_protocol::capability::Capability;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::query::Balance;
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
+use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
 use qcx_protocol::{AccountId, Amount, AssetId, RequestPart, ShardId};
 use std::ops::RangeInclusive;
@@ -46,6 +47,11 @@ impl std::fmt::Debug for ShardSnapshot {
 impl ShardSnapshot {
     pub fn shard(&self) -> ShardId {
         self.0.shard
+    }
+
+    /// The group of the shard's latest move.
+    pub fn get_destination(&self) -> Option<&GroupDefinition> {
+        self.0.destination.as_deref()
     }
 
     /// Returns the available and the reserved amount of every balance, including accrued fees.
@@ -120,7 +126,7 @@ impl ShardSnapshot {
         }
         let state = match format_version {
             FORMAT_VERSION => format_4::read_state(&mut reader)?,
-            _ => legacy::read_state(&mut reader, format_version)?,
+            _ => legacy::read_state(&mut reader, &venue.genesis, format_version)?,
         };
         reader.finish()?;
         let is_flat = state.rules_version.has_capability(Capability::FlatSnapshot);

@@ -14,6 +14,7 @@ mod reference;
 mod reference_transfers;
 mod released_envelopes;
 mod requests;
+mod shard_move;
 mod state;
 mod streams;
 mod tags;

@@ -52,7 +52,9 @@ pub fn run(
         next_executable.as_ref().map(|path| RollingUpgrade::new(&workload, path)).transpose()?;
     let mut testbed = Testbed::create(&common.cluster, &workload.listing, |_| false)?;
     procedure.configure_nodes(&testbed.cluster)?;
-    let topology_file = Some(testbed.cluster.directory.join("topology.toml"));
+    // In add-cell, the clients follow the topology that the nodes serve.
+    let topology_file =
+        (procedure != Procedure::AddCell).then(|| testbed.cluster.directory.join("topology.toml"));
     let options = LoadOptions { topology_file, ..options };
     let (mut has_run, mut final_count) = (false, None);
     let mut procedure_log = qcx_reference::ClientLog::default();

@@ -1,5 +1,6 @@
 //! A temporary local cluster whose network can be delayed and partitioned.
 
+mod add_cell;
 pub mod fault;
 mod host_counters;
 pub mod nemesis;
@@ -8,7 +9,6 @@ pub mod raw_client;
 mod recovery_deadline;
 pub mod resources;
 pub mod rolling_upgrade;
-mod shard_move;
 mod signature_flood;
 pub mod stages;
 pub mod timelines;

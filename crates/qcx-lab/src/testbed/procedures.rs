@@ -1,7 +1,7 @@
 //! The procedures of docs/operations.md, performed with the `qcx` commands that operators use.
 
+use super::add_cell::add_and_remove_cells;
 use super::rolling_upgrade::RollingUpgrade;
-use super::shard_move::move_busiest_shard;
 use anyhow::{Context, Result, ensure};
 use qcx_client::{Account, Client, ClientConfig, Wait};
 use qcx_cluster::{AuthorityRole, Cluster, Node, fetch_endpoint, list_authority_key_paths};
@@ -34,8 +34,8 @@ pub enum Procedure {
     RollingUpgrade,
     /// Move group 1 to four new nodes, two with its data and two with empty disks
     MoveGroup,
-    /// Move the busiest shard to its dedicated group, on four new nodes
-    MoveShard,
+    /// Move two thirds of the shards to two new cells while an operator crashes, and then move them back
+    AddCell,
     /// Change every seat in turn: two key rotations, a successor with an empty disk, and one that follows first
     ReplaceOperators,
     /// Resubmit order IDs whose batches are only in the archive
@@ -93,7 +93,7 @@ impl Procedure {
             Self::ResubmitFromArchive => resubmit_from_archive(cluster, workload),
             Self::LostDiskAndCrash => crash_during_backfill(cluster),
             Self::TwoLostDisks => recover_two_lost_disks(cluster),
-            Self::MoveShard => return move_busiest_shard(cluster, workload),
+            Self::AddCell => return add_and_remove_cells(cluster, workload),
         }?;
         Ok(ClientLog::default())
     }

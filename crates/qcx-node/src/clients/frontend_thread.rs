@@ -27,6 +27,7 @@ pub(crate) enum FrontendCommand {
     /// A connection that has completed its handshake.
     Adopt(Connection, AddressPermit),
     Notice(GroupId, FrontendNotice),
+    SetTopology(std::sync::Arc<qcx_protocol::topology::ServedTopology>),
     /// An encoded `NodeMessage`.
     Send(ConnectionId, Vec<u8>),
     DeliverAfterWrite(ConnectionId, GroupId, Box<ReplicaInput>),
@@ -151,6 +152,7 @@ impl<'a> FrontendThread<'a> {
                 FrontendInput::Connected(self.clients.add_client(connection, permit))
             }
             FrontendCommand::Notice(group, notice) => FrontendInput::Notice(group, notice),
+            FrontendCommand::SetTopology(topology) => FrontendInput::Topology(topology),
             FrontendCommand::Send(id, payload) => {
                 return self.clients.queue_output(id.serial, |client| client.queue_frame(&payload));
             }

@@ -78,7 +78,7 @@ pub enum ReplicaState {
     NoQuorum,
     /// No batch is known to be missing, but the replica has not read, listed or indexed all yet.
     VerifyingHistory,
-    /// The dedicated group could run its shard, which has not arrived.
+    /// The added group could run its shards, which have not all arrived.
     AwaitingShard,
     /// The replica refuses orders, because its own disk or those of two peers are nearly full.
     DiskFull,
@@ -158,7 +158,7 @@ pub(crate) fn compute_node_state(shared: &Shared) -> ReplicaState {
     states.min().filter(|_| is_running).unwrap_or(ReplicaState::NotReady)
 }
 
-/// Whether the hosted dedicated `group` lacks its shard, and could run it.
+/// Whether the hosted added `group` lacks its shards, and could run them.
 pub(crate) fn is_awaiting_shard(shared: &Shared, group: GroupId) -> bool {
     let mut handles = shared.groups.iter().filter(|handle| handle.group == group);
     handles.any(|handle| collect_group_status(shared, handle).state == ReplicaState::AwaitingShard)
@@ -181,9 +181,8 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
     let history = handle.reports.history.load();
     // A connected peer that has lost its disk does not vote.
     let voter_count = ordering.operators.iter().filter(|operator| operator.is_responsive).count();
-    // A dedicated group's execution sends no report before it has a state.
-    let lacks_shard =
-        handle.group.get_dedicated_shard().is_some() && !handle.reports.has_execution.load();
+    // An added group's execution sends no report before it has a state.
+    let lacks_shard = handle.group.is_added() && !handle.reports.has_execution.load();
     let state = if lacks_shard
         && is_participating
         && voter_count >= QUORUM

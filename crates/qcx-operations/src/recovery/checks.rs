@@ -202,10 +202,9 @@ impl Recovery<'_> {
     /// Only a restore adds archived batches to a directory, and so to the plan.
     pub(super) fn check_own_archive(&self, proposals: &Proposals) -> Result<(), RecoveryError> {
         for &group in self.node.get_disks().keys() {
-            // The batches of a dedicated group cannot survive without its shard's move.
-            let has_move = group.get_dedicated_shard().is_some_and(|shard| {
-                proposals.values().any(|proposal| proposal.parent.moved_shards.contains(&shard))
-            });
+            // The batches of an added group cannot survive without its shards' moves.
+            let mut moves = proposals.values().flat_map(|other| other.parent.moved_shards.values());
+            let has_move = moves.any(|&destination| destination == group);
             let height = match self.plan.keeps_batches(group) {
                 true => proposals[&group].surviving_height.saturating_add(1),
                 false if has_move => 1,
@@ -220,7 +219,7 @@ impl Recovery<'_> {
 
     /// Before rules version 4, a moved shard skips sequence numbers again at each earlier recovery's
     /// anchor, and so uses those of later epochs. The new epoch must be above all of them. A lost move
-    /// may have left no trace, so this holds for a venue without a dedicated group too.
+    /// may have left no trace, so this holds for a venue without an added group too.
     pub(super) fn check_new_epoch(&self) -> Result<(), RecoveryError> {
         let recoveries = self.node.list_recoveries(GroupId(0))?;
         let epochs =
@@ -245,18 +244,24 @@ impl Recovery<'_> {
         let parents =
             BTreeMap::from_iter(proposals.iter().map(|(&group, other)| (group, &other.parent)));
         let committee = self.chain.get_committee(self.plan.previous_epoch)?;
+        let definitions = self.plan.define_started_groups(self.genesis, self.topology)?;
         let reported_debits = list_reported_debits(&self.plan, committee);
         for (&group, chain) in chains {
             let surviving = chain
                 .extend_to_tip(parents[&group], &self.decode_blocks(group))
                 .map_err(RecoveryError::from_disk(group))?
                 .ok_or_else(|| self.describe_missing_blocks(chain, parents[&group]))?;
-            for &other in parents.keys().filter(|&&other| self.plan.has_shard_state(other)) {
-                if let Some(shard) = other.get_dedicated_shard()
-                    && self.genesis.get_group(shard) == Some(group)
-                    && !surviving.may_include_move(shard)
+            for definition in &definitions {
+                let mut shards = definition.iter_shards_of_source(group);
+                let destination = definition.group;
+                if let Some(shard) =
+                    shards.find(|&shard| !surviving.may_include_move(shard, destination))
                 {
-                    return Err(RecoveryError::LostMove { source_group: group, shard });
+                    return Err(RecoveryError::LostMove {
+                        source_group: group,
+                        shard,
+                        destination,
+                    });
                 }
             }
             if let Some(UnbackedCredit { height, source: source_group, source_height }) = surviving

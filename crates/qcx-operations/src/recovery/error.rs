@@ -86,8 +86,10 @@ fn format_lost_groups(groups: &[GroupId]) -> String {
 pub enum RecoveryError {
     #[error("the plan is invalid: {0}")]
     InvalidPlan(#[from] PlanError),
-    #[error("group {0} is neither in the genesis nor the dedicated group of one of its shards")]
+    #[error("group {0} is neither in the genesis nor an added group of topology.toml")]
     UnknownGroup(GroupId),
+    #[error("topology.toml is invalid: {0}")]
+    Topology(#[from] qcx_protocol::topology::TopologyError),
     #[error(
         "the plan has {}, but this command has {}. Pass the plan's option if you accept that loss. To add a \
          group, join again with it; to remove one, start a new plan",
@@ -152,12 +154,11 @@ pub enum RecoveryError {
     )]
     MissingBlocks { stored_height: Height, height: Height, remedy: CopyRemedy },
     #[error(
-        "group {source_group} may have lost the move of shard {shard} to group {0}. Restore a newer backup of \
-         group {source_group} on the nodes of two operators, or empty the directories of group {0} on all \
-         nodes, and start a new plan",
-        .shard.to_dedicated_group()
+        "group {source_group} may have lost the move of shard {shard} to group {destination}. Restore a newer backup of \
+         group {source_group} on the nodes of two operators, or empty the directories of group {destination} on all \
+         nodes, and start a new plan"
     )]
-    LostMove { source_group: GroupId, shard: ShardId },
+    LostMove { source_group: GroupId, shard: ShardId, destination: GroupId },
     #[error(
         "group {group} credited a transfer at height {height}, but its debit at height {source_height} of group \
          {source_group} is lost. Restore a newer backup of group {source_group}, or pass the debit's receipt \

@@ -1,5 +1,6 @@
 //! The file that the operators pass to each other during a disaster recovery.
 
+use super::RecoveryError;
 use super::debit_report::DebitReport;
 use super::{AnchorProposal, may_vote_for_anchor, propose_anchor, summarize_disk};
 use crate::signing_record::SigningRound;
@@ -8,6 +9,7 @@ use qcx_protocol::committee::{
     CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature,
 };
 use qcx_protocol::header::{Header, SignedHeader};
+use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{CommitteeChain, Digest, Epoch, Genesis, GroupId, OperatorId, Signature};
 use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc};
@@ -187,19 +189,37 @@ impl Plan {
         groups.extend(topology.nodes.iter().flat_map(|node| &node.groups));
         for (&group, tip) in self.participants.values().flat_map(|participant| &participant.tips) {
             groups.insert(group);
-            groups.extend(tip.moved_shards.iter().map(|shard| shard.to_dedicated_group()));
+            groups.extend(tip.moved_shards.values());
         }
         genesis.list_possible_groups().into_iter().filter(|group| groups.contains(group)).collect()
     }
 
-    /// Whether a disk of the dedicated `group` holds its shard.
-    pub(super) fn has_shard_state(&self, group: GroupId) -> bool {
-        self.list_tips(group).any(|tip| tip.source_height.is_some() || tip.last_header.is_some())
+    /// Returns the definition of each added group of the plan that has its shards.
+    pub(super) fn define_started_groups(
+        &self,
+        genesis: &Genesis,
+        topology: &Topology,
+    ) -> Result<Vec<GroupDefinition>, RecoveryError> {
+        let (definitions, groups) =
+            (topology.define_groups(genesis)?, self.list_groups(genesis, topology));
+        let started =
+            groups.into_iter().filter(|&group| group.is_added() && self.has_shard_state(group));
+        let define_group = |group| {
+            let definition = definitions.iter().find(|definition| definition.group == group);
+            (definition.cloned().or_else(|| genesis.define_dedicated_group(group)))
+                .ok_or(RecoveryError::UnknownGroup(group))
+        };
+        started.map(define_group).collect()
     }
 
-    /// A dedicated group's blocks can precede its shard's move, but their batches depend on it.
+    /// Whether a disk of the added `group` holds its shards.
+    pub(super) fn has_shard_state(&self, group: GroupId) -> bool {
+        self.list_tips(group).any(|tip| !tip.source_heights.is_empty() || tip.last_header.is_some())
+    }
+
+    /// An added group's blocks can precede its shards' moves, but their batches depend on it.
     pub(super) fn keeps_batches(&self, group: GroupId) -> bool {
-        group.get_dedicated_shard().is_none() || self.has_shard_state(group)
+        !group.is_added() || self.has_shard_state(group)
     }
 
     /// The signatures are not verified.

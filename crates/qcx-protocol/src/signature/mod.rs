@@ -47,6 +47,7 @@ pub enum SignatureDomain {
     Timeout = 10,
     Checkpoint = 11,
     SigningRound = 12,
+    GroupReadiness = 13,
 }
 
 impl SignatureDomain {

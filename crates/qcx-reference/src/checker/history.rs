@@ -2,9 +2,11 @@
 
 use super::report::{CheckReport, ExecutedEvent, Trade, report_violation};
 use crate::log::{CompletedRead, EventId, ReceivedUpdate, ShardLog, get_event_id};
+use crate::log::{are_in_same_group, get_height_offset};
 use foldhash::HashMap;
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{AccountUpdate, CancelledRemainder, Outcome, Record, SkipCause};
+use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::*;
 
 /// A certified record that has a sequence number and is not an `Executed`.
@@ -28,14 +30,44 @@ pub struct History {
     pub duplicates: Vec<(EventId, Height)>,
     /// The height of each update in each account's feed.
     pub feed_heights: HashMap<AccountId, Vec<Height>>,
-    /// The last height of the source group that affects a moved shard.
-    pub move_height: Option<Height>,
+    /// For each move, the last height of the source group that affects the shard, and the destination.
+    pub moves: Vec<(Height, GroupId)>,
     /// The bot of each event that has a `Record::Bot`.
     pub bots: HashMap<(AccountId, OrderNumber), u8>,
 }
 
 impl History {
-    pub fn assemble(log: &ShardLog, report: &mut CheckReport) -> Self {
+    /// Lists the moves, and gives each answer the height offset of its group. A source group answers
+    /// no read from a state that includes the move.
+    fn apply_moves(&mut self, shard: ShardId) {
+        let mut groups_by_sequence = std::collections::BTreeMap::new();
+        for executed in self.events.iter().filter(|executed| executed.outcome == Outcome::Applied) {
+            let group = match &executed.event.action {
+                Action::MoveShard => Some(shard.to_dedicated_group()),
+                Action::MoveShards(plan) => {
+                    let mut definitions = plan.groups.iter().map(|ready| &ready.definition);
+                    let is_next = |definition: &&GroupDefinition| {
+                        definition.find_source(shard).is_some_and(|source| {
+                            are_in_same_group(get_height_offset(source), executed.height)
+                        })
+                    };
+                    definitions.find(is_next).map(|definition| definition.group)
+                }
+                _ => None,
+            };
+            if let Some(group) = group
+                && groups_by_sequence.insert(executed.sequence, group).is_none()
+            {
+                self.moves.push((executed.height, group));
+            }
+        }
+        for read in &mut self.reads {
+            let latest = groups_by_sequence.range(..=read.answer.sequence).next_back();
+            read.answer.height += latest.map_or(0, |(_, &group)| get_height_offset(group));
+        }
+    }
+
+    pub fn assemble(shard: ShardId, log: &ShardLog, report: &mut CheckReport) -> Self {
         let mut history = Self { reads: log.reads.iter().collect(), ..Self::default() };
         let mut updates_by_account = std::collections::BTreeMap::<_, Vec<_>>::new();
         for received in log.updates.iter() {
@@ -44,21 +76,10 @@ impl History {
         for (account, updates) in updates_by_account {
             history.add_feed(account, updates, report);
         }
-        let is_move = |executed: &&ExecutedEvent| {
-            (&executed.event.action, &executed.outcome) == (&Action::MoveShard, &Outcome::Applied)
-        };
-        if let Some(moved) = history.events.iter().find(is_move) {
-            history.move_height = Some(moved.height);
-            // The source group answers no read from a state that includes the move.
-            for read in
-                history.reads.iter_mut().filter(|read| read.answer.sequence >= moved.sequence)
-            {
-                read.answer.height += crate::log::DEDICATED_HEIGHT_OFFSET;
-            }
-        }
-        history.reads.sort_by_key(|read| (read.answer.sequence, read.answer.height));
         history.notifications.sort_by_cached_key(|notification| notification.sequence);
         history.events.sort_by_cached_key(|executed| executed.sequence);
+        history.apply_moves(shard);
+        history.reads.sort_by_key(|read| (read.answer.sequence, read.answer.height));
         history.events.dedup_by(|next, previous| {
             if next.sequence == previous.sequence || next.height < previous.height {
                 report_violation!(report, SequenceConflict, "{next:?} follows {previous:?}");

@@ -44,10 +44,9 @@ pub fn check_log(genesis: &Genesis, log: &ClientLog, options: &CheckOptions) -> 
     let group_times = check_headers(log.headers.iter().collect(), &mut report);
     let check = |(index, log)| {
         let shard = ShardId(index as u16);
-        let groups =
-            group_times.iter().filter(|(group, _)| genesis.is_group_of_shard(**group, shard));
+        let groups = group_times.iter().filter(|(group, _)| genesis.can_host_shard(**group, shard));
         let times = HeaderTimes(groups.flat_map(|(_, times)| &times.0).copied().collect());
-        check_shard(ReferenceShard::new(genesis, shard), times, log, options)
+        check_shard(genesis, shard, times, log, options)
     };
     let shard_reports: Vec<_> = match options.is_parallel {
         true => log.shards.par_iter().enumerate().with_max_len(1).map(check).collect(),
@@ -60,18 +59,18 @@ pub fn check_log(genesis: &Genesis, log: &ClientLog, options: &CheckOptions) -> 
 }
 
 fn check_shard(
-    reference: ReferenceShard,
+    genesis: &Genesis,
+    shard: ShardId,
     mut times: HeaderTimes,
     log: &ShardLog,
     options: &CheckOptions,
 ) -> CheckReport {
     let mut report = CheckReport::default();
-    let history = History::assemble(log, &mut report);
+    let history = History::assemble(shard, log, &mut report);
     order::check_submissions(log, &history, options, &mut report);
     reads::check_monotonicity(log, &history.reads, &mut report);
-    if let Some(height) = history.move_height {
-        times.apply_move(height);
-    }
+    times.apply_moves(&history.moves);
+    let reference = ReferenceShard::new(genesis, shard);
     let (max_lag, switches) = (options.max_shard_lag, Default::default());
     Replay { reference, history: &history, times: &times, max_lag, switches, report: &mut report }
         .check_history();

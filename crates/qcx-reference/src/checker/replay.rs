@@ -8,7 +8,7 @@ use super::reads::check_read;
 use super::report::{CheckReport, ExecutedEvent, report_violation};
 use super::switches::ArmedSwitches;
 use crate::ReferenceShard;
-use crate::log::{CompletedRead, DEDICATED_HEIGHT_OFFSET};
+use crate::log::{CompletedRead, are_in_same_group, get_height_offset};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::*;
@@ -19,12 +19,20 @@ use std::time::Duration;
 pub struct HeaderTimes(pub Vec<(Height, Timestamp)>);
 
 impl HeaderTimes {
-    /// Removes the source group's later headers. A shard's time does not decrease across its move.
-    pub fn apply_move(&mut self, move_height: Height) {
-        self.0.retain(|&(height, _)| height <= move_height || height >= DEDICATED_HEIGHT_OFFSET);
-        let move_time = self.find_time(move_height);
-        for (_, time) in self.0.iter_mut().filter(|(height, _)| *height > move_height) {
-            *time = move_time.max(*time);
+    /// Removes the headers of the groups that do not have the shard at their height. A shard's time
+    /// does not decrease across a move.
+    pub fn apply_moves(&mut self, moves: &[(Height, GroupId)]) {
+        let starts = std::iter::once(0).chain(moves.iter().map(|&(_, to)| get_height_offset(to)));
+        let ends = moves.iter().map(|&(height, _)| height).chain([Height::MAX]);
+        let periods = Vec::from_iter(starts.zip(ends));
+        self.0.retain(|&(height, _)| {
+            periods.iter().any(|&(start, end)| are_in_same_group(start, height) && height <= end)
+        });
+        for &(move_height, _) in moves {
+            let move_time = self.find_time(move_height);
+            for (_, time) in self.0.iter_mut().filter(|(height, _)| *height > move_height) {
+                *time = move_time.max(*time);
+            }
         }
     }
 

@@ -51,7 +51,8 @@ pub struct Execution {
 pub struct ReferenceShard {
     shard: ShardId,
     rules_version: RulesVersion,
-    has_moved: bool,
+    /// The group to which the shard last moved, or that of the genesis.
+    group: GroupId,
     shard_groups: Vec<GroupId>,
     /// From genesis to the current block.
     committees: Vec<Committee>,
@@ -104,7 +105,7 @@ impl ReferenceShard {
         Self {
             shard,
             rules_version: genesis.get_initial_rules(),
-            has_moved: false,
+            group: genesis.shard_groups[usize::from(shard.0)],
             shard_groups: genesis.shard_groups.clone(),
             committees: vec![Committee::from_genesis(genesis)],
             controls: Controls::new(genesis),
@@ -264,10 +265,11 @@ impl ReferenceShard {
                     RulesVersion::from_number(version.0).unwrap_or(RulesVersion::LATEST);
             }
             Action::MoveShard => {
-                let is_movable = self.rules_version >= RulesVersion::V2 && !self.has_moved;
-                require_that(is_movable, RejectReason::ShardNotMovable)?;
-                self.has_moved = true;
+                let is_movable = (RulesVersion::V2..RulesVersion::V5).contains(&self.rules_version);
+                require_that(is_movable && !self.group.is_added(), RejectReason::ShardNotMovable)?;
+                self.group = self.shard.to_dedicated_group();
             }
+            Action::MoveShards(ref plan) => self.move_by_plan(plan)?,
             Action::ListAsset { asset, ref name } => self.add_asset(asset, name)?,
             Action::ListPair { ref market, ref rules } => self.add_pair(market, **rules, None)?,
             Action::SetRules { pair, ref rules, ref expected_rules } => {

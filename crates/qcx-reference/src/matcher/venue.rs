@@ -8,6 +8,7 @@ use qcx_protocol::header::SignedHeader;
 use qcx_protocol::outcome::RejectReason::{self, *};
 use qcx_protocol::protection::Protection;
 use qcx_protocol::rules::MarketRules;
+use qcx_protocol::shard_move::{MovePlan, MovedShard, ReadinessCertificate};
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
 use qcx_protocol::*;
 use std::collections::BTreeMap;
@@ -168,15 +169,32 @@ impl ReferenceShard {
         Ok(self.count_current_signers(&proof.certificate, signers))
     }
 
+    pub(super) fn move_by_plan(&mut self, plan: &MovePlan) -> Result<(), RejectReason> {
+        let moved = MovedShard { shard: self.shard, source: self.group };
+        let mut groups = plan.groups.iter();
+        let ready = groups.find(|ready| ready.definition.shards.contains(&moved));
+        let ReadinessCertificate { definition, signer_epoch, signatures } =
+            ready.ok_or(RejectReason::ShardNotMovable)?;
+        let is_certified = (self.committees.get(*signer_epoch as usize))
+            .is_some_and(|signers| signers.verify_quorum(definition, signatures).is_ok());
+        let is_later =
+            definition.group > self.group && is_added_group_of_shard(definition.group, self.shard);
+        require_that(is_certified && is_later, RejectReason::ShardNotMovable)?;
+        self.group = definition.group;
+        Ok(())
+    }
+
     pub(super) fn find_signers(
         &self,
         source: ShardId,
         certificate: &SignedHeader,
         epoch: Epoch,
     ) -> Result<&Committee, RejectReason> {
-        let source_group = self.shard_groups.get(usize::from(source.0));
-        let groups = [*source_group.ok_or(InvalidTransferProof)?, source.to_dedicated_group()];
-        require_that(groups.contains(&certificate.header.group), InvalidTransferProof)?;
+        let first_group =
+            self.shard_groups.get(usize::from(source.0)).ok_or(InvalidTransferProof)?;
+        let group = certificate.header.group;
+        let is_possible = group == *first_group || is_added_group_of_shard(group, source);
+        require_that(is_possible, InvalidTransferProof)?;
         self.committees.get(epoch as usize).ok_or(FutureTransferEpoch)
     }
 
@@ -301,4 +319,8 @@ impl ReferenceShard {
         self.listings.insert(market.pair, listing);
         Ok(())
     }
+}
+
+fn is_added_group_of_shard(group: GroupId, shard: ShardId) -> bool {
+    u32::from(group.0) == 10_000 + u32::from(shard.0) || (20_000..21_000).contains(&group.0)
 }

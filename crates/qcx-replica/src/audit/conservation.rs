@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 pub struct Supplies(BTreeMap<(ShardId, AssetId), u128>);
 
 impl Supplies {
-    /// A dedicated group starts with holdings, which the audit of its source group covers.
+    /// An added group starts with holdings, which the audits of its source groups cover.
     pub fn from_holdings<'a>(
         engines: impl IntoIterator<Item = &'a ShardEngine>,
     ) -> Result<Self, Violation> {

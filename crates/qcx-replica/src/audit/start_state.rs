@@ -4,7 +4,7 @@ use super::{AuditError, CertifiedHistory, Violation};
 use crate::checkpoints::{Snapshot, read_checkpoint};
 use crate::execution::GroupState;
 use crate::ordering::OrderingSnapshot;
-use crate::shard_move::FinalState;
+use crate::shard_move::restore_stored_engines;
 use qcx_protocol::Height;
 use qcx_storage::checkpoint::CheckpointReader;
 use qcx_storage::is_data_loss;
@@ -61,11 +61,11 @@ impl CertifiedHistory<'_> {
     }
 
     fn load_initial_state(&self) -> Result<GroupState, AuditError> {
-        let Some(shard) = self.group.get_dedicated_shard() else {
-            return Ok(GroupState::new(self.genesis, self.group));
-        };
-        let final_state = FinalState::read_from_disk(&*self.disk)?;
-        let engine = final_state.restore_engine(self.genesis, &self.committees, shard)?;
-        Ok(GroupState::from_final_state(self.genesis, engine))
+        let (genesis, group) = (self.genesis, self.group);
+        if !group.is_added() {
+            return Ok(GroupState::new(genesis, group));
+        }
+        let engines = restore_stored_engines(&*self.disk, genesis, &self.committees, group)?;
+        Ok(GroupState::from_engines(genesis, group, engines))
     }
 }

@@ -4,7 +4,7 @@ use qcx_consensus::{BlockId, QuorumCertificate, View, VoteStatement};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::{Epoch, GroupId, Height, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Orders certified blocks. Within one chain, a block extends every committed block of a lower rank.
 pub type Rank = (Epoch, View);
@@ -30,10 +30,10 @@ pub struct ChainTip {
     /// The rank of the highest QC in the log with which the replica would resume voting. A backup, an
     /// empty disk and the disk of a rejoining replica have no such log.
     pub live_log_rank: Option<Rank>,
-    /// Of a dedicated group that has its shard's final state: a height that covers the move.
-    pub source_height: Option<Height>,
-    /// The shards whose move to a dedicated group `last_header` covers.
-    pub moved_shards: BTreeSet<ShardId>,
+    /// Of an added group that has its final states: for each source group, a height that covers the moves.
+    pub source_heights: BTreeMap<GroupId, Height>,
+    /// The shards whose move out of this group `last_header` covers, with their destinations.
+    pub moved_shards: BTreeMap<ShardId, GroupId>,
     /// The height and epoch of each intact checkpoint.
     pub checkpoints: BTreeSet<(Height, Epoch)>,
     /// The highest height below `last_header` that history and the archive are known to lack, or 0.
@@ -51,8 +51,8 @@ impl ChainTip {
             log_blocks: Vec::new(),
             later_certificates: Vec::new(),
             live_log_rank: None,
-            source_height: None,
-            moved_shards: BTreeSet::new(),
+            source_heights: BTreeMap::new(),
+            moved_shards: BTreeMap::new(),
             checkpoints: BTreeSet::new(),
             last_missing_height: 0,
         }

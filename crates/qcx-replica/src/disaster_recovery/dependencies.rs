@@ -101,16 +101,25 @@ impl SurvivingChain<'_> {
     }
 
     fn add_action(&mut self, height: Height, shard: ShardId, action: &Action) {
-        if action.has_transfer_proof() || *action == Action::MoveShard {
+        if action.has_transfer_proof()
+            || action.find_move_destination(shard, self.get_group()).is_some()
+        {
             self.requested_actions.push((height, shard, action.clone()));
         }
     }
 
-    /// Whether the chain holds the move of `shard`, or a request for it whose outcome is unknown.
-    pub fn may_include_move(&self, shard: ShardId) -> bool {
-        let mut requested = self.requested_actions.iter();
-        self.stored.tip.moved_shards.contains(&shard)
-            || requested.any(|(_, other, action)| *other == shard && *action == Action::MoveShard)
+    fn get_group(&self) -> GroupId {
+        self.stored.tip.certificate.statement.group
+    }
+
+    /// Whether the chain holds the move of `shard` to `group`, or a request for it whose outcome is unknown.
+    pub fn may_include_move(&self, shard: ShardId, group: GroupId) -> bool {
+        let StoredChain { tip, transfers, .. } = self.stored;
+        [&tip.moved_shards, &transfers.moves].iter().any(|moves| moves.get(&shard) == Some(&group))
+            || self.requested_actions.iter().any(|(_, other, action)| {
+                *other == shard
+                    && action.find_move_destination(shard, self.get_group()) == Some(group)
+            })
     }
 
     /// Returns the first credit whose debit `tips` do not include. An absent group includes none.

@@ -44,8 +44,10 @@ pub struct CheckpointTransfers {
     /// It omits some refunds of a shard that has very many.
     pub debits: TransferSet,
     pub(super) credits: TransferSet,
-    /// The waiting requests' actions, and each executed move. No header may cover them yet.
+    /// The waiting requests' actions.
     pub(super) pending_actions: Vec<(ShardId, Action)>,
+    /// Each executed move's shard and destination. No header may cover them yet.
+    pub(super) moves: BTreeMap<ShardId, GroupId>,
 }
 
 impl CheckpointTransfers {
@@ -57,7 +59,8 @@ impl CheckpointTransfers {
                 (snapshot.shard(), MAX_DEBIT_RANGE_COUNT / genesis.shard_groups.len());
             let events = snapshot.iter_waiting_requests().flat_map(|request| &request.events);
             let actions = events.map(|event| event.action.clone());
-            let actions = actions.chain(engine.is_frozen().then_some(Action::MoveShard));
+            let destination = engine.get_destination().filter(|_| engine.is_frozen());
+            transfers.moves.extend(destination.map(|definition| (shard, definition.group)));
             transfers.pending_actions.extend(actions.map(|action| (shard, action)));
             for (destination, indexes) in snapshot.iter_sent_indexes().take(limit) {
                 transfers.debits.insert_range(TransferRange {
@@ -85,12 +88,13 @@ impl StoredChain {
         disk: &Arc<dyn Disk>,
     ) -> Result<Self, ReplicaError> {
         let store = HistoryStore::open_read_only(disk.clone())?;
-        let final_state = FinalState::read_from_disk(&**disk).ok();
-        let mut tip = ChainTip {
-            live_log_rank: read_live_log_rank(&**disk)?,
-            source_height: final_state.map(|state| state.certificate.header.height),
-            ..ChainTip::genesis(group)
-        };
+        let mut tip =
+            ChainTip { live_log_rank: read_live_log_rank(&**disk)?, ..ChainTip::genesis(group) };
+        for state in FinalState::read_all(&**disk, group).unwrap_or_default() {
+            let header = state.certificate.header;
+            let height = tip.source_heights.entry(header.group).or_default();
+            *height = header.height.max(*height);
+        }
         let (sequencer, transfers) = tip.load_checkpoints(genesis, disk)?;
         let (log_blocks, records) = (Vec::new(), read_wal_records(&**disk)?);
         let mut chain = Self { tip, store, sequencer, log_blocks, records, transfers };
@@ -110,9 +114,9 @@ impl StoredChain {
             let batch = decode_batch(&record)?;
             tip.height += 1;
             batch.block.block.apply_to_sequencer(sequencer);
-            let moves =
-                list_applied_actions(&batch).filter(|(_, action)| *action == Action::MoveShard);
-            tip.moved_shards.extend(moves.map(|(shard, _)| shard));
+            tip.moved_shards.extend(list_applied_actions(&batch).filter_map(|(shard, action)| {
+                Some((shard, action.find_move_destination(shard, batch.certificate.header.group)?))
+            }));
             list_debits(&batch).for_each(|range| transfers.debits.insert_range(range));
         }
         if tip.height > 0 {
@@ -221,8 +225,7 @@ impl ChainTip {
         disk: &Arc<dyn Disk>,
     ) -> io::Result<(Sequencer, CheckpointTransfers)> {
         let (store, mut sequencer) = (CheckpointStore::open(disk.clone())?, Sequencer::default());
-        let (group, mut transfers) =
-            (self.certificate.statement.group, CheckpointTransfers::default());
+        let mut transfers = CheckpointTransfers::default();
         for height in store.list_heights() {
             let file = store.open_checkpoint(height);
             let Snapshot { ordering, execution } =
@@ -235,11 +238,8 @@ impl ChainTip {
                 (self.height, sequencer) = (height, ordering.sequencer);
                 let state = GroupState::restore(genesis, execution).map_err(io::Error::other)?;
                 transfers = CheckpointTransfers::new(genesis, &state, height);
-                if group.get_dedicated_shard().is_none() {
-                    let shards = genesis.list_shards(group).into_iter();
-                    self.moved_shards =
-                        shards.filter(|&shard| state.is_shard_frozen(shard)).collect();
-                }
+                self.moved_shards = transfers.moves.clone();
+                self.moved_shards.retain(|&shard, _| state.is_shard_frozen(shard));
             }
         }
         Ok((sequencer, transfers))

@@ -13,9 +13,11 @@ use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
 use crate::verification::VerifiedBlock;
 use qcx_engine::{Recipients, ShardEngine, ShardSnapshot, Venue};
+use qcx_protocol::capability::Capability;
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::{MerkleProof, MerkleTree};
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
+use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::{Committee, Digest, Genesis, GroupId, Height, ShardId, Timestamp};
 use rayon::prelude::*;
 use std::cmp::Reverse;
@@ -64,34 +66,33 @@ impl GroupState {
     /// Creates the genesis state. `genesis` must have passed `Genesis::validate`.
     pub fn new(genesis: &Genesis, group: GroupId) -> Self {
         let (venue, shards) = (Venue::new(genesis), genesis.list_shards(group));
-        let lanes = shards
-            .iter()
-            .enumerate()
-            .map(|(index, &shard)| Lane::new(index, ShardEngine::new(&venue, shard), 0));
+        let engines = shards.into_iter().map(|shard| ShardEngine::new(&venue, shard));
+        Self::from_engines(genesis, group, engines.collect())
+    }
+
+    pub fn restore(genesis: &Genesis, snapshot: ExecutionSnapshot) -> Result<Self, SnapshotError> {
+        let (venue, group) = (Venue::new(genesis), snapshot.header.group);
+        snapshot.check_possible_shards(genesis, group)?;
+        let engines = snapshot.shards.iter().map(|shard| ShardEngine::new(&venue, shard.shard()));
+        let mut state = Self::from_engines(genesis, group, engines.collect());
+        state.install_snapshot(snapshot).map(|()| state)
+    }
+
+    /// Creates the state at height 0. `engines` are in shard order.
+    pub fn from_engines(genesis: &Genesis, group: GroupId, engines: Vec<ShardEngine>) -> Self {
+        let shards = Vec::from_iter(engines.iter().map(ShardEngine::shard));
         Self {
+            venue: Venue::new(genesis),
             group,
             header: None,
             committees: Arc::default(),
             router: ShardRouter::new(genesis, &shards),
-            lanes: lanes.collect(),
+            lanes: create_lanes(engines.into_par_iter().with_max_len(1), group, 0),
             blocks: VecDeque::new(),
             snapshots: VecDeque::new(),
             generation: 0,
             missing_rules: None,
-            venue,
         }
-    }
-
-    pub fn restore(genesis: &Genesis, snapshot: ExecutionSnapshot) -> Result<Self, SnapshotError> {
-        let mut state = Self::new(genesis, snapshot.header.group);
-        state.install_snapshot(snapshot).map(|()| state)
-    }
-
-    /// Creates a dedicated group's state at height 0, from its shard's frozen `engine`.
-    pub fn from_final_state(genesis: &Genesis, mut engine: ShardEngine) -> Self {
-        let group = engine.shard().to_dedicated_group();
-        engine.resume_after_move();
-        Self { lanes: vec![Lane::new(0, engine, 0)], ..Self::new(genesis, group) }
     }
 
     /// Queues the block after `get_queued_height`. `committees` lead from genesis to the one that
@@ -344,13 +345,7 @@ impl GroupState {
             (snapshot, &self.venue);
         let engines =
             shards.into_par_iter().with_max_len(1).map(|shard| ShardEngine::restore(venue, shard));
-        let lanes = engines.enumerate().map(|(index, mut engine)| {
-            if header.group.get_dedicated_shard().is_some() {
-                engine.resume_after_move();
-            }
-            Lane::new(index, engine, header.height)
-        });
-        let mut lanes: Vec<_> = lanes.collect();
+        let mut lanes = create_lanes(engines, header.group, header.height);
         for lane in &mut lanes {
             if let Some(lagging) = lagging_shards.remove(&lane.shard) {
                 lane.restore_lag(lagging);
@@ -399,6 +394,18 @@ impl GroupState {
             .is_some_and(|index| self.lanes[index].get_published_final_state().is_some())
     }
 
+    /// Whether each shard that `definition` takes from this group can move there, or has moved there.
+    pub fn can_supply_shards(&self, definition: &GroupDefinition) -> bool {
+        definition.iter_shards_of_source(self.group).all(|shard| {
+            self.router.find_lane(shard).map(|index| &self.lanes[index]).is_some_and(|lane| {
+                let final_state = lane.get_published_final_state();
+                (lane.status.rules_version.has_capability(Capability::MovePlans)
+                    || definition.group == shard.to_dedicated_group())
+                    && final_state.is_none_or(|state| state.get_destination() == Some(definition))
+            })
+        })
+    }
+
     /// Returns a frozen shard's state, with its path to the latest header's `state_root`.
     pub fn prove_final_state(&self, shard: ShardId) -> Option<(ShardSnapshot, MerkleProof)> {
         let index = self.router.find_lane(shard)?;
@@ -438,6 +445,18 @@ impl GroupState {
             engines.collect::<Option<Vec<_>>>()?.into_iter().flat_map(ShardEngine::list_keys);
         Some(keys.collect())
     }
+}
+
+fn create_lanes(
+    engines: impl IndexedParallelIterator<Item = ShardEngine>,
+    group: GroupId,
+    height: Height,
+) -> Vec<Lane> {
+    let lanes = engines.enumerate().map(|(index, mut engine)| {
+        engine.set_host_group(group);
+        Lane::new(index, engine, height)
+    });
+    lanes.collect()
 }
 
 /// Divides lanes, which are listed with their event counts in descending order, into jobs of equal size.

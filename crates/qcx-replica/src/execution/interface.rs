@@ -4,7 +4,7 @@ use super::{ExecutionSnapshot, JobResult};
 use crate::ConnectionId;
 use crate::frontend::KeyChange;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
-use crate::shard_move::{DedicatedInput, SourceInput};
+use crate::shard_move::{DestinationInput, SourceInput};
 use crate::verification::Verdicts;
 use bytes::Bytes;
 use qcx_engine::{AccountWork, OutcomeLocation};
@@ -59,7 +59,7 @@ pub enum ExecutionInput {
     LateVerdicts(Height, Verdicts),
     JobResult(JobResult),
     Source(SourceInput),
-    Dedicated(DedicatedInput),
+    Destination(DestinationInput),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,7 +145,7 @@ pub struct ExecutionStatus {
     pub is_ready: bool,
     /// Alarm: two other operators signed a header that differs from this replica's.
     pub has_diverged: bool,
-    /// Whether a dedicated group's replica has not stored the state from which its history starts.
+    /// Whether an added group's replica has not stored the states from which its history starts.
     #[serde(default)]
     pub is_final_state_missing: bool,
     pub executed_height: Height,

@@ -16,7 +16,7 @@ const MAX_WAITING_PER_SHARD: usize = 4096;
 pub enum LookupOrigin {
     Client,
     /// It has authorized the lookup against the current keys, which a frozen shard lacks.
-    DedicatedGroup,
+    Destination,
 }
 
 struct WaitingLookup {
@@ -139,7 +139,7 @@ impl WaitingLookup {
 }
 
 fn authorize_in_shard(lookup: &Lookup, engine: &ShardEngine, origin: LookupOrigin) -> Decision {
-    if engine.is_frozen() != (origin == LookupOrigin::DedicatedGroup) {
+    if engine.is_frozen() != (origin == LookupOrigin::Destination) {
         return Decision::Refuse(RefusalCause::UnknownShard);
     }
     let (is_authorized, is_past_end) = match *lookup {
@@ -172,7 +172,7 @@ fn restrict_range(
             !engine.is_frozen()
                 && range.reader.is_none_or(|reader| engine.can_read(reader.account, &reader.key))
         }
-        LookupOrigin::DedicatedGroup => engine.is_frozen(),
+        LookupOrigin::Destination => engine.is_frozen(),
     };
     (is_readable && range.first_index.max(1) <= last_index)
         .then_some(FeedRange { last_index, ..range })

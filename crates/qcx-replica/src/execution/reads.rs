@@ -292,7 +292,7 @@ impl ReadQueue {
             let cost = estimate_cost(&read.query);
             self.virtual_time = (self.virtual_time + cost.div_ceil(connection_count))
                 .max(finish_time % BACKGROUND_OFFSET - cost);
-            // A frozen state is stale, and would report as unused what the dedicated group executed.
+            // A frozen state is stale, and would report as unused what its next group executed.
             let Some(engine) = state.find_engine(read.shard).filter(|engine| !engine.is_frozen())
             else {
                 caller.refuse_call(RefusalCause::UnknownShard, outbox);

@@ -82,8 +82,21 @@ impl ExecutionSnapshot {
             lagging_shards,
             shards: shards.collect::<Result<_, _>>()?,
         };
-        snapshot.check_shards(group, genesis.list_shards(group))?;
+        snapshot.check_possible_shards(genesis, group)?;
         Ok(snapshot)
+    }
+
+    /// The genesis does not list the shards of an added group. The state root proves them.
+    pub(super) fn check_possible_shards(
+        &self,
+        genesis: &Genesis,
+        group: GroupId,
+    ) -> Result<(), SnapshotError> {
+        let mut expected = genesis.list_shards(group);
+        if group.is_added() && !self.shards.is_empty() {
+            expected.retain(|&shard| self.shards.iter().any(|stored| stored.shard() == shard));
+        }
+        self.check_shards(group, expected)
     }
 
     pub(super) fn check_shards(

@@ -257,8 +257,8 @@ impl Execution {
                 self.exports.remove_connection(connection);
                 self.lookups.remove_connection(connection, outbox);
             }
-            ExecutionInput::Source(input) => self.serve_dedicated_group(input, outbox),
-            ExecutionInput::Dedicated(_) => unreachable!("DedicatedExecution handles these"),
+            ExecutionInput::Source(input) => self.serve_added_group(input, outbox),
+            ExecutionInput::Destination(_) => unreachable!("DestinationExecution handles these"),
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Stored(last_header) => {
                 if last_header.height > self.state.height() {
@@ -277,21 +277,23 @@ impl Execution {
         Ok(())
     }
 
-    fn serve_dedicated_group(&mut self, input: SourceInput, outbox: &mut Outbox) {
+    fn serve_added_group(&mut self, input: SourceInput, outbox: &mut Outbox) {
         match input {
-            SourceInput::Call { connection, call, shard, request } => match request {
-                SourceRequest::FinalState { offset } => {
+            SourceInput::Call { connection, call, request } => match request {
+                SourceRequest::FinalState { shard, offset } => {
                     self.exports.add_call((connection, shard), call, offset, outbox)
                 }
-                SourceRequest::Lookup(lookup) if self.state.is_shard_frozen(shard) => {
-                    let (caller, origin) =
-                        (Caller { connection, call }, LookupOrigin::DedicatedGroup);
+                SourceRequest::Lookup(lookup)
+                    if lookup.iter_shards().all(|shard| self.state.is_shard_frozen(shard)) =>
+                {
+                    let (caller, origin) = (Caller { connection, call }, LookupOrigin::Destination);
                     self.lookups.add_lookup(caller, lookup, origin, &self.state, outbox);
                 }
-                SourceRequest::ReportReadiness => outbox.push(Effect::NotifyFrontends(
-                    self.context.group,
-                    FrontendNotice::DestinationReady(shard),
-                )),
+                SourceRequest::ReportReadiness(report) => {
+                    if self.is_serving() && self.state.can_supply_shards(&report.definition) {
+                        self.notify_frontends(FrontendNotice::DestinationReady(report), outbox);
+                    }
+                }
                 SourceRequest::Lookup(_) => {
                     Caller { connection, call }.refuse_call(RefusalCause::Unavailable, outbox)
                 }

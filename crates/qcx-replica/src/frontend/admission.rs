@@ -5,6 +5,7 @@
 
 use super::overload::{Backlog, OverloadController};
 use super::rate::RateEstimator;
+use super::routes::Routes;
 use super::senders::{GroupBit, Sender, Senders};
 use super::sessions::Sessions;
 use super::shedding::{CANCELLATION_WEIGHT, compute_cancellation_allowance, hash_to_unit_interval};
@@ -20,8 +21,8 @@ use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::sealing::{Seal, SealState, is_epoch_accepted};
 use qcx_protocol::{
-    AccountId, Committee, CommitteeChain, Genesis, GroupId, OPERATOR_COUNT, PublicKey,
-    RequestClass, ShardId, SignedRequest, Timestamp,
+    AccountId, Committee, CommitteeChain, GroupId, OPERATOR_COUNT, PublicKey, RequestClass,
+    ShardId, SignedRequest, Timestamp,
 };
 use qcx_sequencer::PartitionedMap;
 use std::sync::Arc;
@@ -45,8 +46,6 @@ pub(super) const DISK_FULL_MIXED_LIMIT: RateLimit = RateLimit { per_second: 1, b
 const ORDER_BALANCE_RANGE: (i64, i64) = (-25_000, 200_000);
 /// In work units, for one account in all shards: a few percent of a core.
 const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
-/// A dedicated replica that could run its shard reports that four times a second.
-const MAX_READINESS_AGE: Duration = Duration::from_secs(1);
 
 /// Orders admitted requests for the case that a frontend cannot process them all. Lowest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,8 +72,6 @@ struct GroupAdmission {
     /// `ExecutedBatch::shard_delays` of the latest batch, and the largest of them.
     shard_delays: HashMap<ShardId, Duration>,
     max_shard_delay: Duration,
-    /// Whether execution has published all keys, and so has a state.
-    has_keys: bool,
     /// For each account key, the number of the group's shards in which it is valid.
     key_shard_counts: PartitionedMap<(AccountId, PublicKey), u16>,
 }
@@ -110,14 +107,12 @@ impl GroupAdmission {
 
 pub struct Admission {
     config: FrontendConfig,
-    genesis: Arc<Genesis>,
     /// As of the latest `FrontendNotice::CommitteeChanged`.
     pub committees: Arc<CommitteeChain>,
     /// Indexed by shard.
     authorities: Vec<Arc<Authorities>>,
     groups: HashMap<GroupId, GroupAdmission>,
-    /// The time of the latest `FrontendNotice::DestinationReady` of each shard.
-    readiness_times: HashMap<ShardId, Timestamp>,
+    pub routes: Routes,
     pub senders: Senders,
     throughput: RateEstimator,
 }
@@ -130,7 +125,6 @@ impl Admission {
             ..Default::default()
         };
         Self {
-            genesis: context.genesis.clone(),
             committees: context.committees.get_chain(),
             authorities: std::iter::repeat_n(
                 Arc::new(Authorities::from_genesis(&context.genesis)),
@@ -143,7 +137,7 @@ impl Admission {
                 .zip(0..)
                 .map(|(&group, index)| (group, create_state(index)))
                 .collect(),
-            readiness_times: HashMap::default(),
+            routes: Routes::new(context),
             senders: Senders::default(),
             throughput: RateEstimator::default(),
             config,
@@ -169,29 +163,11 @@ impl Admission {
         }
     }
 
-    pub fn record_ready_destination(&mut self, shard: ShardId, now: Timestamp) {
-        self.readiness_times.insert(shard, now);
-    }
-
-    /// A move cannot be reverted, so one to a group without a quorum would stop the shard's trading.
-    fn has_move_to_unready_group(&self, request: &SignedRequest, now: Timestamp) -> bool {
-        let is_ready = |shard| {
-            self.readiness_times.get(&shard).is_some_and(|&time| now <= time + MAX_READINESS_AGE)
-        };
-        self.config.requires_ready_destination
-            && request.class() == RequestClass::Authenticated
-            && request.decode_parts().any(|part| {
-                let mut actions = part.events.iter().map(|event| &event.action);
-                actions.any(|action| *action == Action::MoveShard) && !is_ready(part.shard)
-            })
-    }
-
     pub fn apply_key_changes(&mut self, group: GroupId, changes: &[KeyChange], is_complete: bool) {
         let Some(state) = self.groups.get_mut(&group) else { return };
         if is_complete {
             state.key_shard_counts = PartitionedMap::default();
             self.senders.clear_authorizations();
-            state.has_keys = true;
         }
         for change in changes {
             let (account, key, is_added) = match *change {
@@ -236,20 +212,7 @@ impl Admission {
         now + clocks.max().unwrap_or_default().1
     }
 
-    pub fn find_group(&self, shard: ShardId) -> Result<GroupId, RefusalCause> {
-        // No node hosts both groups.
-        let mut groups =
-            self.genesis.get_group(shard).into_iter().chain([shard.to_dedicated_group()]);
-        groups.find(|group| self.groups.contains_key(group)).ok_or(RefusalCause::UnknownShard)
-    }
-
-    /// The shards of the hosted dedicated groups that have their state.
-    pub fn iter_moved_shards(&self) -> impl Iterator<Item = ShardId> {
-        let groups = self.groups.iter().filter(|(_, state)| state.has_keys);
-        groups.filter_map(|(group, _)| group.get_dedicated_shard())
-    }
-
-    /// Refuses an `expires_at` or `min_time` too far ahead. `group` is a result of `find_group`.
+    /// Refuses an `expires_at` or `min_time` too far ahead. `group` is hosted.
     pub fn check_upper_time_bound(
         &self,
         group: GroupId,
@@ -283,18 +246,14 @@ impl Admission {
         now: Timestamp,
     ) -> Result<(GroupId, Sender), RefusalCause> {
         let group = match request.get_seal() {
-            Some(seal) => self.check_seal(seal)?,
-            None => self.find_group(request.first_shard())?,
+            Some(seal) => self.routes.check_route(self.check_seal(seal)?, request)?,
+            None => self.routes.route_request(request)?,
         };
-        if !request.is_for_group(&self.genesis, group) {
-            return Err(RefusalCause::UnknownShard);
-        }
         let state = &self.groups[&group];
-        let is_unavailable = match group.get_dedicated_shard() {
-            Some(_) => !state.has_keys,
-            None => self.has_move_to_unready_group(request, now),
-        };
-        if is_unavailable {
+        if !self.routes.has_state(group)
+            || (self.config.requires_ready_destination
+                && self.routes.has_move_to_unready_group(group, request, now))
+        {
             return Err(RefusalCause::Unavailable);
         }
         if !state.load.is_accepting {

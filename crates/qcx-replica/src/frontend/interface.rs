@@ -6,7 +6,9 @@ use crate::{ClockOffset, ConnectionId, SharedCommittees};
 use qcx_engine::KeyChange;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
-use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, ShardId, Timestamp};
+use qcx_protocol::shard_move::{GroupDefinition, ReadinessReport};
+use qcx_protocol::topology::ServedTopology;
+use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,8 @@ pub struct FrontendContext {
     pub operator: OperatorId,
     /// The groups of which the node hosts a replica.
     pub groups: Vec<GroupId>,
+    /// Of those that are added groups, in ascending order.
+    pub definitions: Vec<Arc<GroupDefinition>>,
     pub committees: SharedCommittees,
     /// Present if the node is a follower.
     pub follower: Option<crate::follower::FollowerId>,
@@ -31,6 +35,8 @@ pub enum FrontendInput {
     /// The `now` of the `handle` call is when the frame's last byte was read.
     Message(ConnectionId, ClientMessage),
     Notice(GroupId, FrontendNotice),
+    /// The node has read its topology file.
+    Topology(Arc<ServedTopology>),
 }
 
 #[derive(Clone, Debug)]
@@ -46,9 +52,9 @@ pub enum FrontendNotice {
     Refused(qcx_protocol::message::RefusalCause, Arc<[(ConnectionId, Digest)]>),
     /// From history.
     DiskFull(bool),
-    /// From execution: this operator's replica of the shard's dedicated group has just reported that
-    /// its group could run the shard.
-    DestinationReady(ShardId),
+    /// From execution: this operator's replica of an added group has just reported that its group
+    /// could run the shards that this group has for it.
+    DestinationReady(Box<ReadinessReport>),
     /// From execution: a batch to deliver, with this operator's signature on its header.
     Batch(Arc<ExecutedBatch>, OperatorSignature),
     /// From a follower's execution: a batch to deliver, with a quorum of signatures.

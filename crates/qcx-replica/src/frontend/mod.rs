@@ -8,6 +8,7 @@ mod delivery;
 mod interface;
 mod overload;
 mod rate;
+mod routes;
 mod senders;
 mod sessions;
 mod shedding;

@@ -9,6 +9,7 @@ mod versions;
 use super::admission::{Admission, Rank};
 use super::deferral::Deferral;
 use super::delivery::deliver_batch;
+use super::routes::create_announcement;
 use super::senders::Sender;
 use super::sessions::Sessions;
 use super::verifier::Verifier;
@@ -26,12 +27,14 @@ use qcx_protocol::message::{
 };
 use qcx_protocol::query::Read;
 use qcx_protocol::signature::{SignatureDomain, SignedBytes};
+use qcx_protocol::topology::ServedTopology;
 use qcx_protocol::{
     Digest, Epoch, GroupId, PublicKey, ShardId, Signature, SignedRequest, Timestamp, codec,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The log clocks of a node's groups may differ by this much, which delays a read as long.
@@ -54,6 +57,8 @@ pub struct Frontend {
     /// In a follower: the groups that are not behind their sources.
     current_groups: Vec<GroupId>,
     queued_logins: Vec<(ConnectionId, PublicKey, Signature, Option<Box<SharedLoginStatement>>)>,
+    /// `None` while its version is 0.
+    topology: Option<Arc<ServedTopology>>,
     queued_messages: Vec<(ConnectionId, ClientMessage, Timestamp)>,
     /// Their sessions stay open until their queued messages are processed.
     closed_connections: Vec<ConnectionId>,
@@ -91,6 +96,7 @@ impl Frontend {
             },
             deferral: Deferral::new(config.max_deferred_requests),
             current_groups: Vec::new(),
+            topology: None,
             queued_logins: Vec::new(),
             queued_messages: Vec::new(),
             closed_connections: Vec::new(),
@@ -120,13 +126,21 @@ impl Frontend {
             committee_changes: self.context.committees.get_chain().changes().to_vec(),
         };
         outbox.push(Effect::SendToClient(connection, welcome));
-        self.announce_moved_shards(connection, outbox);
+        let topology = self.topology.as_deref().cloned().map(NodeMessage::Topology);
+        let messages = topology.into_iter().chain(self.admission.routes.iter_announcements());
+        outbox.extend(messages.map(|message| Effect::SendToClient(connection, message)));
     }
 
-    fn announce_moved_shards(&self, connection: ConnectionId, outbox: &mut Outbox) {
-        let messages =
-            self.admission.iter_moved_shards().map(|shard| NodeMessage::ShardMoved { shard });
-        outbox.extend(messages.map(|message| Effect::SendToClient(connection, message)));
+    fn send_to_all_clients(&self, message: NodeMessage, outbox: &mut Outbox) {
+        outbox.push(Effect::SendToClients(self.sessions.list_connections(), message));
+    }
+
+    fn set_topology(&mut self, topology: Arc<ServedTopology>, outbox: &mut Outbox) {
+        let previous =
+            std::mem::replace(&mut self.topology, (topology.version > 0).then_some(topology));
+        if let Some(topology) = self.topology.as_deref().filter(|_| self.topology != previous) {
+            self.send_to_all_clients(NodeMessage::Topology(topology.clone()), outbox);
+        }
     }
 
     fn announce_committee(&mut self, outbox: &mut Outbox) {
@@ -182,16 +196,14 @@ impl Frontend {
             }
             FrontendNotice::CommitteeChanged => self.announce_committee(outbox),
             FrontendNotice::DiskFull(is_full) => self.admission.set_disk_full(group, is_full),
-            FrontendNotice::DestinationReady(shard) => {
-                self.admission.record_ready_destination(shard, now)
+            FrontendNotice::DestinationReady(report) => {
+                self.admission.routes.record_readiness(group, *report, now)
             }
             FrontendNotice::Keys { changes, is_complete } => {
                 self.admission.apply_key_changes(group, &changes, is_complete);
                 self.apply_rules_changes(&changes, outbox);
-                if is_complete && group.get_dedicated_shard().is_some() {
-                    for connection in self.sessions.list_connections() {
-                        self.announce_moved_shards(connection, outbox);
-                    }
+                if is_complete && self.admission.routes.record_start(group) {
+                    self.send_to_all_clients(create_announcement(group), outbox);
                 }
             }
             FrontendNotice::Dropped(requests) => {
@@ -317,6 +329,7 @@ impl Stage for Frontend {
             FrontendInput::Connected(connection) => self.open_connection(connection, now, outbox),
             FrontendInput::Disconnected(connection) => self.closed_connections.push(connection),
             FrontendInput::Notice(group, notice) => self.handle_notice(group, notice, now, outbox),
+            FrontendInput::Topology(topology) => self.set_topology(topology, outbox),
             FrontendInput::Message(connection, message) => match message {
                 ClientMessage::Login { key, signature } => {
                     self.queued_logins.push((connection, key, signature, None));
@@ -325,7 +338,7 @@ impl Stage for Frontend {
                     self.queued_logins.push((connection, key, signature, Some(statement)));
                 }
                 ClientMessage::SubscribeMarket { shard, is_enabled } => {
-                    let is_hosted = self.admission.find_group(shard).is_ok();
+                    let is_hosted = self.admission.routes.find_group(shard).is_ok();
                     self.sessions.set_subscription(connection, shard, is_enabled && is_hosted);
                 }
                 ClientMessage::SetDelivery(mode) => {

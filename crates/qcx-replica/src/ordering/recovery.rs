@@ -75,7 +75,7 @@ impl Recovery {
         consensus: &mut Consensus,
         is_downloading: bool,
     ) -> bool {
-        // Until its shard moves, a dedicated group executes none of its empty blocks.
+        // Until its shards move, an added group executes none of its empty blocks.
         if chain.is_awaiting_final_state(env) && chain.count_unexecuted_events() == 0 {
             return self.has_ended_backfill() && !is_downloading;
         }
@@ -107,7 +107,7 @@ impl Recovery {
     ) -> bool {
         let high_block = consensus.pacemaker().high_qc().block();
         // Once the anchor commits, no replica accepts the former committee's blocks from one peer. So
-        // a voter must not need them again after a crash. Before its move, a dedicated group logs them.
+        // a voter must not need them again after a crash. Before its move, an added group logs them.
         let may_lose_former_blocks = || {
             chain.has_unstored_block()
                 && !chain.is_awaiting_final_state(dependencies.env)

@@ -13,7 +13,7 @@ use qcx_protocol::{GroupId, Height, ShardId, Timestamp, codec};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const CHUNK_SIZE: usize = 4 << 20;
+const CHUNK_SIZE: usize = 1 << 20;
 const SEGMENT_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! A moved shard's last state in its source group, which is its dedicated group's first state.
+//! A moved shard's last state in its source group, which is its first state in the added group.
 
 use bytes::Bytes;
 use qcx_engine::{ShardEngine, ShardSnapshot, SnapshotError, Venue};
@@ -6,9 +6,11 @@ use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::committee::CertificateError;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::merkle::MerkleProof;
-use qcx_protocol::{CommitteeChain, Genesis, ShardId};
+use qcx_protocol::shard_move::GroupDefinition;
+use qcx_protocol::{CommitteeChain, Genesis, GroupId, ShardId};
 use qcx_storage::Disk;
-use qcx_storage::final_state::read_final_state_file;
+use qcx_storage::final_state::{read_final_state_file, write_final_state_file};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub enum FinalStateError {
     Missing,
     #[error("its certificate does not prove that shard {0} moved with this state")]
     Unproven(ShardId),
+    #[error("the shards have moved to {actual:?}; expected {expected}")]
+    WrongGroup { expected: String, actual: Option<GroupDefinition> },
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
@@ -38,27 +42,72 @@ pub enum FinalStateError {
 }
 
 impl FinalState {
-    /// `disk` is that of a dedicated group.
-    pub fn read_from_disk(disk: &dyn Disk) -> Result<Self, FinalStateError> {
-        Ok(codec::decode(&read_final_state_file(disk)?.ok_or(FinalStateError::Missing)?)?)
+    /// Returns the state of each shard of the added `group`, in shard order.
+    pub fn read_all(disk: &dyn Disk, group: GroupId) -> Result<Vec<Self>, FinalStateError> {
+        let bytes = read_final_state_file(disk)?.ok_or(FinalStateError::Missing)?;
+        Ok(match group.get_dedicated_shard() {
+            Some(_) => vec![codec::decode(&bytes)?],
+            None => codec::decode(&bytes)?,
+        })
     }
 
-    /// Returns the frozen engine, if a quorum of the source group certified its state root.
+    pub fn write_all(disk: &dyn Disk, group: GroupId, states: &[Self]) -> std::io::Result<()> {
+        let bytes = match group.get_dedicated_shard() {
+            Some(_) => codec::encode(&states[0]),
+            None => codec::encode(states),
+        };
+        write_final_state_file(disk, &bytes)
+    }
+
+    /// Returns the frozen engine, if a quorum of its source group certified its state root.
     pub fn restore_engine(
         &self,
         genesis: &Genesis,
         committees: &CommitteeChain,
-        shard: ShardId,
     ) -> Result<ShardEngine, FinalStateError> {
         let (header, venue) = (&self.certificate.header, Venue::new(genesis));
         committees
             .find_signers(header.epoch, |committee| self.certificate.verify_quorum(committee))?;
         let engine = ShardEngine::restore(&venue, ShardSnapshot::decode(&venue, &self.snapshot)?);
-        let is_proven = genesis.get_group(shard) == Some(header.group)
-            && engine.shard() == shard
-            && engine.is_frozen()
+        let shard = engine.shard();
+        let source = engine.get_destination().and_then(|definition| definition.find_source(shard));
+        let is_proven = source == Some(header.group)
             && self.proof.compute_root_from_hash(engine.compute_state_root())
                 == Some(header.state_root);
         is_proven.then_some(engine).ok_or(FinalStateError::Unproven(shard))
     }
+}
+
+/// Returns the frozen engines of all shards of the added `group`, in shard order. `disk` is its own.
+pub fn restore_stored_engines(
+    disk: &dyn Disk,
+    genesis: &Genesis,
+    committees: &CommitteeChain,
+    group: GroupId,
+) -> Result<Vec<ShardEngine>, FinalStateError> {
+    let states = FinalState::read_all(disk, group)?.into_par_iter().with_max_len(1);
+    let engines: Vec<_> =
+        states.map(|state| state.restore_engine(genesis, committees)).collect::<Result<_, _>>()?;
+    let actual = engines.first().and_then(ShardEngine::get_destination);
+    let is_complete = actual.is_some_and(|definition| {
+        definition.group == group
+            && definition.iter_shards().eq(engines.iter().map(ShardEngine::shard))
+            && engines.iter().all(|engine| engine.get_destination() == actual)
+    });
+    if !is_complete {
+        let expected = format!("all shards of group {group}");
+        return Err(FinalStateError::WrongGroup { expected, actual: actual.cloned() });
+    }
+    Ok(engines)
+}
+
+pub fn check_destination(
+    engine: &ShardEngine,
+    expected: &GroupDefinition,
+) -> Result<(), FinalStateError> {
+    let actual = engine.get_destination();
+    (actual == Some(expected)).then_some(()).ok_or_else(|| FinalStateError::WrongGroup {
+        expected: format!("{expected:?}, as topology.toml defines it"),
+        actual: actual.cloned(),
+    })
 }

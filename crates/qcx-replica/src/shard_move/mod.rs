@@ -1,57 +1,58 @@
-//! Moves a shard from its source group to its dedicated group.
+//! Moves shards from their source groups to an added group.
 //!
-//! The source group freezes the shard and keeps its final state forever. Each operator's replica of
-//! the dedicated group connects to the same operator's replica of the source group as a client. It
-//! fetches that state with a certificate, and forwards the lookups of the earlier history.
+//! A source group freezes a shard and keeps its final state forever. Each operator's replica of the
+//! added group connects as a client to the same operator's replica of each source group. It fetches
+//! the final states with their certificates, and forwards the lookups of the earlier history.
 
-mod dedicated_execution;
+mod destination;
 mod exports;
 mod final_state;
 mod source_link;
 
-pub use dedicated_execution::DedicatedExecution;
+pub use destination::DestinationExecution;
 pub(crate) use exports::Exports;
-pub use final_state::{FinalState, FinalStateError};
+pub use final_state::{FinalState, FinalStateError, restore_stored_engines};
 
 use crate::ConnectionId;
 use bytes::Bytes;
-use qcx_engine::ShardEngine;
-use qcx_protocol::ShardId;
+use qcx_engine::{HistoryExtent, ShardEngine};
 use qcx_protocol::message::{CallId, NodeMessage};
 use qcx_protocol::shard_move::SourceRequest;
+use qcx_protocol::{GroupId, ShardId};
 
 /// For the execution stage of a source group.
 #[derive(Debug)]
 pub enum SourceInput {
     /// From a frontend, which has checked the operator's login.
-    Call { connection: ConnectionId, call: CallId, shard: ShardId, request: SourceRequest },
+    Call { connection: ConnectionId, call: CallId, request: SourceRequest },
     /// From this stage's job: an encoded `FinalState`.
     Encoded { connection: ConnectionId, shard: ShardId, bytes: Bytes },
 }
 
-/// For the execution stage of a dedicated group.
+/// For the execution stage of an added group. A `GroupId` names the source group of a link.
 #[derive(Debug)]
-pub enum DedicatedInput {
+pub enum DestinationInput {
     /// From the driver's connection to the source node. It starts with a `Welcome`.
-    Message(Box<NodeMessage>),
-    Disconnected,
+    Message(GroupId, Box<NodeMessage>),
+    Disconnected(GroupId),
     /// From the link to the source node, through a frontend.
-    Written(crate::Acknowledgement),
+    Written(GroupId, crate::Acknowledgement),
     /// From this stage's job.
-    Loaded(Result<Box<LoadedState>, FinalStateError>),
+    Read(Result<Vec<LoadedShard>, FinalStateError>),
+    /// From this stage's job.
+    Downloaded(ShardId, Result<Box<(LoadedShard, FinalState)>, FinalStateError>),
     /// From this stage's job.
     Stored(std::io::Result<()>),
 }
 
 /// A verified `FinalState`.
-pub struct LoadedState {
+pub struct LoadedShard {
     engine: ShardEngine,
-    /// `None` if it was read from the disk.
-    unstored_bytes: Option<Vec<u8>>,
+    extent: HistoryExtent,
 }
 
-impl std::fmt::Debug for LoadedState {
+impl std::fmt::Debug for LoadedShard {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_tuple("LoadedState").field(&self.engine.sequence()).finish()
+        write!(formatter, "LoadedShard({}, {})", self.engine.shard(), self.engine.sequence())
     }
 }

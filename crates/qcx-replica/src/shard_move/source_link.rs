@@ -1,6 +1,6 @@
-//! A dedicated replica's session with its operator's replica of the source group.
+//! The session of an added group's replica with its operator's replica of one source group.
 
-use super::DedicatedInput;
+use super::DestinationInput;
 use crate::execution::ExecutionInput;
 use crate::reply_window::ReplyWindows;
 use crate::{Acknowledgement, ConnectionId, Effect, Outbox, ReplicaContext, ReplicaInput};
@@ -8,13 +8,16 @@ use qcx_protocol::message::{
     CallId, ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause,
 };
 use qcx_protocol::shard_move::SourceRequest;
-use qcx_protocol::{ShardId, Timestamp};
+use qcx_protocol::{GroupId, ShardId, Timestamp};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const DOWNLOAD_CALL: CallId = 0;
+/// A download's call is its shard's ID.
+const MAX_DOWNLOAD_CALL: CallId = u16::MAX as CallId;
+/// Their chunks fit in the source node's write buffer.
+const MAX_DOWNLOADS_IN_FLIGHT: usize = 64;
 /// Below the source node's limits for one connection.
 const MAX_LOOKUPS_IN_FLIGHT: usize = 32;
 const MAX_QUEUED_LOOKUPS: usize = 4096;
@@ -30,9 +33,9 @@ struct Download {
 
 pub struct SourceLink {
     context: ReplicaContext,
-    shard: ShardId,
+    source: GroupId,
     is_connected: bool,
-    download: Option<Download>,
+    downloads: BTreeMap<ShardId, Download>,
     /// No queue is empty. Connections take turns.
     queued_lookups: BTreeMap<ConnectionId, VecDeque<(CallId, Lookup)>>,
     queued_count: usize,
@@ -52,27 +55,27 @@ pub fn refuse_call(
 }
 
 impl SourceLink {
-    pub fn new(context: ReplicaContext, shard: ShardId) -> Self {
+    pub fn new(context: ReplicaContext, source: GroupId) -> Self {
         Self {
             context,
-            shard,
+            source,
             is_connected: false,
-            download: None,
+            downloads: BTreeMap::new(),
             queued_lookups: BTreeMap::new(),
             queued_count: 0,
             last_served: None,
             sent_lookups: BTreeMap::new(),
             windows: ReplyWindows::default(),
-            last_call: DOWNLOAD_CALL,
+            last_call: MAX_DOWNLOAD_CALL,
         }
     }
 
-    pub fn start_download(&mut self, time: Timestamp) {
-        self.download = Some(Download { bytes: Vec::new(), next_call_at: Some(time) });
+    pub fn start_download(&mut self, shard: ShardId, time: Timestamp) {
+        self.downloads.insert(shard, Download { bytes: Vec::new(), next_call_at: Some(time) });
     }
 
-    pub fn retry_download(&mut self, now: Timestamp) {
-        self.start_download(now + RETRY_INTERVAL);
+    pub fn retry_download(&mut self, shard: ShardId, now: Timestamp) {
+        self.start_download(shard, now + RETRY_INTERVAL);
     }
 
     pub fn queue_lookup(
@@ -104,13 +107,13 @@ impl SourceLink {
         self.windows.apply_acknowledgement(acknowledgement);
     }
 
-    /// Returns the encoded `FinalState` when its download is complete.
+    /// Returns a shard's encoded `FinalState` when its download is complete.
     pub fn handle_message(
         &mut self,
         message: NodeMessage,
         now: Timestamp,
         outbox: &mut Outbox,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<(ShardId, Vec<u8>)> {
         match message {
             NodeMessage::Welcome { challenge, .. } => {
                 self.is_connected = true;
@@ -119,17 +122,20 @@ impl SourceLink {
                     .sign(&LoginStatement { operator: self.context.operator, challenge });
                 let login =
                     ClientMessage::Login { key: self.context.signing_key.public_key(), signature };
-                outbox.push(Effect::SendToSource(self.context.group, Box::new(login)));
+                self.send_message(login, outbox);
             }
-            NodeMessage::FinalStateChunk { chunk, is_last, .. } => {
-                let download = self.download.as_mut()?;
+            NodeMessage::FinalStateChunk { call, chunk, is_last } => {
+                let shard = ShardId(call.try_into().ok()?);
+                let download = self.downloads.get_mut(&shard)?;
                 download.bytes.extend_from_slice(&chunk);
                 download.next_call_at = Some(now);
-                return self.download.take_if(|_| is_last).map(|download| download.bytes);
+                return is_last.then(|| Some((shard, self.downloads.remove(&shard)?.bytes)))?;
             }
-            NodeMessage::CallRefused { call: DOWNLOAD_CALL, cause } if self.download.is_some() => {
-                tracing::warn!(shard = %self.shard, %cause, "the source node refused the final state");
-                self.retry_download(now);
+            NodeMessage::CallRefused { call: call @ ..=MAX_DOWNLOAD_CALL, cause } => {
+                let shard = ShardId(call as u16);
+                self.downloads.get(&shard)?;
+                tracing::warn!(%shard, %cause, "the source node refused the final state");
+                self.retry_download(shard, now);
             }
             NodeMessage::CallRefused { call, cause } => {
                 // Any other cause is about this link, and would mislead the client.
@@ -151,8 +157,8 @@ impl SourceLink {
                     NodeMessage::LookupReply { call, batches },
                 ));
                 let create_input = |written| {
-                    let input = ExecutionInput::Dedicated(DedicatedInput::Written(written));
-                    ReplicaInput::Execution(input)
+                    let input = DestinationInput::Written(self.source, written);
+                    ReplicaInput::Execution(ExecutionInput::Destination(input))
                 };
                 let group = self.context.group;
                 self.windows.record_reply(connection, byte_count, group, create_input, outbox);
@@ -165,8 +171,8 @@ impl SourceLink {
     pub fn handle_disconnection(&mut self, now: Timestamp, outbox: &mut Outbox) {
         self.is_connected = false;
         // The next connection gets another certificate, so the chunks would not match.
-        if self.download.is_some() {
-            self.start_download(now);
+        for shard in std::mem::take(&mut self.downloads).into_keys() {
+            self.start_download(shard, now);
         }
         for caller in std::mem::take(&mut self.sent_lookups).into_values().flatten() {
             refuse_call(caller, RefusalCause::Unavailable, outbox);
@@ -186,13 +192,19 @@ impl SourceLink {
                 refuse_call(caller, RefusalCause::Unavailable, outbox);
             }
         }
-        let download = self.download.as_mut().filter(|_| self.is_connected)?;
-        if download.next_call_at.take_if(|time| *time <= now).is_none() {
-            return download.next_call_at;
+        if !self.is_connected {
+            return None;
         }
-        let offset = download.bytes.len() as u64;
-        self.send_call(DOWNLOAD_CALL, SourceRequest::FinalState { offset }, outbox);
-        None
+        let mut requests = Vec::new();
+        for (&shard, download) in self.downloads.iter_mut().take(MAX_DOWNLOADS_IN_FLIGHT) {
+            if download.next_call_at.take_if(|time| *time <= now).is_some() {
+                let offset = download.bytes.len() as u64;
+                requests.push((shard.0.into(), SourceRequest::FinalState { shard, offset }));
+            }
+        }
+        requests.into_iter().for_each(|(call, request)| self.send_call(call, request, outbox));
+        let active = self.downloads.values().take(MAX_DOWNLOADS_IN_FLIGHT);
+        active.filter_map(|download| download.next_call_at).min()
     }
 
     fn pop_lookup(&mut self) -> Option<((ConnectionId, CallId), Lookup)> {
@@ -211,7 +223,11 @@ impl SourceLink {
     }
 
     fn send_call(&self, call: CallId, request: SourceRequest, outbox: &mut Outbox) {
-        let message = ClientMessage::CallSource { call, shard: self.shard, request };
-        outbox.push(Effect::SendToSource(self.context.group, Box::new(message)));
+        self.send_message(ClientMessage::CallSource { call, group: self.source, request }, outbox);
+    }
+
+    fn send_message(&self, message: ClientMessage, outbox: &mut Outbox) {
+        let (group, source) = (self.context.group, self.source);
+        outbox.push(Effect::SendToSource { group, source, message: Box::new(message) });
     }
 }

@@ -8,6 +8,7 @@ use qcx_protocol::genesis::Authority;
 use qcx_protocol::message::RefusalCause::*;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::shard_move::*;
 use qcx_protocol::*;
 use qcx_replica::frontend::*;
 use std::time::Duration;
@@ -249,12 +250,27 @@ fn move_is_admitted_only_shortly_after_its_destination_was_ready() {
     let config = FrontendConfig { requires_ready_destination: true, ..FrontendConfig::default() };
     let mut harness = FrontendHarness::new(config);
     let connection = harness.log_in_accounts([]);
-    for (ready_shard, delay_ms, expected) in
-        [(2, 0, Err(Unavailable)), (0, 1_000, Ok(())), (0, 1_001, Err(Unavailable))]
+    let define_group = |shards: &[u16]| GroupDefinition {
+        group: GroupId(20_000),
+        shards: (shards.iter())
+            .map(|&shard| MovedShard { shard: ShardId(shard), source: GroupId(0) })
+            .collect(),
+    };
+    let certificate = ReadinessCertificate {
+        definition: define_group(&[0]),
+        signer_epoch: 0,
+        signatures: vec![],
+    };
+    let action = Action::MoveShards(Box::new(MovePlan { groups: vec![certificate] }));
+    for (ready_shards, delay_ms, expected) in
+        [(&[0, 2][..], 0, Err(Unavailable)), (&[0], 1_000, Ok(())), (&[0], 1_001, Err(Unavailable))]
     {
-        harness.send_notice(0, FrontendNotice::DestinationReady(ShardId(ready_shard)));
+        let definition = define_group(ready_shards);
+        let signature = harness.venue.create_replica_context(0).sign(&definition);
+        let report = Box::new(ReadinessReport { definition, signature });
+        harness.send_notice(0, FrontendNotice::DestinationReady(report));
         harness.now = harness.now + Duration::from_millis(delay_ms);
-        let request = sign_control(&harness, "administrator", Action::MoveShard);
+        let request = sign_control(&harness, "administrator", action.clone());
         assert_eq!(harness.submit_requests(connection, &[request]), [expected]);
     }
 }

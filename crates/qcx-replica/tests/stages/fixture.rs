@@ -46,6 +46,7 @@ impl TestVenue {
             cluster_id: self.committee.cluster_id,
             operator: OperatorId::ALL[0],
             groups: self.genesis.list_groups(),
+            definitions: Vec::new(),
             committees: self.create_replica_context(0).committees,
         }
     }

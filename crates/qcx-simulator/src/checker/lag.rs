@@ -89,9 +89,9 @@ impl LagModel {
     }
 
     /// Drops the source group's batches after the move, which are empty.
-    pub fn resume_after_move(&mut self) {
+    pub fn resume_after_move(&mut self, group: qcx_protocol::GroupId) {
         self.unpublished.clear();
         self.queue_end = Timestamp::ZERO;
-        self.engine.resume_after_move();
+        self.engine.set_host_group(group);
     }
 }

@@ -137,7 +137,7 @@ impl Checker {
         }
     }
 
-    pub fn create_for_dedicated_group(&self) -> Self {
+    pub fn create_for_added_group(&self) -> Self {
         Self {
             signed_events: self.signed_events.clone(),
             ..Self::new(self.cluster_id, self.adversary)
@@ -404,9 +404,13 @@ impl Checker {
     }
 
     /// Compares every answer with the certified history, which must be complete.
-    pub fn check_answer_sequences(&self, initial_sequence: Sequence) -> Result<(), Violation> {
+    pub fn check_answer_sequences(
+        &self,
+        initial_sequences: &BTreeMap<ShardId, Sequence>,
+    ) -> Result<(), Violation> {
         for answer @ &(shard, height, sequence) in &self.answers {
             let mut batches = self.sequences.range((shard, 0)..=(shard, height));
+            let initial_sequence = initial_sequences.get(&shard).copied().unwrap_or(0);
             let expected = batches.next_back().map_or(initial_sequence, |(_, &sequence)| sequence);
             require!(sequence == expected, UncommittedRead, "{answer:?}; expected {expected}");
         }

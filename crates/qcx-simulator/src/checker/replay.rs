@@ -148,7 +148,7 @@ impl<'a> Replay<'a> {
             }
             self.check_records(shard, batch.time, batch_records)?;
             if self.shard_groups[shard_index] != group {
-                self.lag_models[shard_index].resume_after_move();
+                self.lag_models[shard_index].resume_after_move(self.shard_groups[shard_index]);
                 break;
             }
         }
@@ -251,9 +251,9 @@ impl<'a> Replay<'a> {
             expected.extend(execution.into_iter().flat_map(|execution| {
                 execution.notifications.into_iter().chain(execution.later_records)
             }));
-            if (&event.action, &outcome) == (&Action::MoveShard, &Outcome::Applied) {
-                self.shard_groups[usize::from(shard.0)] = shard.to_dedicated_group();
-            }
+            let group = &mut self.shard_groups[usize::from(shard.0)];
+            let destination = event.action.find_move_destination(shard, *group);
+            *group = destination.filter(|_| outcome == Outcome::Applied).unwrap_or(*group);
             self.record_funds(shard, &event.action, &outcome)?;
         }
         require!(bots.is_empty(), Authenticity, "bot records have no executed event: {bots:?}");
@@ -354,7 +354,7 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
             (Action::ReverseDeposit { .. }, _) => "reversed deposits",
             (Action::DelistPair { .. }, _) => "delisted pairs",
             (Action::ChangeTickSize { .. }, _) => "tick size changes",
-            (Action::MoveShard, _) => "shard moves",
+            (Action::MoveShard | Action::MoveShards(_), _) => "shard moves",
             (Action::ListPair { .. }, _) => "listed pairs",
             (_, Outcome::FeesCollected { amount: Amount(1..) }) => "fee collections",
             _ => return None,

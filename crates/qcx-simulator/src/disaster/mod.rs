@@ -97,11 +97,13 @@ impl Disaster {
     fn start(seed: u64) -> Result<Self, Violation> {
         let mut config = SimulationConfig::new(seed);
         (config.shard_count, config.genesis_format_version) = (2, genesis::GENESIS_FORMAT_VERSION);
-        config.moved_shard = (seed % 2 == 1).then_some(ShardId(1));
+        if seed % 2 == 1 {
+            config.added_groups = crate::define_added_groups(&[&[1]]);
+        }
         config.checkpoint_interval = [1000, 1000, 200, 1_000_000][(seed / 2 % 4) as usize];
         config.max_sync_delay = Duration::from_millis([1, 1, 5][(seed % 3) as usize]);
         let mut simulation = Simulation::start(config, None)?;
-        if simulation.config.moved_shard.is_some() {
+        if !simulation.config.added_groups.is_empty() {
             simulation.start_shard_move();
             simulation.wait_for_clients()?;
         }

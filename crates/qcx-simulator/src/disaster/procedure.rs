@@ -4,7 +4,6 @@ use super::node_files::{NodeFiles, StoppedNode, find_abandoned_height, read_tip,
 use crate::{Check, NodeIndex, Simulation, Violation};
 use qcx_operations::recovery::*;
 use qcx_protocol::header::SignedHeader;
-use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::{GroupId, Height, OperatorId, QUORUM};
 use qcx_storage::MemoryDisk;
 use rand::RngExt;
@@ -100,13 +99,7 @@ impl Operators {
         plan: &mut Plan,
         step: impl Fn(&mut Recovery) -> Result<T, RecoveryError>,
     ) -> Result<T, RecoveryError> {
-        let create_address = |node: &crate::node::Node| NodeAddress {
-            operator: node.context.operator,
-            groups: vec![node.context.group],
-            client_address: String::new(),
-            peer_address: String::new(),
-        };
-        let topology = Topology::new(simulation.nodes.iter().map(create_address).collect());
+        let topology = crate::shard_move::create_topology(&simulation.config.added_groups);
         let Simulation { nodes, rng, statistics, .. } = simulation;
         loop {
             let (node, may_crash) = (&mut nodes[index], rng.random_bool(self.crash_probability));

@@ -102,15 +102,14 @@ fn power_loss_of_all_nodes_keeps_only_each_accounts_order_of_unsynced_requests()
 }
 
 /// The source group receives the orders in sequence, after the move. The clients then send them to
-/// the dedicated group all at once.
+/// the added group all at once.
 #[test]
 #[should_panic(expected = "an order was overtaken")]
 fn known_issue_shard_move_reorders_the_requests_in_flight() {
-    let moved_shard = Some(ShardId(0));
     let config = SimulationConfig {
         client_count: CLIENT_COUNT,
         shard_count: 2,
-        moved_shard,
+        added_groups: define_added_groups(&[&[0]]),
         ..SimulationConfig::new(0)
     };
     let mut simulation = Simulation::start(config, None).unwrap();

@@ -1,31 +1,34 @@
-//! A shard moves to its dedicated group, on nodes 4 to 7.
+//! Shards move to an added group, on nodes 4 to 7.
 
 use crate::*;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::testing::derive_test_key;
-use qcx_protocol::{AccountId, PairId, ShardId};
+use qcx_protocol::topology::AddedGroup;
+use qcx_protocol::{AccountId, GroupId, PairId, ShardId};
 use qcx_replica::audit::audit_group;
 use std::sync::Arc;
 
 const SHARD: ShardId = ShardId(0);
+const ADDED_GROUP: GroupId = GroupId(20_000);
 const LONG_DOWNTIME: Duration = Duration::from_secs(1000);
 
 fn create_config() -> SimulationConfig {
-    SimulationConfig { shard_count: 2, moved_shard: Some(SHARD), ..SimulationConfig::new(1) }
+    SimulationConfig {
+        shard_count: 2,
+        added_groups: define_added_groups(&[&[0]]),
+        ..SimulationConfig::new(1)
+    }
 }
 
-fn start_with_dedicated_group() -> Result<Simulation, Violation> {
+fn start_with_added_group() -> Result<Simulation, Violation> {
     Simulation::start(create_config(), None)
 }
 
-/// Commits orders until one has a receipt of the dedicated group.
+/// Commits orders until one has a receipt of the added group.
 fn commit_orders_across_move(simulation: &mut Simulation) -> TestResult {
     simulation.start_shard_move();
     let last = *commit_orders(simulation, 5)?.last().unwrap();
-    assert_eq!(
-        simulation.wait_for_receipt(last, SECOND)?.update().header().group,
-        SHARD.to_dedicated_group()
-    );
+    assert_eq!(simulation.wait_for_receipt(last, SECOND)?.update().header().group, ADDED_GROUP);
     Ok(())
 }
 
@@ -38,32 +41,32 @@ fn assert_original_receipt(simulation: &mut Simulation, original: Submission) ->
     Ok(())
 }
 
+fn audit_nodes(simulation: &Simulation, node_count: usize) {
+    for node in 0..node_count {
+        let (disk, group) =
+            (simulation.get_disk(node).copy_contents(), simulation.get_context(node).group);
+        let report = audit_group(simulation.genesis(), group, Arc::new(disk), |_, _| {});
+        assert!(report.unwrap().event_count > 0);
+    }
+}
+
 #[test]
 fn move_pauses_the_shard_briefly_and_passes_the_audit() -> TestResult {
-    let mut simulation = start_with_dedicated_group()?;
+    let mut simulation = start_with_added_group()?;
     let original = commit_orders(&mut simulation, 20)?[0];
     let started_at = simulation.now();
     commit_orders_across_move(&mut simulation)?;
     assert!(simulation.now() - started_at < SECOND / 10);
     assert_original_receipt(&mut simulation, original)?;
     simulation.wait_for_convergence()?;
-    for node in 0..8 {
-        let (disk, group) =
-            (simulation.get_disk(node).copy_contents(), simulation.get_context(node).group);
-        assert!(
-            audit_group(simulation.genesis(), group, Arc::new(disk), |_, _| {})
-                .unwrap()
-                .event_count
-                > 0
-        );
-    }
+    audit_nodes(&simulation, 8);
     assert_eq!(simulation.finish()?.get_count("shard moves"), 1);
     Ok(())
 }
 
 #[test]
 fn move_and_old_receipts_need_only_three_operators() -> TestResult {
-    let mut simulation = start_with_dedicated_group()?;
+    let mut simulation = start_with_added_group()?;
     let original = commit_orders(&mut simulation, 5)?[0];
     simulation.inject_fault(Fault::LosePower(vec![2, 6]), LONG_DOWNTIME);
     commit_orders_across_move(&mut simulation)?;
@@ -74,7 +77,7 @@ fn move_and_old_receipts_need_only_three_operators() -> TestResult {
 
 #[test]
 fn replica_without_its_source_node_starts_from_a_checkpoint() -> TestResult {
-    let mut simulation = start_with_dedicated_group()?;
+    let mut simulation = start_with_added_group()?;
     simulation.inject_fault(Fault::Kill(2), LONG_DOWNTIME);
     commit_orders_across_move(&mut simulation)?;
     commit_orders(&mut simulation, 100)?;
@@ -90,7 +93,7 @@ fn replica_without_its_source_node_starts_from_a_checkpoint() -> TestResult {
 
 #[test]
 fn wiped_replica_fetches_the_final_state_from_an_idle_restarted_source_group() -> TestResult {
-    let mut simulation = start_with_dedicated_group()?;
+    let mut simulation = start_with_added_group()?;
     commit_orders_across_move(&mut simulation)?;
     simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), SECOND);
     simulation.run_for(3 * SECOND)?;
@@ -101,21 +104,37 @@ fn wiped_replica_fetches_the_final_state_from_an_idle_restarted_source_group() -
 }
 
 #[test]
-fn move_needs_rules_version_2_and_happens_once() -> TestResult {
-    let config = SimulationConfig {
-        genesis_format_version: 1,
-        moved_shard: Some(SHARD),
-        ..SimulationConfig::new(2)
-    };
-    let mut simulation = Simulation::start(config, None)?;
-    simulation.start_shard_move();
-    simulation.run_for(SECOND)?;
-    assert!(!get_status(&simulation, 4).execution.is_ready);
-    simulation.start_rules_activation();
-    simulation.wait_for_clients()?;
+fn second_plan_for_the_same_group_is_rejected() -> TestResult {
+    let mut simulation = start_with_added_group()?;
     commit_orders_across_move(&mut simulation)?;
     commit_orders_across_move(&mut simulation)?;
     assert_eq!(simulation.finish()?.get_count("shard moves"), 1);
+    Ok(())
+}
+
+#[test]
+fn shard_of_an_earlier_release_returns_from_its_dedicated_group() -> TestResult {
+    let dedicated = AddedGroup { group: SHARD.to_dedicated_group(), shards: vec![SHARD] };
+    let added_groups = [vec![dedicated], define_added_groups(&[&[0, 1]])].concat();
+    let config = SimulationConfig { genesis_format_version: 4, added_groups, ..create_config() };
+    let mut simulation = Simulation::start(config, None)?;
+    let mut originals = commit_orders(&mut simulation, 1)?;
+    simulation.start_dedicated_move(SHARD);
+    simulation.wait_for_clients()?;
+    originals.extend(commit_orders(&mut simulation, 1)?);
+    simulation.start_rules_activation();
+    simulation.wait_for_clients()?;
+    // The first plan is rejected, because its shard has moved.
+    simulation.start_shard_move();
+    simulation.wait_for_clients()?;
+    originals.extend(commit_orders(&mut simulation, 1)?);
+    for (original, group) in originals.into_iter().zip([0, 10_000, 20_000]) {
+        assert_eq!(simulation.wait_for_receipt(original, SECOND)?.update().header().group.0, group);
+        assert_original_receipt(&mut simulation, original)?;
+    }
+    simulation.wait_for_convergence()?;
+    audit_nodes(&simulation, 12);
+    assert_eq!(simulation.finish()?.get_count("shard moves"), 3);
     Ok(())
 }
 
@@ -125,7 +144,7 @@ fn moves_with_seeded_faults_violate_nothing() {
         let statistics = Scenario::generate_shard_move(seed)
             .run(None)
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-        assert_eq!(statistics.get_count("shard moves"), 1);
+        assert_eq!(statistics.get_count("shard moves"), 1 + seed % 3);
     }
 }
 
@@ -136,8 +155,8 @@ fn advance_source_clocks(simulation: &mut Simulation, step: Duration) {
 
 /// Nodes 5 and 6 lack the final state, and node 7 alone cannot raise their clocks to its time.
 #[test]
-fn shard_time_does_not_follow_a_dedicated_group_whose_clocks_are_behind() -> TestResult {
-    let mut simulation = start_with_dedicated_group()?;
+fn shard_time_does_not_follow_an_added_group_whose_clocks_are_behind() -> TestResult {
+    let mut simulation = start_with_added_group()?;
     advance_source_clocks(&mut simulation, 2 * SECOND);
     let original = commit_orders(&mut simulation, 1)?[0];
     let source_time = simulation.wait_for_receipt(original, SECOND)?.update().header().time;
@@ -155,7 +174,7 @@ fn shard_time_does_not_follow_a_dedicated_group_whose_clocks_are_behind() -> Tes
     simulation.finish().map(drop)
 }
 
-/// The first request to the dedicated group expires, because the client's clock samples predate
+/// The first request to the added group expires, because the client's clock samples predate
 /// the move. Each step of the source group's clocks has expired an earlier request.
 #[test]
 fn backoff_from_the_source_group_does_not_delay_an_order_after_the_move() -> TestResult {
@@ -188,7 +207,7 @@ fn backoff_from_the_source_group_does_not_delay_an_order_after_the_move() -> Tes
 /// and its denial comes first.
 #[test]
 fn denials_in_two_groups_end_when_their_own_clocks_pass_the_expiry() -> TestResult {
-    let mut simulation = start_with_dedicated_group()?;
+    let mut simulation = start_with_added_group()?;
     commit_orders_across_move(&mut simulation)?;
     let advance_clocks = |simulation: &mut Simulation, nodes: std::ops::Range<NodeIndex>, step| {
         nodes.for_each(|node| {
@@ -225,13 +244,13 @@ fn denials_in_two_groups_end_when_their_own_clocks_pass_the_expiry() -> TestResu
 /// The simulator once took node 4 for a twin of node 0, and so never connected an odd client to node 0.
 #[test]
 fn every_client_reaches_operator_0_in_both_groups() -> TestResult {
-    let mut simulation = start_with_dedicated_group()?;
+    let mut simulation = start_with_added_group()?;
     simulation.inject_fault(Fault::LosePower(vec![3, 7]), LONG_DOWNTIME);
     let in_source = simulation.submit_order(1, OperatorSet::ALL);
-    simulation.wait_for_receipt(in_source, LIVENESS_LIMIT)?;
+    simulation.wait_for_receipt(in_source, SECOND / 20)?;
     commit_orders_across_move(&mut simulation)?;
     let in_destination = simulation.submit_order(1, OperatorSet::ALL);
-    simulation.wait_for_receipt(in_destination, LIVENESS_LIMIT)?;
+    simulation.wait_for_receipt(in_destination, SECOND / 20)?;
     simulation.heal_faults();
     simulation.finish().map(drop)
 }

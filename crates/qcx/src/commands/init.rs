@@ -23,10 +23,10 @@ pub struct Arguments {
     /// Fail unless the genesis file has this cluster ID, on which the operators agreed
     #[arg(long = "cluster-id", value_name = "HASH")]
     expected_cluster_id: Option<Digest>,
-    /// Create dedicated groups that have never run, in a venue that already trades: all groups of a
+    /// Create added groups that have never run, in a venue that already trades: all groups of a
     /// new node, or the one that you have added to a stopped node
-    #[arg(long = "new-dedicated-group")]
-    is_new_dedicated_group: bool,
+    #[arg(long = "new-group", alias = "new-dedicated-group")]
+    is_new_group: bool,
     /// For a new configuration file: which of the operator's nodes this is, from 0
     #[arg(long, value_name = "INDEX")]
     node_index: Option<usize>,
@@ -55,8 +55,8 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
             config.genesis_file.display()
         );
     }
-    if arguments.is_new_dedicated_group {
-        qcx_node::initialize_dedicated_groups(&config)?;
+    if arguments.is_new_group {
+        qcx_node::initialize_added_groups(&config)?;
     } else {
         qcx_node::initialize(&config)?;
     }

@@ -116,7 +116,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
 /// Reports when the shard loses and regains its quorum, because an outage looks like an idle feed.
 /// Also applies each change of the topology file.
 fn spawn_connection_monitor(session: &Session, shard: ShardId) {
-    let mut session = session.clone();
+    let session = session.clone();
     let mut watcher = qcx_config::FileWatcher::new(session.context.get_topology_path());
     std::thread::spawn(move || {
         let mut was_connected = true;

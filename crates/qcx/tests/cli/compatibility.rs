@@ -26,6 +26,7 @@ pub fn unpack_fixture(fixture: &Path) -> (Workspace, Cluster) {
     tar.current_dir(&cluster.directory).arg("-xzf").arg(fixture.join("nodes.tar.gz"));
     assert!(tar.status().unwrap().success());
     std::fs::copy(fixture.join("genesis.toml"), cluster.directory.join("genesis.toml")).unwrap();
+    cluster.genesis = qcx_config::load_genesis(&fixture.join("genesis.toml")).unwrap();
     (workspace, cluster)
 }
 

@@ -150,7 +150,7 @@ fn export_reaches_the_current_time_after_the_last_shard_of_a_group_has_moved() {
     workspace.run_command("deposit 2 BTC -a 1");
     workspace.run_command("deposit 5 SOL -a 1");
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     cluster.start().unwrap();
     for _ in 0..2 {
         let options = format!("balances --to {}", format_current_time());
@@ -163,7 +163,7 @@ fn export_reaches_the_current_time_after_the_last_shard_of_a_group_has_moved() {
 fn export_of_an_idle_group_needs_no_dedicated_group() {
     let (workspace, mut cluster) = start_cluster();
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     cluster.start().unwrap();
     cluster.nodes[4..].iter_mut().for_each(|node| node.stop().unwrap());
     // The group commits its last blocks and becomes idle.

@@ -122,7 +122,7 @@ fn receipt_of_a_dedicated_group_that_no_plan_lists_needs_a_lost_group() {
     let (workspace, mut cluster) = start_two_groups();
     let topology = workspace.read_file("qcx-local/topology.toml");
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     workspace.run_command("order buy 1 BTC-USD -p 1 -a 1 --receipt last.json");
     cluster.stop().unwrap();
     workspace.write_file("qcx-local/topology.toml", topology);
@@ -136,7 +136,7 @@ fn credit_from_a_dedicated_group_that_no_plan_lists_is_refused() {
     let (workspace, mut cluster) = start_two_groups();
     let topology = workspace.read_file("qcx-local/topology.toml");
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     workspace.run_command(TRANSFER);
     back_up_stopped_nodes(&workspace, &mut cluster, "newer");
     workspace.write_file("qcx-local/topology.toml", topology);
@@ -408,18 +408,18 @@ fn recovery_with_a_refunded_transfer_creates_no_funds() {
 fn move_survives_although_the_final_state_has_a_lost_header() {
     let (workspace, mut cluster) = start_two_groups();
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     cluster.start().unwrap();
     cluster.stop().unwrap();
     run_step(&workspace, &cluster.nodes, "join plan.json");
     // A replica with a new disk fetches the final state with the source group's newest header.
     let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
     for participant in plan["participants"].as_object_mut().unwrap().values_mut() {
-        participant["tips"]["10000"]["source_height"] = json!(1_000_000);
+        participant["tips"]["10000"]["source_heights"] = json!({"0": 1_000_000});
     }
     write_signed_plan(&workspace, "plan.json", &plan);
     for seat in ["1", "2", "3"] {
-        plan["participants"][seat]["tips"]["0"]["moved_shards"] = json!([]);
+        plan["participants"][seat]["tips"]["0"]["moved_shards"] = json!({});
     }
     write_signed_plan(&workspace, "single.json", &plan);
     assert_refusal(&workspace, &cluster.nodes[4], "approve single.json", "may have lost the move");
@@ -499,7 +499,8 @@ fn recovery_that_loses_a_late_move_reuses_no_sequence_number() {
         create_sequence();
     }
     run_on_nodes(&workspace, &cluster.nodes[..4], "backup backups");
-    workspace.run_command("admin move-shard 0");
+    let action = qcx_protocol::event::Action::MoveShard;
+    crate::upgrades::apply_administrator_action(&cluster, qcx_protocol::ShardId(0), action);
     cluster.start().unwrap();
     let lost_sequence = create_sequence();
 
@@ -628,7 +629,7 @@ fn lost_move_leaves_no_final_state_although_earlier_blocks_survive() {
     back_up_stopped_nodes(&workspace, &mut cluster, "older");
     cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
     cluster.nodes[..4].iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     cluster.start().unwrap();
     back_up_stopped_nodes(&workspace, &mut cluster, "newer");
     cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
@@ -849,7 +850,7 @@ fn move_at_an_uncommitted_height_counts_as_lost() {
     let mut tip = plan["participants"]["0"]["tips"]["10000"].clone();
     plan["lost_groups"] = json!([10_000]);
     for participant in plan["participants"].as_object_mut().unwrap().values_mut() {
-        tip["source_height"] = participant["tips"]["0"]["height"].clone();
+        tip["source_heights"] = json!({"0": participant["tips"]["0"]["height"]});
         participant["tips"]["10000"] = tip.clone();
     }
     write_signed_plan(&workspace, "plan.json", &plan);
@@ -889,7 +890,7 @@ fn earlier_refund_does_not_block_the_recovery_of_a_dedicated_group_before_its_mo
 fn earlier_refund_does_not_block_the_recovery_of_a_moved_shard_without_an_event() {
     let (workspace, mut cluster) = start_with_refund();
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     cluster.start().unwrap();
     cluster.stop().unwrap();
     let get_path = |node: &Node| node.data_directory().join("group-10000/00000000000000.state");

@@ -145,7 +145,7 @@ impl Scenario {
                     .iter()
                     .for_each(|node| node.override_config(&overrides).unwrap());
                 start_dedicated_nodes(&self.workspace, &mut self.cluster);
-                self.workspace.run_command("admin move-shard 0");
+                self.workspace.run_command("admin move-shards");
             }
             Step::RotateKeys => self.rotate_keys(index % 4),
             Step::BackUp => println!("{:?}", self.try_node_command(index, "backup backups").err()),
@@ -350,12 +350,14 @@ impl Scenario {
         });
         self.cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
         if self.cluster.nodes.len() > 4 {
-            // The dedicated nodes become ready only after a move. One that has survived is rejected.
+            // The dedicated nodes become ready only after a move. One that has survived needs no plan.
             self.cluster.nodes[..4]
                 .iter_mut()
                 .for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
-            let output = self.workspace.create_command("admin move-shard 0").output().unwrap();
-            assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+            let output = self.workspace.create_command("admin move-shards").output().unwrap();
+            let has_survived = String::from_utf8_lossy(&output.stderr).contains("no added group")
+                || String::from_utf8_lossy(&output.stdout).contains("no added group");
+            assert!(has_survived || matches!(output.status.code(), Some(0 | 3)), "{output:?}");
         }
         self.cluster.start().unwrap();
     }

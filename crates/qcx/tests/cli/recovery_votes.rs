@@ -381,7 +381,7 @@ fn refund_of_a_lost_transfer_creates_no_funds_beside_an_uncommitted_block() {
 fn earlier_refund_does_not_block_intact_disks_of_a_moved_shard_without_its_final_state() {
     let (workspace, mut cluster) = start_with_refund();
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     cluster.start().unwrap();
     cluster.stop().unwrap();
     for step in ["join", "approve", "apply"] {

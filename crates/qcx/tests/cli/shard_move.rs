@@ -1,7 +1,8 @@
-//! Shard 0 moves to its dedicated group, on nodes 4 to 7.
+//! Shards move to added groups. In most tests, shard 0 moves to its dedicated group on nodes 4 to 7.
 
 use crate::committee::propose_change;
 use crate::compatibility::unpack_fixture;
+use crate::controls::{ADMINISTRATORS, approve_proposal};
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::funds::debit_transfer;
 use crate::harness::*;
@@ -25,7 +26,7 @@ fn start_group_nodes(workspace: &Workspace, cluster: &mut Cluster, group: GroupI
     for source_index in 0..4 {
         cluster.add_node(source_index, group).unwrap();
     }
-    run_on_nodes(workspace, &cluster.nodes[4..], "init --new-dedicated-group");
+    run_on_nodes(workspace, &cluster.nodes[4..], "init --new-group");
     cluster.nodes[4..].iter_mut().try_for_each(Node::start).unwrap();
 }
 
@@ -66,15 +67,16 @@ fn shard_of_the_first_release_moves_with_its_orders_receipts_feeds_and_transfers
     let (workspace, mut cluster) =
         unpack_fixture(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0"));
     cluster.start().unwrap();
-    workspace.assert_error("admin move-shard 0", 1, "lists 0 nodes of group 10000");
+    workspace.assert_error("admin move-shards", 1, "no added group of topology.toml");
     let quotes = workspace.start_stream("watch book BTC-USD --levels 1");
     quotes.assert_next(json!({"asks": [{"quantity": "0.85"}]}));
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.assert_rejection("admin move-shard 0", "shard_not_movable");
+    workspace.assert_error("admin move-shards", 1, "needs a later rules version");
     workspace.run_command("admin activate-rules");
     let time_before_move = format_current_time();
-    workspace.run_command("admin move-shard 0");
-    workspace.assert_rejection("admin move-shard 0", "shard_not_movable");
+    workspace.run_command("admin move-shards");
+    cluster.start().unwrap();
+    workspace.assert_error("admin move-shards", 1, "no added group of topology.toml");
 
     for quantity in ["0.84", "0.83"] {
         assert_eq!(get_receipt_group(&workspace, SELL_ORDER), 0);
@@ -120,7 +122,7 @@ fn current_keys_decide_who_reads_the_history_before_the_move() {
     let [old_key, new_key] = ["old.key", "new.key"].map(|name| workspace.generate_key(name));
     workspace.run_command(&format!("api-key add {old_key} --scopes read --shard 0 -a 1"));
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     workspace.run_command(&format!("api-key revoke {old_key} --shard 0 -a 1"));
     workspace.run_command(&format!("api-key add {new_key} --scopes read --shard 0 -a 1"));
     let watch = "watch account -a 1 --pair BTC-USD --from 2 --count 1 --key";
@@ -139,7 +141,7 @@ fn controls_move_with_the_shard_and_change_in_its_dedicated_group() {
     workspace.run_command("account freeze -a 2");
     workspace.run_command("admin halt");
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
 
     workspace.assert_rejection(BUY_ORDER, "market_halted");
     workspace.run_command("admin resume");
@@ -193,7 +195,7 @@ fn running_gateway_follows_the_move() {
     };
     place_order("before");
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     place_order("after");
     place_order("before");
     assert_eq!(get_resource("health")["shards"][0]["group"], DEDICATED_GROUP.0);
@@ -208,7 +210,7 @@ fn disaster_recovery_never_leaves_a_shard_in_two_groups() {
     run_on_nodes(&workspace, &cluster.nodes, "backup older");
     cluster.start().unwrap();
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     workspace.run_command(SELL_ORDER);
     cluster.stop().unwrap();
     cluster.nodes[..4].iter_mut().try_for_each(Node::wipe).unwrap();
@@ -234,7 +236,7 @@ fn disaster_recovery_never_leaves_a_shard_in_two_groups() {
     cluster.nodes[4..].iter_mut().try_for_each(Node::wipe).unwrap();
     recover_venue(&workspace, &cluster.nodes);
     cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     workspace.assert_result(SELL_ORDER, json!({"is_resubmission": false}));
 
     // The fourth replica may still backfill, and a backup needs its whole history.
@@ -263,7 +265,7 @@ fn dedicated_group_survives_new_disks_and_a_restart_before_the_move() {
     cluster.nodes[4..].iter_mut().try_for_each(Node::stop).unwrap();
     cluster.nodes[4..].iter_mut().try_for_each(Node::start).unwrap();
     wait_until_voting(&cluster.nodes);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     assert_eq!(get_receipt_group(&workspace, SELL_ORDER), DEDICATED_GROUP.0);
 }
 
@@ -300,7 +302,7 @@ fn successors_of_all_seats_join_the_dedicated_group_before_the_move() {
         cluster.nodes[seat].wait_until_ready(TIMEOUT).unwrap();
         wait_until_voting(&cluster.nodes);
     }
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     assert_eq!(get_receipt_group(&workspace, SELL_ORDER), DEDICATED_GROUP.0);
     cluster.start().unwrap();
     cluster.stop().unwrap();
@@ -313,7 +315,7 @@ fn dedicated_node_is_ready_only_with_the_final_state_of_its_idle_source_group() 
     workspace.run_command("deposit 100000 usd --pair btc-usd -a 2");
     let mut cluster = workspace.cluster.take().unwrap();
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     for node in &cluster.nodes[4..] {
         wait_for_status(node, |status| {
             workspace.run_command(BUY_ORDER);
@@ -346,7 +348,7 @@ fn transfer_from_before_the_move_of_either_shard_is_refunded_exactly_once() {
         debit_transfer(&workspace);
         let mut cluster = workspace.cluster.take().unwrap();
         start_group_nodes(&workspace, &mut cluster, ShardId(moved_shard).to_dedicated_group());
-        workspace.run_command(&format!("admin move-shard {moved_shard}"));
+        workspace.run_command("admin move-shards");
         for status in ["applied", "already_credited"] {
             workspace.assert_result("refund-transfer 5 --from 0 -a 2", json!({"status": status}));
         }
@@ -370,7 +372,7 @@ fn sequence_numbers_and_feed_indexes_of_another_shard_continue_after_its_move() 
     start_group_nodes(&workspace, &mut cluster, ShardId(1).to_dedicated_group());
     let order = "order sell 1 SOL-USD -p 100 -a 1";
     let first_sequence = workspace.run_command(order)["sequence"].as_u64().unwrap();
-    workspace.assert_result("admin move-shard 1", json!({"sequence": first_sequence + 1}));
+    workspace.assert_result("admin move-shards", json!({"sequence": first_sequence + 1}));
     workspace.assert_result(order, json!({"sequence": first_sequence + 2}));
     let feed = workspace.start_stream("watch account -a 1 --shard 1 --from 3");
     for index in [3, 4] {
@@ -384,24 +386,137 @@ fn shard_keeps_trading_until_its_dedicated_group_votes() {
     let mut cluster = workspace.cluster.take().unwrap();
     (0..4).for_each(|index| _ = cluster.add_node(index, DEDICATED_GROUP).unwrap());
     // Two replicas start without `init`, so they may have forgotten votes, and no quorum forms.
-    run_on_nodes(&workspace, &cluster.nodes[4..6], "init --new-dedicated-group");
+    run_on_nodes(&workspace, &cluster.nodes[4..6], "init --new-group");
     cluster.nodes[4..].iter_mut().try_for_each(Node::start).unwrap();
-    workspace.run_command("admin move-shard 0 --propose move.json");
-    for index in 0..2 {
-        let key_path = format!("qcx-local/keys/administrator-{index}.key");
-        workspace.run_command(&format!("approve move.json --key {key_path} --yes"));
-    }
-    let submission = "submit move.json --key qcx-local/keys/administrator-0.key";
-    for command in ["admin move-shard 0", submission] {
-        workspace.run_expecting(&format!("{command} --timeout 3s"), 4);
-    }
-    assert_eq!(get_receipt_group(&workspace, SELL_ORDER), 0);
+    let cause = "group 10000: no report from operators 0, 1, 2, 3 of source group 0";
+    workspace.assert_error("admin move-shards --timeout 2s", 6, cause);
 
     cluster.nodes[6..].iter_mut().try_for_each(Node::wipe).unwrap();
-    run_on_nodes(&workspace, &cluster.nodes[6..], "init --new-dedicated-group");
+    run_on_nodes(&workspace, &cluster.nodes[6..], "init --new-group");
     cluster.nodes[6..].iter_mut().try_for_each(Node::start).unwrap();
-    workspace.run_command(submission);
+    let submission =
+        approve_proposal(&workspace, "admin move-shards", "move.json", &ADMINISTRATORS);
+    // The certificate is valid, but its group has stopped since.
+    cluster.nodes[4..].iter_mut().try_for_each(Node::stop).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    workspace.run_expecting(&format!("{submission} --timeout 2s"), 4);
+    assert_eq!(get_receipt_group(&workspace, SELL_ORDER), 0);
+
+    cluster.nodes[4..].iter_mut().try_for_each(Node::start).unwrap();
+    workspace.run_command(&submission);
     assert_eq!(get_receipt_group(&workspace, BUY_ORDER), DEDICATED_GROUP.0);
+}
+
+/// Starts a new group for `shards` on four new nodes.
+fn start_cell(workspace: &Workspace, cluster: &mut Cluster, shards: &[u16]) {
+    let group = cluster.define_group(shards.iter().copied().map(ShardId).collect()).unwrap();
+    let first_index = cluster.nodes.len();
+    (0..4).for_each(|index| _ = cluster.add_node(index, group).unwrap());
+    cluster.nodes[..first_index].iter_mut().try_for_each(Node::reload_topology).unwrap();
+    run_on_nodes(workspace, &cluster.nodes[first_index..], "init --new-group");
+    cluster.nodes[first_index..].iter_mut().try_for_each(Node::start).unwrap();
+}
+
+#[test]
+fn one_plan_starts_two_cells_and_another_returns_their_shards_to_the_first_nodes() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    let first_topology = workspace.read_file("qcx-local/topology.toml");
+    workspace.run_command("deposit 9 SOL -a 1");
+    let list_orders = |id: u64| {
+        ["0.1 BTC-USD", "1 SOL-USD"].map(|size| format!("order sell {size} -p 100 -a 1 --id {id}"))
+    };
+    let list_groups = |id| list_orders(id).map(|order| get_receipt_group(&workspace, &order));
+    assert_eq!(list_groups(1), [0, 0]);
+    start_cell(&workspace, &mut cluster, &[0]);
+    start_cell(&workspace, &mut cluster, &[1]);
+    let submission =
+        approve_proposal(&workspace, "admin move-shards", "move.json", &ADMINISTRATORS);
+    let moves = json!([{"shards": [0], "source": 0, "group": 20_000}, {"group": 20_001}]);
+    workspace.assert_result(&submission, json!({"results": [{"moves": moves}, {"moves": moves}]}));
+    assert_eq!(list_groups(2), [20_000, 20_001]);
+    workspace.run_command("transfer 3 USD --from 0 --to 1 -a 2");
+
+    let group = cluster.define_group(vec![ShardId(0), ShardId(1)]).unwrap();
+    (0..4).for_each(|index| cluster.add_replica(index, group).unwrap());
+    cluster.nodes[..4].iter_mut().try_for_each(Node::stop).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..4], "init --new-group");
+    cluster.nodes[..4].iter_mut().try_for_each(Node::start).unwrap();
+    workspace.run_command("admin move-shards");
+    cluster.start().unwrap();
+    cluster.nodes.iter_mut().try_for_each(Node::kill).unwrap();
+    cluster.start().unwrap();
+
+    // The nodes have read the file, and the command line follows them from the first version.
+    workspace.write_file("qcx-local/topology.toml", first_topology);
+    assert_eq!(list_groups(3), [20_002, 20_002]);
+    assert_eq!(list_groups(2), [20_000, 20_001]);
+    assert_eq!(list_groups(1), [0, 0]);
+    workspace.run_command("transfer 2 USD --from 1 --to 0 -a 2");
+    let feed =
+        workspace.capture_output("watch account -a 1 --shard 1 --from 1 --count 5 --json", 0);
+    assert_eq!(feed.matches("\"place\"").count(), 3);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
+
+#[test]
+fn node_refuses_a_topology_that_changes_a_started_group() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    start_cell(&workspace, &mut cluster, &[0, 1]);
+    workspace.run_command("admin move-shards");
+    cluster.start().unwrap();
+    cluster.nodes[4].stop().unwrap();
+    let command = format!("node --config {}", cluster.nodes[4].config_path().display());
+    for (shards, cause) in [
+        (Some(vec![0]), "as topology.toml defines it"),
+        (Some(vec![0, 0]), "none twice"),
+        (Some(vec![0, 9]), "has shard 9, which is not in the genesis"),
+        (None, "added_groups lacks group 20000"),
+    ] {
+        let mut topology = cluster.topology.clone();
+        match shards {
+            Some(shards) => {
+                topology.added_groups[0].shards = shards.into_iter().map(ShardId).collect()
+            }
+            None => topology.added_groups.clear(),
+        }
+        qcx_config::save_toml(&workspace.get_path("qcx-local/topology.toml"), &topology).unwrap();
+        workspace.assert_error(&command, 1, cause);
+    }
+}
+
+#[test]
+fn disaster_recovery_keeps_both_moves_of_a_merged_group_or_refuses() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| spec.group_count = 2);
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 2 BTC -a 1");
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup older");
+    cluster.start().unwrap();
+    start_cell(&workspace, &mut cluster, &[0, 1]);
+    workspace.run_command("admin move-shards");
+    workspace.run_command(SELL_ORDER);
+    cluster.start().unwrap();
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup newer");
+    let restore_nodes = |nodes: &mut [Node], name: &str| {
+        nodes.iter_mut().try_for_each(Node::wipe).unwrap();
+        run_on_nodes(&workspace, nodes, &format!("restore {name}"));
+    };
+    restore_nodes(&mut cluster.nodes[..4], "older");
+    let options = "first.json --lost-group 0 --lost-group 1";
+    run_on_nodes(&workspace, &cluster.nodes, &format!("disaster-recovery join {options}"));
+    let config_path = cluster.nodes[0].config_path();
+    let approve = format!("disaster-recovery approve {options} --config {}", config_path.display());
+    workspace.assert_error(&approve, 1, "lost the move of shard 0 to group 20000");
+
+    restore_nodes(&mut cluster.nodes, "newer");
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    workspace.assert_result(SELL_ORDER, json!({"is_resubmission": true}));
+    assert_eq!(get_receipt_group(&workspace, "deposit 1 SOL -a 1"), 20_000);
 }
 
 #[test]
@@ -410,7 +525,7 @@ fn second_shard_moves_to_the_nodes_of_the_first() {
     let mut cluster = workspace.cluster.take().unwrap();
     workspace.run_command("deposit 2 SOL -a 1");
     start_dedicated_nodes(&workspace, &mut cluster);
-    workspace.run_command("admin move-shard 0");
+    workspace.run_command("admin move-shards");
     workspace.run_command(SELL_ORDER);
 
     let mut topology = cluster.topology.clone();
@@ -419,13 +534,12 @@ fn second_shard_moves_to_the_nodes_of_the_first() {
     for node in &mut cluster.nodes[4..] {
         node.stop().unwrap();
         node.override_config(&"groups = [10000, 10001]".parse().unwrap()).unwrap();
-        let command =
-            format!("init --new-dedicated-group --config {}", node.config_path().display());
+        let command = format!("init --new-group --config {}", node.config_path().display());
         workspace.run_command(&command);
         workspace.assert_error(&command, 1, "is not empty");
         node.start().unwrap();
     }
-    workspace.run_command("admin move-shard 1");
+    workspace.run_command("admin move-shards");
     assert_eq!(get_receipt_group(&workspace, "order sell 1 SOL-USD -p 100 -a 1"), 10_001);
     workspace.assert_result(SELL_ORDER, json!({"is_resubmission": true}));
 }

@@ -85,12 +85,17 @@ fn proposal_is_revoked_with_rules_version_1_while_a_node_is_down() {
 
 /// The SDK sends an activation without the check of the nodes' versions.
 fn activate_next_rules(cluster: &Cluster, shard: ShardId) {
+    let version = RulesNumber(LATEST_VERSION + 1);
+    apply_administrator_action(cluster, shard, Action::ActivateRules { version });
+}
+
+pub fn apply_administrator_action(cluster: &Cluster, shard: ShardId, action: Action) {
     let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default()).unwrap();
     let keys = cluster.load_authority_keys(AuthorityRole::Administrator).unwrap();
     let account = client.with_timeout(TIMEOUT).open_account(AccountId(0), keys[0].clone());
-    let action = Action::ActivateRules { version: RulesNumber(LATEST_VERSION + 1) };
-    let events = vec![Event::new(OrderNumber(1), action)];
-    let expires_at = Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap() + TIMEOUT;
+    let time = UNIX_EPOCH.elapsed().unwrap();
+    let events = vec![Event::new(OrderNumber(time.as_micros() as u64), action)];
+    let expires_at = Timestamp::ZERO + time + TIMEOUT;
     let approvals = keys.iter().map(|key| account.sign_approval(shard, &events, expires_at, key));
     let pending = account.submit_approved(shard, events.clone(), approvals.collect()).remove(0);
     assert_eq!(*pending.wait().unwrap().outcome(), Outcome::Applied);

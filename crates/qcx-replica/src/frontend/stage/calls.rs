@@ -1,6 +1,7 @@
 //! Authorizes, limits and routes reads and lookups.
 
 use super::*;
+use qcx_protocol::shard_move::SourceReport;
 
 /// Under `call_limit`, this many ranges of a lookup, or keys of a read, count as one more call.
 const FEED_RANGES_PER_CALL: usize = 4;
@@ -24,9 +25,20 @@ impl Frontend {
                 let route = self.route_lookup(connection, &lookup, now);
                 (call, route, ExecutionInput::Lookup { connection, call, lookup })
             }
-            ClientMessage::CallSource { call, shard, request } => {
-                let input = SourceInput::Call { connection, call, shard, request };
-                (call, self.route_source_call(connection, shard), ExecutionInput::Source(input))
+            ClientMessage::CallSource { call, group, request } => {
+                let input = SourceInput::Call { connection, call, request };
+                (call, self.route_source_call(connection, group), ExecutionInput::Source(input))
+            }
+            ClientMessage::RequestReadiness => {
+                let reports = self.admission.routes.iter_readiness(now);
+                let reports = reports
+                    .map(|(source, report)| SourceReport { source, report: report.clone() })
+                    .collect();
+                let reply = Effect::SendToClient(connection, NodeMessage::Readiness(reports));
+                let is_allowed = self.sessions.get_mut(connection).is_some_and(|session| {
+                    session.call_bucket.try_consume_tokens(1, self.config.call_limit, now)
+                });
+                return outbox.extend(is_allowed.then_some(reply));
             }
             ClientMessage::Ping { .. } if self.is_stale_follower() => return,
             ClientMessage::Ping { call } => {
@@ -108,9 +120,11 @@ impl Frontend {
     fn route_source_call(
         &mut self,
         connection: ConnectionId,
-        shard: ShardId,
+        group: GroupId,
     ) -> Result<GroupId, RefusalCause> {
-        let group = self.admission.find_group(shard)?;
+        if !self.context.groups.contains(&group) {
+            return Err(RefusalCause::UnknownShard);
+        }
         let chain = self.context.committees.get_chain();
         let key = &chain.latest().operators[self.context.operator.index()].signing_key;
         let is_logged_in = self.sessions.is_logged_in(connection, key);
@@ -127,7 +141,7 @@ impl Frontend {
         keys: impl IntoIterator<Item = &'a PublicKey>,
         now: Timestamp,
     ) -> Result<GroupId, RefusalCause> {
-        let group = self.admission.find_group(shard)?;
+        let group = self.admission.routes.find_group(shard)?;
         let is_logged_in = keys.into_iter().all(|key| self.sessions.is_logged_in(connection, key));
         let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
         let session = session.ok_or(RefusalCause::Unauthorized)?;

@@ -1,6 +1,6 @@
 //! Accepts a retired committee's QC once two current peers have sent it, because one is honest.
 //!
-//! Other replicas pass such blocks with a checkpoint. A dedicated group has none before its move, and
+//! Other replicas pass such blocks with a checkpoint. An added group has none before its move, and
 //! the checkpoint of a disaster recovery's anchor may need the signature of the replica that lags.
 
 use crate::ordering::CertifiedBlock;

@@ -116,10 +116,10 @@ impl CommittedChain {
         Some(CertifiedBlock { block: block.clone(), certificate: certificate.clone(), requests })
     }
 
-    /// Whether this is a dedicated group's replica that has executed nothing. Before the move, no
+    /// Whether this is an added group's replica that has executed nothing. Before the move, no
     /// replica of the group has history or a checkpoint.
     pub fn is_awaiting_final_state(&self, env: &Environment) -> bool {
-        self.executed_height == 0 && env.group.get_dedicated_shard().is_some()
+        self.executed_height == 0 && env.group.is_added()
     }
 
     /// Whether the pool held all requests of the latest block that sequenced any, and none was sealed.

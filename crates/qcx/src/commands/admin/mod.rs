@@ -1,5 +1,6 @@
 mod controls;
 mod listings;
+mod moves;
 mod protection;
 mod rules;
 
@@ -12,7 +13,7 @@ use anyhow::Result;
 use listings::{AssetArguments, PairArguments, propose_asset, propose_pair};
 use qcx_protocol::event::Action;
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
-use qcx_protocol::{AccountId, Amount, ShardId};
+use qcx_protocol::{AccountId, Amount};
 use rules::{RuleArguments, propose_rules};
 use serde_json::json;
 
@@ -68,13 +69,14 @@ enum Command {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
-    /// Move a shard to the running nodes of its dedicated group, while it trades
+    /// Move shards to the added groups of topology.toml, while they trade
     ///
-    /// The dedicated group of shard N has the ID 10000 + N. The move cannot be reverted, so it
-    /// times out unless that group's nodes have the state `awaiting_shard`.
-    MoveShard {
-        /// The shard's ID
-        shard: ShardId,
+    /// One proposal covers all groups that have not started. It holds three operators' signatures
+    /// that each is ready, so their nodes must have the state `awaiting_shard`.
+    MoveShards {
+        /// Start only this group; can be repeated
+        #[arg(long = "group", value_name = "ID")]
+        groups: Vec<qcx_protocol::GroupId>,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -144,9 +146,8 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
                 action,
             )
         }
-        Command::MoveShard { shard, proposal } => {
-            session.connect_dedicated_group(shard)?;
-            proposal.propose_action(session, shard, VENUE_ACCOUNT, Action::MoveShard)
+        Command::MoveShards { groups, proposal } => {
+            moves::propose_move(session, &groups, &proposal)
         }
         Command::SetProtection(arguments) => protection::propose_protection(session, arguments),
         Command::ListAsset(arguments) => propose_asset(session, arguments),

@@ -1,0 +1,60 @@
+//! The client follows the topology that the nodes serve, and its shards' moves.
+
+use crate::group_isolation::{NOW, connect_nodes, create_two_group_topology};
+use crate::venue::*;
+use qcx_protocol::topology::{AddedGroup, Topology};
+
+const ADDED_GROUP: GroupId = GroupId(20_000);
+
+fn create_later_topology(version: u64) -> Topology {
+    let added_groups = vec![AddedGroup { group: ADDED_GROUP, shards: vec![ShardId(1)] }];
+    Topology { version, added_groups, ..create_two_group_topology(ADDED_GROUP) }
+}
+
+fn connect_core(topology: &Topology) -> ClientCore {
+    let genesis = create_test_genesis(2, 1);
+    let mut core = ClientCore::new(&genesis, topology, Default::default()).unwrap();
+    connect_nodes(&mut core, topology.nodes.len());
+    core
+}
+
+fn serve_topology(core: &mut ClientCore, node: usize, topology: &Topology) -> Option<u64> {
+    core.on_message(NOW, node, NodeMessage::Topology(topology.to_served()));
+    core.take_served_topology().map(|topology| topology.version)
+}
+
+#[test]
+fn topology_needs_two_operators_that_serve_it_alike() {
+    let mut core = connect_core(&create_topology());
+    let (honest, mut forged) = (create_later_topology(1), create_later_topology(1));
+    forged.nodes[4].client_address = "forged.invalid:1".to_owned();
+    assert_eq!(serve_topology(&mut core, 0, &forged), None);
+    assert_eq!(serve_topology(&mut core, 0, &Topology { version: u64::MAX, ..forged }), None);
+    assert_eq!(serve_topology(&mut core, 1, &honest), None);
+    assert_eq!(serve_topology(&mut core, 1, &honest), None);
+    // Neither the order of the entries nor the peer addresses matter.
+    let mut reordered = honest.clone();
+    reordered.nodes.reverse();
+    reordered.nodes[0].peer_address = "private.invalid:1".to_owned();
+    assert_eq!(serve_topology(&mut core, 2, &reordered), Some(1));
+}
+
+#[test]
+fn client_keeps_its_own_addresses_unless_the_served_version_is_higher() {
+    let mut core = connect_core(&create_later_topology(2));
+    for (version, expected) in [(1, None), (2, None), (3, Some(3))] {
+        assert_eq!(serve_topology(&mut core, 0, &create_later_topology(version)), None);
+        // This is the same operator's other node.
+        assert_eq!(serve_topology(&mut core, 4, &create_later_topology(version)), None);
+        assert_eq!(serve_topology(&mut core, 1, &create_later_topology(version)), expected);
+    }
+}
+
+#[test]
+fn two_announcements_route_only_the_shards_of_their_group() {
+    let mut core = connect_core(&create_later_topology(1));
+    for (node, expected) in [(0, GroupId(0)), (4, GroupId(0)), (4, GroupId(0)), (5, ADDED_GROUP)] {
+        core.on_message(NOW, node, NodeMessage::GroupStarted(ADDED_GROUP));
+        assert_eq!(core.list_shard_groups(), [GroupId(0), expected]);
+    }
+}
