@@ -3,8 +3,10 @@
 use super::certificate::Verifier;
 use super::config::ClientConfig;
 use super::pipeline::ApprovedEvents;
+use super::sealing::Sealing;
 use super::sessions::Sessions;
 use super::types::*;
+use qcx_protocol::event::Authorizer;
 use qcx_protocol::{Epoch, GroupId, Height, ShardId, Timestamp};
 use std::collections::VecDeque;
 
@@ -14,6 +16,7 @@ pub(super) struct Context {
     pub now: Timestamp,
     pub sessions: Sessions,
     pub followers: super::followers::Followers,
+    pub sealing: Sealing,
     pub verifier: Verifier,
     pub events: VecDeque<ClientEvent>,
     pub statistics: ClientStatistics,
@@ -36,6 +39,24 @@ impl Context {
         self.pending_submission_count -= 1;
         self.shard_submission_counts[usize::from(shard.0)] -= 1;
         self.events.push_back(ClientEvent::Completed(id, result));
+    }
+
+    /// Returns shard time if each of `keys` can sign a request for `space` now.
+    pub fn prepare_signing(
+        &mut self,
+        space: NumberSpace,
+        keys: impl IntoIterator<Item = KeyId>,
+    ) -> Option<Timestamp> {
+        let mut is_ready = true;
+        if space.authorizer == Authorizer::Account
+            && self.sealing.is_required(&self.sessions, space.shard)
+        {
+            let mut previous_key = None;
+            for key in keys.into_iter().filter(|&key| previous_key.replace(key) != Some(key)) {
+                is_ready &= self.sealing.prepare_key(&mut self.sessions, self.now, key, space);
+            }
+        }
+        self.sessions.estimate_signing_time(self.now, space.shard).filter(|_| is_ready)
     }
 
     /// Whether the group of `shard` has at least `count` pending submissions.

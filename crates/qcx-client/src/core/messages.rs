@@ -45,9 +45,15 @@ impl ClientCore {
                     | NodeMessage::GroupStarted(_)
                     | NodeMessage::Topology(_)
                     | NodeMessage::Versions(_)
+                    | NodeMessage::CommitteeChanged(_)
             )
         {
             return;
+        }
+        if let NodeMessage::Welcome { committee_changes: changes, .. }
+        | NodeMessage::CommitteeChanged(changes) = &message
+        {
+            context.sealing.set_node_epoch(node, changes.len());
         }
         match message {
             NodeMessage::Welcome {
@@ -129,7 +135,13 @@ impl ClientCore {
             NodeMessage::Topology(topology) => self.on_served_topology(node, topology),
             NodeMessage::Readiness(reports) => self.on_readiness(node, reports),
             NodeMessage::Versions(versions) => context.sessions.set_versions(node, versions),
-            NodeMessage::FinalStateChunk { .. } | NodeMessage::Subkeys { .. } => {}
+            NodeMessage::Subkeys { key, epoch, subkeys } => {
+                let Ok(key) = context.sessions.find_key(&key) else { return };
+                let operator = context.sessions.get_operator(node);
+                let progress = context.sealing.on_answer(operator, node, key, (epoch, *subkeys));
+                self.submissions.on_subkeys(now, progress);
+            }
+            NodeMessage::FinalStateChunk { .. } => {}
             NodeMessage::Error { description }
                 if description.starts_with(UNDECODABLE_FRAME_PREFIX)
                     && context.sessions.get_versions(node).is_none() =>
@@ -243,6 +255,7 @@ impl ClientCore {
             {
                 self.context.sessions.forget_retired_clocks(certified.change.seat);
             }
+            self.context.sealing.set_committees(&self.context.verifier.committees);
             self.context.events.push_back(ClientEvent::CommitteeChanged(epoch));
         }
         result
@@ -256,6 +269,7 @@ impl ClientCore {
     ) {
         let context = &mut self.context;
         context.sessions.open_session(context.now, node, challenge, node_time);
+        context.sealing.on_session_opened(&mut context.sessions, node);
         self.delivery_modes.on_session_opened(context.now, node, challenge);
         self.delivery_modes.update_modes(context.now, &mut context.sessions);
         self.feeds.on_session_opened(context, &mut self.lookups, node);

@@ -22,9 +22,12 @@ mod pipeline;
 mod reads;
 mod recent_outcomes;
 mod retry_budget;
+mod seal_plan;
+mod sealing;
 mod sessions;
 mod shard_moves;
 mod signing;
+mod subkeys;
 mod submissions;
 mod topology;
 mod types;
@@ -120,8 +123,11 @@ impl ClientCore {
         })?;
         let cluster_id = verifier.committees.latest().cluster_id;
         let submissions = Submissions::new(config.chains_across_authorizers);
+        let mut sealing = sealing::Sealing::default();
+        sealing.set_committees(&verifier.committees);
         let context = Context {
             followers: followers::Followers::new(&topology.followers, config.seed),
+            sealing,
             config,
             now: Timestamp::ZERO,
             sessions: Sessions::new(genesis, cluster_id, topology)?,
@@ -174,9 +180,11 @@ impl ClientCore {
     }
 
     /// Logs `key` in at the shard's nodes. Every call that uses a key does this when necessary;
-    /// calling it beforehand takes a signature out of that call's latency.
+    /// calling it beforehand takes a signature out of that call's latency and, if the venue
+    /// seals, a round trip.
     pub fn log_in(&mut self, key: KeyId, shard: ShardId) -> Result<(), InputError> {
-        self.context.sessions.log_in(key, shard)
+        let Context { sessions, sealing, now, .. } = &mut self.context;
+        sessions.log_in(key, shard).map(|()| sealing.on_login(sessions, *now, key, shard))
     }
 
     /// Queues an event. Consecutive events of one origin share a signature at the next `flush`.
@@ -262,7 +270,7 @@ impl ClientCore {
         if byte_count + REQUEST_OVERHEAD_BYTES > MAX_REQUEST_BYTES {
             return Err(RequestError::InvalidSize(byte_count + REQUEST_OVERHEAD_BYTES).into());
         }
-        self.log_in(origin.key, origin.shard)
+        self.context.sessions.log_in(origin.key, origin.shard)
     }
 
     fn allocate_submission(&mut self, shard: ShardId) -> SubmissionId {
@@ -339,13 +347,15 @@ impl ClientCore {
         deadline: Option<Timestamp>,
         create_purpose: fn(ReadId) -> ReadPurpose,
     ) -> Result<ReadId, InputError> {
-        let Context { sessions, config, .. } = &mut self.context;
+        let Context { sessions, config, sealing, now, .. } = &mut self.context;
         let group = sessions.mark_shard_used(shard)?;
         if self.reads.count_group_reads(group) >= config.max_pending_count {
             return Err(InputError::TooManyPending(config.max_pending_count));
         }
         for key in query.iter_keys() {
-            sessions.log_in(sessions.find_key(key)?, shard)?;
+            let key = sessions.find_key(key)?;
+            sessions.log_in(key, shard)?;
+            sealing.on_login(sessions, *now, key, shard);
         }
         let call = sessions.allocate_call();
         let read = Read { shard, min_height: 0, min_time: Timestamp::ZERO, query };
@@ -496,6 +506,7 @@ impl ClientCore {
         self.reads.on_tick(&self.context);
         self.dispatch_read_results();
         self.lookups.on_tick(self.context.now);
+        self.context.sealing.remove_expired_declarations(self.context.now);
         self.time_out_detached();
         self.time_out_update_lookups();
         self.time_out_bot_checks();

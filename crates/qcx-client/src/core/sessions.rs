@@ -301,7 +301,7 @@ impl Sessions {
         self.groups[self.get_group(shard)].verified_height
     }
 
-    fn get_nodes(&self, shard: ShardId) -> [Option<NodeIndex>; OPERATOR_COUNT] {
+    pub fn get_nodes(&self, shard: ShardId) -> [Option<NodeIndex>; OPERATOR_COUNT] {
         self.groups[self.get_group(shard)].nodes
     }
 

@@ -2,11 +2,12 @@
 
 use super::context::Context;
 use super::pipeline::{REQUEST_OVERHEAD_BYTES, Submission, count_event_bytes};
+use super::seal_plan::SealPlan;
 use super::types::{KeyId, NumberSpace, OperatorSet};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::request::{MAX_PARTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
 use qcx_protocol::{Digest, GroupId, SecretKey, SignedRequest};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,6 +23,7 @@ pub(super) struct DraftClass {
     pub group: GroupId,
     /// Set for cancellations that must not be refused together with orders.
     pub has_priority: bool,
+    pub is_sealed: bool,
 }
 
 pub(super) struct Draft {
@@ -67,8 +69,9 @@ pub(crate) struct SigningJob {
     key: Arc<SecretKey>,
     cluster_id: Digest,
     recipients: OperatorSet,
+    seal_plan: Option<SealPlan>,
     is_claimed: AtomicBool,
-    result: OnceLock<SignedRequest>,
+    result: OnceLock<SmallVec<[SignedRequest; 1]>>,
 }
 
 impl SigningJob {
@@ -78,14 +81,18 @@ impl SigningJob {
         parts: impl IntoIterator<Item = Request>,
         key: KeyId,
         recipients: OperatorSet,
+        is_sealed: bool,
     ) -> Self {
         // Replicas ignore a digest that they have ordered, so equal requests must differ in their expiry.
         let nonce = Duration::from_nanos(context.statistics.signed_request_count % 1_000_000);
         let parts =
             parts.into_iter().map(|part| Request { expires_at: part.expires_at - nonce, ..part });
+        let parts = SmallVec::<[_; 1]>::from_iter(parts);
         context.statistics.signed_request_count += 1;
+        context.statistics.sealed_request_count += u64::from(is_sealed);
         Self {
-            parts: parts.collect(),
+            seal_plan: is_sealed.then(|| SealPlan::new(context, &parts[0], key)),
+            parts,
             key: context.sessions.get_key(key).clone(),
             cluster_id: context.sessions.cluster_id,
             recipients,
@@ -98,9 +105,15 @@ impl SigningJob {
         self.parts.len()
     }
 
-    fn sign_request(&self) -> SignedRequest {
-        SignedRequest::sign_borrowed_parts(&self.parts, &self.cluster_id, &self.key)
-            .expect("the event count and the size were checked at submission")
+    /// Returns several versions only if the true subkeys are uncertain.
+    fn sign_request(&self) -> SmallVec<[SignedRequest; 1]> {
+        let Self { parts, cluster_id, key, .. } = self;
+        let versions = match &self.seal_plan {
+            Some(plan) => plan.seal_parts(parts, cluster_id, key),
+            None => SignedRequest::sign_borrowed_parts(parts, cluster_id, key)
+                .map(|signed| smallvec![signed]),
+        };
+        versions.expect("the event count and the size were checked at submission")
     }
 
     /// Signs the request ahead of `send_request`. Returns false if another thread has begun to.
@@ -111,10 +124,14 @@ impl SigningJob {
     /// Never waits for another thread, which may have been preempted: it signs the request again.
     pub(super) fn send_request(&self, context: &mut Context) -> SignedRequest {
         self.is_claimed.store(true, Relaxed);
-        let signed = self.result.get().cloned().unwrap_or_else(|| self.sign_request());
+        let mut versions = self.result.get().cloned().unwrap_or_else(|| self.sign_request());
+        for version in &versions {
+            let message = ClientMessage::Submit(version.clone());
+            context.sessions.send_message(version.first_shard(), self.recipients, &message);
+        }
+        // An outcome names the event, but a skip names the digest. So retries track the versions in turn.
+        let signed = versions.swap_remove(context.statistics.retry_count as usize % versions.len());
         context.statistics.signed_event_count += signed.event_count() as u64;
-        let (shard, message) = (signed.first_shard(), ClientMessage::Submit(signed.clone()));
-        context.sessions.send_message(shard, self.recipients, &message);
         signed
     }
 }

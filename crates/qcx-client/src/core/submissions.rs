@@ -3,6 +3,8 @@
 use super::context::Context;
 use super::pipeline::{DigestIndex, HoldState, Pipeline, SentSubmission, SignedPart, Submission};
 use super::retry_budget::RetryBudget;
+use super::seal_plan::must_seal;
+use super::sealing::Progress;
 use super::sessions::THIRD_SESSION_TIMEOUT;
 use super::shrink_table;
 use super::signing::{Draft, DraftClass, SigningJob, count_joinable_drafts};
@@ -136,8 +138,9 @@ impl Submissions {
             let joined;
             (joined, remaining) = remaining.split_at_mut(count);
             let Submission { key, options, .. } = joined[0].submissions[0];
+            let is_sealed = joined[0].class.is_sealed;
             let parts = joined.iter_mut().map(Draft::take_request);
-            jobs.push(SigningJob::new(context, parts, key, options.recipients));
+            jobs.push(SigningJob::new(context, parts, key, options.recipients, is_sealed));
         }
         Some(DraftRound { drafts, jobs: jobs.into() })
     }
@@ -179,7 +182,9 @@ impl Submissions {
             let (request, submissions) = pipeline.draft_request(context, space, end_id)?;
             let has_priority = (is_refusing || !submissions[0].options.is_chained)
                 && request.events.iter().all(|event| event.action.is_cancellation());
-            let class = DraftClass { group: context.sessions.get_group(space.shard), has_priority };
+            let is_sealed = must_seal(context, space, &request);
+            let group = context.sessions.get_group(space.shard);
+            let class = DraftClass { group, has_priority, is_sealed };
             Some(Draft { class, space, request, submissions })
         }));
         self.flush_queue = flush_queue;
@@ -304,6 +309,13 @@ impl Submissions {
             {
                 self.refusing_until = context.now + REFUSAL_PERIOD;
             }
+        }
+    }
+
+    /// Resumes the pipelines that have waited for subkeys.
+    pub fn on_subkeys(&mut self, now: Timestamp, Progress { spaces, needs_retry }: Progress) {
+        for space in spaces {
+            self.update_pipeline(space, |pipeline, _| needs_retry.then(|| pipeline.retry_all(now)));
         }
     }
 

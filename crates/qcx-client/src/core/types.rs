@@ -382,6 +382,8 @@ pub struct ClientStatistics {
     pub signed_request_count: u64,
     /// Events in those requests.
     pub signed_event_count: u64,
+    /// Those of the requests that were sealed.
+    pub sealed_request_count: u64,
     /// Requests signed again with a later `expires_at`.
     pub retry_count: u64,
     pub refusal_count: u64,

@@ -180,8 +180,8 @@ fn only_a_silent_connection_is_reopened() {
 fn certify_key_rotation(venue: &Venue, signers: &[NodeIndex]) -> CertifiedCommitteeChange {
     let [signing_key, tls_key] =
         ["operator", "tls"].map(|role| derive_test_key(role, 4).public_key());
-    let operator =
-        Operator { name: "replacement".to_owned(), signing_key, tls_key, sealing_key: None };
+    let sealing_key = Some(derive_test_key("operator", 4).derive_sealing_key().public_key());
+    let operator = Operator { name: "replacement".to_owned(), signing_key, tls_key, sealing_key };
     let change = CommitteeChange { epoch: 1, seat: OperatorId::ALL[0], operator };
     let signatures = signers.iter().map(|&node| venue.sign_as_operator(node, &change)).collect();
     CertifiedCommitteeChange { change, signatures }

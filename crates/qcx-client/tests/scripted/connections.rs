@@ -51,8 +51,8 @@ fn new_client_trades_through_two_nodes_only_if_their_clocks_agree() {
             }
             Some(message)
         });
-        let genesis = create_test_genesis(1, 1);
-        venue.core = ClientCore::new(&genesis, &create_topology(), Default::default()).unwrap();
+        venue.core =
+            ClientCore::new(&venue.genesis, &create_topology(), Default::default()).unwrap();
         venue.origin.key = venue.core.add_key(derive_account_key(TRADER));
         let id = venue.submit_event(create_buy(1));
         venue.run_milliseconds(1500);
@@ -141,13 +141,16 @@ fn key_logs_in_with_one_signature_at_the_nodes_that_have_reported_their_versions
     let key = core.add_key(derive_account_key(AccountId(100)));
     core.log_in(key, SHARD).unwrap();
     let logins =
-        Vec::from_iter(std::iter::from_fn(|| core.pop_output()).map(|output| match output {
-            ClientOutput::Send(node, ClientMessage::SharedLogin { signature, .. }) => {
-                (node, Some(signature))
-            }
-            ClientOutput::Send(node, ClientMessage::Login { .. }) => (node, None),
-            _ => panic!("expected only logins"),
-        }));
+        Vec::from_iter(std::iter::from_fn(|| core.pop_output()).filter_map(
+            |output| match output {
+                ClientOutput::Send(node, ClientMessage::SharedLogin { signature, .. }) => {
+                    Some((node, Some(signature)))
+                }
+                ClientOutput::Send(node, ClientMessage::Login { .. }) => Some((node, None)),
+                ClientOutput::Send(_, ClientMessage::GetSubkeys { .. }) if crate::IS_SEALED => None,
+                _ => panic!("expected only logins"),
+            },
+        ));
     let signature = Some(logins[0].1.unwrap());
     assert_eq!(logins, [(0, signature), (1, signature), (2, signature), (3, None)]);
 }

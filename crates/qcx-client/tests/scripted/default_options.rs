@@ -1,6 +1,8 @@
-//! Runs the scripted tests with the default `SubmitOptions`, for numbers that may be used.
+//! Runs the scripted tests with the default `SubmitOptions`, for numbers that may be used, in a
+//! venue that does not seal.
 
 const IS_NUMBER_NEW: bool = false;
+const IS_SEALED: bool = false;
 
 mod byzantine;
 mod call_order;

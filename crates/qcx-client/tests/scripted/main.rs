@@ -1,6 +1,7 @@
 //! Tests `ClientCore` against scripted replicas, honest and Byzantine, in simulated time.
 
 const IS_NUMBER_NEW: bool = true;
+const IS_SEALED: bool = true;
 
 mod byzantine;
 mod call_order;
@@ -15,6 +16,7 @@ mod parts;
 mod random;
 mod reads;
 mod recovery;
+mod sealing;
 mod submissions;
 mod topology;
 mod venue;

@@ -389,7 +389,7 @@ fn revocation_between_two_versions_is_not_reported_as_unauthorized() {
     venue.inject_event(TRADER, Event::new(OrderNumber(1), action));
     venue.run_milliseconds(5);
     venue.update_replicas(Replica::withhold_batches);
-    venue.origin.key = venue.core.add_key(api_key);
+    venue.select_key(api_key);
     let id = venue.submit_event(create_buy(1));
     venue.run_milliseconds(5);
     venue.inject_event(TRADER, Event::new(OrderNumber(2), Action::RevokeKey { key }));
@@ -502,7 +502,7 @@ fn equal_event_of_a_bot_in_flight_is_the_same_order() {
         key
     });
     venue.run_milliseconds(5);
-    venue.origin.key = venue.core.add_key(key);
+    venue.select_key(key);
     let sequence = venue.engine.sequence() + 1;
     venue.update_replicas(|replica| replica.is_censoring = true);
     let id = venue.submit_event(create_buy(2));

@@ -8,6 +8,7 @@ pub use qcx_protocol::{
 pub use std::time::Duration;
 
 use qcx_engine::{LeafBuffer, Recipients, ShardEngine};
+use qcx_protocol::sealing::{self, Subkey};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -47,6 +48,17 @@ pub fn is_batch(message: &NodeMessage) -> bool {
     matches!(message, Batch(_) | CompactBatch { .. } | BatchSignature { .. })
 }
 
+fn derive_subkey(key: &PublicKey, epoch: Epoch, seat: OperatorId) -> Subkey {
+    Subkey(hash::HashDomain::new("qcx/1/test").hash_value(&(key, epoch, seat)).0)
+}
+
+/// A request under a false subkey becomes void.
+fn open_request(request: &SignedRequest) -> SignedRequest {
+    let Some(seal) = request.get_seal() else { return request.clone() };
+    let subkeys = OperatorId::ALL.map(|seat| derive_subkey(&request.key, seal.epoch, seat));
+    sealing::testing::open_with_subkeys(request, &subkeys)
+}
+
 type MessageFilter = Box<dyn FnMut(NodeMessage) -> Option<NodeMessage>>;
 
 #[derive(Default)]
@@ -59,6 +71,8 @@ pub struct Replica {
     pub is_censoring: bool,
     pub ignores_delivery_mode: bool,
     pub received_requests: Vec<RequestPart>,
+    /// As the client sent them.
+    pub received_originals: Vec<SignedRequest>,
     pub connection_count: usize,
     filter: Option<MessageFilter>,
     connection: Option<Connection>,
@@ -103,6 +117,7 @@ pub struct Venue {
     pub is_number_new: bool,
     pub events: Vec<ClientEvent>,
     pub replicas: [Replica; OPERATOR_COUNT],
+    pub genesis: Genesis,
     pub committee: Committee,
     pub operator_keys: [SecretKey; OPERATOR_COUNT],
     pub committee_changes: Vec<CertifiedCommitteeChange>,
@@ -130,7 +145,23 @@ impl Venue {
 
     /// Both accounts are funded, which is update 1 of their feeds, and the client is connected.
     pub fn with_config(config: ClientConfig) -> Self {
+        let mut venue = Self::with_sealing(config, crate::IS_SEALED);
+        venue.select_key(derive_account_key(TRADER));
+        venue
+    }
+
+    /// Makes `key` that of `origin`, and ready to send an order at once.
+    pub fn select_key(&mut self, key: SecretKey) {
+        self.origin.key = self.core.add_key(key);
+        if crate::IS_SEALED {
+            self.core.log_in(self.origin.key, SHARD).unwrap();
+            self.run_milliseconds(20);
+        }
+    }
+
+    pub fn with_sealing(config: ClientConfig, is_sealed: bool) -> Self {
         let genesis = create_test_genesis(1, 1);
+        let genesis = if is_sealed { add_test_sealing_keys(genesis) } else { genesis };
         let mut core = ClientCore::new(&genesis, &create_topology(), config).unwrap();
         let origin =
             Origin { shard: SHARD, account: TRADER, key: core.add_key(derive_account_key(TRADER)) };
@@ -154,6 +185,7 @@ impl Venue {
             follower_inbox: Vec::new(),
             ordered_digests: BTreeSet::new(),
             height: 0,
+            genesis,
         };
         for account in [TRADER, COUNTERPARTY] {
             let (key, amount) = (derive_account_key(account), Amount::from_integer(1 << 40));
@@ -296,6 +328,21 @@ impl Venue {
         assert_eq!(delivered.filter(is_in_feed).collect::<Vec<_>>(), expected);
     }
 
+    /// Gives `seat` new keys, and delivers the announcements. Only `main.rs` has tests that need it.
+    #[allow(dead_code)]
+    pub fn rotate_key(&mut self, seat: usize, has_sealing_key: bool) {
+        let mut chain = CommitteeChain::from_genesis(&self.genesis);
+        chain.apply_changes(&self.committee_changes).unwrap();
+        append_test_change_with(&mut chain, OperatorId::ALL[seat], has_sealing_key);
+        self.operator_keys[seat] = derive_test_key("successor", chain.epoch().into());
+        self.committee_changes = chain.changes().to_vec();
+        for node in 0..OPERATOR_COUNT {
+            let message = NodeMessage::CommitteeChanged(self.committee_changes.clone());
+            self.replicas[node].connection.as_mut().unwrap().outbox.push_back(message);
+            self.deliver_messages(node);
+        }
+    }
+
     pub fn update_replicas(&mut self, update: impl FnMut(&mut Replica)) {
         self.replicas.iter_mut().for_each(update);
     }
@@ -367,19 +414,33 @@ impl Venue {
             ClientMessage::CallSource { .. } | ClientMessage::RequestReadiness => {
                 panic!("a client sent CallSource")
             }
-            ClientMessage::GetSubkeys { .. } => panic!("the venue does not seal"),
+            ClientMessage::GetSubkeys { key } => {
+                assert!(connection.keys.contains(&key));
+                let epoch = self.committee_changes.len() as Epoch;
+                let subkeys =
+                    OperatorId::ALL[node].peers().map(|seat| derive_subkey(&key, epoch, seat));
+                connection.outbox.push_back(NodeMessage::Subkeys {
+                    key,
+                    epoch,
+                    subkeys: subkeys.into(),
+                });
+            }
             ClientMessage::Hello { .. } => {
                 connection.outbox.push_back(NodeMessage::Versions(NodeVersions::OWN))
             }
             ClientMessage::Submit(request) => {
                 assert!(connection.keys.contains(&request.key));
-                let request = request.decode_part(0);
-                replica.received_requests.push(request.clone());
+                let part = open_request(&request).decode_parts().next();
+                replica.received_requests.extend(part.clone());
+                replica.received_originals.push(request.clone());
                 if let Some(cause) = replica.refusal {
                     connection
                         .outbox
                         .push_back(NodeMessage::Refused { request: request.digest(), cause });
-                } else if !replica.is_censoring && self.ordered_digests.insert(request.digest()) {
+                } else if let Some(request) = part
+                    && !replica.is_censoring
+                    && self.ordered_digests.insert(request.digest())
+                {
                     self.requests_in_transit.push_back((self.time + self.request_latency, request));
                     self.admit_arrived_requests();
                 }

@@ -11,6 +11,7 @@ mod table;
 mod window;
 
 use super::context::Context;
+use super::seal_plan::must_seal;
 use super::signing::SigningJob;
 use super::types::*;
 pub(super) use digests::DigestIndex;
@@ -29,8 +30,10 @@ use streams::Predecessor;
 pub(super) use table::RequestSerial;
 use table::RequestTable;
 
-/// Upper bound on the signature and the fields of a request besides its events and approvals.
-pub(super) const REQUEST_OVERHEAD_BYTES: usize = 160;
+/// Upper bound on the signature and the fields of a request besides its events and approvals, with
+/// the reserve of a sealed request.
+pub(super) const REQUEST_OVERHEAD_BYTES: usize =
+    MAX_REQUEST_BYTES - sealing::MAX_PLAINTEXT_BYTES + 64;
 /// The longest time between two searches of a pipeline for expired requests.
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 /// The largest buffer that is kept for reuse, in submissions or requests.
@@ -123,6 +126,8 @@ struct InFlightRequest {
     sent_at: Timestamp,
     max_expires_at: Timestamp,
     refusers: OperatorSet,
+    /// Those `refusers` that might admit it as a cancellation, or as a request for another shard.
+    shedders: OperatorSet,
     last_refusal: Option<RefusalCause>,
     state: RequestState,
     was_retried: bool,
@@ -141,6 +146,7 @@ impl InFlightRequest {
             first_sent_at: sent_at,
             sent_at,
             refusers: OperatorSet::EMPTY,
+            shedders: OperatorSet::EMPTY,
             last_refusal: None,
             state: RequestState::Sent,
             was_retried: false,
@@ -308,7 +314,9 @@ impl Pipeline {
         space: NumberSpace,
         end_id: Option<SubmissionId>,
     ) -> Option<(Request, VecDeque<Submission>)> {
-        let Some(time) = context.sessions.estimate_signing_time(context.now, space.shard) else {
+        let queues = [&self.chained_queue, &self.unchained_queue];
+        let keys = queues.into_iter().filter_map(|queue| Some(queue.iter().next()?.key));
+        let Some(time) = context.prepare_signing(space, keys) else {
             // The scan of the next tick schedules the pipeline again.
             self.next_scan_at = context.now;
             return None;

@@ -72,6 +72,10 @@ impl Pipeline {
             return false;
         }
         request.refusers.insert(operator);
+        if let RefusalCause::Overloaded | RefusalCause::DiskFull | RefusalCause::RateLimited = cause
+        {
+            request.shedders.insert(operator);
+        }
         request.last_refusal = Some(cause);
         context.statistics.refusal_count += 1;
         let submissions = request.submissions.iter().map(|submission| submission.id).collect();
@@ -80,7 +84,12 @@ impl Pipeline {
         let connected = context.sessions.list_connected(request.signed.shard);
         let holders = (recipients.iter())
             .filter(|&holder| connected.contains(holder) && !request.refusers.contains(holder));
-        let needs_retry = holders.count() < WEAK_QUORUM && request.state != RequestState::Throttled;
+        let is_lost = holders.count() < WEAK_QUORUM;
+        if is_lost && request.shedders.len() >= WEAK_QUORUM {
+            let group = context.sessions.get_group(request.signed.shard);
+            context.sealing.start_declarations(context.now, group, request.signed.account);
+        }
+        let needs_retry = is_lost && request.state != RequestState::Throttled;
         if needs_retry {
             if cause == RefusalCause::Overloaded {
                 request.was_shed = true;
@@ -134,7 +143,8 @@ impl Pipeline {
         space: NumberSpace,
         digests: &mut DigestIndex,
     ) -> bool {
-        let Some(time) = context.sessions.estimate_signing_time(context.now, space.shard) else {
+        let keys = self.requests.range(..).map(|(_, request)| request.submissions[0].key);
+        let Some(time) = context.prepare_signing(space, keys) else {
             return false;
         };
         let needs_retry = |request: &InFlightRequest| match request.state {
@@ -189,7 +199,8 @@ impl Pipeline {
         digests: &mut DigestIndex,
     ) -> bool {
         if let Some(serial) = self.requests.get_first_throttled()
-            && let Some(time) = context.sessions.estimate_signing_time(context.now, space.shard)
+            && let Some(time) =
+                context.prepare_signing(space, [self.requests[serial].submissions[0].key])
         {
             self.merge_successors(serial, context.config.max_events_per_request, digests);
             self.resend_request(context, space, time, serial, digests);
@@ -238,8 +249,9 @@ impl Pipeline {
         let request = &mut self.requests[serial];
         let draft = create_request(context, space, shard_time, &request.submissions, after);
         let Submission { key, options, .. } = request.submissions[0];
-        let signed =
-            SigningJob::new(context, [draft], key, options.recipients).send_request(context);
+        let is_sealed = must_seal(context, space, &draft);
+        let signed = SigningJob::new(context, [draft], key, options.recipients, is_sealed)
+            .send_request(context);
         let signed = SignedPart {
             request: signed,
             shard: space.shard,

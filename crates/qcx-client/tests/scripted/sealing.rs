@@ -1,0 +1,209 @@
+//! Subkeys, and what a sealed request shows.
+
+use crate::venue::*;
+use qcx_protocol::sealing::{SealState, Subkey};
+use qcx_protocol::tag::{EventTag, Tag};
+
+/// The client has not logged in yet.
+fn start_sealed_venue() -> Venue {
+    Venue::with_sealing(ClientConfig::default(), true)
+}
+
+/// Makes `liar` answer with a false subkey for `seat`.
+fn falsify_subkey(venue: &mut Venue, liar: NodeIndex, seat: NodeIndex) {
+    venue.replicas[liar].set_filter(move |mut message| {
+        if let NodeMessage::Subkeys { subkeys, .. } = &mut message {
+            subkeys[seat - usize::from(seat > liar)] = Subkey([9; 32]);
+        }
+        Some(message)
+    });
+}
+
+fn withhold_subkeys(venue: &mut Venue, node: NodeIndex) {
+    let is_subkeys = |message: &NodeMessage| matches!(message, NodeMessage::Subkeys { .. });
+    venue.replicas[node].set_filter(move |message| (!is_subkeys(&message)).then_some(message));
+}
+
+/// Returns the milliseconds until the order has its receipt.
+fn trade_once(venue: &mut Venue, number: u64) -> u64 {
+    let id = venue.submit_event(create_buy(number));
+    let step_count = (1..1000).find(|_| {
+        venue.run_milliseconds(5);
+        venue.find_result(id).is_some()
+    });
+    assert!(!venue.get_execution(id).is_resubmission);
+    5 * step_count.unwrap()
+}
+
+fn has_key_checks(request: &SignedRequest) -> bool {
+    request.as_bytes()[64] & 0x20 != 0
+}
+
+fn take_sent_requests(venue: &mut Venue, node: NodeIndex) -> Vec<SignedRequest> {
+    std::mem::take(&mut venue.replicas[node].received_originals)
+}
+
+#[test]
+fn only_the_first_order_waits_a_round_trip_whatever_one_operator_answers() {
+    for case in 0..3 {
+        let mut venue = start_sealed_venue();
+        match case {
+            0 => falsify_subkey(&mut venue, 0, 1),
+            1 => withhold_subkeys(&mut venue, 0),
+            _ => venue.replicas[0].is_unreachable = true,
+        }
+        assert_eq!([1, 2].map(|number| trade_once(&mut venue, number)), [10, 5], "case {case}");
+        let requests = take_sent_requests(&mut venue, 1);
+        assert_eq!(requests.len(), 2);
+        for request in requests {
+            assert_eq!(request.seal_state(), Some(SealState::Sealed));
+            assert!(!has_key_checks(&request));
+        }
+    }
+}
+
+#[test]
+fn two_honest_operators_suffice_beside_a_liar() {
+    for seat in 1..OPERATOR_COUNT {
+        let mut venue = start_sealed_venue();
+        falsify_subkey(&mut venue, 0, seat);
+        venue.replicas[3].is_unreachable = true;
+        assert_eq!([1, 2].map(|number| trade_once(&mut venue, number)), [10, 5], "seat {seat}");
+        // Two operators have confirmed the subkey of the unreachable seat.
+        let requests = take_sent_requests(&mut venue, 1);
+        assert_eq!(requests.len(), if seat == 3 { 2 } else { 4 });
+        assert!(requests.iter().all(|request| has_key_checks(request) == (seat != 3)));
+    }
+}
+
+#[test]
+fn request_under_false_subkeys_is_sealed_again_when_a_late_answer_arrives() {
+    let mut venue = start_sealed_venue();
+    falsify_subkey(&mut venue, 0, 1);
+    (2..OPERATOR_COUNT).for_each(|node| withhold_subkeys(&mut venue, node));
+    let id = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(600);
+    let requests = take_sent_requests(&mut venue, 1);
+    assert!(matches!(&requests[..], [request] if has_key_checks(request)));
+    assert!(venue.find_result(id).is_none());
+    venue.replicas[2].set_filter(Some);
+    venue.run_milliseconds(300);
+    venue.get_execution(id);
+}
+
+#[test]
+fn no_answer_causes_an_unsealed_order() {
+    let mut venue = start_sealed_venue();
+    (1..OPERATOR_COUNT).for_each(|node| withhold_subkeys(&mut venue, node));
+    let id = venue.submit_with_timeout(create_buy(1), 2000);
+    venue.run_milliseconds(6000);
+    assert!(venue.find_result(id).unwrap().is_err());
+    assert_eq!(venue.core.statistics().signed_request_count, 0);
+}
+
+#[test]
+fn orders_continue_across_committee_changes_and_use_the_new_epoch() {
+    let mut venue = start_sealed_venue();
+    trade_once(&mut venue, 1);
+    let list_epochs = |venue: &mut Venue| {
+        let requests = take_sent_requests(venue, 3);
+        Vec::from_iter(requests.iter().map(|request| request.get_seal().unwrap().epoch))
+    };
+    venue.rotate_key(0, true);
+    assert_eq!([2, 3].map(|number| trade_once(&mut venue, number)), [5, 5]);
+    assert_eq!(list_epochs(&mut venue), [0, 0, 1]);
+    (0..2).for_each(|_| venue.rotate_key(0, true));
+    assert_eq!(trade_once(&mut venue, 4), 10);
+    assert_eq!(list_epochs(&mut venue), [3]);
+}
+
+#[test]
+fn existing_venue_seals_once_three_nodes_know_the_fourth_sealing_key() {
+    let mut venue = Venue::with_sealing(ClientConfig::default(), false);
+    let is_next_order_sealed = |venue: &mut Venue, number| {
+        trade_once(venue, number);
+        take_sent_requests(venue, 3).pop().unwrap().seal_state().is_some()
+    };
+    (0..3).for_each(|seat| venue.rotate_key(seat, true));
+    assert!(!is_next_order_sealed(&mut venue, 1));
+    let withhold_change = |message| match message {
+        NodeMessage::CommitteeChanged(_) => None,
+        _ => Some(message),
+    };
+    (0..2).for_each(|node| venue.replicas[node].set_filter(withhold_change));
+    venue.rotate_key(3, true);
+    assert!(!is_next_order_sealed(&mut venue, 2));
+    venue.disconnect_node(1);
+    venue.run_milliseconds(5);
+    assert!(is_next_order_sealed(&mut venue, 3));
+}
+
+#[test]
+fn class_is_shown_only_for_a_while_after_two_operators_have_shed_a_request() {
+    let mut venue = start_sealed_venue();
+    let mut number = 0;
+    let mut cancel_under = |venue: &mut Venue, refusals: [Option<RefusalCause>; OPERATOR_COUNT]| {
+        number += 1;
+        venue
+            .replicas
+            .iter_mut()
+            .zip(refusals)
+            .for_each(|(replica, cause)| replica.refusal = cause);
+        let id =
+            venue.submit_event(Event::new(OrderNumber(number), Action::CancelAll { pair: PAIR }));
+        venue.run_milliseconds(15);
+        venue.update_replicas(|replica| replica.refusal = None);
+        venue.run_milliseconds(200);
+        venue.get_execution(id);
+        let request = take_sent_requests(venue, 3).pop().unwrap();
+        assert_eq!(request.lowers_risk(), request.get_seal().unwrap().is_shard_declared);
+        request.class()
+    };
+    let [overloaded, unavailable] = [RefusalCause::Overloaded, RefusalCause::Unavailable].map(Some);
+    for refusals in
+        [[overloaded, overloaded, None, None], [overloaded, unavailable, unavailable, unavailable]]
+    {
+        assert_eq!(cancel_under(&mut venue, refusals), RequestClass::Ordinary);
+    }
+    assert_eq!(cancel_under(&mut venue, [overloaded; _]), RequestClass::Cancellation);
+    let own_origin = venue.origin;
+    let key = venue.core.add_key(derive_account_key(COUNTERPARTY));
+    venue.origin = Origin { account: COUNTERPARTY, key, ..own_origin };
+    assert_eq!(cancel_under(&mut venue, [None; _]), RequestClass::Ordinary);
+    venue.origin = own_origin;
+    assert_eq!(cancel_under(&mut venue, [None; _]), RequestClass::Cancellation);
+    venue.run_milliseconds(5000);
+    assert_eq!(cancel_under(&mut venue, [None; _]), RequestClass::Ordinary);
+}
+
+#[test]
+fn size_does_not_depend_on_the_action() {
+    let target = OrderNumber(1_800_000_000_000_000);
+    let Action::Place(order) = create_order(0, Side::Sell, 9_000_000, 1_000_000).action else {
+        panic!()
+    };
+    let actions = [
+        Action::CancelAll { pair: PAIR },
+        Action::Cancel { pair: PAIR, target },
+        Action::Place(order),
+        Action::Replace { target, order },
+        Action::ConditionalReplace { target, order, open_quantity: Quantity(1_000_000) },
+    ];
+    for has_tag in [false, true] {
+        let mut venue = start_sealed_venue();
+        for (action, index) in actions.iter().zip(0..) {
+            let mut event = Event::new(OrderNumber(target.0 + 1 + index), action.clone());
+            let target_id = action.get_operands().and_then(|it| it.target).map(|_| "t".repeat(36));
+            let tag = Tag { id: format!("{index:036}"), metadata: format!("{target_id:64?}") };
+            if has_tag {
+                event.envelope.tag = Some(EventTag { tag, known_tag_count: index });
+                event.envelope.absent_tag_id = target_id;
+            }
+            venue.submit_event(event);
+            venue.run_milliseconds(20);
+        }
+        let requests = take_sent_requests(&mut venue, 0);
+        let sizes = Vec::from_iter(requests.iter().map(|request| request.as_bytes().len()));
+        assert_eq!(sizes, [sizes[0]; 5]);
+    }
+}
