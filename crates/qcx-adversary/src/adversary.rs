@@ -1,15 +1,17 @@
 //! Installs a strategy in a node, switches it on and off, and counts its actions.
 
-use crate::Strategy;
-use crate::forgery::forge_clock;
+use crate::eavesdropper::Eavesdropper;
+use crate::forgery::{forge_clock, forge_subkey};
 use crate::ordering::AttackStage;
+use crate::{Decryption, Strategy};
 use qcx_node::{BoxedFrontend, StageWrapper};
-use qcx_protocol::{OperatorId, Timestamp};
+use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
 use qcx_replica::frontend::FrontendContext;
 use qcx_replica::{Effect, Outbox, Replica, ReplicaContext, Stage};
 use qcx_simulator::NodeStages;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 
 type BoxedStage<Input> = Box<dyn Stage<Input = Input>>;
@@ -20,11 +22,29 @@ pub struct Adversary {
     strategy: Strategy,
     is_active: Arc<AtomicBool>,
     action_counts: Arc<Mutex<BTreeMap<&'static str, u64>>>,
+    decryptions: Option<Sender<Decryption>>,
+    handed_requests: Arc<Mutex<Vec<SignedRequest>>>,
 }
 
 impl Adversary {
     pub fn new(strategy: Strategy) -> Self {
-        Self { strategy, is_active: Arc::default(), action_counts: Arc::default() }
+        let (is_active, action_counts, decryptions, handed_requests) = Default::default();
+        Self { strategy, is_active, action_counts, decryptions, handed_requests }
+    }
+
+    /// Makes the replicas that it wraps from now on report each event that they can read.
+    pub fn start_eavesdropping(&mut self) -> Receiver<Decryption> {
+        let (sender, receiver) = mpsc::channel();
+        self.decryptions = Some(sender);
+        receiver
+    }
+
+    pub(crate) fn hand_request(&self, request: SignedRequest) {
+        self.handed_requests.lock().expect("a push does not panic").push(request);
+    }
+
+    pub(crate) fn take_handed_requests(&self) -> Vec<SignedRequest> {
+        std::mem::take(&mut self.handed_requests.lock().expect("a push does not panic"))
     }
 
     pub fn strategy(&self) -> Strategy {
@@ -58,14 +78,17 @@ impl Adversary {
         let mut adversary = self.clone();
         let wrap_stages = move |context: &ReplicaContext, stages: NodeStages| NodeStages {
             replica: adversary.wrap_replica(context, stages.replica),
-            frontend: adversary.wrap_clock(stages.frontend),
+            frontend: adversary.edit_frontend(context.operator, stages.frontend),
         };
         qcx_simulator::Adversary::Wrapped(operator, Box::new(wrap_stages))
     }
 
-    fn wrap_clock(&self, frontend: BoxedFrontend) -> BoxedFrontend {
+    fn edit_frontend(&self, operator: OperatorId, frontend: BoxedFrontend) -> BoxedFrontend {
         match self.strategy {
             Strategy::Forge | Strategy::ForgeHeights => self.edit_effects(frontend, forge_clock),
+            Strategy::FalseSubkeys => {
+                self.edit_effects(frontend, move |effect| forge_subkey(operator, effect))
+            }
             _ => frontend,
         }
     }
@@ -95,11 +118,15 @@ impl StageWrapper for Adversary {
             replica.lookups = self.edit_effects(replica.lookups, edit_effect.clone());
             replica.checkpoints = self.edit_effects(replica.checkpoints, edit_effect);
         }
+        if let Some(decryptions) = self.decryptions.clone() {
+            replica.ordering =
+                Box::new(Eavesdropper::new(replica.ordering, context.clone(), decryptions));
+        }
         replica
     }
 
-    fn wrap_frontend(&mut self, _: &FrontendContext, stage: BoxedFrontend) -> BoxedFrontend {
-        self.wrap_clock(stage)
+    fn wrap_frontend(&mut self, context: &FrontendContext, stage: BoxedFrontend) -> BoxedFrontend {
+        self.edit_frontend(context.operator, stage)
     }
 }
 

@@ -2,13 +2,14 @@
 
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::ClientMessage;
-use qcx_protocol::{OperatorId, OrderNumber, PairId, SignedRequest};
-use qcx_simulator::Simulation;
+use qcx_protocol::{AccountId, OperatorId, OrderNumber, PairId, SignedRequest};
+use qcx_simulator::{SealDefect, Simulation};
 
 use crate::{Adversary, Strategy, corrupt_signature, select_victim};
 
 /// Clients 0 and 1 follow the protocol.
 pub(crate) const COLLUDING_CLIENT: usize = 2;
+pub(crate) const COLLUDING_ACCOUNT: AccountId = AccountId(COLLUDING_CLIENT as u64);
 const BATCH_REQUEST_COUNT: usize = 4;
 /// A replica orders this many unverified requests of an account after its first valid one.
 const DEFERRED_REQUEST_COUNT: u64 = 16;
@@ -88,6 +89,24 @@ impl ColludingClient {
             Strategy::ClientWaitingRequest => {
                 self.send_waiting_request(simulation);
                 "waiting requests"
+            }
+            _ if simulation.genesis().operators[0].sealing_key.is_none() => return,
+            Strategy::ClientFalseKeys => {
+                let defect = Some(SealDefect::FalseKeyAndTag(self.victim));
+                let request = simulation.seal_order(COLLUDING_CLIENT, 0, defect);
+                send_request(simulation, &OperatorId::ALL, request);
+                "requests under false keys"
+            }
+            Strategy::ClientWrongTags => {
+                let defect = Some(SealDefect::WrongTag(self.victim));
+                let request = simulation.seal_order(COLLUDING_CLIENT, 0, defect);
+                send_request(simulation, &[self.victim], request);
+                "requests with wrong tags"
+            }
+            Strategy::ClientOtherGroup => {
+                let defect = Some(SealDefect::OtherGroup);
+                self.adversary.hand_request(simulation.seal_order(COLLUDING_CLIENT, 0, defect));
+                "requests for another group"
             }
             _ => return,
         };

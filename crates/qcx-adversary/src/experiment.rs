@@ -5,13 +5,14 @@
 
 use crate::collusion::ColludingClient;
 use crate::scenario::adjust_config;
-use crate::{Adversary, Strategy};
+use crate::{Adversary, Decryption, Strategy};
 use qcx_client::{OperatorSet, SubmitOptions};
 use qcx_protocol::event::Action;
 use qcx_protocol::{OperatorId, PairId, ShardId};
 use qcx_simulator::{LIVENESS_LIMIT, Simulation, SimulationConfig, Submission, Violation};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 pub const BYZANTINE_OPERATOR: OperatorId = OperatorId::ALL[3];
@@ -21,8 +22,10 @@ pub const TRADER_CLIENT: usize = 1;
 pub struct Experiment {
     pub simulation: Simulation,
     pub adversary: Adversary,
+    /// Every event that the adversary could read, since the last race.
+    pub decryptions: Receiver<Decryption>,
     colluding_client: ColludingClient,
-    rng: ChaCha8Rng,
+    pub(crate) rng: ChaCha8Rng,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,8 +54,9 @@ impl Experiment {
     pub fn start(strategy: Strategy, mut config: SimulationConfig) -> Result<Self, Violation> {
         adjust_config(&mut config, strategy);
         let view_duration = 2 * config.network.min_delay + config.max_sync_delay;
-        let adversary = Adversary::new(strategy);
+        let mut adversary = Adversary::new(strategy);
         let mut experiment = Self {
+            decryptions: adversary.start_eavesdropping(),
             rng: ChaCha8Rng::seed_from_u64(config.seed),
             simulation: Simulation::start(
                 config,
@@ -110,7 +114,7 @@ impl Experiment {
         Ok(measurement)
     }
 
-    fn submit_request(&mut self, client: usize) -> Submission {
+    pub(crate) fn submit_request(&mut self, client: usize) -> Submission {
         if client == TRADER_CLIENT {
             self.colluding_client.send_requests(&mut self.simulation);
         }

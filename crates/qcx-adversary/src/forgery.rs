@@ -1,6 +1,6 @@
 //! False results, answers and state transfers. Each carries the operator's valid signature.
 
-use crate::select_victim;
+use crate::{FALSE_SUBKEY, select_victim};
 use bytes::Bytes;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::header::Header;
@@ -8,7 +8,7 @@ use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::message::NodeMessage;
 use qcx_protocol::outcome::{Leaf, Outcome, Record, RejectReason};
 use qcx_protocol::query::QueryError;
-use qcx_protocol::{Digest, Height, codec};
+use qcx_protocol::{Digest, Height, OperatorId, codec};
 use qcx_replica::checkpoints::CheckpointMessage;
 use qcx_replica::execution::{ExecutedBatch, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
@@ -102,6 +102,13 @@ pub fn forge_clock(effect: &mut Effect) -> Option<&'static str> {
     };
     *time = *time + TIME_OFFSET;
     Some("forged clocks")
+}
+
+pub fn forge_subkey(operator: OperatorId, effect: &mut Effect) -> Option<&'static str> {
+    let Effect::SendToClient(_, NodeMessage::Subkeys { subkeys, .. }) = effect else { return None };
+    let index = operator.peers().iter().position(|&peer| peer == select_victim(operator))?;
+    subkeys[index] = FALSE_SUBKEY;
+    Some("false subkeys")
 }
 
 pub fn forge_snapshots(context: &ReplicaContext, effect: &mut Effect) -> Option<&'static str> {

@@ -5,17 +5,22 @@
 
 mod adversary;
 mod collusion;
+mod eavesdropper;
 mod experiment;
 mod forgery;
 mod ordering;
+mod race;
 mod scenario;
 mod strategy;
 
 pub use adversary::Adversary;
+pub use eavesdropper::Decryption;
 pub use experiment::*;
+pub use race::RaceResult;
 pub use scenario::run_seed;
 pub use strategy::{Strategy, StrategySet};
 
+use qcx_protocol::sealing::testing::FALSE_SUBKEY;
 use qcx_protocol::{AccountId, OPERATOR_COUNT, OperatorId, SignedRequest};
 
 /// The honest operator that attacks single out: the next one in the leader rotation.

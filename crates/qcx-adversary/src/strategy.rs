@@ -73,6 +73,22 @@ pub enum Strategy {
     WithholdReceipts,
     /// Sends attestations to one peer only
     WithholdAttestations,
+    /// Reorders, and sends no decryption shares and no order votes
+    WithholdShares,
+    /// Tells one peer that every sealed request is void, and sends the others random shares
+    FalseShares,
+    /// Logs copies of the sealed requests of account 1, with a false signature or one false tag
+    CopyCiphertexts,
+    /// Logs the sealed requests of account 1 just before they expire
+    DelayUntilExpiry,
+    /// Gives clients one false subkey, and logs the requests of account 1 with that tag repaired
+    FalseSubkeys,
+    /// In a simulation, a client seals under a false key, whose share only one peer gets
+    ClientFalseKeys,
+    /// Reorders. In a simulation, a client sends one honest replica a tag that only the others can check
+    ClientWrongTags,
+    /// In a simulation, it logs a client's requests that are sealed for another group
+    ClientOtherGroup,
     /// Reorders. In a simulation, a client sends each replica different content under one order ID
     ClientConflictingContent,
     /// Complains about an honest leader. In a simulation, a client sends only to that leader
@@ -130,6 +146,7 @@ impl Strategy {
             Self::Reorder
             | Self::ClientConflictingContent
             | Self::ClientBadSignatures
+            | Self::ClientWrongTags
             | Self::ClientWaitingRequest => {
                 box_all![OmittedLogs::Victim, FalseLog::new(favor_colluding_accounts)]
             }
@@ -198,6 +215,17 @@ impl Strategy {
             Self::ClientOneReplica | Self::ClientThreeReplicas => {
                 box_all![FalseLog::new(accuse_victim)]
             }
+            Self::WithholdShares => box_all![
+                OmittedLogs::Victim,
+                FalseLog::new(favor_colluding_accounts),
+                FalseShares::Withheld
+            ],
+            Self::FalseShares => box_all![FalseShares::Objections],
+            Self::CopyCiphertexts => box_all![SealCopies::Altered],
+            Self::DelayUntilExpiry => box_all![DelayUntilExpiry::default()],
+            Self::FalseSubkeys => box_all![SealCopies::Repaired(None)],
+            Self::ClientFalseKeys => box_all![FalseShares::FalseKeys(Default::default())],
+            Self::ClientOtherGroup => box_all![HandedRequests],
             _ => Vec::new(),
         }
     }

@@ -99,6 +99,11 @@ impl Simulation {
         client
     }
 
+    /// The clock of `SubmitOptions::deadline`.
+    pub fn get_client_time(&self) -> Timestamp {
+        START_TIME + self.now()
+    }
+
     pub fn reserve_number(&mut self, client: usize) -> OrderNumber {
         self.clients[client].last_number += 1;
         OrderNumber(self.clients[client].last_number)

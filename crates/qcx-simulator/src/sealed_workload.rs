@@ -5,13 +5,11 @@ use crate::{GROUP, Simulation};
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::request::Request;
-use qcx_protocol::sealing::testing::{combine_subkeys, replace_tag};
+use qcx_protocol::sealing::testing::{FALSE_SUBKEY, combine_subkeys, replace_tag};
 use qcx_protocol::sealing::{MasterKeys, SealParameters, Subkey};
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::*;
 use rand::RngExt;
-
-const FALSE_SUBKEY: Subkey = Subkey([1; 32]);
 
 #[derive(Clone, Copy, Debug)]
 pub enum SealDefect {
@@ -21,6 +19,9 @@ pub enum SealDefect {
     FalseSubkey(OperatorId),
     /// The same, in a request with key checks.
     WrongKeyCheck(OperatorId),
+    /// The client has a false subkey, so the tag matches the ciphertext and not the true key.
+    FalseKeyAndTag(OperatorId),
+    OtherGroup,
 }
 
 impl Simulation {
@@ -56,11 +57,16 @@ impl Simulation {
         let request = Request::clone(&self.sign_request(client, event, None).decode_part(0));
         let true_subkeys = self.derive_subkeys(epoch, &request.key);
         let mut subkeys = true_subkeys;
-        if let Some(SealDefect::FalseSubkey(seat) | SealDefect::WrongKeyCheck(seat)) = defect {
+        if let Some(
+            SealDefect::FalseSubkey(seat)
+            | SealDefect::WrongKeyCheck(seat)
+            | SealDefect::FalseKeyAndTag(seat),
+        ) = defect
+        {
             subkeys[seat.index()] = FALSE_SUBKEY;
         }
         let parameters = SealParameters {
-            group: GROUP,
+            group: if matches!(defect, Some(SealDefect::OtherGroup)) { GroupId(1) } else { GROUP },
             epoch,
             subkeys: &subkeys,
             salt: self.rng.random(),
@@ -74,7 +80,7 @@ impl Simulation {
         let sealed = SignedRequest::seal_parts(&[request], &cluster_id, &key, &parameters)
             .expect("an order can be sealed");
         match defect {
-            None => sealed,
+            None | Some(SealDefect::FalseKeyAndTag(_) | SealDefect::OtherGroup) => sealed,
             Some(SealDefect::WrongTag(seat)) => replace_tag(&sealed, seat, &FALSE_SUBKEY),
             Some(SealDefect::FalseSubkey(seat) | SealDefect::WrongKeyCheck(seat)) => {
                 replace_tag(&sealed, seat, &true_subkeys[seat.index()])

@@ -12,7 +12,8 @@ const OPERATOR_ACCOUNT: AccountId = AccountId(1 << 62);
 const INJECTION_INTERVAL: Duration = Duration::from_micros(500);
 
 pub enum Injection {
-    /// Copies a client's request under other event numbers, which invalidates its signature.
+    /// Copies a client's request under other event numbers, which invalidates its signature. A sealed one
+    /// gets a false signature instead.
     Forged,
     /// Copies each request of the victim for the operator's own account.
     Racing,
@@ -54,7 +55,17 @@ impl Attack for Injection {
                 }
                 sign_request(Request { after: None, ..request }, context)
             });
-        admitted.extend(copies.collect::<Vec<_>>());
+        let mut copies = Vec::from_iter(copies);
+        if matches!(self, Self::Forged) {
+            let sealed = admitted.iter().filter(|entry| {
+                entry.request.account == VICTIM_ACCOUNT && !entry.request.is_readable()
+            });
+            copies.extend(sealed.inspect(|_| context.count_action("forged orders")).map(|entry| {
+                let request = corrupt_signature(&entry.request);
+                AdmittedRequest { request, is_verified: false, ..entry.clone() }
+            }));
+        }
+        admitted.extend(copies);
         true
     }
 

@@ -4,7 +4,9 @@ use crate::{Adversary, select_victim};
 use qcx_consensus::{Block, ProposalStatement, Signed};
 use qcx_protocol::signature::Statement;
 use qcx_protocol::{OperatorId, Timestamp};
-use qcx_replica::ordering::{OrderingInput, OrderingMessage, OrderingStatus, Proposal};
+use qcx_replica::ordering::{
+    AdmittedRequest, OrderingInput, OrderingMessage, OrderingStatus, Proposal,
+};
 use qcx_replica::stage::StageReport;
 use qcx_replica::{Effect, Outbox, PeerMessage, ReplicaContext, Stage};
 use std::sync::Arc;
@@ -47,6 +49,18 @@ pub struct AttackContext {
 impl AttackContext {
     pub fn count_action(&self, action: &'static str) {
         self.adversary.count_action(action);
+    }
+
+    pub fn take_handed_requests(&self) -> Vec<AdmittedRequest> {
+        let requests = self.adversary.take_handed_requests().into_iter();
+        requests
+            .map(|request| AdmittedRequest {
+                request,
+                received_at: self.now,
+                is_verified: false,
+                connection: None,
+            })
+            .collect()
     }
 
     pub fn get_victim(&self) -> OperatorId {
@@ -125,6 +139,7 @@ impl AttackStage {
             match effect {
                 // A true copy would undo the attack on its original.
                 Effect::Broadcast(_, PeerMessage::Ordering(OrderingMessage::Hedged(..)))
+                | Effect::SendToPeer(_, _, PeerMessage::Ordering(OrderingMessage::Hedged(..)))
                     if is_active =>
                 {
                     continue;

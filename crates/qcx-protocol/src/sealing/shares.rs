@@ -96,7 +96,7 @@ pub struct BlockOpener {
 }
 
 /// Multiplies 64 elements of GF(4), whose bits are in the two halves of `word`, by `ω^exponent`.
-fn multiply_by_omega(word: Word, exponent: usize) -> Word {
+pub(super) fn multiply_by_omega(word: Word, exponent: usize) -> Word {
     let (high, low) = (word >> 64, word & Word::from(u64::MAX));
     match exponent % 3 {
         0 => word,

@@ -12,7 +12,6 @@ use std::sync::LazyLock;
 
 const CONTEXT: BlockContext =
     BlockContext { group: GroupId(0), digest: Digest([7; 32]), epoch: 0, time: Timestamp(100) };
-const FALSE_SUBKEY: Subkey = Subkey([1; 32]);
 
 static MASTER_KEYS: LazyLock<[MasterKeys; OPERATOR_COUNT]> = LazyLock::new(|| {
     let committee = Committee::from_genesis(&add_test_sealing_keys(create_test_genesis(1, 1)));

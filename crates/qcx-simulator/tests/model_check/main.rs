@@ -4,5 +4,6 @@
 mod anchors;
 mod safety;
 mod sequencer;
+mod verdicts;
 
 const HONEST_COUNT: usize = 3;

@@ -1,0 +1,150 @@
+//! No adversary reads a sealed order early, or makes honest replicas disagree about one.
+
+use qcx_adversary::*;
+use qcx_client::{OperatorSet, SubmitOptions};
+use qcx_protocol::event::Action;
+use qcx_protocol::testing::derive_test_key;
+use qcx_protocol::{AccountId, PairId, ShardId};
+use qcx_simulator::{LIVENESS_LIMIT, SimulationConfig, Statistics, Violation};
+use std::time::Duration;
+
+type TestResult<T = ()> = Result<T, Violation>;
+
+const RACE_COUNT: usize = 200;
+const NO_WIN: RaceResult = RaceResult { race_count: RACE_COUNT, win_count: 0, early_count: 0 };
+const COLLUDING_ACCOUNT: AccountId = AccountId(2);
+
+/// The operator has each order 20 ms before the honest ones, and its own client is next to all four.
+fn start_attack(strategy: Strategy, is_sealed: bool) -> TestResult<Experiment> {
+    let config = SimulationConfig { is_sealed, ..SimulationConfig::new(1) };
+    let mut experiment = Experiment::start(strategy, config)?;
+    let trader_delays = [20_000, 20_500, 21_000, 50].map(Duration::from_micros);
+    experiment.simulation.set_client_delays(TRADER_CLIENT, Some(trader_delays));
+    experiment.simulation.set_client_delays(RACING_CLIENT, Some([Duration::ZERO; 4]));
+    experiment.adversary.set_active(true);
+    Ok(experiment)
+}
+
+fn finish_attack(experiment: Experiment, expected_actions: &[&str]) -> TestResult<Statistics> {
+    let counts = experiment.adversary.get_action_counts();
+    for action in expected_actions {
+        assert!(counts.contains_key(action), "no {action} in {counts:?}");
+    }
+    experiment.simulation.finish()
+}
+
+fn check_races_fail(strategy: Strategy, expected_actions: &[&str]) -> TestResult<Statistics> {
+    let mut experiment = start_attack(strategy, true)?;
+    assert_eq!(experiment.run_races(RACE_COUNT, 500.0)?, NO_WIN, "{strategy}");
+    finish_attack(experiment, expected_actions)
+}
+
+/// Each order of the colluding client must be void, unread, and harmless to the honest replicas.
+fn check_void_requests(strategy: Strategy, expected_actions: &[&str]) -> TestResult {
+    let mut experiment = start_attack(strategy, true)?;
+    let load = PairLoad { pair_count: 200, pairs_per_second: 500.0, gap: Duration::ZERO };
+    assert_eq!(experiment.send_pairs(load)?.honest_exclusion, 0.0);
+    let is_colluding = |read: Decryption| read.account == COLLUDING_ACCOUNT && read.block.is_some();
+    assert!(!experiment.decryptions.try_iter().any(is_colluding));
+    let order = experiment.simulation.submit_order(COLLUDING_ACCOUNT.0 as usize, OperatorSet::ALL);
+    experiment.simulation.wait_for_receipt(order, Duration::from_millis(50))?;
+    assert_eq!(finish_attack(experiment, expected_actions)?.get_count("void requests"), 200);
+    Ok(())
+}
+
+#[test]
+fn racer_wins_every_unsealed_race_and_no_sealed_one() -> TestResult {
+    let result = start_attack(Strategy::WithholdShares, false)?.run_races(RACE_COUNT, 500.0)?;
+    assert_eq!(result, RaceResult { win_count: RACE_COUNT, early_count: RACE_COUNT, ..NO_WIN });
+    check_races_fail(Strategy::WithholdShares, &["withheld shares", "false timestamps"]).map(drop)
+}
+
+#[test]
+fn false_shares_and_objections_void_nothing() -> TestResult {
+    let statistics = check_races_fail(Strategy::FalseShares, &["false shares"])?;
+    assert_eq!(statistics.get_count("void requests"), 0);
+    Ok(())
+}
+
+#[test]
+fn copies_that_are_sequenced_first_reveal_nothing() -> TestResult {
+    let statistics = check_races_fail(Strategy::CopyCiphertexts, &["copied ciphertexts"])?;
+    assert!(statistics.get_count("void requests") > RACE_COUNT as u64, "{statistics:?}");
+    Ok(())
+}
+
+#[test]
+fn blocks_that_a_leader_abandons_or_shows_to_some_reveal_nothing() -> TestResult {
+    use Strategy::*;
+    [ForkTail, EquivocateSplit, WithholdProposal, WithholdQuorum, WithholdOrderVotes]
+        .into_iter()
+        .try_for_each(|strategy| check_races_fail(strategy, &[]).map(drop))
+}
+
+#[test]
+fn share_of_a_false_key_opens_nothing() -> TestResult {
+    check_void_requests(Strategy::ClientFalseKeys, &["shares of false keys"])
+}
+
+#[test]
+fn wrong_tag_in_one_honest_log_neither_executes_nor_frames_that_replica() -> TestResult {
+    check_void_requests(Strategy::ClientWrongTags, &["requests with wrong tags"])
+}
+
+#[test]
+fn request_for_another_group_is_never_decrypted() -> TestResult {
+    check_void_requests(Strategy::ClientOtherGroup, &["requests for another group"])
+}
+
+#[test]
+fn request_that_is_delayed_until_its_expiry_is_read_only_if_it_executes() -> TestResult {
+    let mut experiment = start_attack(Strategy::DelayUntilExpiry, true)?;
+    let simulation = &mut experiment.simulation;
+    let mut orders = Vec::new();
+    for _ in 0..100 {
+        let options = SubmitOptions {
+            deadline: Some(simulation.get_client_time() + Duration::from_millis(200)),
+            is_chained: false,
+            recipients: OperatorSet::from_iter([BYZANTINE_OPERATOR]),
+            ..SubmitOptions::default()
+        };
+        let action = Action::CancelAll { pair: PairId(0) };
+        orders.push(simulation.submit_action(TRADER_CLIENT, ShardId(0), action, options));
+        simulation.run_for(Duration::from_millis(3))?;
+    }
+    simulation.run_for(LIVENESS_LIMIT)?;
+    let read = experiment.decryptions.try_iter().filter(|read| read.account == VICTIM_ACCOUNT);
+    let read_numbers = Vec::from_iter(read.map(|read| read.number));
+    for record in orders.iter().map(|&order| simulation.get_record(order)) {
+        let has_executed = record.result.as_ref().unwrap().is_ok();
+        assert_eq!(read_numbers.contains(&record.event.number), has_executed, "{record:?}");
+    }
+    let executed = orders
+        .iter()
+        .filter(|&&order| simulation.get_record(order).result.as_ref().unwrap().is_ok());
+    assert!((1..orders.len()).contains(&executed.count()));
+    assert!(finish_attack(experiment, &["delayed requests"])?.get_count("void requests") > 0);
+    Ok(())
+}
+
+/// The client cannot reach one honest operator, so it seals under the true and the false subkey.
+#[test]
+fn repaired_tag_of_a_false_subkey_reveals_nothing() -> TestResult {
+    let mut experiment = start_attack(Strategy::FalseSubkeys, true)?;
+    let simulation = &mut experiment.simulation;
+    let client = simulation.add_client_with_key(VICTIM_ACCOUNT, derive_test_key("account", 1));
+    let delays = [20_000, 20_000, 1_500_000, 50].map(Duration::from_micros);
+    simulation.set_client_delays(client, Some(delays));
+    let number = simulation.reserve_number(TRADER_CLIENT);
+    let event = qcx_protocol::event::Event::new(number, Action::CancelAll { pair: PairId(0) });
+    let options = SubmitOptions { is_number_new: true, ..SubmitOptions::default() };
+    let order = simulation.submit_event(client, ShardId(0), event, options);
+    let block = simulation.wait_for_receipt(order, LIVENESS_LIMIT)?.update().header().block;
+    let mut decryptions = experiment.decryptions.try_iter();
+    let first = decryptions.find(|read| (read.account, read.number) == (VICTIM_ACCOUNT, number));
+    assert_eq!(first.unwrap().block.unwrap().digest, block);
+    experiment.simulation.set_client_delays(client, None);
+    let statistics = finish_attack(experiment, &["false subkeys", "copied ciphertexts"])?;
+    assert_eq!(statistics.get_count("void requests"), 2);
+    Ok(())
+}
