@@ -269,7 +269,7 @@ impl Stage for CheckpointStage {
         match input {
             CheckpointInput::Store(snapshot) => {
                 self.advance_committed_height(snapshot.ordering.height);
-                self.status.skipped_count += u64::from(self.snapshot_queue.push(snapshot));
+                self.status.skipped_count += self.snapshot_queue.push(snapshot) as u64;
             }
             CheckpointInput::RevokeSurvivorTrust => self.lost_peer = None,
             CheckpointInput::Stored { height } => self.stored_height = height,

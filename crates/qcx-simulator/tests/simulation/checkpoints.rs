@@ -55,7 +55,7 @@ fn wiped_replica_rejoins_during_staggered_checkpoints() -> TestResult {
 
 #[test]
 fn staggered_checkpoints_end_at_one_height_even_after_a_power_loss() -> TestResult {
-    for seed in 0..2 {
+    for seed in [0, 1, 3, 5] {
         let mut simulation = start_under_heavy_load(seed)?;
         if seed % 2 == 1 {
             simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), Duration::ZERO);
@@ -63,9 +63,9 @@ fn staggered_checkpoints_end_at_one_height_even_after_a_power_loss() -> TestResu
         }
         simulation.wait_for_clients()?;
         simulation.run_for(2 * SECOND)?;
-        let heights = (0..4).map(|node| list_checkpoint_heights(&simulation, node));
-        let common_heights = heights.reduce(|left, right| &left & &right).unwrap();
-        assert!(!common_heights.is_empty(), "seed {seed}");
+        let heights = (0..4).map(|node| list_checkpoint_heights(&simulation, node).pop_last());
+        let newest_heights = BTreeSet::from_iter(heights.map(Option::unwrap));
+        assert_eq!(newest_heights.len(), 1, "seed {seed}: {newest_heights:?}");
         simulation.finish()?;
     }
     Ok(())
