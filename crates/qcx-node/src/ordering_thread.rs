@@ -28,6 +28,12 @@ pub(crate) enum OrderingCommand {
     Link(LinkCommand),
 }
 
+impl OrderingCommand {
+    fn is_sync(&self) -> bool {
+        matches!(self, Self::Input(_, Delivery { input: OrderingInput::Durable { .. }, .. }))
+    }
+}
+
 struct ScheduledStage {
     stage: OrderingStage,
     deadline: Timestamp,
@@ -43,6 +49,8 @@ struct OrderingThread<'a> {
     channel_index: usize,
     stages: Vec<ScheduledStage>,
     inbox: Inbox<OrderingCommand>,
+    /// An empty buffer for the mailbox's items.
+    commands: Vec<OrderingCommand>,
     links: PeerLinks<'a>,
     outbox: Outbox,
     payload: Vec<u8>,
@@ -63,6 +71,7 @@ pub(crate) fn run_ordering_thread(
         channel_index,
         stages: stages.into_iter().map(ScheduledStage::new).collect(),
         inbox,
+        commands: Vec::new(),
         outbox: Outbox::new(),
         payload: Vec::new(),
         watermark: Timestamp::ZERO,
@@ -71,7 +80,7 @@ pub(crate) fn run_ordering_thread(
     while !shared.lifecycle.is_stopped() {
         thread.follow_wall_clock();
         let started_at = shared.clock.now();
-        thread.drain_mailbox();
+        thread.drain_mailbox()?;
         let drain_duration = shared.clock.now() - started_at;
         thread.poll_stages()?;
         thread.wait_for_input()?;
@@ -122,21 +131,38 @@ impl OrderingThread<'_> {
         }
     }
 
-    fn drain_mailbox(&mut self) {
+    /// The statements that a sync has released leave first. The peers' quorums wait for them, and they
+    /// may complete this replica's own, whose QC or commit takes much longer than a socket write.
+    fn drain_mailbox(&mut self) -> Result<(), NodeError> {
         let clock = self.shared.clock;
         // The watermark covers only what was pushed before it was computed, so it precedes the drain.
         self.watermark = self.watermark.max(self.shared.intake.compute_watermark(clock.now()));
-        for command in self.inbox.drain() {
-            match command {
-                OrderingCommand::Link(command) => self.links.handle_command(command),
-                OrderingCommand::Input(index, Delivery { input, permit: _permit }) => {
-                    let stage = &mut self.stages[index];
-                    if let OrderingInput::Admit(requests) = &input {
-                        let times = requests.iter().map(|request| request.received_at);
-                        stage.latest_received_at = times.fold(stage.latest_received_at, Ord::max);
-                    }
-                    stage.handle_input(input, clock.now(), &mut self.outbox);
+        let mut commands = std::mem::take(&mut self.commands);
+        self.inbox.mailbox.take_items(&mut commands);
+        if commands.iter().any(OrderingCommand::is_sync) {
+            let is_urgent = |command: &mut OrderingCommand| {
+                command.is_sync() || matches!(command, OrderingCommand::Link(_))
+            };
+            commands.extract_if(.., is_urgent).for_each(|command| self.handle_command(command));
+            let mut router = Router::new(self.shared, Lane::Bulk);
+            self.dispatch_effects(&mut router)?;
+            self.links.flush();
+        }
+        commands.drain(..).for_each(|command| self.handle_command(command));
+        self.commands = commands;
+        Ok(())
+    }
+
+    fn handle_command(&mut self, command: OrderingCommand) {
+        match command {
+            OrderingCommand::Link(command) => self.links.handle_command(command),
+            OrderingCommand::Input(index, Delivery { input, permit: _permit }) => {
+                let stage = &mut self.stages[index];
+                if let OrderingInput::Admit(requests) = &input {
+                    let times = requests.iter().map(|request| request.received_at);
+                    stage.latest_received_at = times.fold(stage.latest_received_at, Ord::max);
                 }
+                stage.handle_input(input, self.shared.clock.now(), &mut self.outbox);
             }
         }
     }
@@ -179,7 +205,7 @@ impl OrderingThread<'_> {
                 self.links.flush();
             }
         }
-        drop(router);
+        // Dropping `router` wakes other threads, which no peer waits for.
         self.links.flush();
         Ok(())
     }

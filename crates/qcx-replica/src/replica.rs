@@ -125,11 +125,12 @@ impl Replica {
         // A follower with one source can get no second signature of a checkpoint.
         let lone_follower = (context.list_peers().len() == 1).then_some(context.operator);
         let checkpoints = checkpoints.with_lost_peer(config.ordering.lost_peer.or(lone_follower));
-        let verification = Verification::new(&context, verification_time);
+        let verification = Verification::new(&context);
         let ordering: Box<dyn Stage<Input = OrderingInput>> = match context.follower_sources {
             Some(_) => Box::new(Following::new(context, ordering_state, history.share_history())),
             None => {
-                Box::new(Ordering::new(context, config.ordering, ordering_state, records, seed))
+                let config = OrderingConfig { verification_time, ..config.ordering };
+                Box::new(Ordering::new(context, config, ordering_state, records, seed))
             }
         };
         Ok(Self {

@@ -12,8 +12,8 @@ use std::time::Duration;
 /// A request without a verdict waits this many times as long as its verification would take.
 const WAIT_FACTOR: u32 = 2;
 const MAX_WAIT: Duration = Duration::from_millis(20);
-/// An attestation does not wake the stage. A shorter wait is skipped.
-const POLL_INTERVAL: Duration = Duration::from_micros(250);
+/// A shorter wait is skipped, because its wake-up would cost more than the verification.
+const MIN_WAIT: Duration = Duration::from_micros(250);
 /// Fewer requests are faster to verify than the signatures of a header.
 const MIN_REQUESTS_PER_CONFIRMATION: usize = 4;
 /// Later blocks keep waiting, because their verdicts may arrive before their turn.
@@ -37,6 +37,8 @@ pub struct BlockQueue {
     pub late_count: u64,
     wait_per_request: Duration,
     blocks: VecDeque<WaitingBlock>,
+    /// When the first block that `resolve_verdicts` left waiting becomes overdue.
+    deadline: Option<Timestamp>,
 }
 
 impl BlockQueue {
@@ -78,8 +80,17 @@ impl BlockQueue {
         mut confirm_signatures: impl FnMut(&CommittedBlock) -> bool,
     ) -> Vec<(Height, Vec<SignedRequest>)> {
         let mut overdue = Vec::new();
+        self.deadline = None;
         let unresolved = self.blocks.iter_mut().filter(|block| !block.unknown_indexes.is_empty());
-        for waiting in unresolved.take(MAX_VERIFYING_BLOCKS).filter(|block| !block.is_verifying) {
+        let mut verifying_count = 0;
+        for waiting in unresolved {
+            if verifying_count == MAX_VERIFYING_BLOCKS {
+                break;
+            }
+            if waiting.is_verifying {
+                verifying_count += 1;
+                continue;
+            }
             let WaitingBlock { block, digests, unknown_indexes, invalid_indexes, .. } = waiting;
             let requests = &block.certified.requests;
             unknown_indexes.retain(|&index| {
@@ -98,10 +109,12 @@ impl BlockQueue {
                 continue;
             }
             let wait = MAX_WAIT.min(self.wait_per_request * unknown_count as u32);
-            if waiting.queued_at + wait - now >= POLL_INTERVAL {
+            if waiting.queued_at + wait - now >= MIN_WAIT {
+                self.deadline = Some(waiting.queued_at + wait);
                 break;
             }
             waiting.is_verifying = true;
+            verifying_count += 1;
             self.late_count += unknown_count as u64;
             let unknown = unknown_indexes.iter().map(|&index| requests[index as usize].clone());
             overdue.push((block.height, unknown.collect()));
@@ -129,7 +142,7 @@ impl BlockQueue {
         Some((block, verified))
     }
 
-    pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        self.blocks.front().filter(|waiting| !waiting.is_verifying).map(|_| now + POLL_INTERVAL)
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.deadline
     }
 }

@@ -15,7 +15,8 @@ use crate::shard_move::{Exports, SourceInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::verification::{
-    Verdicts, VerifiedBlock, compute_max_batch_size, split_into_batches, verify_requests,
+    MAX_JOB_DURATION, Verdicts, VerifiedBlock, compute_batch_size, split_into_batches,
+    verify_requests,
 };
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
@@ -329,7 +330,7 @@ impl Execution {
             self.certifier.confirm_signatures(block.height, &block.certified.requests)
         });
         let ReplicaContext { cluster_id, group, .. } = self.context;
-        let max_batch_size = compute_max_batch_size(self.config.verification_time);
+        let max_batch_size = compute_batch_size(MAX_JOB_DURATION, self.config.verification_time);
         for (height, requests) in overdue {
             for batch in split_into_batches(&requests, max_batch_size).map(<[_]>::to_vec) {
                 let job = Job::new(move || {
@@ -625,6 +626,6 @@ impl Stage for Execution {
         ];
         self.store_certified_snapshots(outbox);
         self.report_progress(outbox);
-        deadlines.into_iter().flatten().chain(self.queue.get_deadline(now)).min()
+        deadlines.into_iter().flatten().chain(self.queue.get_deadline()).min()
     }
 }

@@ -18,7 +18,7 @@ pub struct OrderingConfig {
     /// The rounds of a single group are twice as long from 90,000 requests/s on, three times from
     /// 180,000, and so on up to this factor. A node with idle cores has a lower latency with 1.
     pub max_pacing_load_factor: u8,
-    /// Minimum time between two batches of the verification stage.
+    /// Minimum time between two verification batches that neither are full nor precede a vote.
     pub verification_interval_us: u64,
     /// A proposal with this many log entries names its segments by digest.
     pub min_compact_entry_count: usize,
@@ -35,6 +35,9 @@ pub struct OrderingConfig {
     pub min_hedged_round_trip_us: u64,
     /// Lower bound of the adaptive view timeout.
     pub min_view_timeout_ms: u64,
+    /// It is not a setting: `Replica::open` copies that of `ExecutionConfig`.
+    #[serde(skip)]
+    pub verification_time: std::time::Duration,
     /// A peer that has lost its disk too, so that a rejoin relies on the other two being honest.
     /// It is not a setting: `qcx recover` provides it for one start.
     #[serde(skip)]
@@ -78,6 +81,7 @@ impl Default for OrderingConfig {
             min_optimistic_round_trip_us: 3000,
             min_hedged_round_trip_us: 8000,
             min_view_timeout_ms: 5,
+            verification_time: qcx_protocol::signature::MIN_VERIFICATION_TIME,
             lost_peer: None,
             disabled_defence: None,
         }

@@ -475,6 +475,9 @@ impl Ordering {
         self.consensus.poll_stall(dependencies);
         let has_acted =
             self.consensus.try_propose(dependencies) || self.consensus.try_vote(dependencies);
+        if has_acted {
+            self.store.flush_verification_queue(&mut self.env);
+        }
         self.route_events();
         has_acted
     }
@@ -627,6 +630,7 @@ impl Stage for Ordering {
         self.adopt_committee_changes();
         self.env.hedging_nonce = should_hedge(&self.env, &self.health, &self.logs)
             .then_some(self.consensus.safety().nonce());
+        self.consensus.poll_own_vote(&self.env, &mut self.health);
         self.consensus.resume_optimistic_proposals();
         // A proposal or vote is on every request's path, so it leaves before the other steps run.
         if self.consensus.is_voting()

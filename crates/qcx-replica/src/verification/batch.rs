@@ -9,7 +9,9 @@ use std::time::Duration;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
 /// A longer job would delay its block, and save at most a tenth of its time.
-const MAX_JOB_DURATION: Duration = Duration::from_micros(3200);
+pub const MAX_JOB_DURATION: Duration = Duration::from_micros(3200);
+/// A shorter job would spend much of its time on its wake-up and on the fixed cost of a batch.
+pub const MIN_JOB_DURATION: Duration = Duration::from_micros(600);
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
 
@@ -62,8 +64,9 @@ pub fn verify_requests(cluster_id: &Digest, requests: &[SignedRequest]) -> Verdi
 }
 
 /// `verification_time` is that of one signature.
-pub fn compute_max_batch_size(verification_time: Duration) -> usize {
-    (MAX_JOB_DURATION.as_nanos() / verification_time.as_nanos().max(1)).max(1) as usize
+pub fn compute_batch_size(job_duration: Duration, verification_time: Duration) -> usize {
+    let job_duration = job_duration.clamp(MIN_JOB_DURATION, MAX_JOB_DURATION);
+    (job_duration.as_nanos() / verification_time.as_nanos().max(1)).max(1) as usize
 }
 
 /// Divides `requests` into the fewest batches of equal size that do not exceed `max_size`.

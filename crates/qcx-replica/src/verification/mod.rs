@@ -11,7 +11,9 @@ mod verdict_table;
 mod verified_block;
 
 pub use batch::Verdicts;
-pub(crate) use batch::{compute_max_batch_size, split_into_batches, verify_requests};
+pub(crate) use batch::{
+    MAX_JOB_DURATION, MIN_JOB_DURATION, compute_batch_size, split_into_batches, verify_requests,
+};
 pub use relayed::RelayedRequest;
 pub use stage::{Verification, VerificationInput};
 pub(crate) use verdict_table::VerdictTable;

@@ -1,21 +1,17 @@
 //! The verification stage. Ordering sends it the requests that this replica attests or relays.
 
 use super::relayed::{RelayedQueue, RelayedRequest};
-use super::{Verdicts, compute_max_batch_size, split_into_batches, verify_requests};
+use super::{Verdicts, verify_requests};
 use crate::execution::{ExecutionInput, ExecutionMessage};
 use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, SignedRequest, Timestamp};
 use std::sync::Arc;
-use std::time::Duration;
-
-/// The cost per signature hardly falls between 64 and this size.
-const MIN_BATCH_SIZE_LIMIT: usize = 128;
 
 #[derive(Debug)]
 pub enum VerificationInput {
-    /// The valid ones are attested to the peers.
+    /// One batch. The valid ones are attested to the peers.
     Attest(Vec<SignedRequest>),
     /// From this stage's jobs, and from ordering for requests that were verified at intake. The
     /// valid ones are attested to the peers.
@@ -27,11 +23,6 @@ pub enum VerificationInput {
 pub struct Verification {
     cluster_id: Digest,
     group: GroupId,
-    unverified: Vec<SignedRequest>,
-    /// Follows the 80th percentile of the sizes of `unverified`. So sustained load is verified in large
-    /// batches, which cost least, and a burst in parallel ones, which finish first.
-    batch_size_limit: usize,
-    max_batch_size: usize,
     unattested: Vec<Digest>,
     /// Those that execution has not been sent.
     verdicts: Verdicts,
@@ -40,43 +31,19 @@ pub struct Verification {
 }
 
 impl Verification {
-    /// `verification_time` is that of one signature.
-    pub fn new(context: &ReplicaContext, verification_time: Duration) -> Self {
+    pub fn new(context: &ReplicaContext) -> Self {
         let ReplicaContext { cluster_id, group, .. } = *context;
-        let (unverified, unattested, verdicts, relayed_queues) = Default::default();
-        let max_batch_size = compute_max_batch_size(verification_time);
-        let batch_size_limit = MIN_BATCH_SIZE_LIMIT.min(max_batch_size);
-        Self {
-            cluster_id,
-            group,
-            unverified,
-            batch_size_limit,
-            max_batch_size,
-            unattested,
-            verdicts,
-            relayed_queues,
-        }
+        let (unattested, verdicts, relayed_queues) = Default::default();
+        Self { cluster_id, group, unattested, verdicts, relayed_queues }
     }
 
-    fn spawn_jobs(&mut self, outbox: &mut Outbox) {
-        if self.unverified.is_empty() {
-            return;
-        }
-        let Self { cluster_id, batch_size_limit: limit, .. } = *self;
-        let next_limit =
-            if self.unverified.len() > limit { limit + limit / 16 } else { limit - limit / 64 };
-        self.batch_size_limit = next_limit.max(MIN_BATCH_SIZE_LIMIT).min(self.max_batch_size);
-        let sizes = Vec::from_iter(split_into_batches(&self.unverified, limit).map(<[_]>::len));
-        // Cloning a request would write to its reference count, which other cores have in cache.
-        let mut requests = self.unverified.drain(..);
-        for size in sizes {
-            let batch = Vec::from_iter(requests.by_ref().take(size));
-            let job = Job::new(move || {
-                let verdicts = verify_requests(&cluster_id, &batch);
-                ReplicaInput::Verification(VerificationInput::AttestVerified(verdicts))
-            });
-            outbox.push(Effect::Spawn(self.group, job));
-        }
+    fn spawn_job(&self, batch: Vec<SignedRequest>, outbox: &mut Outbox) {
+        let cluster_id = self.cluster_id;
+        let job = Job::new(move || {
+            let verdicts = verify_requests(&cluster_id, &batch);
+            ReplicaInput::Verification(VerificationInput::AttestVerified(verdicts))
+        });
+        outbox.push(Effect::Spawn(self.group, job));
     }
 
     fn verify_relayed_requests(&mut self, outbox: &mut Outbox) {
@@ -113,9 +80,9 @@ impl Verification {
 impl Stage for Verification {
     type Input = VerificationInput;
 
-    fn handle(&mut self, input: VerificationInput, _: Timestamp, _: &mut Outbox) {
+    fn handle(&mut self, input: VerificationInput, _: Timestamp, outbox: &mut Outbox) {
         match input {
-            VerificationInput::Attest(requests) => self.unverified.extend(requests),
+            VerificationInput::Attest(batch) => self.spawn_job(batch, outbox),
             VerificationInput::AttestVerified(Verdicts { valid, invalid }) => {
                 self.unattested.extend(&valid);
                 self.verdicts.valid.extend(valid);
@@ -130,7 +97,6 @@ impl Stage for Verification {
     }
 
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
-        self.spawn_jobs(outbox);
         self.verify_relayed_requests(outbox);
         self.publish_verdicts(outbox);
         self.relayed_queues.iter().any(|queue| !queue.requests.is_empty()).then_some(now)

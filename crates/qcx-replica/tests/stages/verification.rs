@@ -34,8 +34,7 @@ fn list_deferred(
 }
 
 fn run_verification(harness: &FrontendHarness, input: VerificationInput) -> Outbox {
-    let mut stage =
-        Verification::new(&harness.venue.create_replica_context(0), MIN_VERIFICATION_TIME);
+    let mut stage = Verification::new(&harness.venue.create_replica_context(0));
     let mut outbox = Outbox::new();
     stage.handle(input, START_TIME, &mut outbox);
     let deadline = poll_until_idle(&mut stage, START_TIME, &mut outbox, |input| {
@@ -136,24 +135,6 @@ fn only_valid_signatures_are_attested() {
         _ => Vec::new(),
     });
     assert_eq!(Vec::from_iter(attested), expected);
-}
-
-#[test]
-fn burst_is_verified_in_parallel_and_sustained_load_in_one_batch() {
-    let mut harness = FrontendHarness::new(FrontendConfig::default());
-    let mut stage =
-        Verification::new(&harness.venue.create_replica_context(0), MIN_VERIFICATION_TIME);
-    let requests = harness.sign_orders(1, 500);
-    let mut count_jobs = |request_count: usize| {
-        let (input, mut outbox) = (requests[..request_count].to_vec(), Outbox::new());
-        stage.handle(VerificationInput::Attest(input), START_TIME, &mut outbox);
-        stage.poll(START_TIME, &mut outbox);
-        outbox.iter().filter(|effect| matches!(effect, Effect::Spawn(..))).count()
-    };
-    let job_counts = Vec::from_iter((0..25).map(|_| count_jobs(500)));
-    assert_eq!((job_counts[0], job_counts[24]), (4, 1));
-    assert!((0..100).all(|_| count_jobs(50) == 1));
-    assert_eq!(count_jobs(500), 4);
 }
 
 #[test]

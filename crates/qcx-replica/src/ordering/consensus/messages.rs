@@ -130,15 +130,29 @@ impl Consensus {
             *latest = Some(vote);
         }
         self.pacemaker.insert_vote(voter, vote);
-        if self.is_qc_needed(vote.statement.block)
-            && let Some(qc) = self.pacemaker.form_qc(env.committees(), vote.statement)
+        if voter != env.operator {
+            self.try_form_qc(env, health, vote.statement);
+        }
+        Ok(())
+    }
+
+    /// An own vote that completes a quorum also completes the peers' quorums. So it leaves first, and
+    /// the next poll verifies their votes.
+    pub fn poll_own_vote(&mut self, env: &Environment, health: &mut PeerHealth) {
+        if let Some(vote) = self.latest_statements[env.operator.index()].vote {
+            self.try_form_qc(env, health, vote.statement);
+        }
+    }
+
+    fn try_form_qc(&mut self, env: &Environment, health: &mut PeerHealth, vote: VoteStatement) {
+        if self.is_qc_needed(vote.block)
+            && let Some(qc) = self.pacemaker.form_qc(env.committees(), vote)
         {
             self.record_verified_qc(env, health, qc);
-            if self.pacemaker.high_qc().view() == view {
+            if self.pacemaker.high_qc().view() == vote.block.view {
                 self.view_state.qc_formed_at = Some(env.now);
             }
         }
-        Ok(())
     }
 
     pub fn handle_order_vote(

@@ -359,6 +359,12 @@ impl RequestStore {
         self.rewrite.take_if(|sequences| sequences.end <= synced_sequence);
     }
 
+    /// A block can hold requests that this replica admitted after its own segment. Without a verdict
+    /// from their verifiers, every replica would verify them after the commit.
+    pub fn flush_verification_queue(&mut self, env: &mut Environment) {
+        self.verification_queue.flush(env);
+    }
+
     /// Passes the requests that are due to the verification stage.
     pub fn poll(&mut self, env: &mut Environment, chain: &CommittedChain) {
         self.quarantine.poll(env, &mut self.pool, chain);

@@ -1,6 +1,6 @@
 use super::*;
 use crate::ordering::fixture::*;
-use crate::verification::VerificationInput;
+use crate::verification::{VerificationInput, select_verifiers};
 use crate::{Effect, ReplicaInput};
 
 #[test]
@@ -95,4 +95,33 @@ fn request_of_a_long_stall_is_written_once() {
         store.rewrite_old_requests(START_TIME);
         assert!(store.take_unwritten_requests(sequence).is_empty(), "record {sequence}");
     }
+}
+
+#[test]
+fn full_verification_batches_start_at_once_and_a_vote_starts_the_remainder() {
+    let (Components { mut env, health, mut chain, mut store, .. }, _) = Components::start();
+    env.config.verification_time = Duration::from_micros(100);
+    env.pacing.set_active_group_count(2);
+    env.begin_poll(env.now);
+    let list_batch_sizes = |env: &mut Environment| {
+        Vec::from_iter(take_effects(env).into_iter().filter_map(|effect| match effect {
+            Effect::Deliver(_, ReplicaInput::Verification(VerificationInput::Attest(batch))) => {
+                Some(batch.len())
+            }
+            _ => None,
+        }))
+    };
+    let mut lifetimes = (0..).map(|index| SECOND + index * Duration::from_millis(10));
+    let is_selected = |lifetime: &Duration| {
+        select_verifiers(START_TIME + *lifetime, |_| true).any(|id| id == env.operator)
+    };
+    let lifetime = lifetimes.find(is_selected).unwrap();
+    for number in 0..20 {
+        store.insert_admitted(&env, &health, &mut chain, create_request(number, lifetime), false);
+    }
+    // A round takes 2.5 ms, and has no segment yet.
+    store.poll(&mut env, &chain);
+    assert_eq!(list_batch_sizes(&mut env), [8, 8]);
+    store.flush_verification_queue(&mut env);
+    assert_eq!(list_batch_sizes(&mut env), [4]);
 }

@@ -1,17 +1,24 @@
-//! Selects the pooled requests that this replica verifies for its peers, and batches them.
+//! Selects the pooled requests that this replica verifies for its peers, and batches them so that
+//! their verdicts precede the commit; see journal/verification-batches.md.
 
 use crate::ReplicaInput;
 use crate::ordering::environment::Environment;
 use crate::ordering::peer_health::PeerHealth;
-use crate::verification::{Verdicts, VerificationInput, select_verifiers};
+use crate::verification::{
+    MIN_JOB_DURATION, Verdicts, VerificationInput, compute_batch_size, select_verifiers,
+};
 use qcx_protocol::{Digest, OperatorId, SignedRequest, Timestamp};
 use std::time::Duration;
+
+/// A block commits about one round after its segments. A batch nominally takes this share of a
+/// round, because a busy machine with cold caches needs twice the nominal time.
+const JOB_SHARE_OF_ROUND: f64 = 0.35;
 
 #[derive(Default)]
 pub(super) struct VerificationQueue {
     requests: Vec<SignedRequest>,
     verified_digests: Vec<Digest>,
-    sent_at: Timestamp,
+    flushed_at: Timestamp,
 }
 
 impl VerificationQueue {
@@ -36,19 +43,42 @@ impl VerificationQueue {
         }
     }
 
+    /// A full batch starts at once, and the remainder with the next segment.
     pub fn poll(&mut self, env: &mut Environment) {
+        self.start_full_batches(env);
         let interval = Duration::from_micros(env.config.verification_interval_us);
         let is_empty = self.requests.is_empty() && self.verified_digests.is_empty();
-        let is_round_due = env.pacing.interval().is_none() || env.pacing.sealed_at() > self.sent_at;
-        if !is_empty && is_round_due && env.poll_deadline(self.sent_at + interval) {
-            self.sent_at = env.now;
+        let is_round_due =
+            env.pacing.interval().is_none() || env.pacing.sealed_at() > self.flushed_at;
+        if !is_empty && is_round_due && env.poll_deadline(self.flushed_at + interval) {
+            self.flushed_at = env.now;
+            self.flush(env);
+        }
+    }
+
+    pub fn flush(&mut self, env: &mut Environment) {
+        self.start_full_batches(env);
+        if !self.requests.is_empty() {
+            let input = VerificationInput::Attest(std::mem::take(&mut self.requests));
+            env.deliver_input(ReplicaInput::Verification(input));
+        }
+        if !self.verified_digests.is_empty() {
             let valid = std::mem::take(&mut self.verified_digests);
-            for input in [
-                VerificationInput::Attest(std::mem::take(&mut self.requests)),
-                VerificationInput::AttestVerified(Verdicts { valid, invalid: Vec::new() }),
-            ] {
-                env.deliver_input(ReplicaInput::Verification(input));
-            }
+            let input = VerificationInput::AttestVerified(Verdicts { valid, invalid: Vec::new() });
+            env.deliver_input(ReplicaInput::Verification(input));
+        }
+    }
+
+    fn start_full_batches(&mut self, env: &mut Environment) {
+        let job_duration = (env.pacing.interval())
+            .map_or(MIN_JOB_DURATION, |interval| interval.mul_f64(JOB_SHARE_OF_ROUND));
+        let batch_size = compute_batch_size(job_duration, env.config.verification_time);
+        let batch_count = self.requests.len() / batch_size;
+        // Cloning a request would write to its reference count, which other cores have in cache.
+        let mut requests = self.requests.drain(..batch_count * batch_size);
+        for _ in 0..batch_count {
+            let input = VerificationInput::Attest(requests.by_ref().take(batch_size).collect());
+            env.deliver_input(ReplicaInput::Verification(input));
         }
     }
 }
