@@ -26,7 +26,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Several times the size of a level 2 cache.
 const EVICTION_BYTES: usize = 4 << 20;
 /// The default of `replica.execution.min_events_per_thread`.
-const MIN_EVENTS_PER_JOB: usize = 192;
+const MIN_EVENTS_PER_JOB: usize = 96;
 
 fn count_events(batch: &CertifiedBatch) -> usize {
     batch.block.requests.iter().map(|request| request.event_count()).sum()

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// More jobs than threads let the others make up for a thread that starts late.
-const MAX_JOBS_PER_BLOCK: usize = 12;
+const MAX_JOBS_PER_BLOCK: usize = 24;
 const MIN_REPORTED_SHARD_DELAY: Duration = Duration::from_millis(20);
 /// The job size of `execute_block`.
 const OFFLINE_EVENTS_PER_JOB: usize = 256;

@@ -131,7 +131,7 @@ pub struct ExecutionConfig {
 impl Default for ExecutionConfig {
     fn default() -> Self {
         Self {
-            min_events_per_thread: 192,
+            min_events_per_thread: 96,
             max_waiting_reads: 65_536,
             max_waiting_reads_per_connection: 4_096,
             verification_time: qcx_protocol::signature::MIN_VERIFICATION_TIME,
