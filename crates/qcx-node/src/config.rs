@@ -127,8 +127,8 @@ pub struct NetworkConfig {
     pub client_handshake_timeout_ms: u64,
     /// A client that sends nothing for this long, not even a ping, is disconnected.
     pub client_idle_timeout_ms: u64,
-    /// A busy frontend reads its clients at most this often, so that signature batches fill and
-    /// senders need not wake it. An idle one reads at once.
+    /// A busy frontend reads its clients at this interval, so that senders need not wake it. An idle
+    /// one reads at once. `ReadSchedule` adapts the interval to a paced group's rounds.
     pub client_read_interval_us: u64,
     /// Whether a request that is read over 1 ms late gets the kernel's receive time as its
     /// timestamp; see journal/fairness-by-send-times.md.

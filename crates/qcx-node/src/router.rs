@@ -16,8 +16,10 @@ use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{ConnectionId, Effect, PeerMessage, ReplicaInput};
 use std::time::Duration;
 
-/// Attestations and header signatures wait this long to share a packet with a vote.
-const MAX_BROADCAST_DELAY: Duration = Duration::from_millis(2);
+/// Header signatures wait this long to share a packet with a vote.
+const MAX_HEADER_DELAY: Duration = Duration::from_millis(2);
+/// The same for attestations. It exceeds a log write, but a committed block may already wait for them.
+const MAX_ATTESTATION_DELAY: Duration = Duration::from_micros(700);
 
 /// A stage's input. One from a peer counts against that peer's quota until it has been handled.
 pub(crate) struct Delivery<T> {
@@ -46,6 +48,12 @@ impl<'a> Router<'a> {
                 self.shared.readers.spawn_job(group, job)
             }
             Effect::Spawn(group, job) => self.shared.workers.spawn_job(group, job),
+            Effect::StartRound { next_seal_at } => {
+                for frontend in &self.shared.frontends {
+                    let command = FrontendCommand::StartRound { next_seal_at };
+                    frontend.mailbox.push(command, &mut self.wake_list);
+                }
+            }
             Effect::NotifyFrontends(group, notice) => self.notify_frontends(group, &notice),
             Effect::SendToPeer(group, peer, message) => {
                 self.send_to_peers(
@@ -56,8 +64,14 @@ impl<'a> Router<'a> {
                 );
             }
             Effect::Broadcast(group, message) => {
-                let is_deferrable = matches!(message, PeerMessage::Execution(_));
-                let deadline = is_deferrable.then(|| self.shared.clock.now() + MAX_BROADCAST_DELAY);
+                let max_delay = match message {
+                    PeerMessage::Execution(ExecutionMessage::Attestations(_)) => {
+                        Some(MAX_ATTESTATION_DELAY)
+                    }
+                    PeerMessage::Execution(_) => Some(MAX_HEADER_DELAY),
+                    _ => None,
+                };
+                let deadline = max_delay.map(|delay| self.shared.clock.now() + delay);
                 self.send_to_peers(
                     group,
                     Recipients::All,
@@ -119,11 +133,6 @@ impl<'a> Router<'a> {
             ReplicaInput::Verification(input) => {
                 handle.verification.push(Delivery { input, permit }, wake_list)
             }
-            // Only the next block needs them.
-            ReplicaInput::Execution(
-                input @ (ExecutionInput::Peer(_, ExecutionMessage::Attestations(_))
-                | ExecutionInput::Verdicts(_)),
-            ) => handle.execution.push_deferred(Delivery { input, permit }),
             ReplicaInput::Execution(input) => {
                 if let ExecutionInput::Execute(block) = &input {
                     handle
@@ -156,7 +165,8 @@ impl<'a> Router<'a> {
             ReplicaInput::Ordering(Admit(_)) if is_paced() => {
                 self.shared.config.replica.ordering.pacing_interval_us
             }
-            ReplicaInput::Ordering(Admit(_)) => 1_000,
+            // A proposal or a vote may wait for these requests.
+            ReplicaInput::Ordering(Admit(_)) => 200,
             ReplicaInput::Ordering(Executed { deadline: None, .. } | Stored { .. }) => 5_000,
             ReplicaInput::Ordering(Executed { .. }) => 1_000,
             ReplicaInput::Execution(ExecutionInput::Peer(_, ExecutionMessage::Headers(_))) => 8_000,

@@ -127,6 +127,10 @@ pub enum Effect {
     Spawn(GroupId, Job),
     /// Delivers a notice to every frontend of this node.
     NotifyFrontends(GroupId, FrontendNotice),
+    /// A paced group has sealed its segment. The driver may time its socket reads by this.
+    StartRound {
+        next_seal_at: Timestamp,
+    },
     SendToPeer(GroupId, OperatorId, PeerMessage),
     /// Sends a message to the three other replicas of the group.
     Broadcast(GroupId, PeerMessage),

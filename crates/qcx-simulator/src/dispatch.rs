@@ -230,7 +230,7 @@ impl Simulation {
                 self.send_to_source(index, source, &message)
             }
             Effect::DisconnectClient(connection) => self.close_after_queued_frames(connection),
-            Effect::MarkAccountClient(_) => {}
+            Effect::MarkAccountClient(_) | Effect::StartRound { .. } => {}
             Effect::Halt(cause) => self.halt_node(index, &cause),
             Effect::Report(_, report) => self.record_report(index, report),
         }

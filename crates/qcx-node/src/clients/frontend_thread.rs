@@ -2,6 +2,7 @@
 
 use super::addresses::AddressPermit;
 use super::call_quota::CallQuota;
+use super::read_schedule::ReadSchedule;
 use super::request_batch::RequestBatch;
 use super::table::{ClientFrame, ClientTable};
 use crate::mailbox::Inbox;
@@ -15,7 +16,7 @@ use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::{FrontendInput, FrontendNotice};
 use qcx_replica::stage::StageReport;
 use qcx_replica::{ConnectionId, Effect, Outbox, ReplicaInput};
-use qcx_transport::{Connection, ReadPacer};
+use qcx_transport::Connection;
 use std::time::Duration;
 
 /// Also bounds how long deferred notices accumulate in the mailbox.
@@ -32,6 +33,9 @@ pub(crate) enum FrontendCommand {
     Send(ConnectionId, Vec<u8>),
     DeliverAfterWrite(ConnectionId, GroupId, Box<ReplicaInput>),
     Close(ConnectionId),
+    StartRound {
+        next_seal_at: Timestamp,
+    },
 }
 
 struct FrontendThread<'a> {
@@ -43,6 +47,7 @@ struct FrontendThread<'a> {
     call_quota: CallQuota,
     outbox: Outbox,
     request_batch: RequestBatch,
+    read_schedule: ReadSchedule,
 }
 
 pub(crate) fn run_frontend_thread(
@@ -54,6 +59,7 @@ pub(crate) fn run_frontend_thread(
     let clients = ClientTable::new(shared, index, inbox.poller.registry().try_clone()?);
     let (stage_deadline, outbox) = (Timestamp::ZERO, Outbox::new());
     let call_quota = CallQuota::default();
+    let read_interval = Duration::from_micros(shared.config.network.client_read_interval_us);
     let mut thread = FrontendThread {
         shared,
         index,
@@ -63,19 +69,19 @@ pub(crate) fn run_frontend_thread(
         call_quota,
         outbox,
         request_batch: RequestBatch::default(),
+        read_schedule: ReadSchedule::new(read_interval),
     };
-    let mut next_eviction_at = Timestamp::ZERO;
-    let mut pacer =
-        ReadPacer::new(Duration::from_micros(shared.config.network.client_read_interval_us));
+    let (mut next_eviction_at, mut has_paused) = (Timestamp::ZERO, false);
     let progress = &shared.intake.read_progress[usize::from(index)];
     if shared.config.network.kernel_timestamps {
         progress.enable_tracking(inbox.poller.registry().try_clone()?);
     }
     while !shared.lifecycle.is_stopped() {
         thread.send_results(&mut inbox)?;
-        let read_delay = pacer.next_read_at() - shared.clock.now();
+        let read_delay = thread.read_schedule.next_read_at() - shared.clock.now();
         if !read_delay.is_zero() {
             inbox.wait_for_items(read_delay);
+            has_paused = true;
             continue;
         }
         let now = shared.clock.now();
@@ -83,13 +89,17 @@ pub(crate) fn run_frontend_thread(
             next_eviction_at = now + EVICTION_INTERVAL;
             thread.clients.evict_clients(now);
         }
-        let polled_at = thread.wait_for_events(&mut inbox, next_eviction_at)?;
+        // After a pause, events are almost always pending, so a wait for them would only cost a system call.
+        let deadline =
+            if std::mem::take(&mut has_paused) { Timestamp::ZERO } else { next_eviction_at };
+        let polled_at = thread.wait_for_events(&mut inbox, deadline)?;
         // Results leave before new requests are read, so they wait for no signature verification,
         // and writing them does not hold back the intake watermark.
         thread.send_results(&mut inbox)?;
         if thread.clients.has_input() {
-            pacer.record_read(shared.clock.now());
+            let started_at = shared.clock.now();
             thread.admit_requests()?;
+            thread.read_schedule.record_read(started_at, shared.clock.now());
         }
         progress.record_read(polled_at);
         Router::new(shared, Lane::Consensus).finish_intake_batch(index.into());
@@ -124,7 +134,7 @@ impl<'a> FrontendThread<'a> {
         let mut polled_at = Timestamp::ZERO;
         if self.shared.config.network.kernel_timestamps {
             let progress = &self.shared.intake.read_progress[usize::from(self.index)];
-            progress.set_idle(!has_work);
+            progress.set_idle(deadline != Timestamp::ZERO);
             Router::new(self.shared, Lane::Consensus).finish_intake_batch(self.index.into());
             inbox.wait_and_notify(deadline, || {
                 progress.set_idle(false);
@@ -160,6 +170,9 @@ impl<'a> FrontendThread<'a> {
                 return self.clients.deliver_after_write(id.serial, group, input);
             }
             FrontendCommand::Close(id) => return self.clients.close_client(id.serial),
+            FrontendCommand::StartRound { next_seal_at } => {
+                return self.read_schedule.start_round(next_seal_at);
+            }
         };
         self.stage.handle(input, self.shared.clock.now(), &mut self.outbox);
         self.stage_deadline = Timestamp::ZERO;

@@ -4,6 +4,7 @@ mod addresses;
 mod call_quota;
 mod frontend_thread;
 mod handshake;
+mod read_schedule;
 mod request_batch;
 mod table;
 

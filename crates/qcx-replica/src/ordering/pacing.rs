@@ -103,6 +103,11 @@ impl Pacing {
             self.interval.is_some_and(|interval| now >= self.sealed_at + interval / 2);
     }
 
+    /// A peer whose clock is ahead starts each round before this replica's own timer does.
+    pub fn predict_seal_time(&self) -> Option<Timestamp> {
+        Some(self.sealed_at + self.get_seal_interval()?.min(self.interval?))
+    }
+
     /// The minimum time from the last seal to the next, if the group is paced.
     pub fn get_seal_interval(&self) -> Option<Duration> {
         let interval = self.interval?;

@@ -11,7 +11,7 @@ use super::environment::Environment;
 use super::peer_health::PeerHealth;
 use super::safety_rules::TipSigner;
 use super::{Defence, Heartbeat, OrderingMessage};
-use crate::ClockOffset;
+use crate::{ClockOffset, Effect};
 use foldhash::{HashMap, HashSet};
 use log_clock::LogClock;
 use log_quota::LogQuota;
@@ -393,6 +393,9 @@ impl ArrivalLogs {
         let sign_tip = |tip| self.signer.sign_tip(tip);
         let signed = self.own_log.seal_segment(complete_until, complaint, env.now, sign_tip);
         env.pacing.record_seal(env.now);
+        if let Some(next_seal_at) = env.pacing.predict_seal_time() {
+            env.push_effect(Effect::StartRound { next_seal_at });
+        }
         env.broadcast_message(OrderingMessage::Segment(Box::new(signed)));
     }
 
