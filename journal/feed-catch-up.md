@@ -28,3 +28,11 @@ restarts. A feed with an update in flight at every lookup is still polled contin
 An earlier power-loss run had 69 reports of missing updates: 64 sequence gaps and 5 makers' fills. Its cluster had been erased
 while the feeds lagged. Eight runs with a restart of all four nodes, one of them before these changes, let the feeds finish.
 The check found no gap in them.
+
+## A lookup that never ended
+
+A profile of a gateway at a 20 ms round trip showed 4% of its time in lookup replies, although no update was missing. After a resumption or a periodic poll, a feed searches for its end until three operators report that it has no further update.
+A feed that grows in every round trip never gets such a report, so the client fetched its updates a second time, for as long as the load lasted. On a loopback the lookup soon wins, which hid this.
+
+A live update with three signatures now ends the search, because two honest nodes then announce every later one. In a scripted test of 50 round trips, the lookups fell from 67 to at most 8.
+A reply that contains nothing new would be weaker evidence: one lying node could give it.

@@ -172,6 +172,18 @@ impl Feeds {
         feed.update_lookup(context, lookups, &mut self.shared, id);
     }
 
+    /// Call before `on_update` if three sessions have just certified update `index`. Two honest nodes
+    /// then announce all later ones. No lookup could find the end of a feed that grows in each round trip.
+    pub fn confirm_live_delivery(&mut self, id: FeedId, index: u64) {
+        if let Some(feed) = self.feeds.get_mut(&id)
+            && feed.is_end_unknown
+            && feed.next_index == Some(index)
+        {
+            feed.is_end_unknown = false;
+            self.active_polls.remove(&id);
+        }
+    }
+
     pub fn create_own_lookup(&self, context: &Context, id: FeedId) -> Lookup {
         let (feed, shard) = (&self.feeds[&id], id.shard());
         let first_index = feed.next_index.expect("a feed with a lookup has a next_index");

@@ -7,6 +7,7 @@ use super::ClientCore;
 use super::assembler::VerifiedLeaf;
 use super::leaves::LeafFormat;
 use super::lookups::LookupTarget;
+use super::messages::LeafSource;
 use super::sessions::Sessions;
 use super::types::{FeedId, NodeIndex, OperatorSet};
 use foldhash::HashSet;
@@ -231,11 +232,13 @@ impl ClientCore {
             (NodeMessage::CommitteeChanged(changes), _) => {
                 _ = self.apply_committee_changes(&changes)
             }
-            (NodeMessage::Batch(batch), _) => self.apply_follower_batches(node, vec![batch], false),
+            (NodeMessage::Batch(batch), _) => {
+                self.apply_follower_batches(node, vec![batch], LeafSource::History)
+            }
             (NodeMessage::LookupReply { call, batches }, _) if self.lookups.is_pending(call) => {
                 let (batch_count, delivered_count) = (batches.len(), self.feeds.delivered_count());
-                let is_outcome_lookup = self.lookups.is_outcome_lookup(call);
-                self.apply_follower_batches(node, batches, is_outcome_lookup);
+                let source = self.lookups.get_leaf_source(call);
+                self.apply_follower_batches(node, batches, source);
                 let has_progressed = self.feeds.delivered_count() > delivered_count;
                 if let Some(result @ (LookupTarget::Feed(_) | LookupTarget::Gaps(_), _)) =
                     self.lookups.end_follower_attempt(call)
@@ -256,7 +259,7 @@ impl ClientCore {
         &mut self,
         node: NodeIndex,
         batches: Vec<ProvenLeaves>,
-        is_outcome_lookup: bool,
+        source: LeafSource,
     ) {
         let (context, mut byte_count) = (&mut self.context, 0);
         let committees = &context.verifier.committees;
@@ -280,7 +283,7 @@ impl ClientCore {
             self.leaf_buffer.extend(leaves.into_iter().map(convert_leaf));
             Some(())
         });
-        self.dispatch_leaves(is_outcome_lookup);
+        self.dispatch_leaves(source);
         if result.is_none() {
             self.context.statistics.node_fault_count += 1;
             let follower = &mut self.context.followers.followers[convert_follower_index(node)];

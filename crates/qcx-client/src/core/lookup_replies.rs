@@ -3,6 +3,7 @@
 use super::ClientCore;
 use super::assembler::verify_history;
 use super::lookups::LookupMiss;
+use super::messages::LeafSource;
 use super::types::NodeIndex;
 use qcx_protocol::OPERATOR_COUNT;
 use qcx_protocol::message::{CallId, MAX_LOOKUP_REPLY_BATCHES, ProvenLeaves};
@@ -59,12 +60,12 @@ impl ClientCore {
         let leaves = batches.iter().flat_map(|batch| &batch.leaves);
         self.lookups.record_reply_size(leaves.map(|leaf| leaf.bytes.len()).sum());
         let certificates = verify_history(&mut self.context, node, batches, &mut self.leaf_buffer);
-        let is_outcome_lookup = self.lookups.is_outcome_lookup(call);
-        self.dispatch_leaves(is_outcome_lookup);
+        let source = self.lookups.get_leaf_source(call);
+        self.dispatch_leaves(source);
         for certificate in certificates {
             self.assembler.apply_certificate(&mut self.context, certificate, &mut self.leaf_buffer);
         }
-        self.dispatch_leaves(false);
+        self.dispatch_leaves(LeafSource::History);
         let has_progressed = self.feeds.delivered_count() > delivered_count;
         self.on_lookup_response(node, call, miss, has_progressed.then_some(batch_count));
     }

@@ -6,6 +6,7 @@
 use super::calls::{CallTable, MAX_CALLS_IN_FLIGHT};
 use super::context::Context;
 use super::feeds::Feeds;
+use super::messages::LeafSource;
 use super::types::{EventId, FeedId, NodeIndex, OperatorSet};
 use super::update_lookups::UpdateId;
 use qcx_protocol::message::{CallId, ClientMessage, Lookup};
@@ -179,10 +180,11 @@ impl Lookups {
         self.table.contains(call)
     }
 
-    pub fn is_outcome_lookup(&mut self, call: CallId) -> bool {
-        self.table
-            .get_mut(call)
-            .is_some_and(|pending| matches!(pending.target, LookupTarget::Outcome(_)))
+    pub fn get_leaf_source(&mut self, call: CallId) -> LeafSource {
+        match self.table.get_mut(call).map(|pending| &pending.target) {
+            Some(LookupTarget::Outcome(_)) => LeafSource::OutcomeLookup,
+            _ => LeafSource::History,
+        }
     }
 
     pub fn on_tick(&mut self, now: Timestamp) {

@@ -28,6 +28,14 @@ pub(crate) fn decode_frame(frame: &[u8]) -> Result<NodeMessage, DecodeError> {
     decode_limit::decode_with_limit(frame, MAX_DECODED_BYTES).map(|(message, _)| message)
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LeafSource {
+    /// Three sessions have signed the batch without a lookup.
+    Live,
+    OutcomeLookup,
+    History,
+}
+
 impl ClientCore {
     /// Handles a message from `node`, whose operator the transport has authenticated.
     /// A connection starts with its `Welcome`; there is no separate call for it.
@@ -198,7 +206,7 @@ impl ClientCore {
 
     fn on_batch(&mut self, node: NodeIndex, batch: BatchMessage) {
         self.assembler.add_batch(&mut self.context, node, batch, &mut self.leaf_buffer);
-        self.dispatch_leaves(false);
+        self.dispatch_leaves(LeafSource::Live);
     }
 
     /// Reports input from `node`, so that a frame that arrives slowly is not taken for silence.
@@ -278,7 +286,7 @@ impl ClientCore {
         self.next_tick_at = context.now;
     }
 
-    pub(super) fn dispatch_leaves(&mut self, is_outcome_lookup: bool) {
+    pub(super) fn dispatch_leaves(&mut self, source: LeafSource) {
         let mut leaves = std::mem::take(&mut self.leaf_buffer);
         let mut remaining = leaves.drain(..);
         for position in 0usize.. {
@@ -290,7 +298,7 @@ impl ClientCore {
                 VerifiedLeaf::Account(certified) => {
                     let (header, update) = (certified.header(), &certified.update);
                     self.context.observe_height(header.group, header.height);
-                    self.on_certified_records(&certified, is_outcome_lookup);
+                    self.on_certified_records(&certified, source == LeafSource::OutcomeLookup);
                     let Some(index) = update.feed_index else { continue };
                     let feed = FeedId::Account(update.shard, update.account);
                     self.continue_bot_check((feed, index), &certified);
@@ -308,6 +316,9 @@ impl ClientCore {
                     (feed, index, ClientEvent::UnsupportedUpdate(feed, index))
                 }
             };
+            if source == LeafSource::Live {
+                self.feeds.confirm_live_delivery(feed, index);
+            }
             self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, Some(event));
         }
         drop(remaining);

@@ -147,7 +147,7 @@ fn gaps_of_two_feeds_share_one_lookup() {
 }
 
 #[test]
-fn repeated_lookup_fetches_no_update_that_has_arrived_live() {
+fn lost_lookup_is_not_repeated_after_a_live_update() {
     let mut venue = create_subscribed_venue();
     let is_reply = |message: &NodeMessage| matches!(message, NodeMessage::LookupReply { .. });
     venue.update_replicas(|replica| {
@@ -164,7 +164,7 @@ fn repeated_lookup_fetches_no_update_that_has_arrived_live() {
         })
     });
     venue.run_milliseconds(500);
-    assert!(venue.core.statistics().lookup_count > 1);
+    assert_eq!(venue.core.statistics().lookup_count, 1);
     assert_feeds_complete(&venue);
 }
 
@@ -251,4 +251,18 @@ fn feed_ends_with_an_error_at_a_leaf_that_does_not_decode() {
         "{:?}",
         venue.events
     );
+}
+
+#[test]
+fn feed_that_grows_in_each_round_trip_ends_its_lookup() {
+    let mut venue = create_subscribed_venue();
+    (venue.request_latency, venue.reply_latency) =
+        (Duration::from_millis(10), Duration::from_millis(10));
+    venue.core.unsubscribe_feed(ACCOUNT_FEED).unwrap();
+    venue.core.subscribe_account(venue.origin, FeedStart::Resume(3)).unwrap();
+    sell_to_trader(&mut venue, 1..200);
+    let lookup_count = venue.core.statistics().lookup_count;
+    assert!(lookup_count <= 8, "{lookup_count} lookups in 50 round trips");
+    venue.run_milliseconds(100);
+    assert_feeds_complete(&venue);
 }
