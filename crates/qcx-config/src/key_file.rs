@@ -5,7 +5,7 @@ use qcx_protocol::{PublicKey, SecretKey};
 use serde::Deserialize;
 use std::fs::File;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
 /// An Ed25519 seed.
@@ -18,6 +18,11 @@ struct KeyFields {
     public_key: PublicKey,
     #[serde(with = "hex")]
     secret_seed: [u8; 32],
+}
+
+/// The file beside `signing_key_path` that keeps the sealing seed of the retired `signing_key`.
+pub fn get_sealing_seed_path(signing_key_path: &Path, signing_key: &PublicKey) -> PathBuf {
+    signing_key_path.with_extension(format!("sealing-{signing_key:.16}.key"))
 }
 
 impl KeyFile {

@@ -10,7 +10,7 @@ mod watcher;
 
 pub use committee_file::{get_committee_path, load_committees, save_committees};
 pub use follower_file::{AuthorizedFollower, load_followers};
-pub use key_file::KeyFile;
+pub use key_file::{KeyFile, get_sealing_seed_path};
 pub use toml_file::{ConfigError, load_toml, save_toml};
 pub use venue_files::{load_genesis, load_topology, save_genesis, save_topology, split_address};
 pub use watcher::FileWatcher;

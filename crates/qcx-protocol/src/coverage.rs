@@ -54,6 +54,8 @@ define_rare_paths! {
     ExpiryCheckExtended,
     /// A replica opens a block with the request keys that a peer has served, instead of shares.
     BlockOpenedWithServedKeys,
+    /// A replica takes a block's verdicts from one peer, because a certified header covers them.
+    BlockOpenedWithHeader,
     /// A seat's new holder gets a pair key of its predecessor.
     PairKeyHandedOver,
 }

@@ -2,7 +2,7 @@
 
 use crate::keyring::Keyring;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
-use qcx_protocol::{CommitteeChain, Epoch, OperatorId, codec};
+use qcx_protocol::{CommitteeChain, Epoch, OperatorId, PublicKey, codec};
 use qcx_storage::Disk;
 use qcx_storage::committee::{read_committee_file, write_committee_file};
 use std::io;
@@ -36,6 +36,11 @@ impl SharedCommittees {
     /// This node's secrets of the committees that seal.
     pub(crate) fn keyring(&self) -> &Keyring {
         &self.keyring
+    }
+
+    /// Lets the node open the requests of the epochs in which its operator had `signing_key`.
+    pub fn add_retired_sealing_seed(&self, signing_key: PublicKey, seed: [u8; 32]) {
+        self.keyring.add_retired_seed(signing_key, seed);
     }
 
     fn read_state(&self) -> RwLockReadGuard<'_, State> {

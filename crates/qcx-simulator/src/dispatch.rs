@@ -32,6 +32,11 @@ impl Simulation {
         node.clock_origin = START_TIME + node.wall_clock_lead + skew;
         node.context.committees =
             SharedCommittees::new(node.configured_committees.clone(), node.context.operator);
+        let key = &node.context.signing_key;
+        node.stored_sealing_seeds.insert(key.public_key(), key.derive_sealing_seed());
+        for (&signing_key, &seed) in node.sealing_seeds.iter().chain(&node.stored_sealing_seeds) {
+            node.context.committees.add_retired_sealing_seed(signing_key, seed);
+        }
         let mut config = self.config.replica.clone();
         config.ordering.lost_peer = node.lost_peer.take();
         let (context, disk) = (node.context.clone(), Arc::new(node.disk.clone()));

@@ -1,7 +1,7 @@
 //! A simulated machine: its disk and clock, and the process that runs its stages.
 
 use crate::scheduler::TaskId;
-use qcx_protocol::{CommitteeChain, OperatorId, Timestamp};
+use qcx_protocol::{CommitteeChain, OperatorId, PublicKey, Timestamp};
 use qcx_replica::checkpoints::CheckpointStatus;
 use qcx_replica::execution::ExecutionStatus;
 use qcx_replica::frontend::FrontendInput;
@@ -12,6 +12,7 @@ use qcx_replica::{Effect, Job, Outbox, Replica, ReplicaContext, ReplicaInput, St
 use qcx_storage::MemoryDisk;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The wall time at which every run starts.
@@ -192,6 +193,10 @@ pub(crate) struct Node {
     pub context: ReplicaContext,
     /// The content of `committee.toml`.
     pub configured_committees: CommitteeChain,
+    /// Those that disaster recoveries have kept, each with its retired signing key.
+    pub sealing_seeds: BTreeMap<PublicKey, [u8; 32]>,
+    /// The same for the keys with which the node has started. A wipe of the disk erases them.
+    pub stored_sealing_seeds: BTreeMap<PublicKey, [u8; 32]>,
     /// Applies to the next start only.
     pub lost_peer: Option<OperatorId>,
     pub disk: MemoryDisk,
@@ -216,6 +221,8 @@ impl Node {
             .expect("the disk is empty");
         Self {
             configured_committees: CommitteeChain::from_genesis(&context.genesis),
+            sealing_seeds: BTreeMap::new(),
+            stored_sealing_seeds: BTreeMap::new(),
             lost_peer: None,
             context,
             backup: disk.copy_contents(),

@@ -22,6 +22,11 @@ impl Simulation {
         node.configured_committees = chain.clone();
     }
 
+    /// Makes the node's operator another one than before, which lacks the former sealing keys.
+    pub fn erase_sealing_seeds(&mut self, node: NodeIndex) {
+        self.nodes[node].stored_sealing_seeds.clear();
+    }
+
     /// Restarts the node as after `qcx recover`.
     pub fn restart_without_peer(&mut self, node: NodeIndex, lost_peer: OperatorId) {
         self.checker.record_recovery(self.nodes[node].context.operator, lost_peer);

@@ -82,6 +82,9 @@ pub trait RecoveryNode {
     /// Whether the node's keys in use are those of `committee`. Fails if its new keys are not either.
     fn has_installed_keys(&self, committee: &Committee) -> Result<bool, NodeFailure>;
 
+    /// Keeps the sealing seed of the former `signing_key`. The node gives it to its replicas at each start.
+    fn save_sealing_seed(&self, signing_key: PublicKey, seed: [u8; 32]) -> Result<(), NodeFailure>;
+
     /// Replaces the former keys, unless they belong to `committee`.
     fn install_keys(&self, committee: &Committee) -> Result<(), NodeFailure>;
 }

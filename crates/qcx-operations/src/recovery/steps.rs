@@ -281,7 +281,18 @@ impl<'a> Recovery<'a> {
         self.certify_rotation()?;
         self.node.save_committees(&self.chain)?;
         self.node.save_rotations(&self.plan.list_changes())?;
-        Ok(self.node.install_keys(self.chain.latest())?)
+        self.install_keys()
+    }
+
+    /// The logs' last blocks are still sealed, and no other key of their epoch may remain to open them.
+    fn install_keys(&self) -> Result<(), RecoveryError> {
+        let (former_key, committee) = (self.node.load_former_key()?, self.chain.latest());
+        let own = &committee.operators[self.node.get_operator().index()];
+        if own.sealing_key.is_some() && own.signing_key != former_key.public_key() {
+            self.node
+                .save_sealing_seed(former_key.public_key(), former_key.derive_sealing_seed())?;
+        }
+        Ok(self.node.install_keys(committee)?)
     }
 
     fn certify_rotation(&mut self) -> Result<(), RecoveryError> {
@@ -301,7 +312,7 @@ impl<'a> Recovery<'a> {
         } else if self.node.has_installed_keys(self.chain.latest())? {
             return Err(RecoveryError::AlreadyApplied);
         }
-        Ok(self.node.install_keys(self.chain.latest())?)
+        self.install_keys()
     }
 
     fn install_anchors(&self) -> Result<(), RecoveryError> {

@@ -55,13 +55,21 @@ pub struct SealingSecretKey {
 
 impl SecretKey {
     pub fn derive_sealing_key(&self) -> SealingSecretKey {
-        let seed = self.derive_secret(&SCALAR_DOMAIN, [0; 4]);
-        let scalar = min_sig::SecretKey::key_gen(&seed.0, &[]).expect("the seed has 32 bytes");
-        SealingSecretKey { scalar, signing_key: self.public_key() }
+        SealingSecretKey::from_seed(&self.derive_sealing_seed(), self.public_key())
+    }
+
+    /// The seed does not reveal the signing key.
+    pub fn derive_sealing_seed(&self) -> [u8; 32] {
+        self.derive_secret(&SCALAR_DOMAIN, [0; 4]).0
     }
 }
 
 impl SealingSecretKey {
+    pub fn from_seed(seed: &[u8; 32], signing_key: PublicKey) -> Self {
+        let scalar = min_sig::SecretKey::key_gen(seed, &[]).expect("the seed has 32 bytes");
+        Self { scalar, signing_key }
+    }
+
     pub fn public_key(&self) -> SealingPublicKey {
         let g1_point = convert_to_g1(&self.scalar.to_bytes());
         let proof = self.scalar.sign(&self.signing_key.0, POSSESSION_SUITE, &[]);

@@ -3,9 +3,35 @@
 use super::cipher::*;
 use super::format::{Layout, PADDING_MARKER};
 use crate::*;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// Bounds the temporary memory, which then stays in the level 2 cache.
 const CHUNK_REQUEST_COUNT: usize = 256;
+
+/// The verdicts of a block, for a replica that has its requests: the request key of each sealed one in
+/// 16 bytes, which are zero if it was ineligible.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestKeys(pub Bytes);
+
+impl RequestKeys {
+    /// Each sealed one of `requests` must have its verdict.
+    pub fn from_requests(requests: &[SignedRequest]) -> Self {
+        let layouts = requests.iter().filter_map(SignedRequest::get_layout);
+        let keys = layouts.map(|layout| layout.request_key.unwrap_or(0).to_le_bytes());
+        Self(Vec::from_iter(keys).into_flattened().into())
+    }
+
+    /// Returns `requests`, which are as their clients sent them, in the forms that these keys give.
+    /// A request without a key stays sealed. Nothing checks that the keys are true.
+    pub fn open_requests(&self, requests: &[SignedRequest]) -> Vec<SignedRequest> {
+        let mut opened = requests.to_vec();
+        let sealed = opened.iter_mut().filter(|request| request.seal_state().is_some());
+        let keys = self.0.as_chunks().0.iter().map(|&key| Word::from_le_bytes(key));
+        open_requests(&mut Vec::from_iter(sealed.zip(keys.map(|key| (key != 0).then_some(key)))));
+        opened
+    }
+}
 
 /// Replaces each request, which is in its sealed form, with its opened form under the given request
 /// key. It becomes void if it has no key, or if its plaintext is invalid.

@@ -5,11 +5,11 @@ use super::store::{BatchStore, MAX_READ_BYTES, StoredChain, ignore_read_error};
 use super::stream_server::StreamServer;
 use super::{HistoryConfig, HistoryMessage};
 use crate::execution::ExecutionMessage;
-use crate::ordering::OrderingMessage;
+use crate::ordering::{OrderingMessage, VerdictProof};
 use crate::transfer::RequestQueues;
 use crate::{Effect, Outbox, PeerMessage};
 use bytes::Bytes;
-use qcx_protocol::{GroupId, Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{GroupId, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -154,7 +154,15 @@ impl PeerServer {
             let read_ahead = &mut self.read_aheads[peer.index()];
             let Some(first_height) = read_ahead.get_due_height() else { return 0 };
             let chain = store.read_chain(first_height, MAX_READ_BYTES);
-            let StoredChain { certificates, blocks, byte_count, .. } = ignore_read_error(chain);
+            let StoredChain { certificates, blocks, invalid_indexes, byte_count } =
+                ignore_read_error(chain);
+            let mut requests = blocks.iter().flat_map(|certified| &certified.requests);
+            if requests.any(SignedRequest::has_seal_verdict) {
+                let indexes = invalid_indexes.into_iter().map(|(_, indexes)| indexes);
+                let proof =
+                    OrderingMessage::VerdictProof(VerdictProof::new(&certificates, indexes).into());
+                outbox.push(Effect::SendToPeer(self.group, peer, PeerMessage::Ordering(proof)));
+            }
             // With the headers, the peer need not verify the signatures of the requests.
             if !certificates.is_empty() {
                 let message = PeerMessage::Execution(ExecutionMessage::Headers(certificates));
@@ -163,6 +171,8 @@ impl PeerServer {
             let heights = first_height..first_height + blocks.len() as Height;
             read_ahead.record_reply(heights, byte_count >= MAX_READ_BYTES);
             let omits_requests = self.omits_requests[peer.index()];
+            let keys = omits_requests.then(|| OrderingMessage::create_request_keys(blocks.iter()));
+            outbox.extend(keys.flatten().map(|keys| Effect::SendToPeer(self.group, peer, PeerMessage::Ordering(keys))));
             let reply = OrderingMessage::create_chain_reply(first_height, blocks, omits_requests);
             let message = PeerMessage::Ordering(reply);
             outbox.push(Effect::SendToPeer(self.group, peer, message));

@@ -1,11 +1,11 @@
 //! Messages between the ordering stages of a group's replicas.
 
 use super::compaction::HeldCounts;
-use super::{CertifiedBlock, CompactProposal, HedgedMessage, WallClockReport};
+use super::{CertifiedBlock, CompactProposal, HedgedMessage, VerdictProof, WallClockReport};
 use crate::stage::Lane;
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
-use qcx_protocol::sealing::{BlockShares, PairKey};
+use qcx_protocol::sealing::{BlockShares, PairKey, RequestKeys};
 use qcx_protocol::{
     Epoch, Height, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
 };
@@ -75,9 +75,25 @@ pub enum OrderingMessage {
     /// From a seat's new holder: asks for the `PairKey` of that seat and the recipient's.
     FetchPairKey(Epoch),
     PairKey(Epoch, PairKey),
+    VerdictProof(Box<VerdictProof>),
+    /// Goes to all peers with each `FetchChain` from this height, because a verdict needs two of them.
+    FetchVerdicts(Height),
+    /// Of blocks that the sender has opened.
+    RequestKeys(Vec<(BlockId, RequestKeys)>),
 }
 
 impl OrderingMessage {
+    /// Returns `None` if the opened `blocks` have no sealed request.
+    pub(crate) fn create_request_keys<'a>(
+        blocks: impl Iterator<Item = &'a Arc<CertifiedBlock>>,
+    ) -> Option<Self> {
+        let lists = blocks.map(|certified| {
+            (certified.certificate.block(), RequestKeys::from_requests(&certified.requests))
+        });
+        let lists = Vec::from_iter(lists.filter(|(_, keys)| !keys.0.is_empty()));
+        (!lists.is_empty()).then_some(Self::RequestKeys(lists))
+    }
+
     pub(crate) fn create_chain_reply(
         first_height: Height,
         mut blocks: Vec<Arc<CertifiedBlock>>,

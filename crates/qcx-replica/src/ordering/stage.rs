@@ -251,6 +251,11 @@ impl Ordering {
                 consensus.handle_order_vote(env, sender, epoch, block, nonce)
             }
             Message::Shares(block, shares) => unsealer.receive_shares(sender, block, shares),
+            Message::VerdictProof(proof) => unsealer.receive_proof(sender, *proof),
+            Message::FetchVerdicts(first_height) => {
+                unsealer.serve_verdicts(env, health, chain, (sender, first_height))
+            }
+            Message::RequestKeys(lists) => unsealer.receive_request_keys(sender, lists),
             Message::FetchPairKey(epoch) => unsealer.serve_pair_key(env, sender, epoch),
             Message::PairKey(epoch, key) => unsealer.receive_pair_key(env, sender, (epoch, key))?,
             Message::Timeout(timeout, certificates) => {
@@ -267,9 +272,6 @@ impl Ordering {
                 consensus.compare_proposals(env, health, author, proposal)?;
             }
             Message::FetchChain { first_height, omits_requests } => {
-                if first_height > chain.height() {
-                    unsealer.resend_shares(env, health, sender);
-                }
                 serve_chain(env, health, chain, consensus, sender, first_height, omits_requests)
             }
             Message::Chain { first_height, blocks } => {
@@ -413,9 +415,9 @@ impl Ordering {
         let previous_root = consensus.tree().root();
         let mut path = path.into_iter();
         loop {
-            let cut = consensus.tree().root_cut();
+            let (height, cut) = (chain.height() + 1, consensus.tree().root_cut());
             if chain.try_deliver_block(env, health, cut, |env, block, requests| {
-                unsealer.try_open_block(env, block, requests)
+                unsealer.try_open_block(env, height, block, requests)
             }) {
                 recovery.update_readiness(env, chain, consensus);
             }

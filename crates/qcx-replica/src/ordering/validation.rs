@@ -4,6 +4,7 @@
 
 use super::OrderingMessage;
 use super::message::PeerError;
+use crate::execution::MAX_HEADERS_PER_MESSAGE;
 use crate::stage::MAX_PEER_MESSAGE_ITEMS;
 use qcx_consensus::{Block, Certificates, QuorumCertificate, TimeoutCertificate};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId};
@@ -103,13 +104,18 @@ impl OrderingMessage {
             // It is validated as its original.
             Self::Hedged(..) => Ok(()),
             // `Unsealer` limits the bytes that it keeps of each peer.
-            Self::Shares(..) => Ok(()),
+            Self::Shares(..) | Self::VerdictProof(_) => Ok(()),
+            Self::RequestKeys(lists) => require(
+                lists.len() <= MAX_HEADERS_PER_MESSAGE,
+                "request keys exceed MAX_HEADERS_PER_MESSAGE blocks",
+            ),
             // These have a fixed size, and are stored only in their sender's slots.
             Self::Vote(_)
             | Self::ConflictingProposal(..)
             | Self::OrderVote { .. }
             | Self::FetchSegments { .. }
             | Self::FetchWatermark(_)
+            | Self::FetchVerdicts(_)
             | Self::FetchPairKey(_)
             | Self::PairKey(..)
             | Self::FetchBlock(..)

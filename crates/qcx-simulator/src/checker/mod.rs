@@ -26,6 +26,7 @@ use qcx_replica::stage::StageReport;
 use qcx_replica::{Effect, PeerMessage, ReplicaInput};
 use qcx_sequencer::RequestKey;
 use qcx_storage::MemoryDisk;
+use secrecy::Secrecy;
 use signing::Signer;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,7 +83,7 @@ type SignedEvent = (ShardId, AccountId, Vec<u8>);
 
 pub(crate) struct Checker {
     pub fair_order: FairOrder,
-    secrecy: secrecy::Secrecy,
+    secrecy: Secrecy,
     cluster_id: Digest,
     adversary: Option<OperatorId>,
     signers: [Signer; OPERATOR_COUNT],
@@ -201,8 +202,9 @@ impl Checker {
 
     /// Forgets all votes and arrival logs, and the blocks above `surviving_height`.
     pub fn record_disaster(&mut self, surviving_height: Height) {
-        (self.signers, self.fair_order, self.secrecy) = Default::default();
+        (self.signers, self.fair_order) = Default::default();
         self.blocks.retain(|&height, _| height <= surviving_height);
+        self.secrecy = Secrecy::from_chain(self.blocks.values().map(|&(block, ..)| block));
         self.headers.retain(|&height, _| height <= surviving_height);
         self.snapshot_hashes.retain(|&height, _| height <= surviving_height);
         self.sequences.retain(|&(_, height), _| height <= surviving_height);

@@ -13,6 +13,10 @@ pub(super) struct Secrecy {
 }
 
 impl Secrecy {
+    pub fn from_chain(committed_blocks: impl Iterator<Item = BlockId>) -> Self {
+        Self { senders: BTreeMap::new(), committed_blocks: committed_blocks.collect() }
+    }
+
     pub fn record_shares(&mut self, sender: OperatorId, block: BlockId) -> Result<(), Violation> {
         if !self.committed_blocks.contains(&block) {
             self.senders.entry(block).or_default().insert(sender);

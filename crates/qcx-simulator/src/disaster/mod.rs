@@ -100,6 +100,7 @@ impl Disaster {
         if seed % 2 == 1 {
             config.added_groups = crate::define_added_groups(&[&[1]]);
         }
+        config.is_sealed = crate::config::is_sealed_seed(seed);
         config.checkpoint_interval = [1000, 1000, 200, 1_000_000][(seed / 2 % 4) as usize];
         config.max_sync_delay = Duration::from_millis([1, 1, 5][(seed % 3) as usize]);
         let mut simulation = Simulation::start(config, None)?;

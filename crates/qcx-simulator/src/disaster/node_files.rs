@@ -202,6 +202,12 @@ impl RecoveryNode for StoppedNode<'_> {
         }
     }
 
+    fn save_sealing_seed(&self, signing_key: PublicKey, seed: [u8; 32]) -> Result<(), NodeFailure> {
+        self.begin_write()?;
+        self.node.borrow_mut().sealing_seeds.insert(signing_key, seed);
+        Ok(())
+    }
+
     fn install_keys(&self, committee: &Committee) -> Result<(), NodeFailure> {
         self.begin_write()?;
         if !self.has_installed_keys(committee)? {

@@ -323,6 +323,8 @@ impl Operators {
 
     fn publish_plan(&self, simulation: &mut Simulation, plan: &Plan) {
         self.share_recoveries();
+        // The procedure must not depend on these, because any data directory may be new.
+        simulation.nodes.iter_mut().for_each(|node| node.stored_sealing_seeds.clear());
         let chain = simulation.nodes[self.seats[0].index()].configured_committees.clone();
         for node in
             simulation.nodes.iter_mut().filter(|node| !self.seats.contains(&node.context.operator))

@@ -11,7 +11,7 @@ mod tests;
 
 pub(super) use server::serve_chain;
 
-use super::CertifiedBlock;
+use super::{CertifiedBlock, OrderingMessage};
 use super::committed_chain::CommittedChain;
 use super::consensus::{Consensus, MAX_VIEW_LAG};
 use super::environment::Environment;
@@ -107,6 +107,8 @@ pub(super) struct ChainSync {
     commit_target: Option<BlockId>,
     /// When the current gap was noticed, and the delivered height at that time.
     gap_start: Option<(Timestamp, Height)>,
+    /// The same for the latest block that had all its requests and lacked a verdict.
+    verdict_wait: Option<(Timestamp, Height)>,
     checkpoint_fetched_at: Timestamp,
     /// When the current gap last had a checkpoint installed, and the view lag after that.
     installation: Option<(Timestamp, View)>,
@@ -188,6 +190,9 @@ impl ChainSync {
         self.fetch =
             Some(self.sources.request_chain(env, health, sender, first_height, omits_requests));
         self.is_hedged = false;
+        if env.committees().latest().is_sealing() {
+            env.broadcast_message(OrderingMessage::FetchVerdicts(first_height));
+        }
         env.schedule_poll(env.now + timeout);
         let blocks = self.early_replies[sender.index()].take_reply(first_height)?;
         env.schedule_poll(env.now + Duration::from_nanos(1));
@@ -222,11 +227,15 @@ impl ChainSync {
         }
         self.gap_start.take_if(|(_, gap_height)| *gap_height != chain.height());
         let (noticed_at, _) = *self.gap_start.get_or_insert((env.now, chain.height()));
-        // A peer without an order vote sends its shares when it learns of the commit.
-        let share_delay = health.get_round_trip(env) * u32::from(chain.is_awaiting_verdicts());
+        if chain.is_awaiting_verdicts() {
+            // Shares follow a commit without order votes, and request keys may follow a fetched block.
+            self.verdict_wait.take_if(|(_, height)| *height != chain.height());
+            let (since, _) = *self.verdict_wait.get_or_insert((env.now, chain.height()));
+            return env.poll_deadline(since + GAP_TOLERANCE + health.get_round_trip(env));
+        }
         !consensus.is_voting()
             || consensus.is_lagging()
-            || env.poll_deadline(noticed_at + GAP_TOLERANCE + share_delay)
+            || env.poll_deadline(noticed_at + GAP_TOLERANCE)
     }
 
     /// Asks a second peer for a short range, because receipts may be waiting for this replica.
@@ -378,7 +387,14 @@ impl ChainSync {
         assert!(chain.height() >= previous_height, "the height fell below {previous_height}");
         // Blocks that came without their requests do not count.
         let delivered_count = chain.height() - previous_height;
-        if delivered_count == 0 && (chain.has_incomplete_block() || self.cursor <= first_height) {
+        // The source is not to blame that a new block's verdicts need a second peer.
+        let has_completed_block = chain.is_awaiting_verdicts()
+            && matches!(origin, RangeOrigin::Peer { .. })
+            && self.verdict_wait.is_none_or(|(_, height)| height != chain.height());
+        if delivered_count == 0
+            && !has_completed_block
+            && (chain.has_incomplete_block() || self.cursor <= first_height)
+        {
             self.record_useless_range(origin);
             return false;
         }

@@ -122,7 +122,7 @@ impl CommittedChain {
         self.executed_height == 0 && env.group.is_added()
     }
 
-    /// Whether the pool held all requests of the latest block that sequenced any, and none was sealed.
+    /// Whether the pool held all requests of the latest block that sequenced any.
     pub fn was_latest_block_pooled(&self) -> bool {
         self.was_latest_block_pooled
     }
@@ -199,9 +199,7 @@ impl CommittedChain {
         let mut attached_requests = stored.attached_requests.into_iter();
         let pooled_requests = take_requests(&keys);
         if !keys.is_empty() {
-            self.was_latest_block_pooled = pooled_requests.iter().all(|pooled| {
-                pooled.as_ref().is_some_and(|(request, _)| request.seal_state().is_none())
-            });
+            self.was_latest_block_pooled = pooled_requests.iter().all(Option::is_some);
         }
         for (index, (pooled, key)) in pooled_requests.into_iter().zip(keys).enumerate() {
             let attached =

@@ -6,6 +6,9 @@
 
 mod key_handover;
 mod reports;
+mod verdict_proof;
+
+pub use verdict_proof::VerdictProof;
 
 use super::committed_chain::CommittedChain;
 use super::environment::Environment;
@@ -14,11 +17,12 @@ use super::peer_health::PeerHealth;
 use super::request_store::RequestStore;
 use super::{CertifiedBlock, OrderingMessage};
 use crate::ReplicaContext;
+use crate::execution::MAX_HEADERS_PER_MESSAGE;
 use key_handover::{KeyHandover, is_sealing};
 use qcx_consensus::{BlockId, BlockTree, QuorumCertificate, View};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::sealing::{BlockContext, BlockOpener, BlockShares, PairKey};
-use qcx_protocol::{Epoch, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::sealing::{BlockContext, BlockOpener, BlockShares, PairKey, RequestKeys};
+use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use reports::Reports;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +31,10 @@ use std::sync::Arc;
 const MAX_LOOKAHEAD_BLOCK_COUNT: usize = 16;
 /// Exceeds that by the blocks of failed views.
 const MAX_PREPARED_BLOCK_COUNT: usize = 2 * MAX_LOOKAHEAD_BLOCK_COUNT;
+/// Exceeds the sealed requests of a reply to `FetchChain`.
+const MAX_SERVED_KEY_COUNT: usize = 8192;
+/// Reading a request's key costs about as much as sending this many bytes.
+const SERVICE_BYTES_PER_KEY: usize = 64;
 
 struct PreparedBlock {
     opener: BlockOpener,
@@ -152,13 +160,42 @@ impl Unsealer {
         }
     }
 
-    /// Repeats the released shares of the undelivered blocks, which `peer` fetches in vain.
-    pub fn resend_shares(&self, env: &mut Environment, health: &mut PeerHealth, peer: OperatorId) {
-        for (&block, prepared) in self.prepared.iter().filter(|(_, block)| block.is_released) {
+    /// Answers with the request keys of the delivered blocks that memory holds, and repeats the released
+    /// shares of the next ones.
+    pub fn serve_verdicts(
+        &self,
+        env: &mut Environment,
+        health: &mut PeerHealth,
+        chain: &CommittedChain,
+        (peer, first_height): (OperatorId, Height),
+    ) {
+        let blocks = chain.list_blocks_above(first_height.saturating_sub(1));
+        let Some(blocks) = blocks.filter(|_| health[peer].has_service_budget(env.now)) else { return };
+        let mut request_count = 0;
+        let blocks = blocks.take(MAX_HEADERS_PER_MESSAGE).take_while(|certified| {
+            let has_room = request_count < MAX_SERVED_KEY_COUNT;
+            request_count += certified.requests.len();
+            has_room
+        });
+        if let Some(message) = OrderingMessage::create_request_keys(blocks) {
+            env.send_message(peer, message);
+        }
+        let mut byte_count = request_count * SERVICE_BYTES_PER_KEY;
+        let released = self.prepared.iter().filter(|(_, prepared)| prepared.is_released);
+        for (&block, prepared) in released.filter(|_| request_count < MAX_SERVED_KEY_COUNT) {
             let shares = &prepared.shares[peer.index() - usize::from(peer > env.operator)];
-            if !shares.0.is_empty() && health[peer].has_service_budget(env.now) {
-                health[peer].charge_service(shares.0.len(), env.now);
+            if !shares.0.is_empty() {
+                byte_count += shares.0.len();
                 env.send_message(peer, OrderingMessage::Shares(block, shares.clone()));
+            }
+        }
+        health[peer].charge_service(byte_count, env.now);
+    }
+
+    pub fn receive_request_keys(&mut self, peer: OperatorId, lists: Vec<(BlockId, RequestKeys)>) {
+        for (block, keys) in lists {
+            if block.view > self.delivered_view && self.reports.insert_request_keys(peer, block, keys) {
+                self.resume_block(block);
             }
         }
     }
@@ -177,6 +214,10 @@ impl Unsealer {
                 self.resume_block(certified.certificate.block());
             }
         }
+    }
+
+    pub fn receive_proof(&mut self, peer: OperatorId, proof: VerdictProof) {
+        self.reports.insert_proof(peer, proof);
     }
 
     fn resume_block(&mut self, block: BlockId) {
@@ -199,24 +240,48 @@ impl Unsealer {
     }
 
     /// Returns whether it has given each sealed one of `requests` its verdict. They are those of the
-    /// committed block of `qc`, in any form, and `time` is the horizon after that block.
+    /// committed block of `qc` at `height`, in any form, and `time` is the horizon after that block.
     pub fn try_open_block(
         &mut self,
         env: &mut Environment,
+        height: Height,
         (qc, time): (&QuorumCertificate, Timestamp),
         requests: &mut Vec<SignedRequest>,
     ) -> bool {
         let block = qc.block();
-        let is_open = !self.prepared.get(&block).is_some_and(|prepared| prepared.is_waiting)
-            && (requests.iter().all(|request| request.seal_state().is_none())
-                || self.reports.adopt_verdicts(env.operator, block, requests)
-                || self.try_decrypt(env, block, &create_context(env, qc, time), requests));
+        if self.prepared.get(&block).is_some_and(|prepared| prepared.is_waiting) {
+            return false;
+        }
+        let is_open = requests.iter().all(|request| request.seal_state().is_none())
+            || self.adopt_verdicts(env, (height, block), requests)
+            || {
+                for request in requests.iter_mut().filter(|request| request.has_seal_verdict()) {
+                    *request = request.clone().into_original();
+                }
+                (self.reports.apply_request_keys(block, requests)
+                    && self.adopt_verdicts(env, (height, block), requests))
+                    || self.try_decrypt(env, block, &create_context(env, qc, time), requests)
+            };
         if is_open {
             self.forget_blocks(block.view);
         }
         is_open
     }
 
+    /// Takes verdicts that an honest replica is known to have reached. This needs no master key.
+    fn adopt_verdicts(
+        &self,
+        env: &Environment,
+        (height, block): (Height, BlockId),
+        requests: &mut Vec<SignedRequest>,
+    ) -> bool {
+        let proven = self.reports.find_proven_requests(env.committees(), (height, block));
+        RarePath::BlockOpenedWithHeader.record_if(proven.is_some());
+        proven.map(|proven| proven.clone_into(requests)).is_some()
+            || self.reports.adopt_verdicts(env.operator, block, requests)
+    }
+
+    /// `requests` are as their clients sent them.
     fn try_decrypt(
         &mut self,
         env: &mut Environment,
@@ -224,13 +289,10 @@ impl Unsealer {
         context: &BlockContext,
         requests: &mut [SignedRequest],
     ) -> bool {
-        let mut is_fetched = false;
-        for request in requests.iter_mut().filter(|request| request.has_seal_verdict()) {
-            (*request, is_fetched) = (request.clone().into_original(), true);
-        }
         if !self.prepared.contains_key(&block) {
             self.prepare_block(env, block, context, &Vec::from_iter(&*requests));
         }
+        self.release_shares(env, block);
         let Some(prepared) = self.prepared.get_mut(&block) else { return false };
         let reports = env.operator.peers().map(|peer| self.reports.get_report(peer, block));
         let is_decided = prepared.opener.decide_verdicts(requests, &reports);
@@ -239,10 +301,6 @@ impl Unsealer {
             prepared.opener.open_requests(requests);
             let has_served_key = reports.iter().any(|report| !report.requests.is_empty());
             RarePath::BlockOpenedWithServedKeys.record_if(has_served_key);
-        }
-        // The peers are past a block that this replica catches up on.
-        if !(is_decided && is_fetched) {
-            self.release_shares(env, block);
         }
         is_decided
     }

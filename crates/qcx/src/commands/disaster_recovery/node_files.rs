@@ -9,7 +9,7 @@ use qcx_operations::recovery::{Approval, NewKeys, NodeFailure, Plan, Recoveries,
 use qcx_operations::signing_record::Signer;
 use qcx_protocol::committee::CommitteeChange;
 use qcx_protocol::{
-    Committee, CommitteeChain, Digest, Epoch, GroupId, Height, OperatorId, SecretKey,
+    Committee, CommitteeChain, Digest, Epoch, GroupId, Height, OperatorId, PublicKey, SecretKey,
 };
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -193,6 +193,11 @@ impl RecoveryNode for NodeFiles {
     fn has_installed_keys(&self, committee: &Committee) -> Result<bool, NodeFailure> {
         let moves = self.list_key_moves(committee).map_err(flatten_error)?;
         Ok(moves.iter().all(|(source_path, path)| source_path == *path))
+    }
+
+    fn save_sealing_seed(&self, signing_key: PublicKey, seed: [u8; 32]) -> Result<(), NodeFailure> {
+        let path = qcx_config::get_sealing_seed_path(&self.config.signing_key_file, &signing_key);
+        Ok(if path.try_exists()? { Ok(()) } else { KeyFile::from_seed(seed).save(&path) }?)
     }
 
     fn install_keys(&self, committee: &Committee) -> Result<(), NodeFailure> {
