@@ -147,6 +147,38 @@ proptest! {
         }
     }
 
+    /// Each block is previewed on up to `depth` uncommitted ones.
+    #[test]
+    fn adopted_previews_give_the_order_and_the_state_of_a_direct_merge(
+        blocks in prop::collection::vec(
+            prop::array::uniform4((prop::collection::vec((0u8..12, 0u64..100), 0..6), 0u64..100)),
+            1..10,
+        ),
+        depth in 0usize..4,
+    ) {
+        let (mut direct, mut adopting) = (Sequencer::default(), Sequencer::default());
+        let mut previews = std::collections::VecDeque::new();
+        for logs in blocks {
+            let segments = logs.map(|(entries, watermark)| {
+                let entries = entries.into_iter().map(|(id, time)| {
+                    let key = RequestKey { expires_at: Timestamp(10 * u64::from(id)), ..create_key(id) };
+                    Entry { key, timestamp: Timestamp(time) }
+                });
+                Segment::new(0, entries.collect(), Timestamp(watermark), None)
+            });
+            let authored = OperatorId::ALL.into_iter().zip(&segments);
+            authored.clone().for_each(|(author, segment)| direct.apply_segment(author, segment));
+            let preview = adopting.create_preview(&Vec::from_iter(&previews), authored, false);
+            prop_assert_eq!(preview.keys(), direct.sequence_requests());
+            previews.push_back(preview);
+            for preview in previews.drain(..previews.len().saturating_sub(depth)) {
+                adopting.adopt_preview(preview);
+            }
+        }
+        previews.into_iter().for_each(|preview| _ = adopting.adopt_preview(preview));
+        prop_assert_eq!(codec::encode(&adopting), codec::encode(&direct));
+    }
+
     /// Three honest logs advance at the leader's pace, while the fourth claims arbitrary times.
     #[test]
     fn order_is_fair_for_any_cuts_and_any_byzantine_log(

@@ -18,6 +18,7 @@ mod partitions;
 mod rare_paths;
 mod reputation;
 mod restarts;
+mod sealing;
 mod seeds;
 mod shard_move;
 mod split_load;

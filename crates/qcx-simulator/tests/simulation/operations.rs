@@ -24,7 +24,7 @@ fn run_traffic(simulation: &mut Simulation, rng: &mut ChaCha8Rng) -> TestResult 
     Ok(())
 }
 
-fn wait_for_epoch(
+pub fn wait_for_epoch(
     simulation: &mut Simulation,
     nodes: &[NodeIndex],
     chain: &CommitteeChain,
@@ -71,7 +71,7 @@ fn capture_heartbeat(simulation: &mut Simulation) -> Result<Box<Heartbeat>, Viol
     Ok(captured.take().expect("node 3 sends heartbeats"))
 }
 
-fn audit_all_nodes(simulation: &mut Simulation) -> TestResult {
+pub fn audit_all_nodes(simulation: &mut Simulation) -> TestResult {
     simulation.wait_for_clients()?;
     simulation.wait_for_convergence()?;
     simulation.run_for(2 * SECOND)?;
