@@ -20,9 +20,9 @@ struct KeyFields {
     secret_seed: [u8; 32],
 }
 
-/// The file beside `signing_key_path` that keeps the sealing seed of the retired `signing_key`.
-pub fn get_sealing_seed_path(signing_key_path: &Path, signing_key: &PublicKey) -> PathBuf {
-    signing_key_path.with_extension(format!("sealing-{signing_key:.16}.key"))
+/// The file in `directory` that keeps the sealing seed of `signing_key`.
+pub fn get_sealing_seed_path(directory: &Path, signing_key: &PublicKey) -> PathBuf {
+    directory.join(format!("sealing-{signing_key:.16}.key"))
 }
 
 impl KeyFile {

@@ -66,23 +66,6 @@ fn find_seat(
     Ok(operator)
 }
 
-/// Loads the sealing seeds that disaster recoveries have kept for the former keys of `seat`.
-fn load_sealing_seeds(
-    signing_key_path: &Path,
-    committees: &SharedCommittees,
-    seat: OperatorId,
-) -> Result<(), ConfigError> {
-    let chain = committees.get_chain();
-    for committee in chain.list_committees(chain.epoch()).unwrap_or_default() {
-        let signing_key = committee.operators[seat.index()].signing_key;
-        let path = qcx_config::get_sealing_seed_path(signing_key_path, &signing_key);
-        if path.exists() {
-            committees.add_retired_sealing_seed(signing_key, *KeyFile::load(&path)?.seed());
-        }
-    }
-    Ok(())
-}
-
 fn create_follower_identity(
     config: &NodeConfig,
     follower: &FollowerConfig,
@@ -137,9 +120,6 @@ impl NodeIdentity {
         groups.retain(|group| config.groups.is_empty() || config.groups.contains(group));
         let cluster_id = chain.latest().cluster_id;
         let committees = SharedCommittees::new(chain, follower.is_none().then_some(operator));
-        if follower.is_none() {
-            load_sealing_seeds(&config.signing_key_file, &committees, operator)?;
-        }
         let tls = TlsIdentity::from_seed(tls_key.seed());
         let definitions = Vec::new();
         Ok(Self {

@@ -40,6 +40,7 @@ mod read_progress;
 mod router;
 pub mod salvage;
 mod scheduling;
+mod sealing_seeds;
 mod shared;
 mod shared_log;
 mod source_thread;

@@ -15,6 +15,7 @@ use crate::ordering_thread::run_ordering_thread;
 use crate::peers::{Lane, LinkCommand, run_bulk_thread, run_follower_thread, run_peer_acceptor};
 use crate::pool::StageRunner;
 use crate::scheduling::Priority::{self, Background, Batch, CommitPath, Device};
+use crate::sealing_seeds::load_sealing_seeds;
 use crate::shared::{ChannelInboxes, GroupIndex, Shared};
 use crate::shared_log::split_shared_log;
 use crate::source_thread::{SourceCommand, run_source_thread};
@@ -76,6 +77,7 @@ impl Node {
         identity.check_group_selection(&config, &topology)?;
         let directory_lock = lock_data_directory(&config, &identity)?;
         check_approvals_are_applied(&config, identity.cluster_id)?;
+        load_sealing_seeds(&config, &identity)?;
         let client_listener =
             bind_client_listener(config.client_listen_address, config.network.kernel_timestamps)?;
         let is_voter = identity.follower.is_none();

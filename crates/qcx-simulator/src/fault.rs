@@ -159,6 +159,7 @@ impl Simulation {
         let may_be_undetectable = match damage {
             DiskDamage::Wipe => {
                 node.disk = MemoryDisk::new();
+                node.stored_sealing_seeds.clear();
                 false
             }
             // The log repairs one page, so half of its damage also hits the preceding page. In the

@@ -172,7 +172,10 @@ impl PeerServer {
             read_ahead.record_reply(heights, byte_count >= MAX_READ_BYTES);
             let omits_requests = self.omits_requests[peer.index()];
             let keys = omits_requests.then(|| OrderingMessage::create_request_keys(blocks.iter()));
-            outbox.extend(keys.flatten().map(|keys| Effect::SendToPeer(self.group, peer, PeerMessage::Ordering(keys))));
+            outbox.extend(
+                keys.flatten()
+                    .map(|keys| Effect::SendToPeer(self.group, peer, PeerMessage::Ordering(keys))),
+            );
             let reply = OrderingMessage::create_chain_reply(first_height, blocks, omits_requests);
             let message = PeerMessage::Ordering(reply);
             outbox.push(Effect::SendToPeer(self.group, peer, message));

@@ -72,6 +72,7 @@ fn successor_opens_a_block_of_the_previous_epoch_while_another_operator_is_dead(
         append_test_change(&mut chain, OperatorId::ALL[seat]);
         (0..4).for_each(|node| simulation.submit_committee_changes(node, &chain));
         simulation.restart_with_new_key(&chain, Duration::ZERO);
+        simulation.erase_sealing_seeds(seat);
         simulation.heal_faults();
         simulation.inject_fault(Fault::Kill(dead_node), PERMANENT);
         wait_for_original_receipt(&mut simulation, submission)?;
@@ -80,6 +81,22 @@ fn successor_opens_a_block_of_the_previous_epoch_while_another_operator_is_dead(
         simulation.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn committed_block_opens_after_all_operators_have_rotated_their_keys_at_once() -> TestResult {
+    let mut simulation = start_sealed_simulation(1)?;
+    let submission = commit_without_opening(&mut simulation)?;
+    let mut chain = CommitteeChain::from_genesis(simulation.genesis());
+    for seat in OperatorId::ALL {
+        append_test_change(&mut chain, seat);
+        simulation.restart_with_new_key(&chain, SECOND);
+    }
+    (0..4).for_each(|node| simulation.submit_committee_changes(node, &chain));
+    simulation.heal_faults();
+    wait_for_epoch(&mut simulation, &[0, 1, 2, 3], &chain)?;
+    assert!(!simulation.wait_for_receipt(submission, 10 * SECOND)?.is_resubmission);
+    simulation.finish().map(drop)
 }
 
 #[test]

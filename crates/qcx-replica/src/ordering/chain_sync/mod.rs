@@ -11,12 +11,12 @@ mod tests;
 
 pub(super) use server::serve_chain;
 
-use super::{CertifiedBlock, OrderingMessage};
 use super::committed_chain::CommittedChain;
 use super::consensus::{Consensus, MAX_VIEW_LAG};
 use super::environment::Environment;
 use super::message::PeerError;
 use super::peer_health::PeerHealth;
+use super::{CertifiedBlock, OrderingMessage};
 use crate::ReplicaInput;
 use crate::checkpoints::CheckpointInput;
 use crate::history::HistoryInput;
@@ -187,12 +187,12 @@ impl ChainSync {
         // A voter's gap starts with an outage, in which it may have missed requests too.
         let omits_requests =
             self.has_pooled_requests && !consensus.is_voting() && !chain.has_incomplete_block();
-        self.fetch =
-            Some(self.sources.request_chain(env, health, sender, first_height, omits_requests));
-        self.is_hedged = false;
         if env.committees().latest().is_sealing() {
             env.broadcast_message(OrderingMessage::FetchVerdicts(first_height));
         }
+        self.fetch =
+            Some(self.sources.request_chain(env, health, sender, first_height, omits_requests));
+        self.is_hedged = false;
         env.schedule_poll(env.now + timeout);
         let blocks = self.early_replies[sender.index()].take_reply(first_height)?;
         env.schedule_poll(env.now + Duration::from_nanos(1));

@@ -170,7 +170,9 @@ impl Unsealer {
         (peer, first_height): (OperatorId, Height),
     ) {
         let blocks = chain.list_blocks_above(first_height.saturating_sub(1));
-        let Some(blocks) = blocks.filter(|_| health[peer].has_service_budget(env.now)) else { return };
+        let Some(blocks) = blocks.filter(|_| health[peer].has_service_budget(env.now)) else {
+            return;
+        };
         let mut request_count = 0;
         let blocks = blocks.take(MAX_HEADERS_PER_MESSAGE).take_while(|certified| {
             let has_room = request_count < MAX_SERVED_KEY_COUNT;
@@ -194,7 +196,9 @@ impl Unsealer {
 
     pub fn receive_request_keys(&mut self, peer: OperatorId, lists: Vec<(BlockId, RequestKeys)>) {
         for (block, keys) in lists {
-            if block.view > self.delivered_view && self.reports.insert_request_keys(peer, block, keys) {
+            if block.view > self.delivered_view
+                && self.reports.insert_request_keys(peer, block, keys)
+            {
                 self.resume_block(block);
             }
         }

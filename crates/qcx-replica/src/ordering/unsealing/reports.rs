@@ -85,7 +85,12 @@ impl Reports {
     }
 
     /// Returns whether the keys are new.
-    pub fn insert_request_keys(&mut self, peer: OperatorId, block: BlockId, keys: RequestKeys) -> bool {
+    pub fn insert_request_keys(
+        &mut self,
+        peer: OperatorId,
+        block: BlockId,
+        keys: RequestKeys,
+    ) -> bool {
         let size = keys.0.len();
         self.0[peer.index()].request_keys.insert(block, keys, size)
     }
@@ -102,7 +107,9 @@ impl Reports {
     pub fn apply_request_keys(&mut self, block: BlockId, requests: &[SignedRequest]) -> bool {
         let mut has_applied = false;
         for SeatReports { request_keys, blocks, .. } in &mut self.0 {
-            if let (Some(keys), Entry::Vacant(entry)) = (request_keys.get(block), blocks.entry(block)) {
+            if let (Some(keys), Entry::Vacant(entry)) =
+                (request_keys.get(block), blocks.entry(block))
+            {
                 entry.insert(keys.open_requests(requests));
                 has_applied = true;
             }

@@ -196,7 +196,10 @@ impl RecoveryNode for NodeFiles {
     }
 
     fn save_sealing_seed(&self, signing_key: PublicKey, seed: [u8; 32]) -> Result<(), NodeFailure> {
-        let path = qcx_config::get_sealing_seed_path(&self.config.signing_key_file, &signing_key);
+        let path = qcx_config::get_sealing_seed_path(
+            &self.config.signing_key_file.with_file_name(""),
+            &signing_key,
+        );
         Ok(if path.try_exists()? { Ok(()) } else { KeyFile::from_seed(seed).save(&path) }?)
     }
 
