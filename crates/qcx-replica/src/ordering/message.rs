@@ -76,8 +76,10 @@ pub enum OrderingMessage {
     FetchPairKey(Epoch),
     PairKey(Epoch, PairKey),
     VerdictProof(Box<VerdictProof>),
-    /// Goes to all peers with each `FetchChain` from this height, because a verdict needs two of them.
+    /// Asks for `RequestKeys` and `Shares` from this height. It goes to all peers, because a verdict needs two of them.
     FetchVerdicts(Height),
+    /// Answers `FetchVerdicts` for a height that is no longer in memory.
+    VerdictsInHistory(Height),
     /// Of blocks that the sender has opened.
     RequestKeys(Vec<(BlockId, RequestKeys)>),
 }

@@ -255,6 +255,7 @@ impl Ordering {
             Message::FetchVerdicts(first_height) => {
                 unsealer.serve_verdicts(env, health, chain, (sender, first_height))
             }
+            Message::VerdictsInHistory(height) => self.sync.record_stored_verdicts(height),
             Message::RequestKeys(lists) => unsealer.receive_request_keys(sender, lists),
             Message::FetchPairKey(epoch) => unsealer.serve_pair_key(env, sender, epoch),
             Message::PairKey(epoch, key) => unsealer.receive_pair_key(env, sender, (epoch, key))?,

@@ -116,6 +116,7 @@ impl OrderingMessage {
             | Self::FetchSegments { .. }
             | Self::FetchWatermark(_)
             | Self::FetchVerdicts(_)
+            | Self::VerdictsInHistory(_)
             | Self::FetchPairKey(_)
             | Self::PairKey(..)
             | Self::FetchBlock(..)

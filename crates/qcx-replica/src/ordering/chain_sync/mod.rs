@@ -8,15 +8,16 @@ mod server;
 mod sources;
 #[cfg(test)]
 mod tests;
+mod verdict_fetch;
 
 pub(super) use server::serve_chain;
 
+use super::CertifiedBlock;
 use super::committed_chain::CommittedChain;
 use super::consensus::{Consensus, MAX_VIEW_LAG};
 use super::environment::Environment;
 use super::message::PeerError;
 use super::peer_health::PeerHealth;
-use super::{CertifiedBlock, OrderingMessage};
 use crate::ReplicaInput;
 use crate::checkpoints::CheckpointInput;
 use crate::history::HistoryInput;
@@ -27,6 +28,7 @@ use retired_certificates::RetiredCertificates;
 use sources::{ChainFetch, Sources};
 use std::sync::Arc;
 use std::time::Duration;
+use verdict_fetch::VerdictFetch;
 
 /// A gap that lasts this long is not just reordering.
 const GAP_TOLERANCE: Duration = Duration::from_millis(2);
@@ -107,8 +109,7 @@ pub(super) struct ChainSync {
     commit_target: Option<BlockId>,
     /// When the current gap was noticed, and the delivered height at that time.
     gap_start: Option<(Timestamp, Height)>,
-    /// The same for the latest block that had all its requests and lacked a verdict.
-    verdict_wait: Option<(Timestamp, Height)>,
+    verdict_fetch: VerdictFetch,
     checkpoint_fetched_at: Timestamp,
     /// When the current gap last had a checkpoint installed, and the view lag after that.
     installation: Option<(Timestamp, View)>,
@@ -135,6 +136,11 @@ impl ChainSync {
     pub fn record_checkpoint_installation(&mut self, view_lag: View, now: Timestamp) {
         self.reset_cursor();
         self.installation = Some((now, view_lag));
+    }
+
+    /// Records that a peer can serve the verdicts at `height` only with their blocks.
+    pub fn record_stored_verdicts(&mut self, height: Height) {
+        self.verdict_fetch.record_stored_height(height);
     }
 
     pub fn reset_seat(&mut self, seat: OperatorId) {
@@ -185,10 +191,12 @@ impl ChainSync {
         self.request_checkpoint_if_useful(env, health, chain.height(), consensus.get_view_lag());
         let sender = self.sources.select_source(env, health)?;
         // A voter's gap starts with an outage, in which it may have missed requests too.
-        let omits_requests =
-            self.has_pooled_requests && !consensus.is_voting() && !chain.has_incomplete_block();
-        if env.committees().latest().is_sealing() {
-            env.broadcast_message(OrderingMessage::FetchVerdicts(first_height));
+        let omits_requests = chain.is_awaiting_verdicts()
+            || (self.has_pooled_requests
+                && !consensus.is_voting()
+                && !chain.has_incomplete_block());
+        if env.committees().latest().is_sealing() && !chain.is_awaiting_verdicts() {
+            self.verdict_fetch.request_verdicts(env, health, first_height);
         }
         self.fetch =
             Some(self.sources.request_chain(env, health, sender, first_height, omits_requests));
@@ -215,7 +223,7 @@ impl ChainSync {
     fn poll_gap(
         &mut self,
         env: &mut Environment,
-        health: &PeerHealth,
+        health: &mut PeerHealth,
         chain: &CommittedChain,
         consensus: &Consensus,
     ) -> bool {
@@ -228,10 +236,7 @@ impl ChainSync {
         self.gap_start.take_if(|(_, gap_height)| *gap_height != chain.height());
         let (noticed_at, _) = *self.gap_start.get_or_insert((env.now, chain.height()));
         if chain.is_awaiting_verdicts() {
-            // Shares follow a commit without order votes, and request keys may follow a fetched block.
-            self.verdict_wait.take_if(|(_, height)| *height != chain.height());
-            let (since, _) = *self.verdict_wait.get_or_insert((env.now, chain.height()));
-            return env.poll_deadline(since + GAP_TOLERANCE + health.get_round_trip(env));
+            return self.verdict_fetch.poll(env, health, chain.height() + 1);
         }
         !consensus.is_voting()
             || consensus.is_lagging()
@@ -390,7 +395,7 @@ impl ChainSync {
         // The source is not to blame that a new block's verdicts need a second peer.
         let has_completed_block = chain.is_awaiting_verdicts()
             && matches!(origin, RangeOrigin::Peer { .. })
-            && self.verdict_wait.is_none_or(|(_, height)| height != chain.height());
+            && !self.verdict_fetch.has_polled(chain.height() + 1);
         if delivered_count == 0
             && !has_completed_block
             && (chain.has_incomplete_block() || self.cursor <= first_height)

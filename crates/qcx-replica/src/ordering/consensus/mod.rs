@@ -264,7 +264,10 @@ impl Consensus {
             let id = certified.certificate.block();
             if id.view > self.tree.root().view {
                 let stored = self.tree.insert_block(id, certified.block.clone());
-                stored.attached_requests = certified.requests.clone();
+                // A second reply for the verdicts omits the requests.
+                if !certified.requests.is_empty() {
+                    stored.attached_requests = certified.requests.clone();
+                }
             }
         }
         let last_id = blocks.last()?.certificate.block();

@@ -169,9 +169,11 @@ impl Unsealer {
         chain: &CommittedChain,
         (peer, first_height): (OperatorId, Height),
     ) {
-        let blocks = chain.list_blocks_above(first_height.saturating_sub(1));
-        let Some(blocks) = blocks.filter(|_| health[peer].has_service_budget(env.now)) else {
+        if !health[peer].has_service_budget(env.now) {
             return;
+        }
+        let Some(blocks) = chain.list_blocks_above(first_height.saturating_sub(1)) else {
+            return env.send_message(peer, OrderingMessage::VerdictsInHistory(first_height));
         };
         let mut request_count = 0;
         let blocks = blocks.take(MAX_HEADERS_PER_MESSAGE).take_while(|certified| {
