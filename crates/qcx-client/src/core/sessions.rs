@@ -27,6 +27,11 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most silence that one tick adds. In a longer interval, the client itself was not reading.
 const MAX_TICK_SILENCE: Duration = Duration::from_millis(40);
 const LOGIN_ALLOWANCE: Duration = Duration::from_millis(1);
+/// A node does not acknowledge logins, so the pongs between them show that it is working. A client
+/// that reconnected instead would add all its logins to the node's backlog again.
+const LOGINS_PER_PING: u64 = 64;
+/// `allocate_call` never returns it, so these pongs are no clock samples.
+const LOGIN_PING_CALL: CallId = 0;
 /// After this time, a new client accepts two clock samples that differ by at most the tolerance.
 const THIRD_SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
 const TWO_SAMPLE_TOLERANCE: Duration = Duration::from_millis(500);
@@ -85,6 +90,7 @@ struct Node {
     max_clock_offset: Option<i128>,
     first_welcome_at: Option<Timestamp>,
     round_trip: Duration,
+    sent_login_count: u64,
 }
 
 #[derive(Clone, Default)]
@@ -189,6 +195,7 @@ impl Sessions {
             max_clock_offset: None,
             first_welcome_at: None,
             round_trip: Duration::ZERO,
+            sent_login_count: 0,
         }));
         self.nodes.iter_mut().zip(hosted_groups).for_each(|(node, groups)| node.groups = groups);
         self.later_groups = vec![Vec::new(); self.shard_groups.len()];
@@ -386,7 +393,7 @@ impl Sessions {
                 (self.get_key(key), Box::new(SharedLoginStatement { challenges }));
             let signature = key.sign(&self.cluster_id, &*statement);
             let login = ClientMessage::SharedLogin { key: key.public_key(), statement, signature };
-            self.outputs.push_message(recipients, login);
+            self.push_login(&recipients, login);
         }
     }
 
@@ -395,7 +402,17 @@ impl Sessions {
         if session.add_login(key) {
             let statement = LoginStatement { operator: *operator, challenge: session.challenge };
             let login = create_login(&self.keys[key.0 as usize], &self.cluster_id, &statement);
-            self.outputs.push_message([node], login);
+            self.push_login(&[node], login);
+        }
+    }
+
+    fn push_login(&mut self, nodes: &[NodeIndex], login: ClientMessage) {
+        self.outputs.push_message(nodes.iter().copied(), login);
+        for &node in nodes {
+            self.nodes[node].sent_login_count += 1;
+            if self.nodes[node].sent_login_count.is_multiple_of(LOGINS_PER_PING) {
+                self.outputs.push_message([node], ClientMessage::Ping { call: LOGIN_PING_CALL });
+            }
         }
     }
 
@@ -491,11 +508,17 @@ impl Sessions {
             let Node { operator, paced_logins, .. } = &mut self.nodes[node];
             let logins = paced_logins.as_mut()?;
             let statement = LoginStatement { operator: *operator, challenge: logins.challenge };
-            for key in logins.take_due_keys(now, is_urgent) {
-                let login = create_login(&self.keys[key.0 as usize], &self.cluster_id, &statement);
-                self.outputs.push_message([node], login);
+            let keys = logins.take_due_keys(now, is_urgent).to_vec();
+            let session = logins
+                .is_complete()
+                .then(|| (node, logins.challenge, logins.estimate_node_time(now)));
+            for key in keys {
+                self.push_login(
+                    &[node],
+                    create_login(self.get_key(key), &self.cluster_id, &statement),
+                );
             }
-            logins.is_complete().then(|| (node, logins.challenge, logins.estimate_node_time(now)))
+            session
         })
     }
 

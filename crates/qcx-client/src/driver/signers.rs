@@ -38,6 +38,16 @@ impl Burst {
     }
 }
 
+/// The driver never waits for a signer, so a signer need not take time from any other thread.
+#[expect(unsafe_code)]
+fn use_only_idle_processors() {
+    // SAFETY: all zeros is a valid `sched_param`, which the call only reads.
+    if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
+        let error = std::io::Error::last_os_error();
+        tracing::debug!(%error, "a signing thread keeps its scheduling policy");
+    }
+}
+
 /// A thread starts with the first burst that needs it, and ends with this value.
 #[derive(Default)]
 pub(super) struct Signers {
@@ -68,6 +78,7 @@ impl Signers {
         let (sender, bursts) = sync_channel::<Arc<Burst>>(1);
         let cpu_nanoseconds = self.cpu_nanoseconds.clone();
         let sign_bursts = move || {
+            use_only_idle_processors();
             let mut reported_time = Duration::ZERO;
             for burst in bursts {
                 burst.sign_from_end();

@@ -123,6 +123,33 @@ fn no_step_signs_all_logins_of_a_client_with_many_keys() {
 }
 
 #[test]
+fn node_that_needs_many_ping_intervals_for_the_logins_keeps_its_connection() {
+    let mut venue = Venue::new();
+    venue.run_milliseconds(20);
+    let (mut now, core) = (venue.get_client_time(), &mut venue.core);
+    for account in 100..1_600 {
+        let key = core.add_key(derive_account_key(AccountId(account)));
+        core.log_in(key, SHARD).unwrap();
+    }
+    // Each node handles one message in 10 ms.
+    let mut backlogs: [std::collections::VecDeque<_>; OPERATOR_COUNT] = Default::default();
+    for _ in 0..1_500 {
+        now = now + std::time::Duration::from_millis(10);
+        core.flush(now);
+        while let Some(output) = core.pop_output() {
+            let ClientOutput::Send(node, message) = output else { panic!("the client reconnects") };
+            backlogs[node].push_back(message);
+        }
+        for (node, backlog) in backlogs.iter_mut().enumerate() {
+            if let Some(ClientMessage::Ping { call }) = backlog.pop_front() {
+                core.on_message(now, node, NodeMessage::Pong { call, time: now });
+            }
+        }
+    }
+    assert!(backlogs.iter().all(|backlog| !backlog.is_empty()), "the logins took under 15 s");
+}
+
+#[test]
 fn key_logs_in_with_one_signature_at_the_nodes_that_have_reported_their_versions() {
     let mut venue = Venue::new();
     venue.run_milliseconds(20);
