@@ -84,7 +84,7 @@ fn part_with_a_false_event_count_or_an_unknown_flag_changes_nothing() {
     for (index, value, expected) in [
         (EVENT_COUNT_INDEX, 0, SkipCause::MalformedPayload),
         (EVENT_COUNT_INDEX, 2, SkipCause::MalformedPayload),
-        (FLAGS_INDEX, 8, SkipCause::UnsupportedEvent),
+        (FLAGS_INDEX, 0x40, SkipCause::UnsupportedEvent),
     ] {
         let records = execute_changed_request(&mut shard, &request, |bytes| bytes[index] = value);
         assert!(matches!(records[..], [Record::SkippedPart { cause, .. }] if cause == expected));
