@@ -26,7 +26,7 @@ The backfill already divides old history among the sources. A follower counts as
 A source gives each follower its own instances of the servers that answer peers, so a follower shares no queue or rate with a voter. Its messages have one entry point, which ignores everything but requests.
 
 **Checkpoints.** A download needs two signers of one height, and under heavy load the operators take their checkpoints at different heights. So a follower's request suspends that staggering for a second, as an absent peer does.
-With one source, there is no second signer. Such a follower accepts one, because its clients verify everything and the next header exposes a wrong state. A wrong state of the sequencer could surface later,
+With one source, there is no second signer. Such a follower accepts one, because its clients verify everything and the next header exposes wrong books or balances. Other wrong state could surface later,
 in a voter, so a follower that will take a seat must have two sources.
 
 **Disaster recovery.** A follower can hold certified batches that a recovery abandons. If it learned the recovery's key changes from a source, it would install a checkpoint of the new chain above them.

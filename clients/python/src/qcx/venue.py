@@ -9,7 +9,7 @@ from typing import Self
 from urllib.parse import urlsplit
 
 from . import wire
-from .codec import U64, OperatorId, encode
+from .codec import U64, OperatorId, PublicKey, encode
 from .committees import CommitteeHistory
 from .crypto import compute_hash
 from .errors import VerificationError
@@ -63,7 +63,7 @@ class FollowerAddress:
 
     groups: tuple[wire.GroupId, ...]
     client_address: str
-    tls_key: wire.PublicKey
+    tls_key: PublicKey
 
 
 @dataclass(frozen=True)
