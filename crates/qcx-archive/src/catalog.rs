@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use qcx_storage::disk::{FileReader, SegmentChange};
 use qcx_storage::listing::{Listing, ListingKind};
 use qcx_storage::names::FileName;
+use qcx_storage::retention::read_retention_height;
 use qcx_storage::truncation::truncate_history;
 use qcx_storage::{Disk, MemoryDisk, is_data_loss};
 use rangemap::RangeSet;
@@ -51,6 +52,10 @@ pub fn list_archived_files(archive: &ObjectDirectory) -> io::Result<FileSizes> {
     let mut files = archive.list_files()?;
     files.retain(|name, _| FileName::parse(name).is_some_and(|name| name.is_permanent()));
     Ok(files)
+}
+
+pub fn is_prunable(name: &str, retention_height: u64) -> bool {
+    FileName::parse(name).is_some_and(|file| file.is_prunable(retention_height))
 }
 
 fn parse_markers(names: &[String]) -> FileSizes {
@@ -131,6 +136,8 @@ impl Catalog {
     /// A damaged listing has no files. The next start then lists the archive again.
     pub fn open_listing(&self, listing: &Listing) -> io::Result<Vec<FileName>> {
         let entries = match listing.read_entries(&*self.local) {
+            // `forget_pruned_files` has removed it.
+            Err(_) if !self.listings.lock().contains(listing) => Vec::new(),
             Err(error) if is_data_loss(&error) => {
                 tracing::warn!(%listing, %error, "removing a damaged listing of archived files");
                 self.local.remove_file(IMPORTED_MARKER)?;
@@ -208,7 +215,11 @@ impl Catalog {
     /// Returns whether the archive has lost all its files.
     pub fn verify_files(&self, archive: &ObjectDirectory) -> io::Result<bool> {
         let actual = archive.list_files()?;
-        let is_lost = |(name, size): &(String, u64)| actual.get(name) != Some(size);
+        let retention_height = read_retention_height(&*self.local)?;
+        self.forget_pruned_files(&actual, retention_height)?;
+        let is_lost = |(name, size): &(String, u64)| {
+            actual.get(name) != Some(size) && !is_prunable(name, retention_height)
+        };
         let local_names = self.local.list_files()?;
         let markers = parse_markers(&local_names);
         let mut lost_files = FileSizes::from_iter(markers.into_iter().filter(is_lost));
@@ -243,6 +254,25 @@ impl Catalog {
         let has_become_empty = actual.is_empty() && !lost_files.is_empty();
         self.absent_files.lock().extend(lost_files);
         self.restore_files(&actual).map(|()| has_become_empty)
+    }
+
+    /// Removes the markers and the listings that name only pruned files which `actual` lacks.
+    fn forget_pruned_files(&self, actual: &FileSizes, retention_height: u64) -> io::Result<()> {
+        let is_gone =
+            |name: &String| is_prunable(name, retention_height) && !actual.contains_key(name);
+        let markers = parse_markers(&self.local.list_files()?);
+        markers.keys().filter(|name| is_gone(name)).try_for_each(|name| self.remove_file(name))?;
+        for listing in self.get_listings() {
+            if listing.heights.end <= retention_height
+                && let Ok(entries) = listing.read_entries(&*self.local)
+                && entries.iter().all(|(name, _)| is_gone(name))
+            {
+                self.listings.lock().retain(|other| *other != listing);
+                self.local.remove_file(&listing.to_string())?;
+                entries.iter().for_each(|(name, _)| _ = self.sizes.lock().remove(name));
+            }
+        }
+        Ok(())
     }
 
     /// Adds the absent files that the listing `actual` has with their former sizes.

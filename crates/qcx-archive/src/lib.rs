@@ -9,6 +9,7 @@ mod catalog;
 mod legacy;
 mod mover;
 mod object_directory;
+mod pruning;
 mod read_cache;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
@@ -20,3 +21,4 @@ pub use catalog::{
     is_archive_imported, list_archived_heights, move_abandoned_files, replace_markers,
 };
 pub use object_directory::{ObjectDirectory, StorageLocation};
+pub use pruning::{Disposal, PruneSummary, prune_files};

@@ -67,6 +67,10 @@ pub enum ClientError {
     #[error("feed update {0} has a record that this release cannot decode; upgrade the client")]
     UnsupportedUpdate(u64),
     #[error(
+        "feed update {0} is pruned; continue from the current state, or ask an operator to bring it back"
+    )]
+    PrunedUpdate(u64),
+    #[error(
         "a disaster recovery may have replaced updates before feed index {next_index}; resynchronize \
          from index 1 or from the current state. An index that was obtained after that recovery \
          needs the recovery epoch {recovery_epoch}"
@@ -85,9 +89,17 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Whether the answer is below the retention height. A repetition does not help, and executes nothing.
+    pub fn is_pruned(&self) -> bool {
+        matches!(
+            self,
+            Self::PrunedUpdate(_) | Self::Submission { failure: SubmissionFailure::Pruned, .. }
+        )
+    }
+
     /// Whether the event may have executed. If so, resubmit it under the same number.
     pub fn is_outcome_unknown(&self) -> bool {
-        use SubmissionFailure::{InsufficientApprovals, OutcomeInaccessible, Unknown};
+        use SubmissionFailure::{InsufficientApprovals, OutcomeInaccessible, Pruned, Unknown};
         matches!(
             self,
             Self::Stopped
@@ -96,7 +108,10 @@ impl ClientError {
                 | Self::FundingIncomplete { .. }
                 | Self::KeyChangePending(_)
                 | Self::Submission {
-                    failure: Unknown { .. } | OutcomeInaccessible | InsufficientApprovals { .. },
+                    failure: Unknown { .. }
+                        | Pruned
+                        | OutcomeInaccessible
+                        | InsufficientApprovals { .. },
                     ..
                 }
         )

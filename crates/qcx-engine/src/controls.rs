@@ -43,6 +43,8 @@ pub(crate) struct ShardControlState {
     pub custodians_proposal: LatestProposal,
     pub administrators_proposal: LatestProposal,
     pub rules_proposals: Arc<BTreeMap<PairId, LatestProposal>>,
+    /// The highest `Action::PruneHistory` for each group.
+    pub retention_heights: Arc<BTreeMap<qcx_protocol::GroupId, qcx_protocol::Height>>,
 }
 
 #[derive(Clone, Default)]

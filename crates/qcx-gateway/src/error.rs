@@ -96,6 +96,8 @@ pub enum ErrorCode {
     ClientOrderIdConflict,
     /// The outcome or update is older than the retention period. Nothing was executed again.
     Expired,
+    /// The answer needs history that the venue has pruned. This attempt has executed nothing.
+    Pruned,
     /// The venue executed the request and certified its rejection.
     Rejected,
     Overloaded,
@@ -128,7 +130,8 @@ impl ApiError {
     /// Whether the gateway denies the attempt without a certified outcome. A later attempt with
     /// the same client order ID may then execute.
     pub fn is_refusal(&self) -> bool {
-        self.receipt_id.is_none() && !matches!(self.code, ErrorCode::Unknown | ErrorCode::Rejected)
+        self.receipt_id.is_none()
+            && !matches!(self.code, ErrorCode::Unknown | ErrorCode::Pruned | ErrorCode::Rejected)
     }
 }
 
@@ -144,6 +147,7 @@ impl ErrorCode {
 impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let code = match error {
+            _ if error.is_pruned() => ErrorCode::Pruned,
             ClientError::UnknownPair(_) => ErrorCode::UnknownPair,
             ClientError::TransferRejected { reason, .. } => return reason.into(),
             ClientError::UnknownAsset(_) => ErrorCode::InvalidRequest,

@@ -97,10 +97,10 @@ export class Venue {
   }
 
   /** `markets` is the text of a markets.csv file that replaces the default pairs. */
-  static async start(context, editConfig = (text) => text, markets = undefined) {
+  static async start(context, editConfig = (text) => text, markets = undefined, options = "") {
     const venue = Venue.create(context);
     if (markets) fs.writeFileSync(path.join(venue.directory, "markets.csv"), markets);
-    venue.runCommand(markets ? "cluster up --markets markets.csv" : "cluster up");
+    venue.runCommand(`cluster up${markets ? " --markets markets.csv" : ""} ${options}`.trim());
     venue.runCommand(`deposit 100 BTC -a ${SELLER}`);
     venue.runCommand(`deposit 1000000 USD --pair BTC-USD -a ${BUYER}`);
     venue.runCommand(`gateway init -a ${SELLER} -a ${BUYER} ${FREE_PORTS}`);

@@ -163,13 +163,14 @@ impl Salvage<'_> {
             Some(file) if file.is_derived() => disk.remove_file(name),
             _ => disk.rename_file(name, &format!("{name}.damaged")),
         })?;
+        let retention_height = qcx_storage::retention::read_retention_height(&*disk)?;
         let count_heights = |range: &std::ops::Range<Height>| range.end - range.start;
         Ok(SalvageSummary {
             group,
             salvaged_batch_count,
             height: end_height - 1,
             missing_batch_count: heights
-                .gaps(&(1..end_height))
+                .gaps(&(retention_height..end_height))
                 .map(|gap| count_heights(&gap))
                 .sum(),
             unusable_batch_count: (heights.overlapping(end_height..Height::MAX))

@@ -60,6 +60,7 @@ impl Action {
             | Self::ActivateRules { .. }
             | Self::MoveShard
             | Self::MoveShards(_)
+            | Self::PruneHistory(_)
             | Self::SetVenueStatus { .. }
             | Self::DelistPair { .. }
             | Self::ChangeTickSize { .. }
@@ -167,6 +168,7 @@ impl Action {
             | Self::ActivateRules { .. }
             | Self::MoveShard
             | Self::MoveShards(_)
+            | Self::PruneHistory(_)
             | Self::SetVenueStatus { .. }
             | Self::SetAdministrators { .. }
             | Self::CollectFees { .. }

@@ -58,6 +58,8 @@ pub enum Capability {
     PriceProtection,
     /// A shard moves with `Action::MoveShards`, and no longer with `Action::MoveShard`.
     MovePlans,
+    /// The administrators can approve a retention height.
+    Retention,
 }
 
 impl Capability {
@@ -86,6 +88,7 @@ impl Capability {
             | Self::Grants
             | Self::PriceProtection
             | Self::MovePlans
+            | Self::Retention
             | Self::PairNameReservation => V5,
         }
     }
@@ -135,6 +138,7 @@ impl Action {
             | Self::SetFrozen { .. }
             | Self::SetOwnerKey { .. }
             | Self::ReverseDeposit { .. } => Capability::Controls.get_first_version(),
+            Self::PruneHistory(_) => Capability::Retention.get_first_version(),
             Self::NoOperation => Capability::Tags.get_first_version(),
             Self::GrantKey(_) | Self::AuthorizeEntry(_) | Self::EnterShard(_) => {
                 Capability::Grants.get_first_version()

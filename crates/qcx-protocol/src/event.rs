@@ -218,6 +218,9 @@ pub enum Action {
     SetProtection(Box<ProtectionChange>),
     /// Freezes the shard at the end of this batch. It continues in the plan's group that has it.
     MoveShards(Box<MovePlan>),
+    /// Releases the operators from keeping these batches online. It has an effect only in a shard of
+    /// that group, and a lower height than an earlier one has none.
+    PruneHistory(HistoryPrefix),
     /// Has the outcome `Outcome::Echoed` with the same value.
     #[cfg(feature = "next-rules")]
     Echo(u64),
@@ -226,6 +229,13 @@ pub enum Action {
 }
 
 impl_open_enum!(Action, first_prefixed_index: 40, reserved_indexes: FIELD_INDEXES);
+
+/// The batches of `group` below `end_height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPrefix {
+    pub group: GroupId,
+    pub end_height: Height,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApiKey {

@@ -313,6 +313,8 @@ pub enum RefusalCause {
     Unauthorized,
     #[error("the request is sealed for an epoch that this node does not accept")]
     InvalidSeal,
+    #[error("the retained history has no match, and the older history is pruned")]
+    Pruned,
     #[error("refusal cause {0} of a later release")]
     #[serde(skip)]
     Unrecognized(u32),

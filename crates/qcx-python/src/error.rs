@@ -9,6 +9,7 @@ create_exception!(qcx._native, NativeError, PyException, "Its args are a kind an
 
 pub fn convert_error(error: ClientError) -> PyErr {
     let kind = match &error {
+        _ if error.is_pruned() => "pruned",
         _ if error.is_outcome_unknown() => "unknown",
         ClientError::Submission { failure: SubmissionFailure::BelowFloor, .. } => "below_floor",
         ClientError::Submission { failure: SubmissionFailure::Unauthorized, .. }

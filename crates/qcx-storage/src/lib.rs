@@ -15,6 +15,7 @@ pub mod names;
 mod open_files;
 mod record_catalog;
 mod record_file;
+pub mod retention;
 pub mod truncation;
 pub mod verification;
 pub mod wal;

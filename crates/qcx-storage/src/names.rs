@@ -36,6 +36,7 @@ pub enum FileName {
     RetainedCheckpoint { height: u64, record_count: u64 },
     CommitteeChain { epoch: u64 },
     FinalState,
+    RetentionHeight { height: u64 },
 }
 
 impl FileName {
@@ -71,6 +72,7 @@ impl FileName {
                 Self::RetainedCheckpoint { height, record_count }
             }
             ("committee", &[epoch]) => Self::CommitteeChain { epoch },
+            ("retention", &[height]) => Self::RetentionHeight { height },
             ("state", &[0]) => Self::FinalState,
             _ => return None,
         };
@@ -101,6 +103,7 @@ impl FileName {
             | Self::Checkpoint { .. }
             | Self::RetainedCheckpoint { .. }
             | Self::CommitteeChain { .. }
+            | Self::RetentionHeight { .. }
             | Self::FinalState => None,
         }
     }
@@ -141,9 +144,16 @@ impl FileName {
     pub fn is_below(&self, end_height: u64) -> bool {
         match self {
             Self::OpenSegment { .. } => false,
-            Self::Checkpoint { height, .. } => *height < end_height,
+            Self::Checkpoint { height, .. } | Self::RetentionHeight { height } => {
+                *height < end_height
+            }
             _ => self.get_end_height().is_none_or(|height| height <= end_height),
         }
+    }
+
+    /// Whether a replica whose first required batch is at `retention_height` can do without the file.
+    pub fn is_prunable(&self, retention_height: u64) -> bool {
+        self.get_end_height().is_some_and(|height| height <= retention_height)
     }
 
     /// Whether history suffices to compute the file's contents.
@@ -154,6 +164,7 @@ impl FileName {
                 | Self::IndexPartition { .. }
                 | Self::Checkpoint { .. }
                 | Self::RetainedCheckpoint { .. }
+                | Self::RetentionHeight { .. }
         )
     }
 
@@ -167,6 +178,7 @@ impl FileName {
             Self::OpenSegment { .. }
             | Self::Checkpoint { .. }
             | Self::CommitteeChain { .. }
+            | Self::RetentionHeight { .. }
             | Self::FinalState => false,
         }
     }
@@ -190,6 +202,7 @@ impl fmt::Display for FileName {
                 )
             }
             Self::FinalState => write!(formatter, "{:014}.state", 0),
+            Self::RetentionHeight { height } => write!(formatter, "{height:014}.retention"),
             Self::CommitteeChain { epoch } => write!(formatter, "{epoch:014}.committee"),
             Self::Checkpoint { height, record_count } => {
                 write!(formatter, "{height:014}-{record_count}.checkpoint")

@@ -45,6 +45,7 @@ pub fn verify_file(name: &FileName, file: Arc<dyn FileReader>) -> io::Result<Ver
             is_readable(crate::index::verify_run(&*file, name))?
         }
         FileName::CommitteeChain { epoch } => verify_frame(epoch)?,
+        FileName::RetentionHeight { height } => verify_frame(height)?,
         FileName::FinalState => verify_frame(crate::final_state::FRAME_NUMBER)?,
     };
     Ok(Verification { is_intact, intact_heights, end_height })

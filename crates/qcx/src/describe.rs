@@ -168,6 +168,13 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             let rules_version = version.0;
             describe!("activate rules version {rules_version}", rules_version)
         }
+        Action::PruneHistory(qcx_protocol::event::HistoryPrefix { group, end_height }) => {
+            describe!(
+                "let the operators remove the history of group {group} below height {end_height}",
+                group,
+                end_height
+            )
+        }
         Action::MoveShard => describe!("move the shard to its dedicated group"),
         Action::MoveShards(ref plan) => {
             let moves =

@@ -36,9 +36,16 @@ pub struct SourceArguments {
     group: Option<GroupId>,
 }
 
+impl From<PathBuf> for SourceArguments {
+    /// Selects all groups of the node with this configuration file.
+    fn from(config_path: PathBuf) -> Self {
+        Self { config_path, data_directory: None, genesis_path: None, group: None }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct RangeArguments {
-    /// Start at this UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z [default: genesis]
+    /// Start at this UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z [default: genesis, or the first checkpoint that pruning has left]
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time, group = "start")]
     start_time: Option<Timestamp>,
     /// End before this UTC date or time [default: the last stored batch]
@@ -52,7 +59,13 @@ pub struct RangeArguments {
     last_height: Option<Height>,
 }
 
-fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+impl RangeArguments {
+    pub fn has_start(&self) -> bool {
+        self.start_time.is_some() || self.first_height.is_some()
+    }
+}
+
+pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     let time = humantime::parse_rfc3339(text)
         .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")))
         .map_err(|_| "expected a UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z")?;
@@ -149,7 +162,10 @@ impl StoredHistory {
         );
         let first_height = match range.start_time {
             Some(time) => history.find_height_before(time)? + 1,
-            None => range.first_height.unwrap_or(1).max(1),
+            None => match range.first_height {
+                Some(height) => height.max(1),
+                None => history.find_first_replay_height()? + 1,
+            },
         };
         Ok(first_height.min(last_height + 1)..=last_height)
     }

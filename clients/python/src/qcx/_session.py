@@ -19,6 +19,7 @@ from .codec import decode, encode
 from .errors import (
     NumberBelowFloorError,
     PairReplacedError,
+    PrunedError,
     QcxError,
     StaleFeedCursorError,
     UnauthorizedError,
@@ -122,6 +123,7 @@ class Session:
         error_types: dict[str, type[QcxError]] = {
             "below_floor": NumberBelowFloorError,
             "pair_replaced": PairReplacedError,
+            "pruned": PrunedError,
             "stale_cursor": StaleFeedCursorError,
             "unauthorized": UnauthorizedError,
             "unavailable": UnavailableError,

@@ -55,6 +55,10 @@ class NumberBelowFloorError(QcxError):
     """The event's number is unused and below the deduplication floor, so it never executes."""
 
 
+class PrunedError(QcxError):
+    """The outcome or update is in pruned history. The call has executed nothing again."""
+
+
 class NumberConflictError(QcxError):
     """The number belongs to a different event, whose result is `execution`."""
 

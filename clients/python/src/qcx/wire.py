@@ -472,6 +472,7 @@ class RefusalCause(OpenEnum):
     DISK_FULL = "disk_full"
     UNAUTHORIZED = "unauthorized"
     INVALID_SEAL = "invalid_seal"
+    PRUNED = "pruned"
 
 
 @dataclass(frozen=True, slots=True)
@@ -814,6 +815,12 @@ class ActionMoveShards:
     value: MovePlan
 
 
+@dataclass(frozen=True, slots=True)
+class ActionPruneHistory:
+    tag: ClassVar[str] = "prune_history"
+    value: HistoryPrefix
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -861,7 +868,14 @@ Action: TypeAlias = (
     | ActionEnterShard
     | ActionSetProtection
     | ActionMoveShards
+    | ActionPruneHistory
 )
+
+
+@dataclass(frozen=True, slots=True)
+class HistoryPrefix:
+    group: GroupId
+    end_height: U64
 
 
 @dataclass(frozen=True, slots=True)

@@ -136,7 +136,14 @@ impl BackupWriter<'_> {
                         | FileName::RetainedCheckpoint { .. }
                 )
             },
-            |file| matches!(file, FileName::CommitteeChain { .. } | FileName::FinalState),
+            |file| {
+                matches!(
+                    file,
+                    FileName::CommitteeChain { .. }
+                        | FileName::FinalState
+                        | FileName::RetentionHeight { .. }
+                )
+            },
         ];
         let mut has_committee_file = false;
         for is_in_phase in phases {
@@ -238,7 +245,8 @@ impl BackupWriter<'_> {
             });
         let joined_end_height =
             self.join_record.as_ref().map_or(0, |join| join.height.saturating_add(1));
-        let expected_heights = 1..self.manifest.end_height.max(joined_end_height);
+        let expected_heights = qcx_storage::retention::read_retention_height(disk)?
+            ..self.manifest.end_height.max(joined_end_height);
         self.missing_heights = heights.gaps(&expected_heights).collect();
         self.summary.missing_batch_count =
             self.missing_heights.iter().map(|gap| gap.end - gap.start).sum();

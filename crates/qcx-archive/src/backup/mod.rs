@@ -11,6 +11,7 @@ mod manifest;
 mod restore;
 
 pub use create::{JOIN_MARKER, create_backup, write_join_marker};
+pub(crate) use manifest::compute_hash;
 pub use manifest::find_abandoned_height;
 pub use restore::Backup;
 

@@ -1,5 +1,6 @@
 //! The background thread of a `Client`.
 
+use crate::core::UpdateFailure;
 use crate::*;
 use foldhash::HashMap;
 use futures_channel::{mpsc, oneshot};
@@ -253,7 +254,13 @@ impl Worker {
         }
         for (id, update) in self.core_mut().take_update_results() {
             for reply in self.updates.remove(&id).into_iter().flatten() {
-                send_reply(reply, update.clone().ok_or(ReadTimeout::default()));
+                send_reply(
+                    reply,
+                    update.clone().map_err(|failure| match failure {
+                        UpdateFailure::Timeout => ReadTimeout::default().into(),
+                        UpdateFailure::Pruned => ClientError::PrunedUpdate(id.1),
+                    }),
+                );
             }
         }
     }
@@ -360,6 +367,9 @@ impl Worker {
             }
             ClientEvent::FeedUnauthorized(feed) => {
                 self.fail_first_subscriber(feed, QueryError::Unauthorized.into());
+            }
+            ClientEvent::FeedPruned(feed, index) => {
+                self.fail_first_subscriber(feed, ClientError::PrunedUpdate(index));
             }
             ClientEvent::UnsupportedUpdate(feed, index) => {
                 self.fail_first_subscriber(feed, ClientError::UnsupportedUpdate(index));

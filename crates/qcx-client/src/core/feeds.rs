@@ -224,7 +224,8 @@ impl Feeds {
         first_shard: ShardId,
         reports: MissReports,
     ) {
-        let has_failed = reports.absent.len().max(reports.unauthorized.len()) >= QUORUM;
+        let has_failed =
+            reports.is_pruned || reports.absent.len().max(reports.unauthorized.len()) >= QUORUM;
         for id in self.shared[&first_shard].clone() {
             let feed = self.feeds.get_mut(&id).expect("a removed feed leaves the shared lookup");
             feed.is_far_behind = false;
@@ -253,6 +254,9 @@ impl Feeds {
         if feed.next_index.is_some_and(|first_index| feed.lookup != FeedLookup::Own { first_index })
         {
             feed.cancel_lookup(lookups, &mut self.shared, id);
+        } else if let Some(index) = feed.next_index.filter(|_| reports.is_pruned) {
+            self.remove_feed(lookups, id);
+            return context.events.push_back(ClientEvent::FeedPruned(id, index));
         } else if is_denied && !may_be_unregistered {
             self.remove_feed(lookups, id);
             return context.events.push_back(ClientEvent::FeedUnauthorized(id));

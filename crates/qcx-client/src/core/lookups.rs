@@ -53,6 +53,7 @@ impl LookupTarget {
 pub(super) enum LookupMiss {
     Absent,
     Unauthorized,
+    Pruned,
     Inconclusive,
 }
 
@@ -61,6 +62,9 @@ pub(super) enum LookupMiss {
 pub(super) struct MissReports {
     pub absent: OperatorSet,
     pub unauthorized: OperatorSet,
+    pruned: OperatorSet,
+    /// Two operators, and so an honest one, report that, and each other one has had its turn.
+    pub is_pruned: bool,
 }
 
 struct PendingLookup {
@@ -301,8 +305,12 @@ impl Lookups {
             _ if !context.sessions.hosts_shard(node, pending.target.shard()) => return None,
             LookupMiss::Absent => pending.reports.absent.insert(operator),
             LookupMiss::Unauthorized => pending.reports.unauthorized.insert(operator),
+            LookupMiss::Pruned => pending.reports.pruned.insert(operator),
             LookupMiss::Inconclusive => {}
         }
+        pending.reports.is_pruned = pending.reports.pruned.len() >= WEAK_QUORUM
+            && pending.attempt_count >= OPERATOR_COUNT as u32
+            && pending.awaited.iter().all(|awaited| awaited == operator);
         let result = (pending.target, pending.reports);
         if pending.awaited.contains(operator) {
             pending.awaited.remove(operator);

@@ -126,6 +126,7 @@ impl ClientCore {
                 self.reads.on_refusal(context, node, call, cause);
                 let miss = match cause {
                     RefusalCause::Unauthorized => LookupMiss::Unauthorized,
+                    RefusalCause::Pruned => LookupMiss::Pruned,
                     _ => LookupMiss::Inconclusive,
                 };
                 self.on_lookup_response(node, call, miss, None);
@@ -388,7 +389,7 @@ impl ClientCore {
                 self.feeds.on_gap_lookup_miss(&mut self.context, &mut self.lookups, shard, reports);
             }
             (LookupTarget::Bot(id), reports) => self.on_bot_update_missing(id, reports),
-            (LookupTarget::Update(_), _) => {}
+            (LookupTarget::Update(id), reports) => self.on_update_missing(id, reports),
         }
     }
 

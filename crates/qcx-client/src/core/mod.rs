@@ -42,7 +42,7 @@ pub(crate) use pipeline::HoldState;
 pub(crate) use signing::SigningJob;
 pub(crate) use submissions::DraftRound;
 pub use types::*;
-pub(crate) use update_lookups::UpdateId;
+pub(crate) use update_lookups::{UpdateFailure, UpdateId};
 
 use assembler::{Assembler, VerifiedLeaf};
 use certificate::Verifier;

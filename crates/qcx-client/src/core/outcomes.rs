@@ -331,6 +331,8 @@ impl ClientCore {
                 detached.cause == DetachCause::Duplicate || detached.is_below_floor
             };
             self.fail_detached(id, is_final, |_| SubmissionFailure::BelowFloor);
+        } else if reports.is_pruned {
+            self.fail_detached(id, |_| true, |_| SubmissionFailure::Pruned);
         }
     }
 

@@ -161,6 +161,8 @@ pub enum ClientEvent {
     MarketUpdate(Arc<MarketUpdate>, Arc<Certificate>),
     /// Three operators deny that the key may read the feed. The subscription has ended.
     FeedUnauthorized(FeedId),
+    /// No node has the update at this index any more. The subscription has ended.
+    FeedPruned(FeedId, u64),
     /// The feed's next update, with this index, needs a later release. The subscription has ended.
     UnsupportedUpdate(FeedId, u64),
     /// `ClientCore::committee` has a new epoch, and one seat has a new TLS key.
@@ -291,6 +293,9 @@ pub enum SubmissionFailure {
     Unauthorized,
     #[error("the number is below the account's deduplication floor and never executed")]
     BelowFloor,
+    /// The number is used or below the floor, so this event has not executed now and never will.
+    #[error("the number is too old to execute again, and the history with its outcome is pruned")]
+    Pruned,
     #[error(
         "the outcome is unknown: the key is not authorized for the account, so it may not read it"
     )]

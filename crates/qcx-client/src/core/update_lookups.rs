@@ -1,7 +1,7 @@
 //! Fetches single updates of account feeds from history.
 
 use super::context::Context;
-use super::lookups::LookupTarget;
+use super::lookups::{LookupTarget, MissReports};
 use super::{CertifiedUpdate, ClientCore, FeedId, InputError, Origin};
 use qcx_protocol::Timestamp;
 use qcx_protocol::message::{FeedRange, FeedReader, Lookup};
@@ -10,8 +10,13 @@ use std::sync::Arc;
 
 /// A feed and an index in it.
 pub(crate) type UpdateId = (FeedId, u64);
-/// The update is `None` after a timeout.
-type UpdateResult = (UpdateId, Option<Arc<CertifiedUpdate>>);
+type UpdateResult = (UpdateId, Result<Arc<CertifiedUpdate>, UpdateFailure>);
+
+#[derive(Clone, Copy)]
+pub(crate) enum UpdateFailure {
+    Timeout,
+    Pruned,
+}
 
 #[derive(Default)]
 pub(super) struct UpdateLookups {
@@ -53,9 +58,23 @@ impl ClientCore {
     }
 
     pub(super) fn complete_update_lookup(&mut self, id: UpdateId, update: &Arc<CertifiedUpdate>) {
+        self.end_update_lookup(id, Ok(update));
+    }
+
+    pub(super) fn on_update_missing(&mut self, id: UpdateId, reports: MissReports) {
+        if reports.is_pruned {
+            self.end_update_lookup(id, Err(UpdateFailure::Pruned));
+        }
+    }
+
+    fn end_update_lookup(
+        &mut self,
+        id: UpdateId,
+        result: Result<&Arc<CertifiedUpdate>, UpdateFailure>,
+    ) {
         if self.update_lookups.deadlines.remove(&id).is_some() {
             self.lookups.cancel_lookup(LookupTarget::Update(id));
-            self.update_lookups.results.push((id, Some(update.clone())));
+            self.update_lookups.results.push((id, result.cloned()));
         }
     }
 
@@ -63,7 +82,7 @@ impl ClientCore {
         let UpdateLookups { deadlines, results } = &mut self.update_lookups;
         for (id, _) in deadlines.extract_if(.., |_, deadline| *deadline <= self.context.now) {
             self.lookups.cancel_lookup(LookupTarget::Update(id));
-            results.push((id, None));
+            results.push((id, Err(UpdateFailure::Timeout)));
         }
     }
 }

@@ -247,6 +247,18 @@ impl ShardEngine {
         }
     }
 
+    /// Whether no event of `authorizer` has used `number`, so that history has no outcome for it.
+    pub fn is_number_unused(
+        &self,
+        account: AccountId,
+        authorizer: Authorizer,
+        number: OrderNumber,
+    ) -> bool {
+        self.find_account(account).is_none_or(|index| {
+            self.get_order_status(index, authorizer, number) == OrderStatus::Unused
+        })
+    }
+
     fn get_order_status(
         &self,
         account: AccountIndex,

@@ -532,6 +532,12 @@ impl ShardEngine {
             Action::Echo(value) => Ok(Outcome::Echoed(value)),
             Action::MoveShard => self.move_to_dedicated_group(),
             Action::MoveShards(ref plan) => self.move_by_plan(plan),
+            Action::PruneHistory(prefix) => {
+                let heights = triomphe::Arc::make_mut(&mut self.controls.retention_heights);
+                let height = heights.entry(prefix.group).or_default();
+                *height = prefix.end_height.max(*height);
+                Ok(Outcome::Applied)
+            }
             Action::ReturnTransfer(ref proof) => self.return_transfer(proof),
             Action::TransferBack { .. } | Action::NoOperation | Action::Unrecognized(_) => {
                 unreachable!("the event has a SkipCause")

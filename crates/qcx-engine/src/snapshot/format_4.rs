@@ -21,6 +21,7 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     writer.write_value(state.market_feed_index);
     writer.write_value(&state.destination);
     writer.write_value(&state.controls.rules_proposals);
+    writer.write_value(&state.controls.retention_heights);
     writer.write_value(ControlsV1::from_state(&state.controls));
     writer.write_value(state.scans.shard_budget);
     writer.write_value(state.scans.unindexed_budget);
@@ -58,6 +59,7 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         destination: reader.read_value()?,
         controls: ShardControlState {
             rules_proposals: reader.read_value()?,
+            retention_heights: reader.read_value()?,
             ..ControlsV1::into_state(reader.read_value()?)
         },
         scans: ScanState {

@@ -45,6 +45,11 @@ impl std::fmt::Debug for ShardSnapshot {
 }
 
 impl ShardSnapshot {
+    /// The height below which the administrators have released the history of `group`, or 0.
+    pub fn get_retention_height(&self, group: qcx_protocol::GroupId) -> qcx_protocol::Height {
+        self.0.controls.retention_heights.get(&group).copied().unwrap_or(0)
+    }
+
     pub fn shard(&self) -> ShardId {
         self.0.shard
     }

@@ -82,7 +82,7 @@ impl ControlsV1 {
             status_proposal: self.status_proposal,
             custodians_proposal: self.custodians_proposal,
             administrators_proposal: self.administrators_proposal,
-            rules_proposals: Arc::default(),
+            ..ShardControlState::default()
         }
     }
 }

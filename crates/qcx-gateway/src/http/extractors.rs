@@ -144,7 +144,7 @@ impl IntoResponse for ApiError {
             Forbidden => StatusCode::FORBIDDEN,
             NotFound | UnknownPair | UnknownOrder => StatusCode::NOT_FOUND,
             ClientOrderIdConflict => StatusCode::CONFLICT,
-            Expired | DeadlineExceeded => StatusCode::GONE,
+            Expired | Pruned | DeadlineExceeded => StatusCode::GONE,
             Rejected => StatusCode::UNPROCESSABLE_ENTITY,
             Overloaded => StatusCode::TOO_MANY_REQUESTS,
             NotExecuted | Unavailable => StatusCode::SERVICE_UNAVAILABLE,

@@ -4,6 +4,7 @@
 use super::candles::{CandleList, SECONDS_PER_DAY, Statistics};
 use super::feed_reader::FeedReader;
 use super::trades::{MAX_TRADE_COUNT, PairView, Trade, TradeHistory};
+use crate::error::ErrorCode;
 use parking_lot::Mutex;
 use qcx_client::{ClientError, Pair};
 use qcx_protocol::{ShardId, compute_recovery_epoch};
@@ -83,7 +84,11 @@ impl ShardHistory {
         match spawn_blocking(move || reader.files.load_history(shard, recovery_epoch)).await? {
             Ok(stored) if stored.indexes.end <= first_live_index => {
                 self.read_earlier_updates(stored.indexes.end).await;
-                self.trades.lock().prepend_range(stored);
+                let mut trades = self.trades.lock();
+                // Pruned updates can leave a gap.
+                if trades.indexes.start == stored.indexes.end {
+                    trades.prepend_range(stored);
+                }
                 self.is_backfilled.send_replace(false);
             }
             Err(error) if error.kind() != ErrorKind::NotFound => {
@@ -131,6 +136,8 @@ impl ShardHistory {
                     end_index = start_index;
                     self.is_backfilled.send_replace(false);
                 }
+                // The rows of a period say from when they are complete.
+                Err(error) if error.code == ErrorCode::Pruned => return,
                 Err(error) => {
                     tracing::warn!(%shard, error = error.message, "cannot read earlier trades");
                     sleep(RETRY_INTERVAL).await;

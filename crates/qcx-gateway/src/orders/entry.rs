@@ -35,6 +35,8 @@ pub struct ShardFeed {
     /// The venue's index when this process first read it. No earlier process saw a later update.
     pub start_index: OnceLock<u64>,
     pub is_followed: AtomicBool,
+    /// The index of the next update, if the venue has reported it as pruned.
+    pruned_index: AtomicU64,
     /// Whether the genesis or an update shows `Capability::Streams`.
     has_streams: AtomicBool,
     /// Ends the wait between two attempts to subscribe.
@@ -52,6 +54,23 @@ impl ShardFeed {
     pub fn set_index(&self, index: u64) {
         self.index.store(index, SeqCst);
         self.index_change.notify_waiters();
+    }
+
+    pub fn set_pruned_index(&self, index: u64) {
+        self.pruned_index.store(index, SeqCst);
+        self.index_change.notify_waiters();
+    }
+
+    /// Without the whole feed, the gateway cannot tell a new client order ID from an old one.
+    pub fn check_not_pruned(&self) -> ApiResult<()> {
+        match self.pruned_index.load(SeqCst) {
+            index if index > self.get_index() => Err(crate::error::ErrorCode::Pruned.with_message(format!(
+                "the venue has pruned update {index} of the account's feed, which this gateway has \
+                 not read; start it on a copy of another gateway's data_directory, or ask an \
+                 operator to bring that history back"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     pub fn has_streams(&self) -> bool {

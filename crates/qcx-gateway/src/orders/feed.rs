@@ -113,6 +113,10 @@ impl OrderEntry {
                         tracing::warn!(%account, %shard, "the key may not read the account feed");
                     }
                 }
+                Err(GatewayError::Client(ClientError::PrunedUpdate(index))) => {
+                    tracing::error!(%account, %shard, index, "the account feed is pruned");
+                    feed.set_pruned_index(index);
+                }
                 Err(GatewayError::Client(ClientError::ReadTimeout(_))) => continue,
                 Err(GatewayError::Client(error)) => {
                     tracing::warn!(%account, %shard, %error, "cannot read the account feed");

@@ -42,7 +42,11 @@ impl OrderEntry {
             let feed = self.get_feed(account, shard);
             feed.set_start_index(summary.feed_index);
             self.activate_feed(account, shard);
-            feed.wait_until(|index| index >= summary.feed_index).await;
+            feed.wait_until(|index| {
+                index >= summary.feed_index || feed.check_not_pruned().is_err()
+            })
+            .await;
+            feed.check_not_pruned()?;
             Ok((time, Some(summary)))
         };
         tokio::time::timeout(self.timeout, synchronize).await.unwrap_or_else(|_| {

@@ -131,7 +131,7 @@ pub fn describe_denial(
         Unknown { .. } | Expired { .. } | NotSent => None,
         TagRefused(DuplicateTag | StaleTagCount | PredecessorSkipped) => None,
         Unauthorized => Some(describe_unauthorized_key(account, shard)),
-        OutcomeInaccessible => Some(describe_unknown_outcome(failure)),
+        OutcomeInaccessible | Pruned => Some(describe_unknown_outcome(failure)),
         failure => Some(ErrorCode::NotExecuted.with_message(failure)),
     }
 }

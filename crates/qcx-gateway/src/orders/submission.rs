@@ -13,6 +13,7 @@ use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
 use crate::values::OrderId;
 use futures_util::future::BoxFuture;
+use qcx_protocol::AccountId;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -61,17 +62,36 @@ impl OrderEntry {
         mut options: RequestOptions,
         reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
     ) {
+        let account = principal.account;
+        if let Err(error) = self.check_feeds_not_pruned(account, protocol) {
+            return reply(Err(error));
+        }
         let claim = request.is_auto_funded.then(ClaimSlot::default);
         if let Some(slot) = claim.clone() {
             options.preparation = Some(self.prepare_funding(principal, &request, slot));
         }
-        let reply = move |result| {
+        let entry = self.clone();
+        let reply = move |result: ApiResult<Completion>| {
             drop(claim);
-            reply(result);
+            reply(result.map_err(|error| match error.code {
+                ErrorCode::Unknown => {
+                    entry.check_feeds_not_pruned(account, protocol).err().unwrap_or(error)
+                }
+                _ => error,
+            }));
         };
         self.dispatch_calls(principal.account, |dispatcher| {
             dispatcher.submit_call(principal, protocol, request, options, reply);
         });
+    }
+
+    fn check_feeds_not_pruned(&self, account: AccountId, protocol: Protocol) -> ApiResult<()> {
+        let mut feeds = self.accounts[&account].shards.iter();
+        feeds.try_for_each(|feed| feed.check_not_pruned()).map_err(|error| match protocol {
+            // A FIX rejection would deny an earlier execution.
+            Protocol::Fix => describe_unknown_outcome(error.message),
+            _ => error,
+        })
     }
 
     /// Like `submit_with_options`. It submits before the future is polled.

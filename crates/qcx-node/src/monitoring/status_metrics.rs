@@ -110,6 +110,11 @@ fn list_storage_samples(GroupStatus { history, checkpoints, .. }: &GroupStatus) 
     let invalid_count = history.invalid_response_count + checkpoints.invalid_response_count;
     vec![
         ("archived_height", "The last batch that is durable in history.", history.stored_height),
+        (
+            "history_retention_height",
+            "The first batch that the replica must keep.",
+            history.retention_height,
+        ),
         ("history_missing_batches", "Batches to backfill.", history.missing_batch_count),
         ("history_backfilled_total", "Batches from peers.", history.backfilled_batch_count),
         ("history_written_bytes_total", "Bytes appended to history.", history.appended_bytes),

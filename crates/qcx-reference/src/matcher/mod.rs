@@ -264,6 +264,7 @@ impl ReferenceShard {
                 self.rules_version =
                     RulesVersion::from_number(version.0).unwrap_or(RulesVersion::LATEST);
             }
+            Action::PruneHistory(_) => {}
             Action::MoveShard => {
                 let is_movable = (RulesVersion::V2..RulesVersion::V5).contains(&self.rules_version);
                 require_that(is_movable && !self.group.is_added(), RejectReason::ShardNotMovable)?;

@@ -28,6 +28,7 @@ pub struct CertifiedHistory<'a> {
     /// Opened before `store`, because a running node removes them within seconds.
     pub(super) recent_checkpoints: BTreeMap<Height, CheckpointReader>,
     store: HistoryStore,
+    retention_height: Height,
 }
 
 fn open_recent_checkpoints(disk: &dyn Disk) -> io::Result<BTreeMap<Height, CheckpointReader>> {
@@ -51,7 +52,9 @@ impl<'a> CertifiedHistory<'a> {
         let recent_checkpoints = open_recent_checkpoints(&*disk)?;
         let store = HistoryStore::open_read_only(disk.clone())?;
         let committees = CommitteeChain::from_genesis(genesis);
-        let mut history = Self { genesis, group, disk, committees, recent_checkpoints, store };
+        let retention_height = qcx_storage::retention::read_retention_height(&*disk)?;
+        let mut history =
+            Self { genesis, group, disk, committees, recent_checkpoints, store, retention_height };
         history.load_committees().map(|()| history)
     }
 
@@ -85,12 +88,17 @@ impl<'a> CertifiedHistory<'a> {
         self.group
     }
 
+    /// The first batch that the node must keep. Earlier ones may be readable too.
+    pub fn retention_height(&self) -> Height {
+        self.retention_height
+    }
+
     pub fn last_height(&self) -> Height {
         self.recent_checkpoints.keys().copied().fold(self.store.get_last_height(), Ord::max)
     }
 
     pub(super) fn read_batch(&mut self, height: Height) -> Result<CertifiedBatch, AuditError> {
-        let record = self.store.read_record(height)?.ok_or(AuditError::MissingBatch(height))?;
+        let record = read_record(&self.store, height, self.retention_height)?;
         self.store.close_files();
         verify_record(&self.committees, self.group, height, &record)
     }
@@ -122,7 +130,7 @@ impl<'a> CertifiedHistory<'a> {
         for stored in self.store.stored_heights().overlapping(&heights) {
             for height in stored.start.max(heights.start)..stored.end.min(heights.end) {
                 match self.read_header(height) {
-                    Err(AuditError::MissingBatch(_)) => {}
+                    Err(AuditError::MissingBatch(_) | AuditError::PrunedBatch { .. }) => {}
                     result => return result,
                 }
             }
@@ -139,6 +147,7 @@ impl<'a> CertifiedHistory<'a> {
         mut consume_result: impl FnMut(T) -> Result<(), E>,
     ) -> Result<(), E> {
         let (store, committees, group) = (&mut self.store, &self.committees, self.group);
+        let retention_height = self.retention_height;
         let convert_record = |(height, record): (Height, Result<Bytes, AuditError>)| {
             let batch = verify_record(committees, group, height, &record?)?;
             let header = batch.certificate.header;
@@ -149,9 +158,10 @@ impl<'a> CertifiedHistory<'a> {
             let (result_sender, result_windows) = mpsc::sync_channel::<Vec<_>>(1);
             scope.spawn(move || {
                 while !heights.is_empty()
-                    && record_sender.send(read_window(store, &mut heights)).is_ok()
-                {
-                }
+                    && record_sender
+                        .send(read_window(store, &mut heights, retention_height))
+                        .is_ok()
+                {}
             });
             scope.spawn(move || {
                 let _ = record_windows.into_iter().try_for_each(|window| {
@@ -171,17 +181,29 @@ impl<'a> CertifiedHistory<'a> {
     }
 }
 
+fn read_record(
+    store: &HistoryStore,
+    height: Height,
+    retention_height: Height,
+) -> Result<Bytes, AuditError> {
+    match store.read_record(height) {
+        Ok(Some(record)) => Ok(record),
+        _ if height < retention_height => Err(AuditError::PrunedBatch { height, retention_height }),
+        result => Err(result.map_or_else(AuditError::from, |_| AuditError::MissingBatch(height))),
+    }
+}
+
 /// A failed read ends the window.
 fn read_window(
     store: &mut HistoryStore,
     heights: &mut RangeInclusive<Height>,
+    retention_height: Height,
 ) -> Vec<(Height, Result<Bytes, AuditError>)> {
     let (mut records, mut byte_count) = (Vec::new(), 0);
     while byte_count < WINDOW_BYTES
         && let Some(height) = heights.next()
     {
-        let record = (store.read_record(height).map_err(AuditError::from))
-            .and_then(|record| record.ok_or(AuditError::MissingBatch(height)));
+        let record = read_record(store, height, retention_height);
         byte_count += record.as_ref().map_or(WINDOW_BYTES, Bytes::len);
         records.push((height, record));
     }

@@ -45,6 +45,11 @@ pub struct Supply {
 pub enum AuditError {
     #[error("the batch at height {0} is missing or corrupt")]
     MissingBatch(Height),
+    #[error(
+        "the batch at height {height} is pruned; bring its files back from cold storage, or start \
+         after the first checkpoint from height {retention_height} on"
+    )]
+    PrunedBatch { height: Height, retention_height: Height },
     #[error("violation at height {height}: {violation}")]
     Violation { height: Height, violation: Violation },
     #[error(transparent)]

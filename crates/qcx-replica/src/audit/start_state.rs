@@ -9,15 +9,38 @@ use qcx_protocol::Height;
 use qcx_storage::checkpoint::CheckpointReader;
 use qcx_storage::is_data_loss;
 use qcx_storage::names::FileName;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 impl CertifiedHistory<'_> {
+    /// Returns the lowest height from which a replay needs no batch below the retention height.
+    pub fn find_first_replay_height(&self) -> Result<Height, AuditError> {
+        let mut min_height = self.retention_height();
+        if min_height == 1 {
+            return Ok(0);
+        }
+        let retained =
+            FileName::list_files(&*self.disk)?.into_iter().filter_map(|name| match name {
+                FileName::RetainedCheckpoint { height, .. } => Some(height),
+                _ => None,
+            });
+        let heights = BTreeSet::from_iter(retained.chain(self.recent_checkpoints.keys().copied()));
+        for &height in heights.range(min_height..) {
+            if self.find_checkpoint(height..=height)?.is_some() {
+                min_height = height;
+                break;
+            }
+        }
+        Ok(min_height)
+    }
+
     /// Returns the newest state at or below `max_height` that needs no replay.
     pub(super) fn load_state(
         &mut self,
         max_height: Height,
     ) -> Result<(OrderingSnapshot, GroupState), AuditError> {
-        let Some((height, Snapshot { ordering, execution })) = self.find_checkpoint(max_height)?
+        let Some((height, Snapshot { ordering, execution })) =
+            self.find_checkpoint(0..=max_height)?
         else {
             return Ok((OrderingSnapshot::default(), self.load_initial_state()?));
         };
@@ -33,7 +56,10 @@ impl CertifiedHistory<'_> {
     }
 
     /// Skips a damaged checkpoint, and one whose header does not cover every shard's state.
-    fn find_checkpoint(&self, max_height: Height) -> std::io::Result<Option<(Height, Snapshot)>> {
+    fn find_checkpoint(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> std::io::Result<Option<(Height, Snapshot)>> {
         let mut retained_files = BTreeMap::new();
         for name in FileName::list_files(&*self.disk)? {
             if let FileName::RetainedCheckpoint { height, record_count } = name {
@@ -41,7 +67,7 @@ impl CertifiedHistory<'_> {
             }
         }
         retained_files.extend(self.recent_checkpoints.keys().map(|&height| (height, None)));
-        for (&height, retained_file) in retained_files.range(..=max_height).rev() {
+        for (&height, retained_file) in retained_files.range(heights).rev() {
             let result = match retained_file {
                 Some((name, record_count)) => {
                     CheckpointReader::open(&*self.disk, &name.to_string(), 0..*record_count)

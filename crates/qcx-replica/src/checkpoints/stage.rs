@@ -35,6 +35,11 @@ pub struct CheckpointStage {
     writer: Option<SnapshotWriter>,
     write_limiter: RateLimiter,
     stored_height: Height,
+    /// Of the newest published checkpoint, and of the one in `writer`.
+    approved_retention_height: Height,
+    next_retention_height: Height,
+    /// Of the latest `HistoryInput::SetRetentionHeight`.
+    retention_height: Height,
     /// The highest height that this replica is known to have reached without a download.
     committed_height: Height,
     /// `OrderingConfig::lost_peer`, until the replica votes.
@@ -70,6 +75,10 @@ impl CheckpointStage {
             writer: None,
             write_limiter: RateLimiter::new(config.write_bytes_per_second),
             stored_height: 0,
+            approved_retention_height: (snapshot.as_ref())
+                .map_or(0, |snapshot| snapshot.execution.find_retention_height()),
+            next_retention_height: 0,
+            retention_height: 0,
             committed_height: published.get_newest_height(),
             published,
             lost_peer: None,
@@ -131,6 +140,7 @@ impl CheckpointStage {
             && let Some(snapshot) = self.snapshot_queue.pop()
             && snapshot.ordering.height > newest_height
         {
+            self.next_retention_height = snapshot.execution.find_retention_height();
             let store = &mut self.published.store;
             self.writer = Some(SnapshotWriter::create(&self.context, *snapshot, store)?);
         }
@@ -146,6 +156,7 @@ impl CheckpointStage {
         // before their history held those batches, no replica could supply them again.
         if writer.is_complete() && writer.manifest.height <= self.stored_height {
             self.published.publish_checkpoint(&self.context, writer.manifest, writer.file)?;
+            self.approved_retention_height = self.next_retention_height;
             self.status.written_count += 1;
             return Ok((!self.snapshot_queue.is_empty()).then_some(now));
         }
@@ -192,6 +203,9 @@ impl CheckpointStage {
         let Snapshot { ordering, execution } = write_result.and(snapshot)?;
         self.published.publish_checkpoint(&self.context, manifest, file)?;
         self.committed_height = height;
+        self.approved_retention_height = execution.find_retention_height();
+        // The peers may have pruned what lies above this replica's older checkpoint.
+        self.report_retention_height(height, outbox);
         self.status.installed_count += 1;
         tracing::info!(height, "downloaded a checkpoint");
         let inputs = [
@@ -201,6 +215,16 @@ impl CheckpointStage {
         ];
         outbox.extend(inputs.map(|input| Effect::Deliver(self.context.group, input)));
         Ok(())
+    }
+
+    /// `replay_height` is that of a checkpoint, from which a restart needs all batches.
+    fn report_retention_height(&mut self, replay_height: Height, outbox: &mut Outbox) {
+        let height = self.approved_retention_height.min(replay_height);
+        if height > self.retention_height {
+            self.retention_height = height;
+            let input = ReplicaInput::History(HistoryInput::SetRetentionHeight(height));
+            outbox.push(Effect::Deliver(self.context.group, input));
+        }
     }
 
     fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
@@ -252,6 +276,8 @@ impl CheckpointStage {
             self.serve_peers(now, outbox),
             self.report_status(now, outbox),
         ];
+        let older_height = self.published.offers().last().map_or(0, |offer| offer.manifest.height);
+        self.report_retention_height(older_height, outbox);
         let is_active = self.download.is_some()
             && self.first_download_at.is_some_and(|time| now < time + MAX_FETCH_SUSPENSION);
         if std::mem::replace(&mut self.is_download_reported, is_active) != is_active {

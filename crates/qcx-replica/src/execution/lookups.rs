@@ -29,7 +29,7 @@ struct WaitingLookup {
 
 enum Decision {
     Forward,
-    /// The lookup starts after the last update of its feed, as a client's routine poll does.
+    /// The number is unused, or the lookup starts after the last update of its feed, as a poll does.
     AnswerEmpty,
     Refuse(RefusalCause),
     /// A job owns the engine of this shard.
@@ -93,7 +93,11 @@ impl LookupAuthorizer {
         match waiting.authorize_lookup(state) {
             Decision::Forward => {
                 let (lookup, executed_height) = (waiting.lookup, state.height());
-                let input = LookupInput::Lookup { connection, call, lookup, executed_height };
+                let input = if is_state_ahead(&lookup, state) {
+                    LookupInput::UnpublishedLookup { connection, call, lookup, executed_height }
+                } else {
+                    LookupInput::Lookup { connection, call, lookup, executed_height }
+                };
                 outbox.push(Effect::Deliver(self.group, ReplicaInput::Lookup(input)));
             }
             Decision::AnswerEmpty => {
@@ -138,13 +142,26 @@ impl WaitingLookup {
     }
 }
 
+/// A client asks for each feed by itself before it takes one of several for pruned.
+fn is_state_ahead(lookup: &Lookup, state: &GroupState) -> bool {
+    let shard = match lookup {
+        Lookup::Outcome { shard, .. }
+        | Lookup::AccountFeed { shard, .. }
+        | Lookup::MarketFeed { shard, .. } => *shard,
+        Lookup::Feeds(ranges) if ranges.len() == 1 => ranges[0].shard,
+        Lookup::Feeds(_) => return false,
+    };
+    state.find_engine(shard).is_none()
+}
+
 fn authorize_in_shard(lookup: &Lookup, engine: &ShardEngine, origin: LookupOrigin) -> Decision {
     if engine.is_frozen() != (origin == LookupOrigin::Destination) {
         return Decision::Refuse(RefusalCause::UnknownShard);
     }
     let (is_authorized, is_past_end) = match *lookup {
-        Lookup::Outcome { account, key, authorizer, .. } => {
-            (engine.can_read_outcome(account, &key, authorizer), false)
+        Lookup::Outcome { account, key, authorizer, number, .. } => {
+            let is_unused = engine.is_number_unused(account, authorizer, number);
+            (engine.can_read_outcome(account, &key, authorizer), is_unused)
         }
         Lookup::AccountFeed { account, key, first_index, .. } => {
             (engine.can_read(account, &key), first_index > engine.get_feed_index(Some(account)))

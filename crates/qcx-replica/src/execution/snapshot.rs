@@ -39,6 +39,12 @@ impl ExecutionSnapshot {
         1 + self.shards.len()
     }
 
+    /// The highest `Action::PruneHistory` for this group, or 0.
+    pub fn find_retention_height(&self) -> Height {
+        let heights = self.shards.iter().map(|shard| shard.get_retention_height(self.header.group));
+        heights.max().unwrap_or(0)
+    }
+
     /// The header's `state_root` does not cover the state of a lagging shard.
     pub fn has_lagging_shard(&self) -> bool {
         self.lagging_shards.values().any(LaggingShard::has_outputs)

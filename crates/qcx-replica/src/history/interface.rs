@@ -36,6 +36,8 @@ pub enum HistoryInput {
     /// From checkpoints: a peer's checkpoint is durable locally, so a restart needs no batch up to
     /// its header. The missing ones are backfilled.
     Installed(Box<Header>),
+    /// From checkpoints: the batches below this height need not be kept. A lower one is ignored.
+    SetRetentionHeight(Height),
     /// From ordering, in a rejoin. The answer is `OrderingInput::Backfilled` for at least `height`.
     /// It does not wait for the answers of `lost_peer`, which is `OrderingConfig::lost_peer`.
     AwaitBackfill {
@@ -54,6 +56,14 @@ pub enum HistoryInput {
 pub enum LookupInput {
     /// From execution, authorized. The answer covers the batches up to `executed_height`.
     Lookup { connection: ConnectionId, call: CallId, lookup: Lookup, executed_height: Height },
+    /// Like `Lookup`, but the state that authorized it is ahead of `executed_height`. So a miss does
+    /// not show that the result is pruned.
+    UnpublishedLookup {
+        connection: ConnectionId,
+        call: CallId,
+        lookup: Lookup,
+        executed_height: Height,
+    },
     /// From a frontend, through execution: a connection that sent lookups has closed.
     Disconnected(ConnectionId),
     /// From this stage, through a frontend.
@@ -134,6 +144,9 @@ pub struct HistoryStatus {
     /// The batches from the latest local checkpoint up to this height are durable.
     #[serde(rename = "archived_height")]
     pub stored_height: Height,
+    /// The first batch that the replica must keep. Earlier ones do not count as missing.
+    #[serde(default)]
+    pub retention_height: Height,
     pub missing_batch_count: u64,
     pub backfilled_batch_count: u64,
     /// Backfill responses that failed verification.

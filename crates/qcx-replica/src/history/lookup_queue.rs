@@ -116,7 +116,7 @@ impl LookupQueue {
     pub fn push_lookup(
         &mut self,
         (connection, call): (ConnectionId, CallId),
-        lookup: &Lookup,
+        (lookup, is_state_ahead): (&Lookup, bool),
         [certified_height, executed_height]: [Height; 2],
         now: Timestamp,
         outbox: &mut Outbox,
@@ -128,7 +128,9 @@ impl LookupQueue {
         let queued_count = self.queues.get(&connection).map_or(0, |queue| queue.total_weight);
         let is_early =
             executed_height > certified_height && matches!(lookup, Lookup::Outcome { .. });
-        let search = Search::new(lookup, if is_early { certified_height } else { executed_height });
+        let mut search =
+            Search::new(lookup, if is_early { certified_height } else { executed_height });
+        search.is_state_ahead = is_state_ahead;
         let weight = search.target_count().max(1);
         // The limit shrinks as the queue fills, so a few connections cannot exclude the others.
         let limit = MAX_LOOKUPS_PER_CONNECTION.min((MAX_LOOKUP_COUNT - self.lookup_count) / 4);
@@ -244,7 +246,7 @@ impl LookupQueue {
                 cost += lookup.cost;
                 lookups.push(lookup);
             } else {
-                let progress = lookup.search.abort_search();
+                let progress = lookup.search.cancel_search();
                 self.send_reply(&lookup, progress, outbox);
             }
         }
@@ -259,7 +261,8 @@ impl LookupQueue {
             if !matches!(&progress, Progress::Finished(batches) if !batches.is_empty())
                 && let Some((request, executed_height)) = lookup.complete_search.take()
             {
-                let search = Search::new(&request, executed_height);
+                let mut search = Search::new(&request, executed_height);
+                search.is_state_ahead = lookup.search.is_state_ahead;
                 self.uncertified.push(QueuedLookup { search, ..lookup });
                 continue;
             }
@@ -274,7 +277,7 @@ impl LookupQueue {
                     self.schedule_lookup(lookup);
                     continue;
                 }
-                progress = lookup.search.abort_search();
+                progress = lookup.search.cancel_search();
             }
             self.send_reply(&lookup, progress, outbox);
         }
@@ -284,6 +287,7 @@ impl LookupQueue {
         let &QueuedLookup { connection, call, weight, .. } = lookup;
         let reply = match progress {
             Progress::Finished(batches) => NodeMessage::LookupReply { call, batches },
+            Progress::Pruned => NodeMessage::CallRefused { call, cause: RefusalCause::Pruned },
             _ => NodeMessage::CallRefused { call, cause: RefusalCause::Unavailable },
         };
         outbox.push(Effect::SendToClient(connection, reply));
@@ -319,7 +323,7 @@ mod tests {
             (LookupQueue::new(GroupId(0)), &mut Vec::new(), Timestamp::ZERO);
         queue.push_lookup(
             (ConnectionId { frontend_index: 0, serial: 0 }, 0),
-            &lookup,
+            (&lookup, false),
             [9; 2],
             now,
             outbox,

@@ -29,10 +29,18 @@ impl Stage for LookupStage {
     type Input = LookupInput;
 
     fn handle(&mut self, input: LookupInput, now: Timestamp, outbox: &mut Outbox) {
+        let is_state_ahead = matches!(input, LookupInput::UnpublishedLookup { .. });
         match input {
-            LookupInput::Lookup { connection, call, lookup, executed_height } => {
+            LookupInput::Lookup { connection, call, lookup, executed_height }
+            | LookupInput::UnpublishedLookup { connection, call, lookup, executed_height } => {
                 let heights = [self.history.progress.lock().certified_height, executed_height];
-                self.queue.push_lookup((connection, call), &lookup, heights, now, outbox);
+                self.queue.push_lookup(
+                    (connection, call),
+                    (&lookup, is_state_ahead),
+                    heights,
+                    now,
+                    outbox,
+                );
                 self.received_count += 1;
             }
             LookupInput::Disconnected(connection) => self.queue.remove_connection(connection),

@@ -175,6 +175,13 @@ impl HistoryStage {
                 self.checkpoint_height = self.checkpoint_height.max(header.height);
                 self.record_header(*header, now);
             }
+            HistoryInput::SetRetentionHeight(height) => {
+                if height > self.store.history.get_retention_height() {
+                    tracing::info!(group = %self.context.group, height, "older history may be pruned");
+                    qcx_storage::retention::write_retention_height(&*self.disk, height)?;
+                    self.store.set_retention_height(height)?;
+                }
+            }
             HistoryInput::AwaitBackfill { height, lost_peer } => {
                 (self.awaited_height, self.lost_peer) = (height, lost_peer);
             }
@@ -394,8 +401,7 @@ impl HistoryStage {
     /// A gap that no peer can fill must not keep a rejoining replica from voting forever.
     fn report_backfill_end(&mut self, outbox: &mut Outbox) -> io::Result<()> {
         let height = self.checkpoint_height.max(self.awaited_height);
-        let has_gap =
-            || self.store.records.stored_heights().gaps(&(1..height + 1)).next().is_some();
+        let has_gap = || !self.store.list_gaps(height).is_empty();
         let is_exhausted = self.backfill.is_exhausted()
             || self.lost_peer.is_some_and(|peer| self.backfill.is_exhausted_without(peer));
         let is_due = self.backfilled_height < height && height <= self.certified_height;
@@ -509,8 +515,7 @@ impl HistoryStage {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> io::Result<Option<Timestamp>> {
-        let heights = 1..self.certified_height + 1;
-        let gaps: Vec<_> = self.store.records.stored_heights().gaps(&heights).collect();
+        let gaps = self.store.list_gaps(self.certified_height);
         self.status.missing_batch_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
         // The newest gap comes first, because it may be what holds back `stored_height`.
         let mut ordered_gaps = Vec::from_iter(gaps.iter().rev().cloned());
@@ -583,6 +588,7 @@ impl HistoryStage {
     }
 
     fn report_status(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        self.status.retention_height = self.store.history.get_retention_height();
         self.status.appended_bytes = self.store.appended_bytes;
         self.status.is_reindexing = self.store.find_unindexed_heights().is_some();
         self.status.index_run_count = self.store.index.run_count() as u64;

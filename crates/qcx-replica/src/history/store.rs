@@ -15,6 +15,8 @@ use rayon::prelude::*;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A range read ends with the record that reaches this size.
 pub const MAX_READ_BYTES: usize = 1 << 20;
@@ -38,6 +40,7 @@ pub struct StoredHistory {
     pub index: IndexReader,
     pub progress: Mutex<AppendProgress>,
     conversions: ConversionCache,
+    retention_height: AtomicU64,
 }
 
 #[derive(Default)]
@@ -49,6 +52,11 @@ pub struct AppendProgress {
 }
 
 impl StoredHistory {
+    /// The batches below this height are served while they can be read, and never fetched again.
+    pub fn get_retention_height(&self) -> Height {
+        self.retention_height.load(Relaxed)
+    }
+
     /// Calls `read` with the record and its size. Returns `None` for a gap, which includes a record
     /// that this call finds damaged.
     pub fn read_parts<T>(
@@ -130,14 +138,30 @@ impl BatchStore {
     pub fn open(disk: Arc<dyn Disk>, config: &HistoryConfig) -> io::Result<Self> {
         let records = HistoryStore::open(disk.clone(), config.segment_bytes)?;
         let summary_bytes = config.lookup_cache_bytes / 2;
+        let retention_height = qcx_storage::retention::read_retention_height(&*disk)?;
         let index = HistoryIndex::open(disk, config.memtable_entry_count, summary_bytes)?;
         let history = Arc::new(StoredHistory {
             records: records.catalog().clone(),
             index: index.create_reader(),
             progress: Mutex::default(),
+            retention_height: 1.into(),
             conversions: ConversionCache::new(config.lookup_cache_bytes - summary_bytes),
         });
-        Ok(Self { records, index, history, appended_bytes: 0 })
+        let mut store = Self { records, index, history, appended_bytes: 0 };
+        store.set_retention_height(retention_height).map(|()| store)
+    }
+
+    pub fn set_retention_height(&mut self, height: Height) -> io::Result<()> {
+        if self.history.retention_height.swap(height, Relaxed) == height {
+            return Ok(());
+        }
+        self.index.set_retention_height(height)
+    }
+
+    /// Returns the required heights up to `last_height` that are not stored.
+    pub fn list_gaps(&self, last_height: Height) -> Vec<Range<Height>> {
+        let heights = self.history.get_retention_height()..last_height + 1;
+        self.records.stored_heights().gaps(&heights).collect()
     }
 
     /// Stores and indexes `batch`, unless that is already done.
@@ -180,7 +204,8 @@ impl BatchStore {
 
     /// Returns stored heights that the index lacks, as after a restart or damage to an index file.
     pub fn find_unindexed_heights(&self) -> Option<Range<Height>> {
-        let (stored, indexed) = (self.records.stored_heights(), self.index.indexed_heights());
+        let (mut stored, indexed) = (self.records.stored_heights(), self.index.indexed_heights());
+        stored.remove(0..self.history.get_retention_height());
         stored.iter().rev().find_map(|heights| indexed.gaps(heights).last())
     }
 

@@ -139,10 +139,9 @@ impl SourceLink {
             }
             NodeMessage::CallRefused { call, cause } => {
                 // Any other cause is about this link, and would mislead the client.
-                let cause = if cause == RefusalCause::Overloaded {
-                    cause
-                } else {
-                    RefusalCause::Unavailable
+                let cause = match cause {
+                    RefusalCause::Overloaded | RefusalCause::Pruned => cause,
+                    _ => RefusalCause::Unavailable,
                 };
                 refuse_call(self.sent_lookups.remove(&call)??, cause, outbox);
             }

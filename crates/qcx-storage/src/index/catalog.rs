@@ -141,6 +141,8 @@ pub struct IndexCatalog {
     open_runs: OpenFiles<Arc<dyn FileReader>>,
     /// No longer in `runs`, and not deleted yet.
     pub damaged_runs: Vec<Run>,
+    /// The files below this height may be offline, so no partition is made from them.
+    pub retention_height: u64,
 }
 
 fn get_summary_key(run: &Run) -> (u64, u64) {
@@ -160,6 +162,7 @@ impl IndexCatalog {
             summaries: BTreeMap::new(),
             open_runs: OpenFiles::new(),
             damaged_runs: Vec::new(),
+            retention_height: 1,
         }
     }
 
@@ -231,12 +234,15 @@ impl IndexCatalog {
         &mut self,
         final_run_page_count: u64,
     ) -> io::Result<Option<(PlannedFile, Vec<Run>)>> {
-        let (mut units, mut missing_files, mut height) = (Vec::new(), Vec::new(), 1);
+        let (mut units, mut missing_files, mut height) =
+            (Vec::new(), Vec::new(), self.retention_height);
         while let Some(heights) = self.indexed_heights.overlapping(height..u64::MAX).next().cloned()
         {
             height = height.max(heights.start);
             let unit = if let Some((unit, missing_file)) = self.partitions.find_unit(height) {
-                missing_files.extend(missing_file);
+                missing_files.extend(
+                    missing_file.filter(|(heights, _)| heights.start >= self.retention_height),
+                );
                 unit
             } else if let Some(Run { heights, page_count, .. }) =
                 self.find_file(height, Partition::WHOLE)?

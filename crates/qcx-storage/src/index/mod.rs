@@ -99,6 +99,14 @@ impl HistoryIndex {
         Self { final_run_page_count: page_count.get(), ..self }
     }
 
+    /// Abandons a partition that is being written, because its inputs may go offline.
+    pub fn set_retention_height(&mut self, height: u64) -> io::Result<()> {
+        self.catalog.lock().retention_height = height;
+        self.partition_writer = PartitionWriter::default();
+        self.partition_writer.is_check_due = true;
+        self.disk.remove_file(partition_writer::TEMPORARY_NAME)
+    }
+
     pub fn create_reader(&self) -> IndexReader {
         IndexReader(self.catalog.clone())
     }

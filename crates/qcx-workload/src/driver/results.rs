@@ -44,6 +44,9 @@ impl Worker<'_> {
             ClientEvent::FeedUnauthorized(feed) => {
                 self.count_failure(&format_args!("the owner key was denied the feed {feed:?}"));
             }
+            ClientEvent::FeedPruned(feed, index) => {
+                self.count_failure(&format_args!("update {index} of {feed:?} is pruned"));
+            }
             ClientEvent::UnsupportedUpdate(feed, index) => {
                 self.count_failure(&format_args!(
                     "update {index} of {feed:?} needs a later release"

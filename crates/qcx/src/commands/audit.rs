@@ -68,7 +68,11 @@ fn audit_group<'a>(
     let mut history = stored.open_group(group)?;
     let (first_height, last_height) =
         stored.resolve_range(&mut history, &arguments.range)?.into_inner();
-    let max_height = if arguments.is_from_checkpoint { last_height } else { first_height - 1 };
+    let max_height = match (arguments.is_from_checkpoint, arguments.range.has_start()) {
+        (true, _) => last_height,
+        (false, true) => first_height - 1,
+        (false, false) => history.find_first_replay_height()?.min(last_height),
+    };
     let mut audit = Audit::start(&mut history, max_height)?;
     let bar = create_progress_bar(last_height);
     audit.replay_until(&mut history, last_height, |height| bar.set_position(height))?;

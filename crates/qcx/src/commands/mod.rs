@@ -31,6 +31,7 @@ mod onboard;
 mod operator;
 mod order;
 mod orders;
+mod prune;
 mod recover;
 mod reduce;
 mod refund_transfer;
@@ -114,6 +115,7 @@ define_commands! {
     Backup => backup,
     Restore => restore,
     Salvage => salvage,
+    Prune => prune,
     Recover => recover,
     DisasterRecovery => disaster_recovery,
     Committee => committee,

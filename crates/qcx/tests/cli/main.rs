@@ -25,6 +25,7 @@ mod recovery_votes;
 mod release_fixtures;
 mod repetitions;
 mod reports;
+mod retention;
 mod salvage;
 mod setup;
 mod shard_move;

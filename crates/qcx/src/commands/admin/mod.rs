@@ -2,6 +2,7 @@ mod controls;
 mod listings;
 mod moves;
 mod protection;
+mod retention;
 mod rules;
 
 use crate::arguments::ShardArguments;
@@ -80,6 +81,19 @@ enum Command {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Let the operators move a group's old history to cold storage, or delete it
+    ///
+    /// This cannot be reverted. Outcomes, receipts and feed updates below the height may then be
+    /// unavailable, and a gateway with an empty disk needs a node that still has them.
+    PruneHistory {
+        /// The group's ID
+        group: qcx_protocol::GroupId,
+        /// The first height to keep; `qcx prune --height-at TIME` finds it
+        #[arg(long = "below-height", value_name = "HEIGHT")]
+        end_height: qcx_protocol::Height,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// List a new asset in a shard
     ListAsset(AssetArguments),
     /// List a new pair in a shard
@@ -150,6 +164,9 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
             moves::propose_move(session, &groups, &proposal)
         }
         Command::SetProtection(arguments) => protection::propose_protection(session, arguments),
+        Command::PruneHistory { group, end_height, proposal } => {
+            retention::propose_pruning(session, group, end_height, &proposal)
+        }
         Command::ListAsset(arguments) => propose_asset(session, arguments),
         Command::ListPair(arguments) => propose_pair(session, arguments),
         Command::ReserveName { pair, proposal } => {

@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Node processes per operator, at most one per group [default: 1]
     #[arg(long = "cells", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     cell_count: Option<u16>,
+    /// The genesis file's checkpoint_interval; a small one lets you try archives and pruning
+    #[arg(long, value_name = "COST", value_parser = clap::value_parser!(u64).range(1..))]
+    checkpoint_interval: Option<u64>,
     #[command(flatten)]
     sealing: SealingArguments,
 }
@@ -80,7 +83,14 @@ fn create_spec(arguments: &Arguments) -> Result<ClusterSpec> {
     let cell_count = arguments.cell_count.unwrap_or(1);
     let group_count =
         arguments.group_count.unwrap_or(cell_count.saturating_mul(DEFAULT_GROUP_COUNT));
-    Ok(ClusterSpec { group_count, cell_count, is_sealed: arguments.sealing.is_sealed(), ..spec })
+    let checkpoint_interval = arguments.checkpoint_interval.unwrap_or(spec.checkpoint_interval);
+    Ok(ClusterSpec {
+        group_count,
+        cell_count,
+        checkpoint_interval,
+        is_sealed: arguments.sealing.is_sealed(),
+        ..spec
+    })
 }
 
 pub fn create_sample_spec() -> ClusterSpec {

@@ -90,7 +90,11 @@ fn is_missing_batch(error: &anyhow::Error) -> bool {
 }
 
 fn read_digest(history: &mut CertifiedHistory, height: Height) -> Result<Option<Digest>> {
-    Ok(history.read_header(height)?.map(|header| header.compute_digest()))
+    match history.read_header(height) {
+        // No recovery abandons a pruned batch, and the export fails later if it needs one.
+        Err(AuditError::PrunedBatch { .. }) => Ok(None),
+        header => Ok(header?.map(|header| header.compute_digest())),
+    }
 }
 
 impl<'a> FollowedGroup<'a> {
@@ -114,7 +118,9 @@ impl<'a> FollowedGroup<'a> {
         let (path, height) = (position_path.display(), position.last_height);
         ensure!(position.outputs == outputs, "{path} is for {}", position.outputs.join(", "));
         ensure!(
-            read_digest(&mut history, height)? == position.header_digest,
+            read_digest(&mut history, height)?
+                .zip(position.header_digest)
+                .is_none_or(|(actual, expected)| actual == expected),
             "the batch at height {height} differs from the one that {path} names, as after a \
              disaster recovery; discard the rows above the surviving height, and choose another --output"
         );

@@ -1,0 +1,93 @@
+//! Takes the files below the retention height out of a replica's directory and archive.
+
+use crate::ObjectDirectory;
+use crate::backup::compute_hash;
+use crate::catalog::list_archived_files;
+use qcx_storage::Disk;
+use qcx_storage::disk::FileReader;
+use qcx_storage::names::FileName;
+use qcx_storage::retention::read_retention_height;
+use serde::Serialize;
+use std::io;
+
+pub enum Disposal<T> {
+    /// Only counts the files.
+    Keep,
+    MoveTo(T),
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct PruneSummary {
+    pub retention_height: u64,
+    pub file_count: u64,
+    pub byte_count: u64,
+}
+
+/// The node may be running. An interrupted call can be repeated.
+pub fn prune_files(
+    local: &dyn Disk,
+    archive: Option<&ObjectDirectory>,
+    disposal: &Disposal<ObjectDirectory>,
+) -> io::Result<PruneSummary> {
+    if let (Some(archive), Disposal::MoveTo(destination)) = (archive, disposal) {
+        check_distinct(archive, destination)?;
+    }
+    let retention_height = read_retention_height(local)?;
+    let mut summary = PruneSummary { retention_height, ..PruneSummary::default() };
+    let is_selected = |name: &String| {
+        FileName::parse(name)
+            .is_some_and(|file| file.is_permanent() && file.is_prunable(retention_height))
+    };
+    // Returns whether to remove the file.
+    let mut dispose_file = |name: &str, file: &dyn FileReader| {
+        summary.file_count += 1;
+        summary.byte_count += file.get_size()?;
+        if let Disposal::MoveTo(destination) = disposal {
+            copy_file(name, file, destination)?;
+        }
+        io::Result::Ok(!matches!(disposal, Disposal::Keep))
+    };
+    for name in local.list_files()?.into_iter().filter(is_selected) {
+        match local.open_reader(&name) {
+            // The node has archived it meanwhile.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            file => {
+                if dispose_file(&name, &*file?)? {
+                    local.remove_file(&name)?;
+                }
+            }
+        }
+    }
+    let Some(archive) = archive else { return Ok(summary) };
+    let mut files = list_archived_files(archive)?;
+    // By its last file, the node recognizes that the archive is mounted.
+    files.pop_last();
+    for (name, size) in files.into_iter().filter(|(name, _)| is_selected(name)) {
+        if dispose_file(&name, &archive.open_reader(&name, size))? {
+            archive.remove_file(&name)?;
+        }
+    }
+    Ok(summary)
+}
+
+/// Two paths or URLs can name one location, in which a move would delete its only copy.
+fn check_distinct(archive: &ObjectDirectory, destination: &ObjectDirectory) -> io::Result<()> {
+    const PROBE_NAME: &str = "prune.probe";
+    destination.upload_file(PROBE_NAME, &bytes::Bytes::from("probe"), |_| Ok(()))?;
+    let result = archive.check_file_exists(PROBE_NAME);
+    destination.remove_file(PROBE_NAME)?;
+    match result {
+        Ok(()) => Err(io::Error::other("the destination is the node's archive")),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+fn copy_file(name: &str, file: &dyn FileReader, destination: &ObjectDirectory) -> io::Result<()> {
+    destination.upload_file(name, file, |_| Ok(()))?;
+    if compute_hash(&destination.open_reader(name, file.get_size()?))? != compute_hash(file)? {
+        return Err(io::Error::other(format!("the copy of {name} differs from the file")));
+    }
+    Ok(())
+}

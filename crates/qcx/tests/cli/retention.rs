@@ -1,0 +1,121 @@
+//! History below an approved height can leave the nodes.
+
+use crate::backup::{archive_first_segments, place_orders, start_cluster};
+use crate::disaster_recovery::run_on_nodes;
+use crate::harness::*;
+use crate::history::wait_for_status;
+use crate::reports::export_rows;
+use qcx_cluster::{Cluster, Node};
+use serde_json::{Value, json};
+use std::time::Instant;
+
+const OLD_ORDER: &str = "order sell 0.01 BTC-USD -p 100 -a 1 --id 1";
+const UNKNOWN_OUTCOME_CODE: i32 = 4;
+
+fn restart_nodes(nodes: &mut [Node]) {
+    nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
+}
+
+fn has_local_segment(node: &Node) -> bool {
+    let mut entries = node.data_directory().join("group-0").read_dir().unwrap();
+    entries.any(|entry| entry.unwrap().file_name().to_string_lossy().ends_with(".history"))
+}
+
+/// Places the orders 1 to 19 below the returned height, and the order 20 above it.
+fn approve_retention_height(workspace: &Workspace, cluster: &mut Cluster) -> u64 {
+    place_orders(workspace, 1..2, false);
+    archive_first_segments(workspace, cluster);
+    // Each restart seals a segment.
+    restart_nodes(&mut cluster.nodes);
+    let height = workspace.run_command("deposit 1 BTC -a 3")["height"].as_u64().unwrap();
+    place_orders(workspace, 20..21, false);
+    restart_nodes(&mut cluster.nodes);
+    let summary = run_on_nodes(workspace, &cluster.nodes, "prune --delete");
+    assert_includes(&summary["groups"][0], json!({"retention_height": 1, "file_count": 0}));
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    workspace.run_command("admin prune-history 0 --below-height 2");
+    let deadline = Instant::now() + TIMEOUT;
+    let get_height =
+        |node| wait_for_status(node, Value::is_object)["history"]["retention_height"].take();
+    // The archive's last file is never pruned, so it must be the one above the height.
+    while cluster.nodes.iter().any(|node| get_height(node) != height || has_local_segment(node)) {
+        assert!(Instant::now() < deadline, "no node has the retention height after {TIMEOUT:?}");
+        workspace.run_command("deposit 1 BTC -a 3");
+    }
+    height
+}
+
+#[test]
+fn pruned_id_gets_pruned_and_never_executes_again() {
+    let (workspace, mut cluster) = start_cluster();
+    workspace.assert_error("admin prune-history 0 --below-height 99999", 1, "exceeds");
+    workspace.assert_error("admin prune-history 7 --below-height 1", 1, "no shard is in group 7");
+    approve_retention_height(&workspace, &mut cluster);
+    let config = format!("--config {}", cluster.nodes[0].config_path().display());
+    workspace.run_command(&format!("backup backups {config}"));
+    workspace.assert_error(&format!("prune --move-to archive {config}"), 1, "the node's archive");
+    std::fs::create_dir(workspace.get_path("cold")).unwrap();
+    let summary = run_on_nodes(&workspace, &cluster.nodes[..3], "prune --move-to cold");
+    assert_ne!(summary["groups"][0]["file_count"], 0);
+    restart_nodes(&mut cluster.nodes[..3]);
+    // One node that keeps its files suffices.
+    place_orders(&workspace, 1..2, true);
+
+    run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
+    restart_nodes(&mut cluster.nodes);
+    let balances = workspace.run_command("balance -a 1")["balances"].take();
+    assert!(balances.is_array());
+    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned");
+    assert_eq!(workspace.run_command("balance -a 1")["balances"], balances);
+    place_orders(&workspace, 20..21, true);
+    place_orders(&workspace, 21..22, false);
+    workspace.assert_error("watch changes BTC-USD --from 1", 1, "pruned");
+
+    for command in ["audit", "backup backups", "backup other", "doctor"] {
+        workspace.run_command(&format!("{command} {config}"));
+    }
+    export_rows(&workspace, &cluster.nodes[0], "");
+    workspace.assert_error(&format!("export -o old --from-height 1 {config}"), 1, "pruned");
+}
+
+#[test]
+fn replaced_disk_and_restored_backup_need_no_pruned_batch() {
+    let (workspace, mut cluster) = start_cluster();
+    let height = approve_retention_height(&workspace, &mut cluster);
+    run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
+    restart_nodes(&mut cluster.nodes);
+    run_on_nodes(&workspace, &cluster.nodes[1..2], "backup backups");
+    for index in 0..2 {
+        cluster.nodes[index].wipe().unwrap();
+        if index == 1 {
+            run_on_nodes(&workspace, &cluster.nodes[1..2], "restore backups");
+        }
+        cluster.start().unwrap();
+        cluster.nodes[index].wait_until_ready(TIMEOUT).unwrap();
+        wait_for_status(&cluster.nodes[index], |status| {
+            status["history"]["retention_height"] == height
+        });
+    }
+    cluster.nodes[3].kill().unwrap();
+    place_orders(&workspace, 20..21, true);
+    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned");
+}
+
+#[test]
+fn files_that_return_from_cold_storage_are_served_again() {
+    let (workspace, mut cluster) = start_cluster();
+    approve_retention_height(&workspace, &mut cluster);
+    std::fs::create_dir(workspace.get_path("cold")).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "prune --move-to cold");
+    restart_nodes(&mut cluster.nodes);
+    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned");
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-r").args([workspace.get_path("cold/."), workspace.get_path("archive")]);
+    assert!(copy.status().unwrap().success());
+    std::fs::remove_file(cluster.nodes[0].data_directory().join("group-0/archive.imported"))
+        .unwrap();
+    restart_nodes(&mut cluster.nodes[..1]);
+    place_orders(&workspace, 1..2, true);
+    run_on_nodes(&workspace, &cluster.nodes[..1], "audit --from-height 1");
+}
