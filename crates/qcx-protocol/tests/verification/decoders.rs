@@ -13,7 +13,7 @@ use qcx_protocol::query::{Query, QueryResult, Read, ReadAnswer};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
 use qcx_protocol::testing::{create_test_genesis, derive_test_key};
-use qcx_protocol::topology::Topology;
+use qcx_protocol::topology::ServedTopology;
 use qcx_protocol::trade::ShardTradeId;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
@@ -143,7 +143,7 @@ proptest! {
         check_decoder::<NodeMessage>(&bytes);
         check_decoder::<Request>(&bytes);
         check_decoder::<Leaf>(&bytes);
-        check_decoder::<Topology>(&bytes);
+        check_decoder::<ServedTopology>(&bytes);
         if let Some(genesis) = check_decoder::<Genesis>(&bytes) && genesis.validate().is_ok() {
             let mut shards = genesis.markets.iter().map(|market| market.shard);
             prop_assert!(shards.all(|shard| genesis.get_group(shard).is_some()));

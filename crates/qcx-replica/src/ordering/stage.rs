@@ -739,6 +739,7 @@ mod tests {
             Ordering::new(context, Default::default(), create_snapshot(0), Vec::new(), [0; 32]);
         // This is the chain's height after ten fetched blocks.
         ordering.chain.install_snapshot(&ordering.env, create_snapshot(10));
+        ordering.handle(OrderingInput::SetHistoryInDoubt(false), START_TIME, &mut Vec::new());
         for (input, expected) in [
             (OrderingInput::SetDownloading(true), true),
             (create_install(5), true),
