@@ -13,7 +13,9 @@ By calculation, each frontend needs over 10 s to verify its 500,000 logins there
 pings, 6 s, a client reconnects and sends all its logins again. `LOGIN_ALLOWANCE` covered only the other silence timeout. Any restart of a node with enough logins would do the same.
 
 The client now sends a ping after every 64 logins, so a node that works is never silent. A larger allowance would have been a guess at the node's speed, and an acknowledgement would not help with older nodes.
-@SLOW@
+
+We reproduced it with 200,000 keys and four nodes on one CPU. Before, a node held 384,000 logins after 32 s, many on abandoned connections, and the count was still rising. Now it holds exactly 200,000 from 16 s on.
+On that starved cluster the funding then stalled for another reason: its 48,000 requests in flight expired before they were ordered. We did not examine that.
 
 ## Steps that grew with the number of accounts
 
@@ -52,11 +54,13 @@ Single runs on 32 AMD vCPUs without AVX-512:
 | `peak`, 64 clients; 4,096 clients | p99 of 15.4 and 14.3 ms; 18.9 and 20.4, before and after these changes. The target of 12 ms is missed there, also by 64 clients. |
 | `dormant --log-in-on-demand`, 300,000 accounts, 125,000/s | p50 9.3 ms, p99 119 ms, and a longest wait of **3.1 s**. Nothing was refused, and every answer was right. |
 
-With 4,096 clients, the slowest 1% lose 1 to 2 ms each in `submit`, `seal`, `propose` and `receipt`. A request then has its own four packets in each direction. The kernel has 46% of the frontends' time and 33% of the generator's, and no function of qcx has 3%.
+On the busy Xeon, an operator was wiped under 8,000 events/s while two clients held 30,000 keys each. They logged in again, and no event waited over 63 ms.
+
+With 4,096 clients, the slowest 1% lose 1 to 3 ms each in `submit`, `seal`, `propose` and `receipt`. A request then has its own four packets in each direction. The kernel has 46% of the frontends' time and 33% of the generator's, and no function of qcx has 3%.
 
 ## What stands in the way
 
 - **The p99 of `dormant` on a quiet machine is not measured.** The one attempt met the login storm.
 - Every node verifies every login on a frontend thread, which also holds back its arrival log. With logins on demand, the slowest 1% spent 47 ms in `seal` and 49 in `propose` and `vote`. The verification should move to the workers.
-- The wait of 3.1 s equals a request's lifetime. We infer that three nodes executed a relayed request before they had read its login, so they delivered nothing, and the client learned the outcome from its retry. That is not confirmed.
+- The wait of 3.1 s equals a request's lifetime. We infer that three nodes executed a relayed request before they had read its login, so they delivered nothing, and the client learned the outcome from its retry. A scripted test has that wait under this assumption, and is a known issue. A shorter lifetime for a key's first request might bound it.
 - One client's unsent logins must fit in 32 MiB per connection, which is about 300,000 keys ahead of the node.

@@ -150,6 +150,24 @@ fn node_that_needs_many_ping_intervals_for_the_logins_keeps_its_connection() {
 }
 
 #[test]
+#[should_panic(expected = "the receipt took 3 s")]
+fn known_issue_order_that_executes_before_three_nodes_read_its_login_waits_for_its_expiry() {
+    let mut venue = Venue::new();
+    venue.run_milliseconds(20);
+    // A node delivers nothing for a key whose login it has not read.
+    venue.replicas[1..].iter_mut().for_each(Replica::withhold_batches);
+    let id = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(100);
+    venue.update_replicas(|replica| replica.set_filter(Some));
+    let elapsed_ms = (200..10_000).step_by(100).find(|_| {
+        venue.run_milliseconds(100);
+        matches!(venue.find_result(id), Some(Ok(_)))
+    });
+    let elapsed_ms = elapsed_ms.expect("the order has no receipt");
+    assert!(elapsed_ms <= 2_000, "the receipt took {} s", elapsed_ms / 1000);
+}
+
+#[test]
 fn key_logs_in_with_one_signature_at_the_nodes_that_have_reported_their_versions() {
     let mut venue = Venue::new();
     venue.run_milliseconds(20);
