@@ -32,6 +32,7 @@ class AccountHistory:
         self.order_versions: dict[int, list[OrderVersion]] = defaultdict(list)
         self.fills: list[StreamedFill] = []
         self.maker_fills: list[Json] = []
+        self.triggers: list[Json] = []
         self.balances: dict[tuple[int, str], Decimal] = defaultdict(Decimal)
         self.unrequested_records: list[Json] = []
         # The first request with each quantity. A later one reuses its ID on purpose.
@@ -63,6 +64,7 @@ class AccountHistory:
             self.maker_fills.append(record | {"time": update["time"]})
         if record.get("action") in (
             "place",
+            "place_stop",
             "replace",
             "conditional_replace",
             "cancel",
@@ -79,7 +81,9 @@ class AccountHistory:
         if record["type"] == "remainder_cancelled":
             execution = self.executions[self._numbers[shard, record["id"]]][-1]
             execution.values["cause"] = record["cause"]
-        if "cause" in record or record.get("reason") == "outside_dynamic_band":
+        if record["type"] == "triggered":
+            self.triggers.append(record)
+        if "cause" in record or record.get("reason") in ("outside_dynamic_band", "would_trigger"):
             add_version(record["id"], "0")
         elif "open_quantity" in record and record.get("status") != "rejected":
             if "target" in record:
@@ -94,7 +98,14 @@ class AccountHistory:
         request = self._requests.get(record.get("quantity") or record["amount"])
         if not request or (request.shard, request.target) != (shard, target):
             return None
-        keys = record.keys() & {"pair", "side", "price", "time_in_force"}
+        keys = record.keys() & {
+            "pair",
+            "side",
+            "price",
+            "time_in_force",
+            "stop_price",
+            "take_profit_price",
+        }
         has_same_terms = all(record[key] == getattr(request, key) for key in keys)
         return request if has_same_terms and request.kind in record["action"] else None
 

@@ -158,9 +158,10 @@ def check_reads(record: InterfaceRecord) -> Iterator[str]:
         )
         versions = record.history.order_versions[request.target]
         old_count = sum(version.sequence <= min_sequence for version in versions)
+        # A trigger can keep the quantity. The read then proves only the earlier version.
         allowed = {
             version.open_quantity: version.sequence
-            for version in versions[max(old_count - 1, 0) :]
+            for version in reversed(versions[max(old_count - 1, 0) :])
             if version.time <= attempt.answered_at + CLOCK_TOLERANCE_S
         }
         if (sequence := allowed.get(attempt.answer.values["open_quantity"])) is None:

@@ -27,6 +27,8 @@ class Request:
     side: Literal["buy", "sell"] = "sell"
     price: str = "1000"
     time_in_force: Literal["gtc", "ioc"] = "gtc"
+    stop_price: str | None = None
+    take_profit_price: str | None = None
     target: int = 0
     # Whether the request must use the adapter's ordered connection.
     is_pipelined: bool = False
@@ -40,6 +42,11 @@ class Request:
     @property
     def pair(self) -> str:
         return PAIRS[self.shard]
+
+    @property
+    def stop_prices(self) -> dict[str, str]:
+        prices = {"stop_price": self.stop_price, "take_profit_price": self.take_profit_price}
+        return {name: price for name, price in prices.items() if price}
 
     @property
     def destination_shard(self) -> int:

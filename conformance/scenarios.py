@@ -57,6 +57,7 @@ class Worker:
             self.trade_and_cancel,
             self.exceed_escrow,
             self.exceed_band,
+            self.place_stop,
             self.replace_old_order,
             self.move_funds,
             self.repeat_old_request,
@@ -115,6 +116,22 @@ class Worker:
             order = self.client.create_request("place", self.shard, side="buy", price="500")
             if await self._execute_request(order):
                 await self._read_order(order)
+
+    async def place_stop(self) -> None:
+        """Other interfaces' trades trigger the stop or fill its take-profit order, or neither."""
+        side, price, other_price = self._random.choice(
+            [("buy", "101", "99"), ("sell", "99", "101")]
+        )
+        prices = {
+            "stop_price": price,
+            "take_profit_price": self._random.choice([None, other_price]),
+        }
+        order = self.client.create_request("place", self.shard, side=side, price=price, **prices)
+        if await self._execute_request(order):
+            await self._read_order(order)
+            await asyncio.sleep(self._random.uniform(0, MAX_SCENARIO_DELAY_S))
+            await self._execute_request(self._create_change("cancel", order))
+            await self._read_order(order)
 
     async def replace_old_order(self) -> None:
         """The target rests far from the market, and is old enough to precede a fault."""

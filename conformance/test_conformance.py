@@ -43,6 +43,8 @@ def test_workload_covers_every_request_and_outcome(run_record, interface):
     assert statuses[Status.CONFLICT] and record.history.fills
     executions = [item.values for items in record.history.executions.values() for item in items]
     assert "outside_dynamic_band" in {values["reason"] for values in executions}
+    assert "would_trigger" in {values["reason"] for values in executions}
+    assert any(trigger["fills"] for trigger in record.history.triggers)
     assert "dynamic_band" in {values["cause"] for values in executions}
     if ADAPTERS[interface].uses_gateway:
         shared = [attempt for attempt in record.attempts if attempt.request.shared_id]

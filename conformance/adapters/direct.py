@@ -79,6 +79,8 @@ class PythonAdapter(Adapter):
                     side,
                     quantity,
                     price=price,
+                    stop_price=request.stop_price,
+                    take_profit_price=request.take_profit_price,
                     time_in_force=request.time_in_force,
                     number=number,
                 )
@@ -122,6 +124,10 @@ class CliAdapter(Adapter):
     async def send_request(self, request: Request) -> Answer:
         pair, quantity = request.pair, request.quantity
         order = f"{request.side} {quantity} {pair} --price {request.price}"
+        if request.stop_price:
+            order += f" --stop-price {request.stop_price}"
+        if request.take_profit_price:
+            order += f" --take-profit {request.take_profit_price}"
         destination = PAIRS[request.destination_shard]
         command = {
             "place": f"order {order}" + (" --tif ioc" if request.time_in_force == "ioc" else ""),

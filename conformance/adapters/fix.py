@@ -47,6 +47,7 @@ class Tag(IntEnum):
     TRANSACT_TIME = 60
     POSS_RESEND = 97
     ENCRYPT_METHOD = 98
+    STOP_PX = 99
     CXL_REJ_REASON = 102
     ORD_REJ_REASON = 103
     HEART_BT_INT = 108
@@ -62,6 +63,7 @@ class Tag(IntEnum):
     SECONDARY_EXEC_ID = 527
     PASSWORD = 554
     ORD_STATUS_REQ_ID = 790
+    TAKE_PROFIT_PX = 7930
 
 
 DUPLICATE_ID_REASON = "6"
@@ -99,6 +101,10 @@ def create_message(request: Request) -> tuple[str, Fields]:
         Tag.ORDER_QTY: request.quantity,
         Tag.TIME_IN_FORCE: "3" if request.time_in_force == "ioc" else "1",
     }
+    if request.stop_price:
+        terms |= {Tag.ORD_TYPE: "4", Tag.STOP_PX: request.stop_price}
+    if request.take_profit_price:
+        terms[Tag.TAKE_PROFIT_PX] = request.take_profit_price
     target: Fields = {Tag.ORIG_CL_ORD_ID: str(request.target)}
     query: Fields = {Tag.CL_ORD_ID: str(request.target), Tag.ORD_STATUS_REQ_ID: str(request.number)}
     return {
@@ -240,6 +246,8 @@ class FixAdapter(Adapter):
                 self.protocol_errors.append(f"unexpected Reject: {fields}")
             case "8" if fields[Tag.EXEC_TYPE] == "F":
                 self._record_fill(fields)
+            case "8" if fields[Tag.EXEC_TYPE] == "D":
+                pass  # The trigger of a stop order answers no request.
             case "8" | "9" | "j":
                 self._handle_answer(fields)
 

@@ -34,6 +34,8 @@ def create_parameters(request: Request) -> Json:
     size = {"price": request.price, "quantity": request.quantity}
     funds = {"asset": "USD", "amount": request.quantity}
     terms = {"pair": request.pair, "side": request.side, "time_in_force": request.time_in_force}
+    if request.stop_price:
+        terms |= {"type": "stop_limit", **request.stop_prices}
     shards = {"source_shard": request.shard, "destination_shard": request.destination_shard}
     parameters: dict[str, Json] = {
         "place": {**size, **terms},

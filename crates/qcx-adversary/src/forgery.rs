@@ -47,6 +47,7 @@ fn falsify_record(record: &mut Record) {
         Record::Executed { outcome, .. } => {
             *outcome = Outcome::Rejected(RejectReason::MarketHalted)
         }
+        Record::Triggered(triggered) => triggered.order.quantity.0 ^= 1,
         Record::MakerFill { fill, .. } => fill.price.0 += 1,
         Record::OrderRemoved { .. }
         | Record::RemainderCancelled(_)

@@ -28,6 +28,7 @@ mod settlement;
 mod snapshot;
 mod state;
 mod state_root;
+mod stops;
 mod streams;
 mod tags;
 mod venue;

@@ -10,6 +10,7 @@ use crate::market::Catalog;
 use crate::metering::ScanState;
 use crate::protection::ProtectionState;
 use crate::state_root::RecordVec;
+use crate::stops::StopTable;
 use crate::streams::Streams;
 use crate::waiting::WaitingSlots;
 use qcx_protocol::rules::RulesVersion;
@@ -50,6 +51,7 @@ pub(crate) struct ShardState {
     pub balances: RecordVec<BalanceEntry>,
     pub order_slots: RecordVec<Slot>,
     pub first_vacant: OrderSlot,
+    pub stops: StopTable,
     pub transfers: Arc<BTreeMap<ShardId, TransferChannel>>,
     /// The source and the sequence number of the debit of each returned transfer. Unlike a transfer
     /// index, that number is not reused after a disaster recovery.

@@ -55,6 +55,10 @@ impl<'a> DecodedBatch<'a> {
                         let tag = next_tag.take().filter(|(tagged_id, _)| *tagged_id == event_id);
                         (sequence, 0, tag.map(|(_, id)| id))
                     }
+                    Record::Triggered(ref triggered) => match triggered.outcome {
+                        Outcome::Unrecognized(_) => return Err(ExportError::LaterRelease(shard)),
+                        _ => (triggered.sequence, 0, None),
+                    },
                     Record::MakerFill { sequence, fill_index, .. } => {
                         (sequence, 1 + u64::from(fill_index), None)
                     }

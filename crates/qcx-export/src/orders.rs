@@ -7,6 +7,7 @@ use crate::row::{DECIMAL_LIMIT, define_row, get_variant_name};
 use qcx_client::Pair;
 use qcx_protocol::event::{Action, Event, Order, TimeInForce};
 use qcx_protocol::outcome::{Outcome, Record};
+use qcx_protocol::stop::StopOrder;
 use qcx_protocol::trade::{AccountTrade, TradeId};
 use qcx_protocol::{AccountId, Amount, OrderNumber, PairId, Price, Quantity, Timestamp};
 
@@ -34,6 +35,8 @@ define_row! {
         removal_cause: Option<String>,
         reject_reason: Option<String>,
         raw_record: Option<String>,
+        stop_price: Option<Amount>,
+        take_profit_price: Option<Amount>,
     }
 }
 
@@ -52,6 +55,12 @@ pub fn append_rows(batch: &DecodedBatch, rows: &mut RowBuffer) -> Result<(), Exp
             Record::Executed { ref event, ref outcome, .. } => {
                 let Some(pair) = get_order_pair(&event.action) else { continue };
                 push_row(create_builder(pair).describe_event(event, outcome))?;
+            }
+            Record::Triggered(ref triggered) => {
+                let mut builder = create_builder(triggered.order.pair);
+                builder.set_order(triggered.number, triggered.order);
+                builder.set_outcome(&triggered.outcome);
+                push_row(OrderRow { event: "trigger", ..builder.row })?;
             }
             Record::MakerFill { open_quantity, .. } => maker_quantity = Some(open_quantity),
             Record::OrderRemoved { pair, order, quantity, cause, .. } => {
@@ -137,6 +146,15 @@ impl<'a> RowBuilder<'a> {
                 self.row.replaced_order_id = Some(target);
                 "replace"
             }
+            Action::PlaceStop(ref placement) => {
+                let StopOrder { order, stop_price, take_profit_price } = placement.stop_order;
+                self.set_order(event.number, order);
+                self.row.stop_price = self.scale_price(stop_price);
+                self.row.take_profit_price =
+                    take_profit_price.and_then(|price| self.scale_price(price));
+                self.row.replaced_order_id = placement.target.map(|target| target.number);
+                placement.target.map_or("place", |_| "replace")
+            }
             Action::BuyWithQuote { pair, amount, self_trade } => {
                 self.set_order(event.number, Order::new_market_buy(pair, Quantity(0), self_trade));
                 (self.row.quantity, self.row.quote_amount) = (None, self.scale_steps(amount, 1));
@@ -154,6 +172,12 @@ impl<'a> RowBuilder<'a> {
             Action::CancelAll { .. } => "cancel_all",
             _ => unreachable!("get_order_pair returns None for any other action"),
         };
+        self.set_outcome(outcome);
+        let client_order_id = self.source.tag.as_deref();
+        OrderRow { event_id: Some(event.number), client_order_id, ..self.row }
+    }
+
+    fn set_outcome(&mut self, outcome: &Outcome) {
         match *outcome {
             Outcome::Placed { open_quantity, cancelled_quantity, .. }
             | Outcome::Reduced { open_quantity, cancelled_quantity } => {
@@ -165,12 +189,7 @@ impl<'a> RowBuilder<'a> {
             Outcome::Rejected(reason) => self.row.reject_reason = Some(get_variant_name(&reason)),
             _ => {}
         }
-        OrderRow {
-            event_id: Some(event.number),
-            client_order_id: self.source.tag.as_deref(),
-            removal_cause: self.source.remainder_cause.as_ref().map(get_variant_name),
-            ..self.row
-        }
+        self.row.removal_cause = self.source.remainder_cause.as_ref().map(get_variant_name);
     }
 
     fn describe_fill(

@@ -36,8 +36,10 @@ async function fetchAllOrders(pair) {
 /** @param {Order[]} orders */
 function sumOpenQuantities(orders) {
   const quantities = new Map();
-  for (const { price, open_quantity } of orders)
-    quantities.set(price, (quantities.get(price) ?? 0) + Number(open_quantity));
+  for (const order of orders) {
+    const price = order.stop_price && !order.triggered_at ? order.take_profit_price : order.price;
+    quantities.set(price, (quantities.get(price) ?? 0) + Number(order.open_quantity));
+  }
   return quantities;
 }
 

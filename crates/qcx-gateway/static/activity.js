@@ -29,7 +29,7 @@ export function createOrderRow(time, label, order, button) {
     button,
   );
   row.dataset.time = time;
-  row.title = new Date(time).toLocaleString();
+  row.title = `${new Date(time).toLocaleString()}${order.stop_price ? `\n${size} ${price}` : ""}`;
   return row;
 }
 
@@ -59,7 +59,8 @@ function compareEntries(left, right) {
 function createEntryRow({ update, index, order, quantity }) {
   const { kind, fill } = update.reports[index];
   const button = createButton("Receipt", () => showReceipt(update.receipt_id));
-  const row = createOrderRow(update.time, kind, { ...order, quantity, ...fill }, button);
+  const part = { ...order, quantity, ...(fill && { ...fill, stop_price: null }) };
+  const row = createOrderRow(update.time, kind, part, button);
   row.title = `${row.title}\n${describeDetail(kind, order, fill)}`.trim();
   return row;
 }

@@ -47,11 +47,18 @@ export function formatLabel(identifier) {
   return identifier[0].toUpperCase() + identifier.slice(1).replaceAll("_", " ");
 }
 
+/** @param {{stop_price?: string | null, take_profit_price?: string | null}} prices */
+export function describeStop({ stop_price, take_profit_price }) {
+  const takeProfit = take_profit_price ? `, take-profit ${formatDecimal(take_profit_price)}` : "";
+  return stop_price ? `, stop ${formatDecimal(stop_price)}${takeProfit}` : "";
+}
+
 /** @param {OrderPart} part */
-export function describeOrder({ side, quantity, pair, price }) {
+export function describeOrder(part) {
+  const { side, quantity, pair, price } = part;
   return [
     `${formatLabel(side)} ${quantity ? `${formatDecimal(quantity)} ` : ""}${pair}`,
-    `at ${price ? formatDecimal(price) : "market"}`,
+    `at ${price ? formatDecimal(price) : "market"}${part.triggered_at ? "" : describeStop(part)}`,
   ];
 }
 

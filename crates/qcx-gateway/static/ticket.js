@@ -2,7 +2,7 @@
 
 import { confirmAction, createSpan, getElement, getTypedElement, setContent } from "./dom.js";
 import { estimateOrder } from "./estimate.js";
-import { formatDecimal, formatLabel } from "./format.js";
+import { describeStop, formatDecimal, formatLabel } from "./format.js";
 import { placeOrder } from "./requests.js";
 import { clearResult } from "./results.js";
 
@@ -14,6 +14,8 @@ const DECIMAL_PATTERN = /^\d{1,20}(\.\d{1,18})?$/;
 const form = getTypedElement("ticket", HTMLFormElement);
 const orderType = getTypedElement("order-type", HTMLSelectElement);
 const price = getTypedElement("price", HTMLInputElement);
+const stopPrice = getTypedElement("stop-price", HTMLInputElement);
+const takeProfitPrice = getTypedElement("take-profit-price", HTMLInputElement);
 const quantity = getTypedElement("quantity", HTMLInputElement);
 const submitButton = getTypedElement("submit-order", HTMLButtonElement);
 
@@ -32,12 +34,16 @@ export function renderRules(market) {
 /** @type {(marketView: MarketView, accountView: AccountView) => void} */
 export function prepareTicket(marketView, accountView) {
   const { market } = marketView;
-  price.value = quantity.value = "";
+  price.value = stopPrice.value = takeProfitPrice.value = quantity.value = "";
   setContent("price-unit", market.quote);
   setContent("quantity-unit", market.base);
   renderRules(market);
   const updatePriceInput = () => {
-    price.disabled = orderType.value === "market";
+    price.disabled = orderType.value.endsWith("market");
+    for (const input of [stopPrice, takeProfitPrice]) {
+      input.disabled = !orderType.value.startsWith("stop");
+      input.parentElement?.toggleAttribute("hidden", input.disabled);
+    }
   };
   orderType.onchange = updatePriceInput;
   updatePriceInput();
@@ -55,15 +61,37 @@ function readDecimal(input) {
 }
 
 function findInvalidInput() {
-  return [price, quantity].find((input) => !input.disabled && !readDecimal(input));
+  const inputs = [stopPrice, takeProfitPrice, price, quantity];
+  return inputs.find(
+    (input) => !input.disabled && (input.required || input.value) && !readDecimal(input),
+  );
 }
 
 function readSide() {
   return /** @type {Side} */ (new FormData(form).get("side"));
 }
 
+/** The current book says nothing about the fills of a stop order. */
+function describeStopOrder() {
+  const direction = readSide() === "buy" ? "above" : "below";
+  const summary = `Its funds are reserved until a trade at or ${direction} ${stopPrice.value} triggers it.`;
+  const warnings = price.disabled ? ["It can fill at any price within the price band."] : [];
+  if (takeProfitPrice.value) warnings.push("Its take-profit order can trade at once.");
+  return { summary, warnings };
+}
+
+function readTerms() {
+  const limit = price.disabled ? undefined : readDecimal(price);
+  if (!stopPrice.disabled) {
+    const [stop_price, take_profit_price] = [stopPrice, takeProfitPrice].map(readDecimal);
+    return { type: orderType.value, price: limit, stop_price, take_profit_price };
+  }
+  return limit ? { price: limit, time_in_force: orderType.value } : { type: "market" };
+}
+
 /** @type {(marketView: MarketView, accountView: AccountView) => ReturnType<typeof estimateOrder>} */
 function estimateTicket(marketView, { availableBalances, ownLevels }) {
+  if (!stopPrice.disabled) return describeStopOrder();
   const order = {
     side: readSide(),
     quantity: Number(quantity.value),
@@ -81,7 +109,7 @@ export function renderEstimate(marketView, accountView) {
 
 /** @param {HTMLInputElement} input */
 function showInputError(input) {
-  const message = `${input === price ? "Price" : "Size"} "${input.value}" is invalid. Use digits and a decimal point, such as 1234.5, with no commas and at most 18 decimal places.`;
+  const message = `${input === quantity ? "Size" : "Price"} "${input.value}" is invalid. Use digits and a decimal point, such as 1234.5, with no commas and at most 18 decimal places.`;
   clearResult();
   setContent("ticket-result", createSpan("error", message));
   input.focus();
@@ -92,11 +120,8 @@ async function submitOrder(marketView, accountView) {
   const invalidInput = findInvalidInput();
   if (invalidInput) return showInputError(invalidInput);
   const [{ pair }, side, size] = [marketView.market, readSide(), readDecimal(quantity)];
-  const terms =
-    orderType.value === "market"
-      ? { type: "market" }
-      : { price: readDecimal(price), time_in_force: orderType.value };
-  const label = `${formatLabel(side)} ${size} ${pair} at ${terms.price ?? "market"}`;
+  const terms = readTerms();
+  const label = `${formatLabel(side)} ${size} ${pair} at ${terms.price ?? "market"}${describeStop(terms)}`;
   const { summary, warnings } = estimateTicket(marketView, accountView);
   const isAutoFunded = new FormData(form).has("auto_fund");
   // The estimate knows only this shard's balance.

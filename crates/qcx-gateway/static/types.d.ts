@@ -32,6 +32,9 @@ interface Order {
   pair: string;
   side: Side;
   price: string | null;
+  stop_price: string | null;
+  take_profit_price: string | null;
+  triggered_at: string | null;
   quantity: string;
   open_quantity: string;
   filled_quantity: string;

@@ -107,7 +107,6 @@ test("FIX requests execute as the client wrote them", async (context) => {
     "15=USD",
     "48=x",
     "63=3",
-    "99=1",
     "100=X",
     "110=1",
     "111=1",

@@ -2,6 +2,7 @@
 //! new action does not compile until it has every property.
 
 use crate::event::{Action, Authorizer, Order};
+use crate::stop::StopOrder;
 use crate::{OrderNumber, PairId};
 
 /// A class of actions that authorization, admission and the envelope treat alike.
@@ -38,6 +39,7 @@ impl Action {
             Self::Place(_)
             | Self::Replace { .. }
             | Self::ConditionalReplace { .. }
+            | Self::PlaceStop(_)
             | Self::SetDeadManSwitch { .. } => Category::Placement,
             Self::BuyWithQuote { .. } => Category::ImmediateTrade,
             Self::Cancel { .. } | Self::Reduce { .. } | Self::CancelAll { .. } => {
@@ -126,6 +128,10 @@ impl Action {
         matches!(self.get_category(), Category::Placement)
     }
 
+    pub fn get_stop_order(&self) -> Option<&StopOrder> {
+        if let Self::PlaceStop(placement) = self { Some(&placement.stop_order) } else { None }
+    }
+
     /// Returns `None` unless the action is a trader's, and acts on the orders of one pair.
     #[inline]
     pub fn get_trading_operands(&self) -> Option<Operands<'_>> {
@@ -149,6 +155,10 @@ impl Action {
             | Self::SetRules { pair, .. }
             | Self::DelistPair { pair }
             | Self::ChangeTickSize { pair, .. } => (pair, None, None),
+            Self::PlaceStop(ref placement) => {
+                let order = &placement.stop_order.order;
+                (order.pair, Some(order), placement.target.map(|target| target.number))
+            }
             Self::SetProtection(ref change) => (change.pair, None, None),
             Self::SetDeadManSwitch { .. }
             | Self::NoOperation

@@ -60,6 +60,8 @@ pub enum Capability {
     MovePlans,
     /// The administrators can approve a retention height.
     Retention,
+    /// An account can have the orders of `crate::stop`.
+    Stops,
 }
 
 impl Capability {
@@ -89,6 +91,7 @@ impl Capability {
             | Self::PriceProtection
             | Self::MovePlans
             | Self::Retention
+            | Self::Stops
             | Self::PairNameReservation => V5,
         }
     }
@@ -143,6 +146,7 @@ impl Action {
             Self::GrantKey(_) | Self::AuthorizeEntry(_) | Self::EnterShard(_) => {
                 Capability::Grants.get_first_version()
             }
+            Self::PlaceStop(_) => Capability::Stops.get_first_version(),
             Self::SetProtection(_) => Capability::PriceProtection.get_first_version(),
             Self::MoveShards(_) => Capability::MovePlans.get_first_version(),
             #[cfg(feature = "next-rules")]

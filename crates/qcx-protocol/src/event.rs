@@ -7,6 +7,7 @@ use crate::open_enum::{UnrecognizedVariant, impl_open_enum};
 use crate::protection::ProtectionChange;
 use crate::rules::{MarketRules, MarketStatus, RulesNumber};
 use crate::shard_move::MovePlan;
+use crate::stop::StopPlacement;
 use crate::transfer::TransferProof;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -221,6 +222,8 @@ pub enum Action {
     /// Releases the operators from keeping these batches online. It has an effect only in a shard of
     /// that group, and a lower height than an earlier one has none.
     PruneHistory(HistoryPrefix),
+    /// Places a stop order or a bracket. Its execution has a `Record::Triggered`.
+    PlaceStop(Box<StopPlacement>),
     /// Has the outcome `Outcome::Echoed` with the same value.
     #[cfg(feature = "next-rules")]
     Echo(u64),

@@ -41,6 +41,7 @@ pub mod sealing;
 pub mod shard_move;
 pub mod signature;
 pub mod signed_request;
+pub mod stop;
 pub mod stream;
 pub mod tag;
 pub mod testing;

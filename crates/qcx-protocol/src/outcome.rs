@@ -5,6 +5,7 @@ use crate::event::{Event, Side};
 use crate::header::Header;
 use crate::market_data::MarketUpdate;
 use crate::open_enum::{UnrecognizedVariant, impl_open_enum, impl_open_unit_enum};
+use crate::stop::TriggeredOrder;
 use crate::tag::Tag;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -45,7 +46,7 @@ impl AccountUpdate {
 pub enum Record {
     /// The one outcome of an event. Its number is now used.
     Executed { sequence: Sequence, event: Event, outcome: Outcome },
-    /// A resting order traded as fill `fill_index` of the taker's event at `sequence`.
+    /// A resting order traded as fill `fill_index` of the taker's execution at `sequence`.
     MakerFill {
         sequence: Sequence,
         fill_index: u32,
@@ -76,6 +77,8 @@ pub enum Record {
     SkippedPart { request: Digest, cause: SkipCause },
     /// Explains the `cancelled_quantity` of the preceding record, which is in the same update.
     RemainderCancelled(CancelledRemainder),
+    /// A trade has reached the stop price of one of the account's orders.
+    Triggered(Box<TriggeredOrder>),
     /// A record of a later release. The records around it are complete without it.
     Unrecognized(UnrecognizedVariant),
 }
@@ -101,12 +104,22 @@ impl Record {
         if let Self::RemainderCancelled(remainder) = self { Some(remainder.cause) } else { None }
     }
 
+    /// Returns the outcome of an `Executed` or a `Triggered`.
+    pub fn get_outcome(&self) -> Option<&Outcome> {
+        match self {
+            Self::Executed { outcome, .. } => Some(outcome),
+            Self::Triggered(triggered) => Some(&triggered.outcome),
+            _ => None,
+        }
+    }
+
     pub fn get_sequence(&self) -> Option<Sequence> {
         match *self {
             Self::Executed { sequence, .. }
             | Self::MakerFill { sequence, .. }
             | Self::RemainderCancelled(CancelledRemainder { sequence, .. })
             | Self::OrderRemoved { sequence, .. } => Some(sequence),
+            Self::Triggered(ref triggered) => Some(triggered.sequence),
             Self::Skipped { .. }
             | Self::Tagged { .. }
             | Self::Bot { .. }
@@ -226,7 +239,8 @@ impl_open_unit_enum!(SkipCause);
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`
 /// precedes `Overflow`, and `UnsupportedAction`, `PairDelisted` and `AccountFrozen` precede
 /// `UnknownPair`, `MarketHalted` and `CancelOnly` respectively. `LimitOnlyMode` and `PostOnlyMode`
-/// follow `CancelOnly`, and `OutsideDynamicBand` follows `InsufficientEscrow`.
+/// follow `CancelOnly`, `OutsideDynamicBand` follows `InsufficientEscrow`, and `InvalidTakeProfit`
+/// and `WouldTrigger` precede that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum RejectReason {
@@ -334,6 +348,10 @@ pub enum RejectReason {
     PostOnlyMode,
     #[error("the order could trade or rest only beyond the pair's dynamic band")]
     OutsideDynamicBand,
+    #[error("the pair's last trade has already reached stop_price")]
+    WouldTrigger,
+    #[error("take_profit_price must be above the stop_price of a sell, and below that of a buy")]
+    InvalidTakeProfit,
     #[error("rejection reason {0} of a later release")]
     #[serde(skip)]
     Unrecognized(u32),

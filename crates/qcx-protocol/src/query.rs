@@ -11,6 +11,7 @@ use crate::pair_name::ReservedName;
 use crate::protection::PairProtection;
 use crate::rules::Listing;
 use crate::signature::{SignatureDomain, Statement};
+use crate::stop::DetailedOrder;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
@@ -114,6 +115,11 @@ pub enum AccountQuery {
     /// The balances and recent transfers, and whether the shard has credited each of these
     /// transfers. Any key may read it for an account that is not registered in the shard.
     Funds(Vec<TransferId>),
+    /// Like `OpenOrders`, with the terms of stop orders.
+    DetailedOrders {
+        first: OrderNumber,
+        max_count: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +141,7 @@ pub enum QueryResult {
     Catalog(ShardCatalog),
     Grants(AccountGrants),
     Funds(ShardFunds),
+    DetailedOrders(Vec<DetailedOrder>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,6 +217,7 @@ pub struct OpenOrder {
     pub number: OrderNumber,
     pub pair: PairId,
     pub side: Side,
+    /// For a stop order: its take-profit price, or else its limit price, or else its stop price.
     pub price: Price,
     pub open_quantity: Quantity,
     /// The sequence number of the event that placed the order: its time priority.

@@ -3,7 +3,7 @@
 //! The encoded records omit what their event or their update already holds. Consumers should read
 //! trades with the `iter_trades` methods, which give the maker and the taker the same type.
 
-use crate::event::{Action, Side};
+use crate::event::{Action, Order, Side};
 use crate::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use crate::outcome::{Fill, Outcome, Record};
 use crate::*;
@@ -111,15 +111,14 @@ impl Outcome {
 impl Record {
     /// Returns a maker's one fill, or a taker's fills.
     pub fn iter_fills(&self, shard: ShardId) -> impl Iterator<Item = (TradeId, Fill)> {
-        let (maker_fill, taker_fills) = match *self {
+        let maker_fill = match *self {
             Self::MakerFill { sequence, fill_index, fill, .. } => {
-                (Some((TradeId { shard, sequence, fill_index }, fill)), None)
+                Some((TradeId { shard, sequence, fill_index }, fill))
             }
-            Self::Executed { sequence, ref outcome, .. } => {
-                (None, Some(outcome.iter_fills(shard, sequence)))
-            }
-            _ => (None, None),
+            _ => None,
         };
+        let taker_fills = (self.get_outcome().zip(self.get_sequence()))
+            .map(|(outcome, sequence)| outcome.iter_fills(shard, sequence));
         maker_fill.into_iter().chain(taker_fills.into_iter().flatten())
     }
 
@@ -132,13 +131,15 @@ impl Record {
         let traded_order = match *self {
             Self::MakerFill { pair, order, side, .. } => Some((pair, order, side, side.opposite())),
             Self::Executed { ref event, .. } => match event.action {
-                Action::Place(order)
-                | Action::Replace { order, .. }
-                | Action::ConditionalReplace { order, .. } => Some((order.pair, order.side)),
                 Action::BuyWithQuote { pair, .. } => Some((pair, Side::Buy)),
-                _ => None,
+                ref action => (action.get_operands())
+                    .and_then(|operands| Some((operands.pair, operands.order?.side))),
             }
             .map(|(pair, side)| (pair, event.number, side, side)),
+            Self::Triggered(ref triggered) => {
+                let Order { pair, side, .. } = triggered.order;
+                Some((pair, triggered.number, side, side))
+            }
             _ => None,
         };
         self.iter_fills(shard).filter_map(move |(id, Fill { price, quantity, fee })| {

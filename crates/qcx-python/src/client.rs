@@ -400,11 +400,25 @@ impl Client {
         })
     }
 
-    fn start_open_orders_read(&self, account_index: usize, shard: u16) -> PyResult<Token> {
+    /// With `number`, the output has at most that order.
+    #[pyo3(signature = (account_index, shard, number = None))]
+    fn start_open_orders_read(
+        &self,
+        account_index: usize,
+        shard: u16,
+        number: Option<u64>,
+    ) -> PyResult<Token> {
         self.start_operation(|state| {
             let account = state.accounts[account_index].clone();
             Operation::from_call(async move {
-                Ok(Output::Encoded(encode(&account.list_open_orders(ShardId(shard)).await?.value)))
+                let shard = ShardId(shard);
+                let orders = match number.map(OrderNumber) {
+                    Some(number) => {
+                        Vec::from_iter(account.find_open_order(shard, number).await?.value)
+                    }
+                    None => account.list_detailed_orders(shard).await?.value,
+                };
+                Ok(Output::Encoded(encode(&orders)))
             })
         })
     }

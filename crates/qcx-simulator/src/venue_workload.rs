@@ -10,6 +10,7 @@ use qcx_protocol::genesis::Market;
 use qcx_protocol::protection::{ProtectionChange, TradingMode};
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_protocol::rules::{MarketRules, MarketStatus, PriceBand, RulesVersion};
+use qcx_protocol::stop::ReplaceTarget;
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
@@ -71,6 +72,17 @@ fn draw_protection(rng: &mut ChaCha8Rng, shard: ShardId) -> Action {
     }))
 }
 
+fn draw_stop(rng: &mut ChaCha8Rng, order: Order, target: OrderNumber) -> Action {
+    let direction = if order.side == Side::Buy { 1 } else { -1 };
+    let [stop_price, take_profit_price] = [direction, -direction]
+        .map(|sign| Price(100u64.strict_add_signed(sign * rng.random_range(0..=2))));
+    let order = Order { price: order.price.filter(|_| rng.random()), ..order };
+    let take_profit_price = rng.random_bool(0.3).then_some(take_profit_price);
+    let target =
+        rng.random_bool(0.1).then_some(ReplaceTarget { number: target, open_quantity: None });
+    Action::new_placement(order, Some((stop_price, take_profit_price)), target)
+}
+
 pub(crate) fn draw_timeout_ms(rng: &mut ChaCha8Rng) -> u32 {
     choose_value(rng, &[0, 5, 50, 500, 3000])
 }
@@ -80,10 +92,11 @@ fn draw_account_action(
     shard: ShardId,
     time: Timestamp,
     key: PublicKey,
+    last_number: u64,
 ) -> Action {
     let order = Order { pair: draw_pair(rng, shard), ..draw_order(rng, shard) };
     let (asset, amount) = draw_funds(rng, shard);
-    match rng.random_range(0..16) {
+    match rng.random_range(0..22) {
         0..=2 => Action::Place(order),
         3 => Action::BuyWithQuote { pair: order.pair, amount, self_trade: order.self_trade },
         4..=7 => {
@@ -95,6 +108,7 @@ fn draw_account_action(
         },
         10 | 11 => Action::Withdraw { asset, amount, address: "address".to_owned() },
         12 => Action::RevokeKey { key },
+        13..=18 => draw_stop(rng, order, OrderNumber(last_number)),
         _ => {
             let [read, trade, withdraw] = [(); 3].map(|()| rng.random_bool(0.6));
             Action::SetKey(ApiKey { key, scopes: Scopes { read, trade, withdraw } })
@@ -133,7 +147,8 @@ impl Simulation {
         let shard = ShardId(self.rng.random_range(0..self.config.shard_count));
         let (account, time) = (self.clients[owner].account, self.estimate_shard_time(owner, shard));
         let api_key = derive_test_key("api", account.0);
-        let action = draw_account_action(&mut self.rng, shard, time, api_key.public_key());
+        let (key, last_number) = (api_key.public_key(), self.clients[owner].last_number);
+        let action = draw_account_action(&mut self.rng, shard, time, key, last_number);
         match self.rng.random_range(0..20) {
             0..=7 => drop(self.submit_for_account(owner, shard, action)),
             8..=11 => {

@@ -14,6 +14,7 @@ const ACTIONS: &[(&str, RowAction)] = &[
     ("reduce", RowAction::Reduce),
     ("replace", RowAction::Replace),
     ("cancel_all", RowAction::CancelAll),
+    ("stop_market", RowAction::StopMarket),
 ];
 const SIDES: &[(&str, Side)] = &[("buy", Side::Buy), ("sell", Side::Sell)];
 const TIMES_IN_FORCE: &[(&str, RowTimeInForce)] = &[
@@ -116,16 +117,16 @@ fn parse_order(fields: [Field<'_>; 10], market: &Market) -> Result<Row, String> 
         action.parse_keyword(ACTIONS)?,
         OrderNumber(number.parse_unsigned()?),
     );
-    if matches!(row.action, Place | Replace) {
+    if matches!(row.action, Place | Replace | StopMarket) {
         row.side = side.parse_keyword(SIDES)?;
-        if !price.is_empty() {
+        if !price.is_empty() || row.action == StopMarket {
             row.price = Price(price.parse_steps(market.tick_size, "tick_size")?);
         }
         if !time_in_force.is_empty() {
             row.time_in_force = time_in_force.parse_keyword(TIMES_IN_FORCE)?;
         }
     }
-    if matches!(row.action, Place | Replace | Reduce) {
+    if matches!(row.action, Place | Replace | StopMarket | Reduce) {
         row.quantity = Quantity(quantity.parse_steps(market.lot_size, "lot_size")?);
     }
     if matches!(row.action, Cancel | Replace | Reduce) {

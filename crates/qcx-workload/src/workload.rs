@@ -50,6 +50,8 @@ pub enum RowAction {
     Reduce,
     Replace,
     CancelAll,
+    /// `Row::price` is its stop price.
+    StopMarket,
 }
 
 /// The values of `TimeInForce` that a workload can hold, in one byte.
@@ -111,6 +113,11 @@ impl Row {
         };
         let action = match self.action {
             RowAction::Place => Action::Place(order),
+            RowAction::StopMarket => Action::new_placement(
+                Order { price: None, ..order },
+                Some((self.price, None)),
+                None,
+            ),
             RowAction::Cancel => Action::Cancel { pair, target },
             RowAction::Reduce => Action::Reduce { pair, target, quantity },
             RowAction::Replace => Action::Replace { target, order },

@@ -43,6 +43,8 @@ struct Call {
     price: String,
     quantity: String,
     time_in_force: TimeInForce,
+    stop_price: Option<String>,
+    take_profit_price: Option<String>,
 }
 
 fn execute_call(client: &Client, account: &Account, call: &Call) -> Result<Value> {
@@ -53,7 +55,13 @@ fn execute_call(client: &Client, account: &Account, call: &Call) -> Result<Value
     let order = pair.create_limit_order(call.side, &call.price, &call.quantity)?;
     let order = Order { time_in_force, ..order };
     let action = match call.kind {
-        Kind::Place => Action::Place(order),
+        Kind::Place => {
+            let parse = |price: &Option<String>| {
+                price.as_ref().map(|text| pair.parse_price(text)).transpose()
+            };
+            let stop_prices = parse(&call.stop_price)?.zip(Some(parse(&call.take_profit_price)?));
+            Action::new_placement(order, stop_prices, None)
+        }
         Kind::Replace => Action::Replace { target, order },
         Kind::Cancel => Action::Cancel { pair: pair.pair, target },
         Kind::Withdraw => {

@@ -10,6 +10,7 @@ use qcx_protocol::protection::ProtectionChange;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::rules::MarketRules;
 use qcx_protocol::shard_move::ReadinessCertificate;
+use qcx_protocol::stop::{StopOrder, TriggeredOrder};
 use qcx_protocol::trade::TradeId;
 use qcx_protocol::*;
 use serde_json::json;
@@ -101,6 +102,13 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
         Action::Replace { target, order } | Action::ConditionalReplace { target, order, .. } => {
             describe!("replace order {target} with", target)
                 .merge(" ", describe_order(formatter, order))
+        }
+        Action::PlaceStop(ref placement) => {
+            let report = describe_stop_order(formatter, placement.stop_order);
+            match placement.target.map(|target| target.number) {
+                Some(target) => describe!("replace order {target} with", target).merge(" ", report),
+                None => report,
+            }
         }
         Action::Cancel { target, .. } => describe!("cancel order {target} in {pair}", target, pair),
         Action::Reduce { pair: pair_id, target, quantity } => {
@@ -296,6 +304,16 @@ fn describe_order(formatter: &ShardFormatter, order: Order) -> Report {
     )
 }
 
+fn describe_stop_order(formatter: &ShardFormatter, stop_order: StopOrder) -> Report {
+    let format_price = |price| formatter.format_price(stop_order.order.pair, price);
+    let stop_price = format_price(stop_order.stop_price);
+    let take_profit_price = stop_order.take_profit_price.map(format_price);
+    let bracket = take_profit_price.as_ref().map(|price| format!(", take-profit price {price}"));
+    let bracket = bracket.unwrap_or_default();
+    describe_order(formatter, stop_order.order)
+        .merge(", ", describe!("stop price {stop_price}{bracket}", stop_price, take_profit_price))
+}
+
 fn describe_listing(formatter: &ShardFormatter, market: &Market, rules: &MarketRules) -> Report {
     let Market { pair: pair_id, name: pair, tick_size, lot_size, .. } = market;
     if market.shard != formatter.shard {
@@ -355,6 +373,16 @@ pub fn describe_execution(
     outcome: &Outcome,
 ) -> Report {
     let pair = get_pair(&event.action).unwrap_or_default();
+    let report = describe_outcome(formatter, sequence, pair, outcome);
+    describe_event(formatter, event).merge("\n  ", report)
+}
+
+fn describe_outcome(
+    formatter: &ShardFormatter,
+    sequence: Sequence,
+    pair: PairId,
+    outcome: &Outcome,
+) -> Report {
     let has_fills = matches!(outcome, Outcome::Placed { fills, .. } if !fills.is_empty());
     let describe_remainder = |open: Quantity, cancelled: Quantity| {
         let [open_quantity, cancelled_quantity] =
@@ -409,7 +437,7 @@ pub fn describe_execution(
     };
     report.text = report.text.replace('\n', "\n  ");
     (report.json["status"], report.json["sequence"]) = (json!(status), json!(sequence));
-    describe_event(formatter, event).merge("\n  ", report)
+    report
 }
 
 fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
@@ -445,6 +473,12 @@ fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
                 cause,
                 sequence
             )
+        }
+        Record::Triggered(ref triggered) => {
+            let TriggeredOrder { sequence, number: id, order, ref outcome } = **triggered;
+            describe!("ID {id}: stop triggered", id)
+                .merge(": ", describe_order(formatter, order))
+                .merge("\n  ", describe_outcome(formatter, sequence, order.pair, outcome))
         }
         Record::RemainderCancelled(CancelledRemainder { sequence, order: id, cause }) => {
             let cause = get_variant_name(&cause);

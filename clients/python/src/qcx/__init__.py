@@ -39,8 +39,10 @@ from .results import (
     OpenOrder,
     Removal,
     Rules,
+    Stop,
     TotalBalance,
     Transfer,
+    Trigger,
 )
 from .venue import Topology, Venue
 from .wire import (
@@ -89,10 +91,12 @@ __all__ = [
     "StaleFeedCursorError",
     "StatusFeed",
     "StatusUpdate",
+    "Stop",
     "Topology",
     "TotalBalance",
     "TradingMode",
     "Transfer",
+    "Trigger",
     "UnauthorizedError",
     "UnavailableError",
     "UnknownOutcomeError",

@@ -6,7 +6,17 @@ from decimal import Decimal
 from . import wire
 from ._native import Directory, format_trade_id
 from .codec import decode
-from .results import Execution, FeedUpdate, Fill, Market, OpenOrder, Removal, convert_time
+from .results import (
+    Execution,
+    FeedUpdate,
+    Fill,
+    Market,
+    OpenOrder,
+    Removal,
+    Stop,
+    Trigger,
+    convert_time,
+)
 
 
 class Catalog:
@@ -72,10 +82,17 @@ class Catalog:
         assert name, "a shard lists every asset of its balances"
         return name
 
-    async def convert_order(self, shard: int, order: wire.OpenOrder) -> OpenOrder:
+    async def convert_order(self, shard: int, detailed: wire.DetailedOrder) -> OpenOrder:
+        order, stop = detailed.order, None
         market = await self.get_market(shard, order.pair)
         price, quantity = market.to_price(order.price), market.to_quantity(order.open_quantity)
-        return OpenOrder(order.number, market.name, order.side, price, quantity)
+        if terms := detailed.stop_order:
+            limit_price, take_profit_price = (
+                None if ticks is None else market.to_price(ticks)
+                for ticks in (terms.order.price, terms.take_profit_price)
+            )
+            stop = Stop(market.to_price(terms.stop_price), limit_price, take_profit_price)
+        return OpenOrder(order.number, market.name, order.side, price, quantity, stop)
 
     async def convert_execution(self, receipt: wire.Receipt, record_index: int) -> Execution:
         record = receipt.update.records[record_index]
@@ -120,9 +137,31 @@ class Catalog:
             remainder_cause=_find_remainder_cause(receipt, record_index),
         )
 
+    async def _convert_trigger(
+        self, receipt: wire.Receipt, record_index: int, triggered: wire.TriggeredOrder
+    ) -> Trigger:
+        market = await self.get_market(receipt.update.shard, triggered.order.pair)
+        outcome = triggered.outcome
+        placed = (
+            outcome if isinstance(outcome, wire.OutcomePlaced) else wire.OutcomePlaced((), 0, 0)
+        )
+        return Trigger(
+            pair=market.name,
+            order_number=triggered.number,
+            sequence=triggered.sequence,
+            reject_reason=outcome.value if isinstance(outcome, wire.OutcomeRejected) else None,
+            fills=tuple(
+                _convert_fill(market, receipt, triggered, triggered.order.side, fill_index, fill)
+                for fill_index, fill in enumerate(placed.fills)
+            ),
+            open_quantity=market.to_quantity(placed.open_quantity),
+            cancelled_quantity=market.to_quantity(placed.cancelled_quantity),
+            remainder_cause=_find_remainder_cause(receipt, record_index),
+        )
+
     async def convert_update(self, feed_index: int, receipt: wire.Receipt) -> FeedUpdate:
         shard = receipt.update.shard
-        executions, removals = [], []
+        executions, removals, triggers = [], [], []
         fills: list[Fill] = []
         for record_index, record in enumerate(receipt.update.records):
             match record:
@@ -132,13 +171,18 @@ class Catalog:
                 case wire.RecordMakerFill(pair=pair, side=side, fill_index=fill_index, fill=fill):
                     market = await self.get_market(shard, pair)
                     fills.append(_convert_fill(market, receipt, record, side, fill_index, fill))
+                case wire.RecordTriggered(value=triggered):
+                    triggers.append(await self._convert_trigger(receipt, record_index, triggered))
+                    fills.extend(triggers[-1].fills)
                 case wire.RecordOrderRemoved():
                     if record.cause is wire.RemovalCause.PAIR_DELISTED:
                         self.invalidate_shard(shard)
                     market = await self.get_market(shard, record.pair)
                     quantity = market.to_quantity(record.quantity)
                     removals.append(Removal(market.name, record.order, quantity, record.cause))
-        return FeedUpdate(feed_index, tuple(executions), tuple(fills), tuple(removals), receipt)
+        return FeedUpdate(
+            feed_index, tuple(executions), tuple(fills), tuple(removals), receipt, tuple(triggers)
+        )
 
 
 def _find_remainder_cause(receipt: wire.Receipt, record_index: int) -> wire.RemovalCause | None:
@@ -153,6 +197,7 @@ def _get_pair_and_side(action: wire.Action) -> tuple[int, wire.Side]:
         case (
             wire.ActionPlace(value=order)
             | wire.ActionReplace(order=order)
+            | wire.ActionPlaceStop(value=wire.StopPlacement(stop_order=wire.StopOrder(order=order)))
             | wire.ActionConditionalReplace(order=order)
         ):
             return order.pair, order.side
@@ -164,7 +209,7 @@ def _get_pair_and_side(action: wire.Action) -> tuple[int, wire.Side]:
 def _convert_fill(
     market: Market,
     receipt: wire.Receipt,
-    record: wire.RecordExecuted | wire.RecordMakerFill,
+    record: wire.RecordExecuted | wire.RecordMakerFill | wire.TriggeredOrder,
     side: wire.Side,
     fill_index: int,
     fill: wire.Fill,
@@ -172,6 +217,8 @@ def _convert_fill(
     price, quantity = market.to_price(fill.price), market.to_quantity(fill.quantity)
     if isinstance(record, wire.RecordMakerFill):
         number, is_maker = record.order, True
+    elif isinstance(record, wire.TriggeredOrder):
+        number, is_maker = record.number, False
     else:
         number, is_maker = record.event.number, False
     trade_id = format_trade_id(market.shard, record.sequence, fill_index)

@@ -72,6 +72,8 @@ class Account:
         quantity: DecimalLike,
         *,
         price: DecimalLike | None,
+        stop_price: DecimalLike | None = None,
+        take_profit_price: DecimalLike | None = None,
         time_in_force: TimeInForce = "gtc",
         self_trade: SelfTrade = "cancel_maker",
         number: int | None = None,
@@ -79,11 +81,17 @@ class Account:
     ) -> Execution:
         """Places an order. `price=None` is a market order, and a datetime is good-till-time.
 
+        With `stop_price`, it reserves its funds and waits until a trade reaches that price. With
+        `take_profit_price` too, it rests at that price until then.
+
         With `auto_fund`, it first moves what the order lacks from the account's other shards.
         """
 
         def build_action(market: Market) -> wire.Action:
             order = _build_order(market, side, quantity, price, time_in_force, self_trade)
+            stop_order = _build_stop_order(market, order, stop_price, take_profit_price)
+            if stop_order:
+                return wire.ActionPlaceStop(wire.StopPlacement(stop_order, None))
             return wire.ActionPlace(order)
 
         return await self._submit_action(pair, build_action, number, auto_fund=auto_fund)
@@ -114,6 +122,8 @@ class Account:
         quantity: DecimalLike,
         *,
         price: DecimalLike | None,
+        stop_price: DecimalLike | None = None,
+        take_profit_price: DecimalLike | None = None,
         time_in_force: TimeInForce = "gtc",
         self_trade: SelfTrade = "cancel_maker",
         expected_open_quantity: DecimalLike | None = None,
@@ -127,9 +137,13 @@ class Account:
 
         def build_action(market: Market) -> wire.Action:
             order = _build_order(market, side, quantity, price, time_in_force, self_trade)
-            if expected_open_quantity is None:
+            expected = expected_open_quantity
+            lot_count = None if expected is None else market.to_lots(expected)
+            if stop_order := _build_stop_order(market, order, stop_price, take_profit_price):
+                replaced = wire.ReplaceTarget(target, lot_count)
+                return wire.ActionPlaceStop(wire.StopPlacement(stop_order, replaced))
+            if lot_count is None:
                 return wire.ActionReplace(target, order)
-            lot_count = market.to_lots(expected_open_quantity)
             return wire.ActionConditionalReplace(target, order, lot_count)
 
         return await self._submit_action(pair, build_action, number)
@@ -261,18 +275,20 @@ class Account:
 
     async def get_open_orders(self, pair: str) -> list[OpenOrder]:
         """Reads the open orders in `pair`. Each page of 10,000 is a separate verified read."""
-        session = self._session
-        async with session.limit_reads(pair):
-            shard = await session.find_shard(pair)
-            token = session.bridge.client.start_open_orders_read(self._account_index, shard)
-            rows = await session.complete_call(
-                session.bridge.start_call(token), self._describe_shard(shard)
-            )
-            orders = [
-                await session.catalog.convert_order(shard, row)
-                for row in decode(rows, tuple[wire.OpenOrder, ...])
-            ]
+        async with self._session.limit_reads(pair):
+            orders = await self._read_orders(await self._session.find_shard(pair))
         return [order for order in orders if order.pair.upper() == pair.upper()]
+
+    async def _read_orders(self, shard: int, number: int | None = None) -> list[OpenOrder]:
+        session = self._session
+        token = session.bridge.client.start_open_orders_read(self._account_index, shard, number)
+        rows = await session.complete_call(
+            session.bridge.start_call(token), self._describe_shard(shard)
+        )
+        return [
+            await session.catalog.convert_order(shard, row)
+            for row in decode(rows, tuple[wire.DetailedOrder, ...])
+        ]
 
     async def get_order_status(
         self, pair: str, number: int, *, number_space: NumberSpace | None = None
@@ -307,8 +323,9 @@ class Account:
         )
         status: wire.OrderStatus = decode(encoded, wire.OrderStatus)
         match status:
-            case wire.OrderStatusOpen(value=order):
-                return await self._session.catalog.convert_order(shard, order)
+            case wire.OrderStatusOpen():
+                orders = await self._read_orders(shard, number)
+                return orders[0] if orders else "closed"
             case wire.OrderStatusUnused():
                 return "unused"
             case wire.OrderStatusClosed():
@@ -460,6 +477,20 @@ def _build_order(
         time_in_force=_convert_time_in_force(time_in_force),
         self_trade=wire.SelfTradePrevention(self_trade),
     )
+
+
+def _build_stop_order(
+    market: Market,
+    order: wire.Order,
+    stop_price: DecimalLike | None,
+    take_profit_price: DecimalLike | None,
+) -> wire.StopOrder | None:
+    take_profit_ticks = None if take_profit_price is None else market.to_ticks(take_profit_price)
+    if stop_price is not None:
+        return wire.StopOrder(order, market.to_ticks(stop_price), take_profit_ticks)
+    if take_profit_price is not None:
+        raise ValueError("take_profit_price requires a stop_price")
+    return None
 
 
 def _convert_time_in_force(value: TimeInForce) -> wire.TimeInForce:

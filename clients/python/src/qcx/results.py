@@ -131,6 +131,20 @@ class Removal:
 
 
 @dataclass(frozen=True, slots=True)
+class Trigger:
+    """The execution of a stop order. A rejection closes the order."""
+
+    pair: str
+    order_number: int
+    sequence: int
+    reject_reason: wire.RejectReason | None
+    fills: tuple[Fill, ...]
+    open_quantity: Decimal
+    cancelled_quantity: Decimal
+    remainder_cause: wire.RemovalCause | None
+
+
+@dataclass(frozen=True, slots=True)
 class FeedUpdate:
     """One update of an account's feed. `fills` has both its maker and its taker fills."""
 
@@ -139,6 +153,7 @@ class FeedUpdate:
     fills: tuple[Fill, ...]
     removals: tuple[Removal, ...]
     receipt: wire.Receipt = field(repr=False, compare=False)
+    triggers: tuple[Trigger, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,12 +173,24 @@ class TotalBalance:
 
 
 @dataclass(frozen=True, slots=True)
+class Stop:
+    """The prices of a stop order that has not been triggered. A stop-market has no limit price."""
+
+    stop_price: Decimal
+    limit_price: Decimal | None
+    take_profit_price: Decimal | None
+
+
+@dataclass(frozen=True, slots=True)
 class OpenOrder:
+    """With a `stop`, `price` is the first of its take-profit, limit and stop price that it has."""
+
     number: int
     pair: str
     side: wire.Side
     price: Decimal
     open_quantity: Decimal
+    stop: Stop | None = None
 
 
 @dataclass(frozen=True, slots=True)

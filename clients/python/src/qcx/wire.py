@@ -879,6 +879,25 @@ class HistoryPrefix:
 
 
 @dataclass(frozen=True, slots=True)
+class StopPlacement:
+    stop_order: StopOrder
+    target: ReplaceTarget | None
+
+
+@dataclass(frozen=True, slots=True)
+class StopOrder:
+    order: Order
+    stop_price: Price
+    take_profit_price: Price | None
+
+
+@dataclass(frozen=True, slots=True)
+class ReplaceTarget:
+    number: OrderNumber
+    open_quantity: Quantity | None
+
+
+@dataclass(frozen=True, slots=True)
 class ConditionOwnerKey:
     tag: ClassVar[str] = "owner_key"
     value: PublicKey
@@ -1295,6 +1314,12 @@ class RecordRemainderCancelled:
     value: CancelledRemainder
 
 
+@dataclass(frozen=True, slots=True)
+class RecordTriggered:
+    tag: ClassVar[str] = "triggered"
+    value: TriggeredOrder
+
+
 Record: TypeAlias = (
     RecordExecuted
     | RecordMakerFill
@@ -1305,7 +1330,16 @@ Record: TypeAlias = (
     | RecordSkippedPart
     | RecordUnrecognized
     | RecordRemainderCancelled
+    | RecordTriggered
 )
+
+
+@dataclass(frozen=True, slots=True)
+class TriggeredOrder:
+    sequence: U64
+    number: OrderNumber
+    order: Order
+    outcome: Outcome
 
 
 @dataclass(frozen=True, slots=True)
@@ -1469,6 +1503,8 @@ class RejectReason(OpenEnum):
     LIMIT_ONLY_MODE = "limit_only_mode"
     POST_ONLY_MODE = "post_only_mode"
     OUTSIDE_DYNAMIC_BAND = "outside_dynamic_band"
+    WOULD_TRIGGER = "would_trigger"
+    INVALID_TAKE_PROFIT = "invalid_take_profit"
 
 
 @dataclass(frozen=True, slots=True)
@@ -1636,6 +1672,13 @@ class AccountQueryFunds:
     value: tuple[TransferId, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class AccountQueryDetailedOrders:
+    tag: ClassVar[str] = "detailed_orders"
+    first: OrderNumber
+    max_count: U32
+
+
 AccountQuery: TypeAlias = (
     AccountQuerySummary
     | AccountQueryOpenOrders
@@ -1644,6 +1687,7 @@ AccountQuery: TypeAlias = (
     | AccountQueryControls
     | AccountQueryGrants
     | AccountQueryFunds
+    | AccountQueryDetailedOrders
 )
 
 
@@ -1767,6 +1811,12 @@ class QueryResultFunds:
     value: ShardFunds
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultDetailedOrders:
+    tag: ClassVar[str] = "detailed_orders"
+    value: tuple[DetailedOrder, ...]
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1783,6 +1833,7 @@ QueryResult: TypeAlias = (
     | QueryResultCatalog
     | QueryResultGrants
     | QueryResultFunds
+    | QueryResultDetailedOrders
 )
 
 
@@ -1822,6 +1873,12 @@ class OpenOrder:
     price: Price
     open_quantity: Quantity
     sequence: U64
+
+
+@dataclass(frozen=True, slots=True)
+class DetailedOrder:
+    order: OpenOrder
+    stop_order: StopOrder | None
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,6 +13,7 @@ use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Order, Scopes};
 use qcx_protocol::query::*;
 use qcx_protocol::request::{Approval, ApprovalStatement};
+use qcx_protocol::stop::{DetailedOrder, StopOrder, StopPlacement};
 use qcx_protocol::*;
 use std::num::NonZeroU8;
 use std::pin::Pin;
@@ -222,6 +223,12 @@ impl Account {
         self.submit_action(pair.shard, Action::Place(order))
     }
 
+    /// Places a stop order or a bracket. The account's feed has its `Record::Triggered`.
+    pub fn place_stop_order(&self, pair: &Pair, stop_order: StopOrder) -> PendingEvent {
+        let placement = StopPlacement { stop_order, target: None };
+        self.submit_action(pair.shard, Action::PlaceStop(placement.into()))
+    }
+
     /// Buys at market the whole lots that `amount` of the quote asset pays for, fees included.
     pub fn buy_with_quote(&self, pair: &Pair, amount: Amount) -> PendingEvent {
         let self_trade = Default::default();
@@ -418,16 +425,40 @@ impl Account {
         &self,
         shard: ShardId,
     ) -> Result<Verified<Vec<OpenOrder>>, ClientError> {
+        let orders = self.list_detailed_orders(shard).await?;
+        let value = orders.value.iter().map(|detailed| detailed.order).collect();
+        let Verified { height, time, sequence, .. } = orders;
+        Ok(Verified { value, height, time, sequence })
+    }
+
+    /// Like `list_open_orders`, with the terms of the stop orders that have not been triggered.
+    pub async fn list_detailed_orders(
+        &self,
+        shard: ShardId,
+    ) -> Result<Verified<Vec<DetailedOrder>>, ClientError> {
         let (mut orders, mut first) = (Vec::new(), OrderNumber(0));
         loop {
-            let query = AccountQuery::OpenOrders { first, max_count: MAX_QUERY_ROWS };
-            let page = extract_result!(self.read_state(shard, query).await?, OpenOrders)?;
+            let query = AccountQuery::DetailedOrders { first, max_count: MAX_QUERY_ROWS };
+            let page = extract_result!(self.read_state(shard, query).await?, DetailedOrders)?;
             orders.extend_from_slice(&page.value);
             let last_order = page.value.get(MAX_QUERY_ROWS as usize - 1);
-            match last_order.and_then(|order| order.number.0.checked_add(1)) {
+            match last_order.and_then(|last| last.order.number.0.checked_add(1)) {
                 Some(next) => first = OrderNumber(next),
                 None => return Ok(Verified { value: orders, ..page }),
             }
         }
+    }
+
+    /// Reads order `number`. The result is `None` unless it is open.
+    pub async fn find_open_order(
+        &self,
+        shard: ShardId,
+        number: OrderNumber,
+    ) -> Result<Verified<Option<DetailedOrder>>, ClientError> {
+        let query = AccountQuery::DetailedOrders { first: number, max_count: 1 };
+        let page = extract_result!(self.read_state(shard, query).await?, DetailedOrders)?;
+        let value = page.value.first().copied().filter(|first| first.order.number == number);
+        let Verified { height, time, sequence, .. } = page;
+        Ok(Verified { value, height, time, sequence })
     }
 }

@@ -7,8 +7,8 @@
 mod workload;
 
 use qcx_engine::{LeafBuffer, ShardEngine, ShardSnapshot, StateChanges, StateTree, Venue};
-use qcx_protocol::event::{Action, Side};
-use qcx_protocol::{Genesis, ShardId, SignedRequest, Timestamp};
+use qcx_protocol::event::{Action, Order, Side};
+use qcx_protocol::{Genesis, Price, ShardId, SignedRequest, Timestamp};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,6 +140,19 @@ fn measure_large_events(venue: &Arc<Venue>, genesis: &Genesis) {
     println!("order with 20,000 fills: {:.1?}", execute_action(buyer, sweep));
     let cancel_all = Action::CancelAll { pair: buyer.pair };
     println!("cancel_all of 100,000 orders: {:.1?}", execute_action(buyer, cancel_all));
+
+    // The stops at each price sell one lot more than its bids buy, which triggers the next price.
+    for index in 0..=100_000 {
+        let price = MID_PRICE - index as u64 / 100;
+        execute_action(buyer, Action::Place(buyer.create_order(Side::Buy, price, 1)));
+        let seller = &mut sellers[index % 1_999];
+        let order = Order { price: None, ..seller.create_order(Side::Sell, price, 1) };
+        let stop_prices = (index < 100_000).then_some((Price(price), None));
+        let duration = execute_action(seller, Action::new_placement(order, stop_prices, None));
+        if stop_prices.is_none() {
+            println!("cascade of 100,000 stops: {duration:.1?}");
+        }
+    }
 }
 
 fn main() {

@@ -10,7 +10,7 @@ mod seek_index;
 pub(crate) use account_index::AccountMaps;
 pub(crate) use depth_index::{BookSide, DepthIndex, FillState, IndexSettings, TakerLimits};
 pub(crate) use levels::{Level, LevelKey};
-pub(crate) use order::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
+pub(crate) use order::{NO_BOT, NO_SLOT, OrderKind, OrderSlot, RestingOrder, Slot};
 
 use crate::account::AccountIndex;
 use crate::collections::{PrefetchQueue, prefetch};
@@ -76,6 +76,9 @@ impl Books {
         if order.bot != NO_BOT {
             self.by_bot.insert((order.account, order.bot, order.number), slot);
         }
+        if !order.is_in_level() {
+            return;
+        }
         self.seek_index.insert_order(order, slot);
         if let Some(index) = self.depth_indexes.get_mut(&(order.market, order.side)) {
             index.insert_order(order, slot);
@@ -94,6 +97,9 @@ impl Books {
         let contents = self.slots.get_mut(slot);
         let order = contents.as_order_mut();
         order.quantity = order.quantity.checked_sub(quantity).expect("quantity exceeds the order");
+        if !order.is_in_level() {
+            return self.remove_empty_stop(slot);
+        }
         let level_slot = self.levels.get_slot(order.level_key());
         let level = self.levels.remove_lots(level_slot, quantity.into());
         if let Some(index) = self.depth_indexes.get_mut(&(order.market, order.side)) {
@@ -123,6 +129,18 @@ impl Books {
         }
         if level.first == NO_SLOT {
             self.levels.remove(level_slot);
+        }
+    }
+
+    #[cold]
+    fn remove_empty_stop(&mut self, slot: OrderSlot) {
+        let order = *self.get_order(slot);
+        if order.quantity == 0 {
+            self.by_account.remove_order(order.account, order.market, order.number);
+            self.by_expiry.remove(&(order.expires_at, order.sequence));
+            self.by_bot.remove(&(order.account, order.bot, order.number));
+            let next_vacant = std::mem::replace(&mut self.first_vacant, slot);
+            *self.slots.get_mut(slot) = Slot::Vacant { next_vacant };
         }
     }
 

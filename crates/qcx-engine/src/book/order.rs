@@ -28,11 +28,44 @@ pub(crate) struct RestingOrder {
     pub account: AccountIndex,
     /// The balance that holds the order's reserved escrow.
     pub funding_slot: BalanceSlot,
-    pub fee_ppm: u32,
+    /// The rate that it pays as a maker.
+    pub fee_rate: FeeRate,
+    pub kind: OrderKind,
     pub market: MarketIndex,
     pub side: Side,
     pub bot: u8,
     pub links: QueueLinks,
+}
+
+/// Parts per million in three bytes, so that an order fits one cache line.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FeeRate([u8; 3]);
+
+impl From<u32> for FeeRate {
+    /// Saturates far above the largest valid rate.
+    #[inline]
+    fn from(rate_ppm: u32) -> Self {
+        let [bytes @ .., _] = rate_ppm.min((1 << 24) - 1).to_le_bytes();
+        Self(bytes)
+    }
+}
+
+impl FeeRate {
+    #[inline]
+    pub fn to_ppm(self) -> u32 {
+        let [low, middle, high] = self.0;
+        u32::from_le_bytes([low, middle, high, 0])
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum OrderKind {
+    #[default]
+    Limit,
+    /// It has a `Stop`, and is in no price level.
+    Stop,
+    /// It has a `Stop`, and rests at its take-profit price.
+    Bracket,
 }
 
 /// An order's neighbours in its price level. They follow from `RestingOrder::sequence`, so they
@@ -48,13 +81,19 @@ impl RestingOrder {
         [self.links.previous, self.links.next]
     }
 
+    #[inline]
+    pub fn is_in_level(&self) -> bool {
+        self.kind != OrderKind::Stop
+    }
+
     pub fn level_key(&self) -> LevelKey {
         LevelKey::new(self.market, self.side, self.price)
     }
 
-    /// The escrow that this order reserves when `open_quantity` lots of it are open.
+    /// The escrow that a limit order reserves when `open_quantity` lots of it are open.
     pub fn compute_reserve(&self, units: &Units, open_quantity: u64) -> u128 {
-        let escrow = units.compute_escrow(self.side, self.price, open_quantity, self.fee_ppm);
+        let fee_ppm = self.fee_rate.to_ppm();
+        let escrow = units.compute_escrow(self.side, self.price, open_quantity, fee_ppm);
         escrow.expect("the escrow of a resting order fits 128 bits")
     }
 }
@@ -96,9 +135,10 @@ impl MerkleRecord for Slot {
         bytes[24..32].copy_from_slice(&order.quantity.to_le_bytes());
         bytes[32..40].copy_from_slice(&order.expires_at.0.to_le_bytes());
         bytes[40..44].copy_from_slice(&order.funding_slot.to_le_bytes());
-        bytes[44..48].copy_from_slice(&order.fee_ppm.to_le_bytes());
+        bytes[44..48].copy_from_slice(&order.fee_rate.to_ppm().to_le_bytes());
         bytes[48..50].copy_from_slice(&order.market.to_le_bytes());
         bytes[50] = order.side as u8;
         bytes[51] = order.bot;
+        bytes[52] = order.kind as u8;
     }
 }

@@ -10,15 +10,15 @@ fn list_orders(slots: &RecordVec<Slot>) -> impl Iterator<Item = (&RestingOrder, 
     slots.iter().zip(0..).filter_map(|(contents, slot)| Some((contents.as_order()?, slot)))
 }
 
-/// `compute_key` returns the owner and the rank of an order's `SortEntry`.
+/// `compute_key` returns the owner and the rank of an order's `SortEntry`, if it has one.
 fn sort_orders(
     slots: &RecordVec<Slot>,
-    compute_key: impl Fn(&RestingOrder) -> (u32, u64),
+    compute_key: impl Fn(&RestingOrder) -> Option<(u32, u64)>,
 ) -> Vec<SortEntry> {
     let mut entries = Vec::with_capacity(slots.len() as usize);
-    entries.extend(list_orders(slots).map(|(order, slot)| {
-        let (owner, rank) = compute_key(order);
-        SortEntry(u128::from(owner) << 96 | u128::from(rank) << 32 | u128::from(slot))
+    entries.extend(list_orders(slots).filter_map(|(order, slot)| {
+        let (owner, rank) = compute_key(order)?;
+        Some(SortEntry(u128::from(owner) << 96 | u128::from(rank) << 32 | u128::from(slot)))
     }));
     entries.sort_unstable();
     entries
@@ -62,7 +62,7 @@ fn build_levels(slots: &RecordVec<Slot>, market_count: usize) -> (Levels, Vec<So
     (0..market_count).for_each(|_| levels.add_market());
     let mut queues = sort_orders(slots, |order| {
         let LevelKey { side_index, priority } = order.level_key();
-        (side_index, priority)
+        order.is_in_level().then_some((side_index, priority))
     });
     let mut start = 0;
     for index in 0..queues.len() {
@@ -103,7 +103,7 @@ fn link_queues(slots: &mut RecordVec<Slot>, queues: &[SortEntry]) -> SeekIndex {
 fn build_account_index(slots: &RecordVec<Slot>, account_count: u32) -> AccountOrders {
     let mut by_account = AccountOrders::default();
     (0..account_count).for_each(|_| by_account.add_account());
-    let entries = sort_orders(slots, |order| (order.account, order.number.0));
+    let entries = sort_orders(slots, |order| Some((order.account, order.number.0)));
     for (index, entry) in entries.iter().enumerate() {
         prefetch_ahead(slots, &entries, index);
         let order = entry.get_order(slots);

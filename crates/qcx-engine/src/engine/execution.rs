@@ -2,7 +2,7 @@
 
 use super::ShardEngine;
 use super::prefetch::{FILLS_PER_TAKER, FILLS_PER_WINDOW};
-use crate::book::RestingOrder;
+use crate::book::{OrderKind, RestingOrder};
 use crate::ledger::BalanceSlot;
 use crate::matching::{BookEvent, Matcher, Taker};
 use crate::output::Routing;
@@ -53,13 +53,18 @@ impl ShardEngine {
         {
             let protection = &mut self.protections[usize::from(taker.market)];
             protection.record_trades(first.price.0, last.price.0, self.time);
+            self.extend_traded_range(taker.market, [first.price.0, last.price.0]);
         }
         assert!(
             taker.order.time_in_force != TimeInForce::Fok || remainder.cancelled_quantity == 0,
             "a fok order filled partially"
         );
         if remainder.open_quantity > 0 {
-            self.rest_order(taker, number, bot, funding_slot, remainder.open_quantity);
+            let quantity = remainder.open_quantity;
+            let order = self.create_resting_order(taker, number, bot, funding_slot, quantity);
+            self.ledger.reserve_escrow(&taker.units, &order);
+            self.books.insert_order(order);
+            self.publish_book_change(BookChangeKind::Added, &order, quantity);
         }
         Outcome::Placed {
             fills,
@@ -94,7 +99,7 @@ impl ShardEngine {
             fee_ppm,
         };
         let taker_party = create_party(taker.account, funding_slot, taker.fee_ppm);
-        let maker_party = create_party(maker.account, maker.funding_slot, maker.fee_ppm);
+        let maker_party = create_party(maker.account, maker.funding_slot, maker.fee_rate.to_ppm());
         let parties = match maker.side {
             Side::Buy => [&maker_party, &taker_party],
             Side::Sell => [&taker_party, &maker_party],
@@ -127,15 +132,16 @@ impl ShardEngine {
         self.output.push_record(Routing::to_readers(order.account), record);
     }
 
-    fn rest_order(
-        &mut self,
+    #[inline]
+    pub(super) fn create_resting_order(
+        &self,
         taker: &Taker,
         number: OrderNumber,
         bot: u8,
         funding_slot: BalanceSlot,
         quantity: u64,
-    ) {
-        let order = RestingOrder {
+    ) -> RestingOrder {
+        RestingOrder {
             number,
             sequence: self.sequence,
             price: taker.order.price.expect("only a limit order can rest").0,
@@ -146,14 +152,12 @@ impl ShardEngine {
             },
             account: taker.account,
             funding_slot,
-            fee_ppm: self.markets.get_rules(taker.market).maker_fee_ppm,
+            fee_rate: self.markets.get_rules(taker.market).maker_fee_ppm.into(),
+            kind: OrderKind::Limit,
             market: taker.market,
             side: taker.order.side,
             bot,
             links: Default::default(),
-        };
-        self.ledger.reserve_escrow(&taker.units, &order);
-        self.books.insert_order(order);
-        self.publish_book_change(BookChangeKind::Added, &order, quantity);
+        }
     }
 }

@@ -82,7 +82,7 @@ impl ShardEngine {
         Ok(Outcome::Applied)
     }
 
-    /// Removes the bids and then the asks, in priority order.
+    /// Removes the bids and then the asks in priority order, and then the stops in trigger order.
     pub(super) fn delist_pair(&mut self, pair: PairId) -> ActionResult {
         let market = self.find_listed_market(pair)?;
         let rules = MarketRules { status: MarketStatus::Halted, ..*self.markets.get_rules(market) };
@@ -91,6 +91,11 @@ impl ShardEngine {
         for side in [Side::Buy, Side::Sell] {
             while let Some(price) = self.books.levels.get_best_price(market, side) {
                 let slot = self.books.get_first_order(LevelKey::new(market, side, price));
+                self.remove_order(slot, RemovalCause::PairDelisted);
+            }
+        }
+        for (side, price) in [(Side::Buy, u64::MAX), (Side::Sell, 0)] {
+            while let Some((_, slot)) = self.stops.find_first((market, side), price) {
                 self.remove_order(slot, RemovalCause::PairDelisted);
             }
         }

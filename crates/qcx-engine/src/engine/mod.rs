@@ -16,6 +16,7 @@ mod recovery;
 mod requests;
 mod scans;
 mod shard_move;
+mod stops;
 mod tagging;
 
 pub(crate) use prefetch::CACHED_RECORD_COUNT;
@@ -33,6 +34,7 @@ use crate::output::{BatchHeader, BatchOutput};
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::protection::ProtectionState;
 use crate::state::{ShardState, TransferChannel};
+use crate::stops::{Stops, TradedRange};
 use crate::streams::Streams;
 use crate::waiting::WaitingRequests;
 use crate::{KeyChange, LeafBuffer, ShardSnapshot, Venue};
@@ -73,6 +75,9 @@ pub struct ShardEngine {
     reserved_names: triomphe::Arc<BTreeMap<String, ShardId>>,
     pub(crate) ledger: Ledger,
     pub(crate) books: Books,
+    stops: Stops,
+    /// It is set from an event's first trade until `execute_triggered_stops`, if there are stops.
+    traded_range: Option<TradedRange>,
     transfers: triomphe::Arc<BTreeMap<ShardId, TransferChannel>>,
     returned_debits: triomphe::Arc<BTreeSet<(ShardId, Sequence)>>,
     waiting: WaitingRequests,
@@ -129,6 +134,8 @@ impl ShardEngine {
             protections: state.protections,
             reserved_names: state.reserved_names,
             ledger,
+            stops: Stops::new(state.stops, |slot| books.get_order(slot)),
+            traded_range: None,
             books,
             transfers: state.transfers,
             returned_debits: state.returned_debits,
@@ -180,6 +187,7 @@ impl ShardEngine {
             balances: self.ledger.entries.clone(),
             order_slots: self.books.slots.clone(),
             first_vacant: self.books.first_vacant(),
+            stops: self.stops.table().clone(),
             transfers: self.transfers.clone(),
             returned_debits: self.returned_debits.clone(),
             waiting: self.waiting.slots().clone(),
@@ -279,7 +287,7 @@ impl ShardEngine {
         Ok(Outcome::Applied)
     }
 
-    /// The sequence number of the latest executed event, or 0.
+    /// The sequence number of the latest executed event or triggered order, or 0.
     pub fn sequence(&self) -> Sequence {
         self.sequence
     }

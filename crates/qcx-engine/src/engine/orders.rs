@@ -2,7 +2,8 @@
 
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::AccountIndex;
-use crate::book::{OrderSlot, RestingOrder};
+use crate::book::{OrderKind, OrderSlot, RestingOrder};
+use crate::ledger::BalanceSlot;
 use crate::market::MarketIndex;
 use crate::matching::Taker;
 use crate::output::Routing;
@@ -39,32 +40,13 @@ impl ShardEngine {
         target: Option<OrderNumber>,
         quote_amount: Option<Amount>,
     ) -> ActionResult {
-        let market = self.find_active_market(order.pair)?;
-        reject_if(self.accounts[account].is_frozen, RejectReason::AccountFrozen)?;
-        reject_if(self.get_status(market) == MarketStatus::CancelOnly, RejectReason::CancelOnly)?;
-        self.check_mode(market, order)?;
-        let find_target = |target| {
-            self.books.find_order(account, market, target).ok_or(RejectReason::UnknownTarget)
-        };
-        let target_slot = target.map(find_target).transpose()?;
-        let target = target_slot.map(|slot| self.books.get_order(slot));
-
+        let (market, target_slot) = self.admit_order(account, order, target)?;
         let mut taker = Taker::new(account, &self.markets, market, order, quote_amount);
         let required_escrow = match quote_amount {
             Some(amount) => self.validate_quote_amount(&taker, amount)?,
             None => self.validate_order(&taker, target.is_some())?,
         };
-        let units = &taker.units;
-        let (owner, asset) = (Some(self.accounts[account].id), units.get_funding_asset(order.side));
-        let (funding_slot, released_escrow) = match target {
-            Some(target) if target.side == order.side => {
-                (Some(target.funding_slot), target.compute_reserve(units, target.quantity))
-            }
-            _ => (self.ledger.find_slot(owner, asset), 0),
-        };
-        let available =
-            released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
-        reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
+        let (funding_slot, available) = self.find_funding(&taker, target_slot, required_escrow)?;
         let available = quote_amount.map_or(available, |amount| amount.0);
         self.apply_protection(&mut taker)?;
         self.check_against_book(&taker, target_slot, available)?;
@@ -72,9 +54,58 @@ impl ShardEngine {
         if let Some(slot) = target_slot {
             self.cancel_order(slot);
         }
-        let funding_slot =
-            funding_slot.unwrap_or_else(|| self.ledger.find_or_create_slot(owner, asset));
+        let funding_slot = funding_slot.unwrap_or_else(|| {
+            let asset = taker.units.get_funding_asset(order.side);
+            self.ledger.find_or_create_slot(Some(self.accounts[account].id), asset)
+        });
         Ok(self.execute_order(&taker, number, bot, funding_slot, available))
+    }
+
+    /// Checks that the account may place `order` now, and returns its market and its target's slot.
+    #[inline(always)]
+    pub(super) fn admit_order(
+        &self,
+        account: AccountIndex,
+        order: &Order,
+        target: Option<OrderNumber>,
+    ) -> Result<(MarketIndex, Option<OrderSlot>), RejectReason> {
+        let market = self.find_active_market(order.pair)?;
+        reject_if(self.accounts[account].is_frozen, RejectReason::AccountFrozen)?;
+        reject_if(self.get_status(market) == MarketStatus::CancelOnly, RejectReason::CancelOnly)?;
+        self.check_mode(market, order)?;
+        let find_target = |target| {
+            self.books.find_order(account, market, target).ok_or(RejectReason::UnknownTarget)
+        };
+        Ok((market, target.map(find_target).transpose()?))
+    }
+
+    /// Returns the balance from which `taker` pays, and what it holds once the target is cancelled.
+    #[inline(always)]
+    pub(super) fn find_funding(
+        &self,
+        taker: &Taker,
+        target_slot: Option<OrderSlot>,
+        required_escrow: u128,
+    ) -> Result<(Option<BalanceSlot>, u128), RejectReason> {
+        let (units, side) = (&taker.units, taker.order.side);
+        let (funding_slot, released_escrow) =
+            match target_slot.map(|slot| self.books.get_order(slot)) {
+                Some(target) if target.side == side => {
+                    let funded = match target.kind {
+                        OrderKind::Limit => target,
+                        _ => &self.stops.get_stop(target).to_funded_order(target),
+                    };
+                    (Some(target.funding_slot), funded.compute_reserve(units, target.quantity))
+                }
+                _ => {
+                    let owner = Some(self.accounts[taker.account].id);
+                    (self.ledger.find_slot(owner, units.get_funding_asset(side)), 0)
+                }
+            };
+        let available =
+            released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
+        reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
+        Ok((funding_slot, available))
     }
 
     pub(super) fn check_open_quantity(
@@ -109,7 +140,12 @@ impl ShardEngine {
     }
 
     /// Checks the order against the pair's rules and returns the escrow that it requires.
-    fn validate_order(&self, taker: &Taker, is_replace: bool) -> Result<u128, RejectReason> {
+    #[inline(always)]
+    pub(super) fn validate_order(
+        &self,
+        taker: &Taker,
+        is_replace: bool,
+    ) -> Result<u128, RejectReason> {
         let Order { side, price, quantity: Quantity(quantity), time_in_force, .. } = *taker.order;
         let (units, rules) = (&taker.units, self.markets.get_rules(taker.market));
         reject_if(quantity == 0, RejectReason::InvalidQuantity)?;
@@ -177,7 +213,7 @@ impl ShardEngine {
         Ok(Outcome::CancelledAll { order_count: slots.len() as u64 })
     }
 
-    fn cancel_order(&mut self, slot: OrderSlot) {
+    pub(super) fn cancel_order(&mut self, slot: OrderSlot) {
         let order = self.books.take_order(slot);
         self.apply_reduction(&order, order.quantity, BookChangeKind::Removed);
     }
@@ -213,6 +249,9 @@ impl ShardEngine {
         quantity: u64,
         kind: BookChangeKind,
     ) {
+        if order.kind != OrderKind::Limit {
+            return self.apply_stop_reduction(order, quantity, kind);
+        }
         self.ledger.release_escrow(self.markets.get_units(order.market), order, quantity);
         self.publish_book_change(kind, order, quantity);
     }

@@ -10,6 +10,7 @@ use qcx_protocol::market_data::{BookOrder, BookOrders, Depth, DepthLevel};
 use qcx_protocol::message::FeedReader;
 use qcx_protocol::pair_name::ReservedName;
 use qcx_protocol::query::*;
+use qcx_protocol::stop::DetailedOrder;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, PublicKey, Quantity, Sequence};
 
 fn limit_row_count(max_count: u32) -> usize {
@@ -204,6 +205,14 @@ impl ShardEngine {
                     .take(limit_row_count(max_count))
                     .collect(),
             ),
+            AccountQuery::DetailedOrders { first, max_count } => {
+                let orders = self.list_order_slots(index, first).map(|slot| {
+                    let order = self.describe_order(slot);
+                    let stop = self.stops.table().find_stop(order.sequence);
+                    DetailedOrder { order, stop_order: stop.map(|stop| stop.terms) }
+                });
+                QueryResult::DetailedOrders(orders.take(limit_row_count(max_count)).collect())
+            }
             AccountQuery::OrderStatus { authorizer, number } => {
                 QueryResult::OrderStatus(self.get_order_status(index, authorizer, number))
             }

@@ -433,6 +433,7 @@ impl ShardEngine {
         let (sequence, recorded) = (self.sequence, Event::new(number, recorded_action));
         self.output.push_record(routing, Record::Executed { sequence, event: recorded, outcome });
         self.annotate_outcome(routing, number);
+        self.execute_triggered_stops();
         // A timeout of 0 fires before the next event, whether or not that is in the same request.
         if matches!(event.action, Action::SetDeadManSwitch { .. }) {
             self.advance_time(self.time);
@@ -500,6 +501,9 @@ impl ShardEngine {
             Action::ConditionalReplace { target, ref order, open_quantity } => {
                 self.check_open_quantity(account, order.pair, target, open_quantity)?;
                 self.place_order(account, event.number, bot, order, Some(target), None)
+            }
+            Action::PlaceStop(ref placement) => {
+                self.place_stop(account, event.number, bot, placement)
             }
             Action::Cancel { pair, target } => self.reduce_order(account, pair, target, u64::MAX),
             Action::Reduce { pair, target, quantity } => {

@@ -36,7 +36,8 @@ impl ShardEngine {
         target_slot: Option<OrderSlot>,
         available: u128,
     ) -> BookCheck<'a> {
-        let target = target_slot.map(|slot| self.books.get_order(slot));
+        let target =
+            target_slot.map(|slot| self.books.get_order(slot)).filter(|order| order.is_in_level());
         BookCheck { books: &self.books, taker, target, available }
     }
 

@@ -45,11 +45,12 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     writer.write_value(&state.returned_debits);
     writer.write_value(WaitingV1::from_state(&state.waiting));
     writer.write_value(&state.streams);
+    writer.write_value(StopsV1::from_state(&state.stops));
 }
 
 /// Reads what follows the format version. The fields are evaluated in the order of `write_state`.
 pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError> {
-    Ok(ShardState {
+    let mut state = ShardState {
         rules_version: reader.read_value()?,
         shard: reader.read_value()?,
         sequence: reader.read_value()?,
@@ -86,5 +87,8 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         returned_debits: reader.read_value()?,
         waiting: WaitingV1::into_state(reader.read_value()?),
         streams: reader.read_value()?,
-    })
+        stops: Default::default(),
+    };
+    StopsV1::extend_state(reader.read_value()?, &mut state);
+    Ok(state)
 }

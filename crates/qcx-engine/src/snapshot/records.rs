@@ -3,18 +3,18 @@
 //! A record that a release has written never changes: new data needs a type with the next version.
 //! The state's own types are free to change. The exceptions are the values that records embed:
 //! `NumberSet`, `ZoneState`, `RecentTags`, `ScanBudget`, `LatestProposal`, `GrantState`,
-//! `ProtectionState` and the
-//! protocol's types.
+//! `ProtectionState`, `Stop` and the protocol's types.
 
 use crate::account::{Account, Settings};
-use crate::book::{RestingOrder, Slot};
+use crate::book::{OrderKind, RestingOrder, Slot};
 use crate::collections::NumberSet;
 use crate::controls::{AccountControlState, LatestProposal, ShardControlState};
 use crate::ledger::BalanceEntry;
 use crate::market::Catalog;
 use crate::metering::AccountScanBudget;
 use crate::number_zones::ZoneState;
-use crate::state::TransferChannel;
+use crate::state::{ShardState, TransferChannel};
+use crate::stops::{Stop, StopTable};
 use crate::tags::RecentTags;
 use crate::waiting::WaitingSlots;
 use qcx_protocol::controls::Authorities;
@@ -234,7 +234,7 @@ impl<Bot> SlotV1<Bot> {
             expires_at: order.expires_at,
             account: order.account,
             funding_slot: order.funding_slot,
-            fee_ppm: order.fee_ppm,
+            fee_ppm: order.fee_rate.to_ppm(),
             market: order.market,
             side: order.side,
         };
@@ -253,12 +253,37 @@ impl<Bot> SlotV1<Bot> {
                 expires_at: record.expires_at,
                 account: record.account,
                 funding_slot: record.funding_slot,
-                fee_ppm: record.fee_ppm,
+                fee_rate: record.fee_ppm.into(),
+                kind: OrderKind::Limit,
                 market: record.market,
                 side: record.side,
                 bot: convert_bot(bot),
                 links: Default::default(),
             }),
+        }
+    }
+}
+
+/// The stops with the sequence numbers of their orders, whose kinds follow from them.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StopsV1<'a>(Vec<(Sequence, Cow<'a, Stop>)>);
+
+impl<'a> StopsV1<'a> {
+    pub fn from_state(stops: &'a StopTable) -> Self {
+        Self(stops.iter_stops().map(|(sequence, stop)| (sequence, Borrowed(stop))).collect())
+    }
+
+    /// Validation finds a stop without an order.
+    pub fn extend_state(self, state: &mut ShardState) {
+        for (sequence, stop) in self.0 {
+            if stop.slot < state.order_slots.len()
+                && let Slot::Occupied(order) = &mut state.order_slots[stop.slot]
+                && order.sequence == sequence
+            {
+                let is_bracket = stop.terms.take_profit_price.is_some();
+                order.kind = if is_bracket { OrderKind::Bracket } else { OrderKind::Stop };
+            }
+            state.stops.insert_stop(sequence, *stop);
         }
     }
 }

@@ -2,10 +2,11 @@
 
 use crate::Venue;
 use crate::account::Account;
-use crate::book::{NO_SLOT, RestingOrder, Slot};
+use crate::book::{NO_SLOT, OrderKind, RestingOrder, Slot};
 use crate::market::{MarketIndex, Units};
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state::ShardState;
+use crate::stops::Stop;
 use crate::waiting::get_predecessor;
 use qcx_protocol::rules::{MAX_FEE_PPM, RulesVersion};
 use std::collections::BTreeMap;
@@ -123,17 +124,35 @@ impl ShardState {
     fn validate_orders(&self, units: &[Units]) -> Validation {
         const RESERVES_MATCH: &str = "reserved escrow equals the sum over the open orders";
         let mut reserves: Vec<_> = self.balances.iter().map(|entry| entry.reserved).collect();
+        self.validate_stops()?;
         for order in self.list_orders() {
-            let escrow = self.validate_order(order, units)?;
+            let mut escrow = self.validate_order(order, units)?;
+            if order.kind != OrderKind::Limit {
+                let stop = self.stops.find_stop(order.sequence).ok_or("an order has its stop")?;
+                escrow = self.validate_order(&stop.to_funded_order(order), units)?;
+            }
             let reserve = &mut reserves[order.funding_slot as usize];
             *reserve = reserve.checked_sub(escrow).ok_or(RESERVES_MATCH)?;
         }
         require(reserves.iter().all(|&reserve| reserve == 0), RESERVES_MATCH)
     }
 
+    fn validate_stops(&self) -> Validation {
+        let has_order = |(sequence, stop): (_, &Stop)| {
+            let slot = (stop.slot < self.order_slots.len()).then(|| &self.order_slots[stop.slot]);
+            slot.and_then(Slot::as_order).is_some_and(|order| {
+                let listing = self.catalog.listings.get(usize::from(order.market));
+                (order.sequence, order.side) == (sequence, stop.terms.order.side)
+                    && listing.is_some_and(|listing| listing.market.pair == stop.terms.order.pair)
+            })
+        };
+        require(self.stops.iter_stops().all(has_order), "a stop has its order")
+    }
+
     /// Returns the escrow that `order` reserves.
     fn validate_order(&self, order: &RestingOrder, units: &[Units]) -> Validation<u128> {
-        let RestingOrder { side, price, quantity, fee_ppm, account, funding_slot, .. } = *order;
+        let RestingOrder { side, price, quantity, account, funding_slot, .. } = *order;
+        let fee_ppm = order.fee_rate.to_ppm();
         let units = units.get(usize::from(order.market)).ok_or("an order's pair is listed")?;
         require(
             price > 0 && quantity > 0 && fee_ppm <= MAX_FEE_PPM && order.sequence <= self.sequence,

@@ -15,6 +15,7 @@ pub use qcx_protocol::protection::*;
 pub use qcx_protocol::query::*;
 pub use qcx_protocol::request::{ApprovalStatement, Request};
 pub use qcx_protocol::rules::*;
+pub use qcx_protocol::stop::*;
 pub use qcx_protocol::testing::{create_test_genesis, derive_test_key};
 pub use qcx_protocol::*;
 use std::collections::BTreeMap;

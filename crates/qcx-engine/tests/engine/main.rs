@@ -16,6 +16,7 @@ mod released_envelopes;
 mod requests;
 mod shard_move;
 mod state;
+mod stops;
 mod streams;
 mod tags;
 mod venue_rules;

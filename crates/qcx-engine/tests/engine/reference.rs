@@ -66,6 +66,21 @@ fn generate_order() -> impl Strategy<Value = Order> {
     )
 }
 
+/// A target is an index into the account's open orders.
+fn generate_stop() -> impl Strategy<Value = Action> {
+    let generate_price = || generate_count(60..68).prop_map(Price);
+    let open_quantity = weighted(0.3, generate_count(1..8).prop_map(Quantity));
+    let target = ((0..3u64).prop_map(OrderNumber), open_quantity)
+        .prop_map(|(number, open_quantity)| ReplaceTarget { number, open_quantity });
+    let stop_prices = (generate_price(), weighted(0.4, generate_price()));
+    (generate_order(), any::<bool>(), stop_prices, weighted(0.2, target)).prop_map(
+        |(order, has_limit, stop_prices, target)| {
+            let order = Order { price: order.price.filter(|_| has_limit), ..order };
+            Action::new_placement(order, Some(stop_prices), target)
+        },
+    )
+}
+
 prop_compose! {
     fn generate_rules()(
         status in weighted(0.1, select(vec![MarketStatus::CancelOnly, MarketStatus::Halted])),
@@ -181,6 +196,7 @@ fn generate_action() -> impl Strategy<Value = Action> {
                 Action::SetRules { pair, rules, expected_rules }
             }),
         3 => generate_protection(),
+        12 => generate_stop(),
         6 => generate_management_action(),
         3 => generate_control(),
         1 => generate_funds().prop_map(|(asset, amount)| Action::ReverseDeposit { asset, amount }),
@@ -199,6 +215,15 @@ fn resolve_action(
         *owner_key = get_owner_key(account);
         if proposed_at.0 / 1_000_000 % 4 != 0 {
             envelope.condition = Some(Condition::ExistingAccount);
+        }
+    }
+    if let Action::PlaceStop(placement) = action {
+        if let TimeInForce::GoodTillTime(expiry) = &mut placement.stop_order.order.time_in_force {
+            expiry.0 += time.0;
+        }
+        if let Some(ReplaceTarget { number, .. }) = &mut placement.target {
+            let order = reference.iter_open_orders(account, OrderNumber(0)).nth(number.0 as usize);
+            *number = order.map_or(*number, |order| order.number);
         }
     }
     if let Action::Cancel { target, .. }
@@ -271,9 +296,11 @@ fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
                 shard.query_account(account, AccountQuery::OpenOrders { first, max_count });
             assert_eq!(actual, Ok(QueryResult::OpenOrders(expected)));
         }
-        let query =
-            Query::Account { account, key: get_owner_key(account), query: AccountQuery::Controls };
-        assert_eq!(shard.engine.answer_query(&query), reference.answer_query(&query));
+        let orders = AccountQuery::DetailedOrders { first: OrderNumber(0), max_count: 1_000 };
+        for query in [AccountQuery::Controls, orders] {
+            let query = Query::Account { account, key: get_owner_key(account), query };
+            assert_eq!(shard.engine.answer_query(&query), reference.answer_query(&query));
+        }
         for number in (0..30).map(OrderNumber) {
             let authorizer = Authorizer::Account;
             let expected = reference.get_order_status(account, authorizer, number);
@@ -343,6 +370,24 @@ proptest! {
         blocks in vec(vec((select(&ACCOUNTS[..]), 0..600u64, generate_action()), 0..10), 0..60),
     ) {
         let (mut shard, mut reference) = create_shards(GENESIS.format_version, [initial_escrow; 3]);
+        compare_blocks(&mut shard, &mut reference, blocks);
+    }
+
+    #[test]
+    fn stop_cascades_match_the_reference_matcher(
+        initial_escrow in select(vec![3_000, 50_000]),
+        rules in generate_rules(),
+        blocks in vec(vec((
+            select(&ACCOUNTS[..]),
+            3_000..9_000u64,
+            prop_oneof![generate_stop(), generate_order().prop_map(Action::Place), generate_action()],
+        ), 0..20), 0..30),
+    ) {
+        let (mut shard, mut reference) = create_shards(GENESIS.format_version, [initial_escrow; 3]);
+        let MarketRules { maker_fee_ppm, taker_fee_ppm, .. } = *rules;
+        let rules = Box::new(MarketRules { maker_fee_ppm, taker_fee_ppm, ..Default::default() });
+        let set_rules = Action::SetRules { pair: PAIR, rules, expected_rules: None };
+        compare_block(&mut shard, &mut reference, vec![(A, 2_000, set_rules)]);
         compare_blocks(&mut shard, &mut reference, blocks);
     }
 

@@ -96,14 +96,21 @@ const REQUEST_FIELDS: FieldList = &[
 ];
 
 /// The terms of a new order, or the description of an existing one.
-const ORDER_FIELDS: FieldList =
-    &[(SIDE, Any), (ORDER_QTY, Decimal), (ORD_TYPE, Any), (PRICE, Decimal), (TIME_IN_FORCE, Any)];
+const ORDER_FIELDS: FieldList = &[
+    (SIDE, Any),
+    (ORDER_QTY, Decimal),
+    (ORD_TYPE, Any),
+    (PRICE, Decimal),
+    (STOP_PX, Decimal),
+    (TIME_IN_FORCE, Any),
+];
 
 const PLACEMENT_FIELDS: FieldList = &[
     (EXEC_INST, Any),
     (EXPIRE_TIME, UtcTime),
     (EFFECTIVE_TIME, UtcTime),
     (SELF_TRADE_PREVENTION, Any),
+    (TAKE_PROFIT_PX, Decimal),
     (HANDL_INST, OneOf(&["1", "2", "3"])),
     // Units, and a price per unit.
     (QTY_TYPE, OneOf(&["0"])),
@@ -202,7 +209,7 @@ pub fn find_id_tag(message_type: &str) -> Option<Tag> {
 
 /// Whether `tag` is in the range of FIX 4.4, or is the gateway's own.
 pub fn is_defined_tag(tag: Tag) -> bool {
-    matches!(tag, 1..=956 | SELF_TRADE_PREVENTION | AUTO_FUND)
+    matches!(tag, 1..=956 | SELF_TRADE_PREVENTION | AUTO_FUND | TAKE_PROFIT_PX)
 }
 
 /// Whether FIX 4.4 defines `message_type`, or reserves it for private use.

@@ -56,8 +56,14 @@ fn add_order_type(
         TimeInForce::Gtt => '6',
     };
     let is_post_only = time_in_force == TimeInForce::PostOnly;
+    let type_code = match order_type {
+        OrderType::Market => '1',
+        OrderType::Limit => '2',
+        OrderType::StopMarket => '3',
+        OrderType::StopLimit => '4',
+    };
     builder
-        .add_field(ORD_TYPE, if order_type == OrderType::Limit { '2' } else { '1' })
+        .add_field(ORD_TYPE, type_code)
         .add_field(TIME_IN_FORCE, duration)
         .add_optional(EXPIRE_TIME, expire_time.map(|time| format_time(time.to_utc())))
         .add_optional(EXEC_INST, is_post_only.then_some(PARTICIPATE_DONT_INITIATE))
@@ -70,6 +76,7 @@ pub fn describe_order(exec_type: char, order: &OrderState) -> Builder {
     } else {
         order.prior_filled_quantity + order.quantity
     };
+    let is_working = order.triggered_at.is_some() || order.take_profit_price.is_some();
     let average_price = filled_value.format_quotient(filled_quantity, MIN_SIGNIFICANT_DIGITS);
     let builder = Builder::new(EXECUTION_REPORT)
         .add_field(EXEC_TYPE, exec_type)
@@ -80,6 +87,11 @@ pub fn describe_order(exec_type: char, order: &OrderState) -> Builder {
         .add_field(SIDE, encode_side(order.side));
     add_order_type(builder, order.order_type, order.time_in_force, order.expire_time)
         .add_optional(PRICE, order.price)
+        .add_optional(STOP_PX, order.stop_price)
+        .add_optional(
+            WORKING_INDICATOR,
+            order.stop_price.map(|_| if is_working { 'Y' } else { 'N' }),
+        )
         .add_field(ORDER_QTY, quantity)
         .add_optional(CASH_ORDER_QTY, order.quote_amount)
         .add_field(LEAVES_QTY, order.open_quantity)
@@ -107,6 +119,7 @@ pub fn describe_uncertified_order(
             let builder =
                 add_order_type(builder, terms.order_type, time_in_force, terms.expire_time)
                     .add_optional(PRICE, terms.price)
+                    .add_optional(STOP_PX, terms.stop.as_ref().and_then(|stop| stop.stop_price))
                     .add_field(ORDER_QTY, terms.quantity);
             (builder, terms.quantity)
         }

@@ -20,6 +20,7 @@ const UNSUPPORTED_CHARACTERISTIC: u8 = 11;
 const OTHER_REASON: u8 = 99;
 const ABSOLUTE_COMMISSION: u8 = 3;
 const PARTIAL_DECLINE: u8 = 5;
+const MARKET_OPTION: u8 = 8;
 const OTHER_BUSINESS_REASON: u8 = 0;
 pub const APPLICATION_NOT_AVAILABLE: u8 = 4;
 
@@ -98,8 +99,14 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
         ReportKind::Accepted => describe_order(target.map_or(NEW, |_| REPLACED), order?),
         ReportKind::Cancelled if target.is_some() => describe_order(CANCELED, order?)
             .add_optional(TEXT, order?.removal_cause.map(format_variant)),
-        ReportKind::Rejected => describe_order(REJECTED, order?)
-            .add_field(ORD_REJ_REASON, encode_reasons(error.as_ref()?, true).0),
+        ReportKind::Rejected => {
+            let builder = describe_order(REJECTED, order?)
+                .add_field(ORD_REJ_REASON, encode_reasons(error.as_ref()?, true).0);
+            if order?.triggered_at.is_some() {
+                return Some(builder.add_optional(TEXT, report.reject_reason));
+            }
+            builder
+        }
         ReportKind::CancelRejected => create_cancel_reject(false, error.as_ref()?, order),
         ReportKind::ReplaceRejected => create_cancel_reject(true, error.as_ref()?, order),
         ReportKind::CancelledAll | ReportKind::CancelAllRejected => {
@@ -116,6 +123,10 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
         ReportKind::Reduced => {
             let builder = describe_order(RESTATED, order?);
             return Some(builder.add_field(EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE));
+        }
+        ReportKind::Triggered => {
+            let builder = describe_order(RESTATED, order?).add_field(TEXT, "triggered");
+            return Some(builder.add_field(EXEC_RESTATEMENT_REASON, MARKET_OPTION));
         }
         ReportKind::Other => return None,
     };

@@ -5,7 +5,7 @@ use super::message::{Message, parse_time};
 use super::rejection::{Reason, Rejection, require_value};
 use super::tags::*;
 use super::validation::{reject_code, reject_tag};
-use crate::orders::{Command, OrderReference, OrderTerms, OrderType, TimeInForce};
+use crate::orders::{Command, OrderReference, OrderTerms, OrderType, StopTerms, TimeInForce};
 use crate::values::{OrderId, Time};
 use qcx_protocol::event::{SelfTradePrevention, Side};
 use qcx_protocol::{AccountId, Amount};
@@ -139,8 +139,8 @@ impl Fields<'_> {
     }
 
     fn decode_terms(&self, quantity_tag: Tag) -> DecodeResult<OrderTerms> {
-        use {SelfTradePrevention::*, TimeInForce::*};
-        let order_types = [("1", OrderType::Market), ("2", OrderType::Limit)];
+        use {OrderType::*, SelfTradePrevention::*, TimeInForce::*};
+        let order_types = [("1", Market), ("2", Limit), ("3", StopMarket), ("4", StopLimit)];
         let durations = [("1", Gtc), ("3", Ioc), ("4", Fok), ("6", Gtt)];
         let self_trade_modes = [("O", CancelMaker), ("N", CancelTaker), ("B", CancelBoth)];
         let duration = self.find_choice(TIME_IN_FORCE, &durations)?;
@@ -161,6 +161,7 @@ impl Fields<'_> {
             time_in_force: post_only.or(duration),
             expire_time: self.find_value(EXPIRE_TIME, parse_expiry)?,
             self_trade_prevention: self_trade_mode.unwrap_or_default(),
+            stop: StopTerms::new(self.find_amount(STOP_PX)?, self.find_amount(TAKE_PROFIT_PX)?),
         })
     }
 }

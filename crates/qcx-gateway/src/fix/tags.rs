@@ -44,6 +44,7 @@ pub const RAW_DATA_LENGTH: Tag = 95;
 pub const RAW_DATA: Tag = 96;
 pub const POSS_RESEND: Tag = 97;
 pub const ENCRYPT_METHOD: Tag = 98;
+pub const STOP_PX: Tag = 99;
 pub const CXL_REJ_REASON: Tag = 102;
 pub const ORD_REJ_REASON: Tag = 103;
 pub const HEART_BT_INT: Tag = 108;
@@ -108,6 +109,7 @@ pub const NO_HOPS: Tag = 627;
 pub const HOP_COMP_ID: Tag = 628;
 pub const HOP_SENDING_TIME: Tag = 629;
 pub const HOP_REF_ID: Tag = 630;
+pub const WORKING_INDICATOR: Tag = 636;
 pub const NEXT_EXPECTED_MSG_SEQ_NUM: Tag = 789;
 pub const ORD_STATUS_REQ_ID: Tag = 790;
 pub const NO_PARTY_SUB_IDS: Tag = 802;
@@ -117,6 +119,7 @@ pub const QTY_TYPE: Tag = 854;
 /// User-defined.
 pub const SELF_TRADE_PREVENTION: Tag = 7928;
 pub const AUTO_FUND: Tag = 7929;
+pub const TAKE_PROFIT_PX: Tag = 7930;
 
 // Values of MsgType.
 pub const HEARTBEAT: &str = "0";

@@ -2,7 +2,9 @@
 
 use super::extractors::to_invalid_request;
 use crate::error::ApiResult;
-use crate::orders::{Command, OrderReference, OrderTerms, OrderType, Request, TimeInForce};
+use crate::orders::{
+    Command, OrderReference, OrderTerms, OrderType, Request, StopTerms, TimeInForce,
+};
 use crate::values::Time;
 use qcx_protocol::event::{SelfTradePrevention, Side};
 use qcx_protocol::{Amount, ShardId};
@@ -25,6 +27,8 @@ pub struct PlaceOrder {
     #[serde(default, rename = "type")]
     order_type: OrderType,
     price: Option<Amount>,
+    stop_price: Option<Amount>,
+    take_profit_price: Option<Amount>,
     quantity: Option<Amount>,
     quote_amount: Option<Amount>,
     time_in_force: Option<TimeInForce>,
@@ -47,6 +51,7 @@ impl PlaceOrder {
             time_in_force: self.time_in_force,
             expire_time: self.expire_time.map(convert_expiry).transpose()?,
             self_trade_prevention: self.self_trade_prevention,
+            stop: StopTerms::new(self.stop_price, self.take_profit_price),
         };
         let command = match (self.quantity, self.quote_amount) {
             (Some(_), None) => Command::Place(terms),
@@ -73,21 +78,33 @@ pub struct ReplaceOrder {
     client_order_id: Arc<str>,
     deadline: Option<jiff::Timestamp>,
     pair: Option<String>,
-    price: Amount,
+    price: Option<Amount>,
+    stop_price: Option<Amount>,
+    take_profit_price: Option<Amount>,
     quantity: Amount,
     expected_open_quantity: Option<Amount>,
 }
 
 impl ReplaceOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
-        let Self { client_order_id, deadline, pair, price, quantity, expected_open_quantity } =
-            self;
-        let command = match expected_open_quantity {
-            Some(open_quantity) => {
-                Command::ConditionalReplace { target, price, quantity, open_quantity }
-            }
-            None => Command::Replace { target, price, quantity },
-        };
+        let Self {
+            client_order_id, deadline, pair, quantity, stop_price, take_profit_price, ..
+        } = self;
+        let command =
+            match (self.price, self.expected_open_quantity, stop_price.or(take_profit_price)) {
+                (Some(price), Some(open_quantity), None) => {
+                    Command::ConditionalReplace { target, price, quantity, open_quantity }
+                }
+                (Some(price), None, None) => Command::Replace { target, price, quantity },
+                (price, open_quantity, _) => Command::PartialReplace {
+                    target,
+                    price,
+                    quantity,
+                    stop_price,
+                    take_profit_price,
+                    open_quantity,
+                },
+            };
         Request { target_pair: pair, deadline, ..Request::new(Some(client_order_id), command) }
     }
 }

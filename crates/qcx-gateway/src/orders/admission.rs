@@ -10,8 +10,9 @@ use crate::values::OrderId;
 use qcx_client::{MarketDirectory, Pair};
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, MAX_TEXT_BYTES, Order};
+use qcx_protocol::stop::ReplaceTarget;
 use qcx_protocol::tag::EventTag;
-use qcx_protocol::{Genesis, PairId, Quantity, ShardId, WideAmount};
+use qcx_protocol::{Genesis, OrderNumber, PairId, Quantity, ShardId, WideAmount};
 
 pub fn check_shard(genesis: &Genesis, shard: ShardId) -> ApiResult<ShardId> {
     let describe =
@@ -77,23 +78,17 @@ impl State {
         Ok(match &request.command {
             Command::Place(terms) => {
                 let pair = directory.find_pair(&terms.pair)?;
-                Action::Place(terms.to_order(pair)?)
+                terms.to_action(pair)?
             }
             &Command::BuyWithQuote { ref pair, amount, self_trade } => {
                 let pair = directory.find_pair(pair)?;
                 Action::BuyWithQuote { pair: pair.pair, amount, self_trade }
             }
-            Command::Replace { target, price, quantity }
-            | Command::ConditionalReplace { target, price, quantity, .. } => {
-                let (pair, target, order) = find_target(target)?;
-                let (price, quantity) = (count_ticks(pair, *price)?, count_lots(pair, *quantity)?);
-                let order = Order { price: Some(price), quantity, ..order };
-                let Command::ConditionalReplace { open_quantity, .. } = request.command else {
-                    return Ok(Action::Replace { target, order });
-                };
-                let open_quantity =
-                    Quantity(count_steps("expected_open_quantity", open_quantity, pair.lot_size)?);
-                Action::ConditionalReplace { target, order, open_quantity }
+            Command::Replace { target, .. }
+            | Command::ConditionalReplace { target, .. }
+            | Command::PartialReplace { target, .. } => {
+                let (pair, number, order) = find_target(target)?;
+                self.create_replacement(pair, number, order, &request.command)?
             }
             Command::Amend { target, terms } => {
                 let (pair, target, order) = find_target(target)?;
@@ -107,7 +102,8 @@ impl State {
                 let order = terms.to_remainder(pair, order.side, filled)?;
                 let open_quantity =
                     Quantity(open.count_steps(pair.lot_size).ok_or(StoreError::MissingRecord)?);
-                Action::ConditionalReplace { target, order, open_quantity }
+                let target = ReplaceTarget { number: target, open_quantity: Some(open_quantity) };
+                terms.create_action(pair, order, Some(target))?
             }
             Command::Cancel(target) => {
                 let (pair, target, ..) = find_target(target)?;
@@ -150,6 +146,49 @@ impl State {
                 Action::TransferOut { destination, asset, amount }
             }
         })
+    }
+
+    /// Applies the replace `command` to order `number`, which has the terms `order`.
+    fn create_replacement(
+        &mut self,
+        pair: &Pair,
+        number: OrderNumber,
+        order: Order,
+        command: &Command,
+    ) -> ApiResult<Action> {
+        let (price, quantity, stop_price, take_profit_price, open_quantity) = match *command {
+            Command::Replace { price, quantity, .. } => (Some(price), quantity, None, None, None),
+            Command::ConditionalReplace { price, quantity, open_quantity, .. } => {
+                (Some(price), quantity, None, None, Some(open_quantity))
+            }
+            Command::PartialReplace {
+                price,
+                quantity,
+                stop_price,
+                take_profit_price,
+                open_quantity,
+                ..
+            } => (price, quantity, stop_price, take_profit_price, open_quantity),
+            _ => unreachable!("command is a replace"),
+        };
+        let price = price.map(|price| count_ticks(pair, price)).transpose()?;
+        let quantity = count_lots(pair, quantity)?;
+        let count_open = |value| count_steps("expected_open_quantity", value, pair.lot_size);
+        let open_quantity = open_quantity.map(count_open).transpose()?.map(Quantity);
+
+        let id = OrderId { shard: pair.shard, number };
+        let current_prices = match self.find_order(id)? {
+            Some(state) => state.get_stop_prices(pair),
+            None => self.drafts.get(&id).and_then(|draft| draft.stop_prices),
+        };
+        let stop_prices =
+            StopTerms { stop_price, take_profit_price }.count_ticks(pair, current_prices)?;
+        if price.is_none() && stop_prices.is_none() {
+            let message = "price is required unless the order waits for a stop_price";
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
+        let order = Order { price: price.or(order.price), quantity, ..order };
+        Ok(Action::new_placement(order, stop_prices, Some(ReplaceTarget { number, open_quantity })))
     }
 
     /// Returns the filled quantity of the order's chain, and the open quantity at which that holds.

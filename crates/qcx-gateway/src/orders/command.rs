@@ -5,8 +5,9 @@ use crate::clients::Protocol;
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::{OrderId, Time};
 use qcx_client::Pair;
-use qcx_protocol::event::{self, Authorizer, Order, SelfTradePrevention, Side};
+use qcx_protocol::event::{self, Action, Authorizer, Order, SelfTradePrevention, Side};
 use qcx_protocol::hash::HashDomain;
+use qcx_protocol::stop::ReplaceTarget;
 use qcx_protocol::{Amount, Price, Quantity, ShardId, WideAmount};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -126,6 +127,15 @@ pub enum Command {
         #[serde(skip)]
         outcome: MassCancelOutcome,
     },
+    /// A replace that keeps each of the target's prices that is `None`.
+    PartialReplace {
+        target: OrderReference,
+        price: Option<Amount>,
+        quantity: Amount,
+        stop_price: Option<Amount>,
+        take_profit_price: Option<Amount>,
+        open_quantity: Option<Amount>,
+    },
 }
 
 /// Borrows the pair or asset name of `$command`, with the mutability of that reference.
@@ -240,6 +250,7 @@ impl Command {
             | Self::Replace { target, .. }
             | Self::ConditionalReplace { target, .. }
             | Self::Amend { target, .. }
+            | Self::PartialReplace { target, .. }
             | Self::Reduce { target, .. } => Some(target),
             _ => None,
         }
@@ -290,7 +301,44 @@ pub struct OrderTerms {
     pub time_in_force: Option<TimeInForce>,
     pub expire_time: Option<Time>,
     pub self_trade_prevention: SelfTradePrevention,
+    /// Its absence adds no byte, so an order without it keeps the fingerprint of release 0.3.0.
+    #[serde(skip_serializing_if = "Option::is_none", skip_deserializing)]
+    pub stop: Option<Box<StopTerms>>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct StopTerms {
+    pub stop_price: Option<Amount>,
+    pub take_profit_price: Option<Amount>,
+}
+
+impl StopTerms {
+    pub fn new(stop_price: Option<Amount>, take_profit_price: Option<Amount>) -> Option<Box<Self>> {
+        stop_price.or(take_profit_price).map(|_| Box::new(Self { stop_price, take_profit_price }))
+    }
+
+    /// Returns the stop price and the take-profit price in ticks. `defaults` has the absent ones.
+    pub fn count_ticks(
+        self,
+        pair: &Pair,
+        defaults: Option<StopPrices>,
+    ) -> ApiResult<Option<StopPrices>> {
+        let count = |field, price: Option<Amount>| {
+            price.map(|price| count_steps(field, price, pair.tick_size).map(Price)).transpose()
+        };
+        let stop_price = count("stop_price", self.stop_price)?.or(defaults.map(|prices| prices.0));
+        let take_profit_price = count("take_profit_price", self.take_profit_price)?
+            .or(defaults.and_then(|prices| prices.1));
+        if stop_price.is_none() && take_profit_price.is_some() {
+            let message = "a take_profit_price requires a stop_price";
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
+        Ok(stop_price.map(|stop_price| (stop_price, take_profit_price)))
+    }
+}
+
+/// A stop price, and the take-profit price of a bracket.
+pub type StopPrices = (Price, Option<Price>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -298,6 +346,8 @@ pub enum OrderType {
     #[default]
     Limit,
     Market,
+    StopLimit,
+    StopMarket,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -320,7 +370,7 @@ pub struct Source {
 impl OrderType {
     fn get_default_time_in_force(self) -> TimeInForce {
         match self {
-            Self::Limit => TimeInForce::Gtc,
+            Self::Limit | Self::StopLimit | Self::StopMarket => TimeInForce::Gtc,
             Self::Market => TimeInForce::Ioc,
         }
     }
@@ -334,7 +384,7 @@ impl OrderTerms {
     /// Returns the order that is sized by `amount` instead of `quantity`, if the terms permit that.
     pub fn into_quote_buy(self, amount: Amount) -> Option<Command> {
         let is_valid = (self.side, self.order_type) == (Side::Buy, OrderType::Market)
-            && (self.price, self.expire_time) == (None, None)
+            && (self.price, self.expire_time, &self.stop) == (None, None, &None)
             && self.time_in_force.is_none_or(|value| value == TimeInForce::Ioc);
         let self_trade = self.self_trade_prevention;
         is_valid.then_some(Command::BuyWithQuote { pair: self.pair, amount, self_trade })
@@ -353,13 +403,39 @@ impl OrderTerms {
         Err(ErrorCode::InvalidRequest.with_message(message))
     }
 
-    pub fn to_order(&self, pair: &Pair) -> ApiResult<Order> {
+    pub fn to_action(&self, pair: &Pair) -> ApiResult<Action> {
+        self.create_action(pair, self.to_order(pair)?, None)
+    }
+
+    /// `order` is the result of `to_order` or of `to_remainder`.
+    pub fn create_action(
+        &self,
+        pair: &Pair,
+        order: Order,
+        target: Option<ReplaceTarget>,
+    ) -> ApiResult<Action> {
+        let stop_prices =
+            self.stop.as_ref().map_or(Ok(None), |stop| stop.count_ticks(pair, None))?;
+        Ok(Action::new_placement(order, stop_prices, target))
+    }
+
+    fn to_order(&self, pair: &Pair) -> ApiResult<Order> {
+        use OrderType::*;
         let fail = |message| Err(ErrorCode::InvalidRequest.with_message(message));
+        match (self.order_type, self.stop.as_ref().map(|stop| stop.stop_price)) {
+            (Limit | Market, None) | (StopLimit | StopMarket, Some(Some(_))) => {}
+            (StopLimit | StopMarket, _) => return fail("a stop order requires a stop_price"),
+            (Limit | Market, _) => {
+                return fail(
+                    "stop_price and take_profit_price require type stop_limit or stop_market",
+                );
+            }
+        }
         let price = match (self.order_type, self.price) {
-            (OrderType::Limit, Some(price)) => Some(count_ticks(pair, price)?),
-            (OrderType::Market, None) => None,
-            (OrderType::Limit, None) => return fail("a limit order requires a price"),
-            (OrderType::Market, Some(_)) => return fail("a market order must not have a price"),
+            (Limit | StopLimit, Some(price)) => Some(count_ticks(pair, price)?),
+            (Market | StopMarket, None) => None,
+            (Limit | StopLimit, None) => return fail("a limit order requires a price"),
+            (Market | StopMarket, Some(_)) => return fail("a market order must not have a price"),
         };
         let time_in_force = match (self.get_time_in_force(), self.expire_time) {
             (TimeInForce::Gtt, Some(time)) => event::TimeInForce::GoodTillTime(time.0),

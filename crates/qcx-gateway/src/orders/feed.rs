@@ -49,6 +49,7 @@ fn needs_listings(
             ref action => find_terms(action).map(|order| order.pair),
         },
         Record::MakerFill { pair, .. } => Some(*pair),
+        Record::Triggered(triggered) => Some(triggered.order.pair),
         _ => None,
     };
     pair.is_some_and(|pair| directory.get_pair(shard, pair).is_none())

@@ -93,7 +93,7 @@ impl FundedOrder for TaggedOrder {
 
 fn create_action(command: &Command, pair: &Pair) -> Option<Action> {
     match *command {
-        Command::Place(ref terms) => terms.to_order(pair).ok().map(Action::Place),
+        Command::Place(ref terms) => terms.to_action(pair).ok(),
         Command::BuyWithQuote { amount, self_trade, .. } => {
             Some(Action::BuyWithQuote { pair: pair.pair, amount, self_trade })
         }

@@ -1,7 +1,7 @@
 //! What clients are told. These types are both the JSON objects and the stored records, so a
 //! change needs a new store format version.
 
-use super::command::{OrderType, Source, TimeInForce};
+use super::command::{OrderType, Source, StopPrices, TimeInForce};
 use super::state::describe_unknown_order;
 use crate::error::{ApiError, ApiResult};
 use crate::values::*;
@@ -9,6 +9,7 @@ use qcx_client::{MarketDirectory, Pair};
 use qcx_protocol::codec::deserialize_last_field;
 use qcx_protocol::event::{self, Action, Order, SelfTradePrevention, Side};
 use qcx_protocol::outcome::{self, RejectReason, RemovalCause};
+use qcx_protocol::stop::StopOrder;
 use qcx_protocol::trade::TradeId;
 use qcx_protocol::{Amount, PairId, Price, Quantity, ShardId, WideAmount};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,9 @@ pub struct OrderState {
     #[serde(rename = "type")]
     pub order_type: OrderType,
     pub price: Option<WideAmount>,
+    pub stop_price: Option<WideAmount>,
+    pub take_profit_price: Option<WideAmount>,
+    pub triggered_at: Option<Time>,
     /// The placed quantity less its reductions.
     pub quantity: WideAmount,
     /// The most that the order spends, if it is sized in the quote asset.
@@ -85,6 +89,9 @@ impl OrderState {
             price: order.price.map(|price| WideAmount::from_steps(pair.tick_size, price.0)),
             quantity,
             quote_amount: None,
+            stop_price: None,
+            take_profit_price: None,
+            triggered_at: None,
             time_in_force,
             expire_time,
             self_trade_prevention: order.self_trade,
@@ -101,6 +108,20 @@ impl OrderState {
             updated_at: time,
             receipt_id,
         }
+    }
+
+    pub fn set_stop(&mut self, stop_order: &StopOrder, pair: &Pair) {
+        let convert_price = |Price(ticks)| WideAmount::from_steps(pair.tick_size, ticks);
+        self.order_type = self.price.map_or(OrderType::StopMarket, |_| OrderType::StopLimit);
+        self.stop_price = Some(convert_price(stop_order.stop_price));
+        self.take_profit_price = stop_order.take_profit_price.map(convert_price);
+    }
+
+    /// Returns `None` unless it is a stop order that has not been triggered.
+    pub fn get_stop_prices(&self, pair: &Pair) -> Option<StopPrices> {
+        let count_ticks = |price: WideAmount| price.count_steps(pair.tick_size).map(Price);
+        let stop_price = count_ticks(self.stop_price.filter(|_| self.triggered_at.is_none())?)?;
+        Some((stop_price, self.take_profit_price.and_then(count_ticks)))
     }
 
     /// Returns the terms in ticks and lots, or `None` if `pair` is not the order's listing.
@@ -219,6 +240,8 @@ pub enum ReportKind {
     CancelAllRejected,
     /// An event that concerns no order, such as a deposit.
     Other,
+    /// A trade has reached the order's stop price. Its fills, cancellation or rejection follow.
+    Triggered,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

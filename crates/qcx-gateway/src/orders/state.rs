@@ -49,6 +49,7 @@ pub struct Draft {
     pub order: Option<(OrderId, Option<Order>)>,
     /// The order's quantity plus the fills of the orders that it replaces, if those are known.
     pub chain_quantity: Option<Amount>,
+    pub stop_prices: Option<StopPrices>,
 }
 
 impl Draft {
@@ -57,7 +58,9 @@ impl Draft {
             Command::Place(terms) | Command::Amend { terms, .. } => Some(terms.quantity),
             _ => None,
         };
-        Self { order: find_event_order(shard, event), chain_quantity }
+        let stop_order = event.action.get_stop_order();
+        let stop_prices = stop_order.map(|stop| (stop.stop_price, stop.take_profit_price));
+        Self { order: find_event_order(shard, event), chain_quantity, stop_prices }
     }
 }
 

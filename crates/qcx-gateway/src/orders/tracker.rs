@@ -11,6 +11,7 @@ use super::state::{EventLabel, State, find_event_order, find_terms};
 use crate::error::StoreError;
 use crate::values::{OrderId, ReceiptId, Time};
 use qcx_client::MarketDirectory;
+use qcx_protocol::action_properties::Operands;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
@@ -132,6 +133,23 @@ impl<'a> Tracker<'a> {
                 })?;
                 self.add_report(kind, Some(order));
             }
+            Record::Triggered(triggered) => {
+                let time = Some(self.update.time);
+                let mut order =
+                    self.change_order(triggered.number, |order| order.triggered_at = time)?;
+                self.add_report(ReportKind::Triggered, Some(order.clone()));
+                match triggered.outcome {
+                    Outcome::Rejected(reason) => {
+                        self.reject_order(&mut order, reason);
+                        let report = self.add_report(ReportKind::Rejected, Some(order));
+                        report.reject_reason = Some(reason);
+                    }
+                    Outcome::Placed { cancelled_quantity, .. } => {
+                        self.apply_taker_fills(record, order, cancelled_quantity.0 > 0);
+                    }
+                    _ => {}
+                }
+            }
             Record::RemainderCancelled(remainder) => {
                 // The preceding record has ended with the report of this cancellation.
                 let report = self.update.reports.last_mut();
@@ -249,11 +267,13 @@ impl<'a> Tracker<'a> {
                 let (kind, order) = self.describe_rejection(event, *reason)?;
                 self.add_report(kind, order).reject_reason = Some(*reason);
             }
-            (Action::Place(_) | Action::BuyWithQuote { .. }, _) => self.place_order(record, None),
-            (Action::Replace { target, .. } | Action::ConditionalReplace { target, .. }, _) => {
-                let target =
-                    self.close_order(*target, OrderStatus::Replaced, ReportKind::Replaced)?;
-                self.place_order(record, Some(&target));
+            (action, Outcome::Placed { .. })
+                if let Some(Operands { target, .. }) = action.get_operands() =>
+            {
+                let close =
+                    |target| self.close_order(target, OrderStatus::Replaced, ReportKind::Replaced);
+                let replaced = target.map(close).transpose()?;
+                self.place_order(record, replaced.as_ref());
             }
             (Action::Reduce { pair, target, .. }, Outcome::Reduced { open_quantity, .. })
                 if open_quantity.0 > 0 =>
@@ -308,13 +328,12 @@ impl<'a> Tracker<'a> {
         reason: RejectReason,
     ) -> Result<(ReportKind, Option<OrderState>), StoreError> {
         let (kind, target) = match event.action {
-            Action::Place(_) | Action::BuyWithQuote { .. } => {
+            Action::PlaceStop(ref placement) if let Some(target) = placement.target => {
+                (ReportKind::ReplaceRejected, target.number)
+            }
+            Action::Place(_) | Action::PlaceStop(_) | Action::BuyWithQuote { .. } => {
                 let mut order = self.create_order(event);
-                if let Some(order) = &mut order {
-                    order.close(OrderStatus::Rejected);
-                    order.reject_reason = Some(reason);
-                    self.state.save_order(order);
-                }
+                order.iter_mut().for_each(|order| self.reject_order(order, reason));
                 return Ok((ReportKind::Rejected, order));
             }
             Action::Replace { target, .. } | Action::ConditionalReplace { target, .. } => {
@@ -330,13 +349,22 @@ impl<'a> Tracker<'a> {
         Ok((kind, self.state.store.get(key)?))
     }
 
+    fn reject_order(&mut self, order: &mut OrderState, reason: RejectReason) {
+        order.close(OrderStatus::Rejected);
+        order.reject_reason = Some(reason);
+        self.state.save_order(order);
+    }
+
     /// Returns `None` if the pair is not listed, in which case the venue rejected the order.
     fn create_order(&self, event: &Event) -> Option<OrderState> {
         let FeedUpdate { time, receipt_id, .. } = self.update;
         let RequestInfo { client_order_id, source, .. } = self.request.clone()?;
         let order = find_terms(&event.action)?;
         let pair = self.find_pair(order.pair)?;
-        let order = OrderState::new(self.to_id(event.number), &order, pair, time, receipt_id);
+        let mut order = OrderState::new(self.to_id(event.number), &order, pair, time, receipt_id);
+        if let Some(stop_order) = event.action.get_stop_order() {
+            order.set_stop(stop_order, pair);
+        }
         let quote_amount = match event.action {
             Action::BuyWithQuote { amount, .. } => Some(amount),
             _ => None,
@@ -366,11 +394,16 @@ impl<'a> Tracker<'a> {
         (order.prior_filled_quantity, order.prior_filled_value) =
             replaced.map(OrderState::sum_chain_fills).unwrap_or_default();
         self.add_report(ReportKind::Accepted, Some(order.clone()));
+        let is_cancelled = cancelled_quantity.0 > 0 || order.quantity == WideAmount::ZERO;
+        self.apply_taker_fills(record, order, is_cancelled);
+    }
+
+    fn apply_taker_fills(&mut self, record: &Record, mut order: OrderState, is_cancelled: bool) {
         for fill in self.iter_fills(record, order.pair_id, Liquidity::Taker) {
             order.add_fill(&fill);
             self.add_report(ReportKind::Fill, Some(order.clone())).fill = Some(fill);
         }
-        if cancelled_quantity.0 > 0 || order.quantity == WideAmount::ZERO {
+        if is_cancelled {
             order.close(OrderStatus::Cancelled);
             self.add_report(ReportKind::Cancelled, Some(order.clone()));
         }

@@ -25,6 +25,8 @@ pub enum ProfileName {
     HotShard,
     /// The peak, with 8× and 2× bursts, a 20,000-fill sweep and a 100,000-order cancel_all
     Bursts,
+    /// The peak's size, with stop orders and one trade that triggers a cascade of 100,000
+    Stops,
     /// 1,000,000 events/s at about 4 events per signature
     Capacity,
     /// Twice the rate of `capacity` for 10 s, then an eighth of that rate for twice as long
@@ -52,6 +54,7 @@ pub struct Profile {
     /// `None` selects the traffic around a fixed price.
     pub scenario: Option<Scenario>,
     pub has_extreme_bursts: bool,
+    pub has_stops: bool,
     /// Whether a period of light load follows `seconds`.
     pub has_recovery_period: bool,
     /// This many random events are resubmitted together, one second before the end.
@@ -73,6 +76,7 @@ impl From<ProfileName> for Profile {
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
             scenario: None,
             has_extreme_bursts: false,
+            has_stops: false,
             has_recovery_period: false,
             old_id_count: 0,
             new_accounts_per_second: 0,
@@ -105,6 +109,7 @@ impl From<ProfileName> for Profile {
                 ..capacity
             },
             ProfileName::Bursts => Self { has_extreme_bursts: true, ..peak },
+            ProfileName::Stops => Self { has_stops: true, ..peak },
             ProfileName::Capacity => capacity,
             ProfileName::Overload => {
                 Self { rate: 2_000_000, seconds: 10, has_recovery_period: true, ..capacity }

@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 /// Gives account 1 a fifth of all events.
 const MARKET_MAKER_SHARE: f64 = 0.67;
 const MASS_CANCEL_ORDER_COUNT: u64 = 100_000;
+const CASCADE_STOP_COUNT: u64 = 100_000;
 
 #[derive(Clone, Copy)]
 enum PoolKind {
@@ -46,12 +47,14 @@ struct Trader {
 enum LargeEvent {
     Sweep,
     MassCancel,
+    StopCascade,
 }
 
 pub struct ShardGenerator {
     shard: ShardId,
     random: ChaCha8Rng,
     batch_probability: f64,
+    has_stops: bool,
     /// This shard's fraction of the venue's events.
     share: f64,
     assets: Vec<AssetId>,
@@ -99,19 +102,21 @@ impl ShardGenerator {
     pub fn new(profile: &Profile, listing: &Listing, shard: ShardId, seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         random.set_stream(u64::from(shard.0) + 1);
-        let reserved_count = if profile.has_extreme_bursts { 2 } else { 0 };
-        let (markets, reserved) = listing.markets.split_at(listing.markets.len() - reserved_count);
+        let duration_us = i64::from(profile.seconds) * 1_000_000;
+        let mut schedule = Vec::new();
+        if profile.has_extreme_bursts {
+            schedule.push((LargeEvent::Sweep, duration_us / 4));
+            schedule.push((LargeEvent::MassCancel, duration_us * 2 / 5));
+        }
+        schedule.extend(profile.has_stops.then_some((LargeEvent::StopCascade, duration_us / 2)));
+        let (markets, reserved) = listing.markets.split_at(listing.markets.len() - schedule.len());
         let (pairs, pair_weights): (Vec<_>, Vec<_>) =
             (markets.iter().zip(compute_zipf_weights(markets.len(), 1.0)))
                 .filter(|(market, _)| market.shard == shard)
                 .map(|(market, weight)| (market.pair, weight))
                 .unzip();
-        let duration_us = i64::from(profile.seconds) * 1_000_000;
         let large_events = (reserved.iter())
-            .zip([
-                (LargeEvent::Sweep, duration_us / 4),
-                (LargeEvent::MassCancel, duration_us * 2 / 5),
-            ])
+            .zip(schedule)
             .filter(|(market, _)| market.shard == shard)
             .map(|(market, (event, time_us))| (event, market.pair, time_us))
             .collect();
@@ -123,6 +128,7 @@ impl ShardGenerator {
             shard,
             random,
             batch_probability: profile.batch_probability,
+            has_stops: profile.has_stops,
             share,
             assets: local_markets.map(|market| market.base).chain([QUOTE_ASSET]).collect(),
             pairs,
@@ -155,6 +161,10 @@ impl ShardGenerator {
             let (order_count, trader_count) = match event {
                 LargeEvent::Sweep => (SWEEP_FILL_COUNT, self.traders.len() as u64 - 1),
                 LargeEvent::MassCancel => (MASS_CANCEL_ORDER_COUNT, 1),
+                LargeEvent::StopCascade => {
+                    self.preload_cascade(pair);
+                    continue;
+                }
             };
             for index in 0..order_count {
                 let trader = (index * trader_count / order_count) as usize;
@@ -164,6 +174,24 @@ impl ShardGenerator {
             }
         }
         std::mem::take(&mut self.rows)
+    }
+
+    /// The stops at each price sell one lot more than its bids buy, which triggers the next price.
+    fn preload_cascade(&mut self, pair: PairId) {
+        let seller_count = self.traders.len() as u64 - 1;
+        for index in 0..=CASCADE_STOP_COUNT {
+            let seller = 1 + (index * seller_count / CASCADE_STOP_COUNT) as usize;
+            let orders =
+                [(0, RowAction::Place, Side::Buy), (seller, RowAction::StopMarket, Side::Sell)];
+            for (trader, action, side) in
+                orders.into_iter().take(1 + usize::from(index < CASCADE_STOP_COUNT))
+            {
+                let row = self.push_row(trader, pair, action);
+                (row.side, row.quantity) = (side, Quantity(1));
+                row.price =
+                    compute_price(Side::Buy, index * MAX_DEEP_DISTANCE / CASCADE_STOP_COUNT);
+            }
+        }
     }
 
     /// Generates this shard's share of `slot_rates`, the venue's event counts from `first_slot` on.
@@ -198,6 +226,10 @@ impl ShardGenerator {
                     (row.side, row.quantity) = (Side::Buy, Quantity(SWEEP_FILL_COUNT));
                     row.time_in_force = RowTimeInForce::Ioc;
                 }
+                LargeEvent::StopCascade => {
+                    let row = self.push_row(self.traders.len() - 1, pair, RowAction::Place);
+                    (row.side, row.quantity) = (Side::Sell, Quantity(1));
+                }
                 LargeEvent::MassCancel => {
                     self.push_row(0, pair, RowAction::CancelAll);
                 }
@@ -213,6 +245,7 @@ impl ShardGenerator {
         let is_below_target =
             orders.len() < *target_size + usize::from(self.random.random::<bool>());
         match (self.random.random_range(0..100_000), orders.get(index).copied()) {
+            (..1_000, _) if self.has_stops => self.place_stop(trader),
             (..3_000, _) => self.take_liquidity(trader),
             (3_000..3_005, Some(order)) if !is_market_maker => self.cancel_all(trader, order.pair),
             (3_005..5_000, Some(order)) => {
@@ -266,6 +299,15 @@ impl ShardGenerator {
         }
         let order = PlacedOrder { number: row.number, pair, side };
         self.traders[trader].pools[kind as usize].orders.push(order);
+    }
+
+    fn place_stop(&mut self, trader: usize) {
+        let (pair, side) = self.sample_pair_and_side();
+        let distance = sample_distance(&mut self.random, false);
+        let quantity = Quantity(self.random.random_range(1..=400));
+        let row = self.push_row(trader, pair, RowAction::StopMarket);
+        (row.side, row.price, row.quantity) =
+            (side, compute_price(side.opposite(), distance), quantity);
     }
 
     fn take_liquidity(&mut self, trader: usize) {

@@ -5,7 +5,7 @@ use crate::log::{CompletedRead, EventId, ReceivedUpdate, ShardLog, get_event_id}
 use crate::log::{are_in_same_group, get_height_offset};
 use foldhash::HashMap;
 use qcx_protocol::event::Action;
-use qcx_protocol::outcome::{AccountUpdate, CancelledRemainder, Outcome, Record, SkipCause};
+use qcx_protocol::outcome::{AccountUpdate, Outcome, Record, SkipCause};
 use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::*;
 
@@ -20,7 +20,7 @@ pub struct Notification {
 
 #[derive(Default)]
 pub struct History {
-    /// In sequence order, one per sequence number.
+    /// In sequence order, with a gap for each triggered order.
     pub events: Vec<ExecutedEvent>,
     /// In sequence order, then in account order, then in feed order.
     pub notifications: Vec<Notification>,
@@ -155,9 +155,11 @@ impl History {
                     time,
                     received_at,
                 }),
-                Record::MakerFill { sequence, .. }
-                | Record::OrderRemoved { sequence, .. }
-                | Record::RemainderCancelled(CancelledRemainder { sequence, .. }) => {
+                Record::MakerFill { .. }
+                | Record::OrderRemoved { .. }
+                | Record::RemainderCancelled(_)
+                | Record::Triggered(_) => {
+                    let sequence = record.get_sequence().expect("the record has a sequence number");
                     let notification =
                         Notification { sequence, height, account, record, received_at };
                     self.notifications.push(notification);
@@ -174,25 +176,49 @@ impl History {
         }
     }
 
+    fn count_events(&self, max_sequence: Sequence) -> usize {
+        self.events.partition_point(|executed| executed.sequence <= max_sequence)
+    }
+
+    /// Returns the sequence number of the last event or triggered order up to `height`.
+    pub fn find_sequence(&self, height: Height) -> Sequence {
+        let count = self.events.partition_point(|executed| executed.height <= height);
+        let Some(last) = self.events[..count].last() else { return 0 };
+        let end = self.events.get(count).map_or(Sequence::MAX, |next| next.sequence);
+        let count = self.notifications.partition_point(|received| received.sequence < end);
+        let sequences = self.notifications[..count].last().map(|received| received.sequence);
+        sequences.unwrap_or(0).max(last.sequence)
+    }
+
     /// Joins each maker's fill with the taker's fill at the same sequence and `fill_index`.
     pub fn join_trades(&self) -> Vec<Trade> {
+        let triggered_orders =
+            HashMap::from_iter(self.notifications.iter().filter_map(|received| {
+                let Record::Triggered(order) = &received.record else { return None };
+                let id = (received.account, order.number);
+                Some((order.sequence, (id, &order.outcome, received.received_at)))
+            }));
         let join_fill = |notification: &Notification| {
             let Record::MakerFill { sequence, fill_index, pair, order, .. } = notification.record
             else {
                 return None;
             };
-            let index = self.events.binary_search_by_key(&sequence, |event| event.sequence).ok()?;
-            let taker = &self.events[index];
-            let Outcome::Placed { fills, .. } = &taker.outcome else { return None };
+            let event = &self.events[self.count_events(sequence).checked_sub(1)?];
+            let (taker, outcome, taker_received_at) = match triggered_orders.get(&sequence) {
+                Some(&triggered) => triggered,
+                None if event.sequence != sequence => return None,
+                None => ((event.account, event.event.number), &event.outcome, event.received_at),
+            };
+            let Outcome::Placed { fills, .. } = outcome else { return None };
             let fill = fills.get(fill_index as usize)?;
             let trade = Trade {
-                shard: taker.shard,
+                shard: event.shard,
                 pair,
-                taker: (taker.account, taker.event.number),
+                taker,
                 maker: (notification.account, order),
                 price: fill.price,
                 quantity: fill.quantity,
-                taker_received_at: taker.received_at,
+                taker_received_at,
                 maker_received_at: notification.received_at,
             };
             Some(((sequence, fill_index), trade))

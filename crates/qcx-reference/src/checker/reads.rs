@@ -48,8 +48,8 @@ pub fn check_read(
     report: &mut CheckReport,
 ) {
     report.read_count += 1;
-    let sequence = history.events.partition_point(|executed| executed.height <= answer.height);
-    if sequence as Sequence != answer.sequence {
+    let sequence = history.find_sequence(answer.height);
+    if sequence != answer.sequence {
         report_violation!(report, WrongRead, "expected sequence {sequence} in {answer:?}");
     }
     let mut expected = reference.answer_query(&answer.read.query);

@@ -75,7 +75,8 @@ impl Replay<'_> {
         let (mut notifications, mut reads) =
             (&self.history.notifications[..], &self.history.reads[..]);
         self.check_interval(Vec::new(), take_prefix(&mut reads, |read| read.answer.sequence == 0));
-        for (sequence, executed) in (1..).zip(&self.history.events) {
+        for executed in &self.history.events {
+            let sequence = self.reference.get_sequence() + 1;
             if executed.sequence != sequence {
                 return report_violation!(
                     self.report,
@@ -83,14 +84,15 @@ impl Replay<'_> {
                     "expected sequence {sequence}, got {executed:?}"
                 );
             }
-            let due = take_prefix(&mut notifications, |received| received.sequence <= sequence);
-            let (removals, effects): (_, Vec<_>) = due.iter().partition(is_timer_removal);
             // `check_submissions` reports a duplicate. The sequence numbers after it cannot match.
             let Some(expected_effects) = self.check_event(executed) else { return };
+            let sequence = self.reference.get_sequence();
+            let due = take_prefix(&mut notifications, |received| received.sequence <= sequence);
+            let (removals, effects): (_, Vec<_>) = due.iter().partition(is_timer_removal);
             self.compare_notifications(expected_effects, &effects);
             self.check_interval(
                 removals,
-                take_prefix(&mut reads, |read| read.answer.sequence == sequence),
+                take_prefix(&mut reads, |read| read.answer.sequence <= sequence),
             );
         }
         self.report.resting_order_count = self.reference.count_resting_orders() as u64;
@@ -137,10 +139,13 @@ impl Replay<'_> {
         let time = min_time..=self.times.find_time(executed.height);
         self.switches.record_event(executed, time, &self.reference, self.history);
         self.report.event_count += 1;
-        match &executed.outcome {
-            Outcome::Placed { fills, .. } => self.report.fill_count += fills.len() as u64,
-            Outcome::Rejected(_) => self.report.rejection_count += 1,
-            _ => {}
+        self.report.rejection_count += u64::from(matches!(executed.outcome, Outcome::Rejected(_)));
+        let triggered =
+            expected.later_records.iter().filter_map(|(_, record)| record.get_outcome());
+        for outcome in triggered.chain([&executed.outcome]) {
+            if let Outcome::Placed { fills, .. } = outcome {
+                self.report.fill_count += fills.len() as u64;
+            }
         }
         Some([expected.notifications, expected.later_records].concat())
     }
@@ -185,7 +190,7 @@ impl Replay<'_> {
         mut expected: Vec<(AccountId, Record)>,
         actual: &[&Notification],
     ) {
-        expected.sort_by_key(|(account, _)| *account);
+        expected.sort_by_key(|(account, record)| (record.get_sequence(), *account));
         for index in 0..expected.len().max(actual.len()) {
             let expected = expected.get(index).map(|(account, record)| (account, record));
             let actual = actual.get(index).map(|received| (&received.account, &received.record));

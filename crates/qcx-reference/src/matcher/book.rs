@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::DepthLevel;
 use qcx_protocol::query::OpenOrder;
+use qcx_protocol::stop::StopOrder;
 use qcx_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -26,12 +27,31 @@ pub struct RestingOrder {
     /// The rate that applied when the order was placed.
     pub maker_fee_ppm: u32,
     pub expires_at: Option<Timestamp>,
+    pub trigger: Option<Trigger>,
+}
+
+/// What a stop order or a bracket has until it is triggered.
+#[derive(Clone, Copy, Debug)]
+pub struct Trigger {
+    pub terms: StopOrder,
+    pub reserved_price: Price,
+    pub reserved_fee_ppm: u32,
+}
+
+impl RestingOrder {
+    /// A rising price reaches buy stops in the order in which it reaches asks.
+    fn get_trigger_key(&self) -> Option<(PairId, Side, Priority)> {
+        let OpenOrder { pair, side, sequence, .. } = self.order;
+        let stop_price = self.trigger?.terms.stop_price;
+        Some((pair, side, compute_priority(side.opposite(), stop_price, sequence)))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Book {
     orders: BTreeMap<OrderId, RestingOrder>,
     queues: BTreeMap<(PairId, Side), BTreeMap<Priority, OrderId>>,
+    stops: BTreeMap<(PairId, Side, Priority), OrderId>,
     ids_by_pair: BTreeSet<(PairId, OrderId)>,
     ids_by_expiry: BTreeMap<(Timestamp, Sequence), OrderId>,
     order_counts: HashMap<AccountId, u64>,
@@ -64,8 +84,11 @@ impl Book {
         let id = (account, number);
         self.orders.insert(id, resting);
         self.peak_order_count = self.peak_order_count.max(self.orders.len());
-        let queue = self.queues.entry((pair, side)).or_default();
-        queue.insert(compute_priority(side, price, sequence), id);
+        if resting.trigger.is_none_or(|trigger| trigger.terms.take_profit_price.is_some()) {
+            let queue = self.queues.entry((pair, side)).or_default();
+            queue.insert(compute_priority(side, price, sequence), id);
+        }
+        self.stops.extend(resting.get_trigger_key().map(|key| (key, id)));
         self.ids_by_pair.insert((pair, id));
         self.ids_by_expiry.extend(resting.expires_at.map(|time| ((time, sequence), id)));
         *self.order_counts.entry(account).or_default() += 1;
@@ -81,6 +104,9 @@ impl Book {
             self.orders.remove(&id);
             let queue = self.queues.entry((pair, side)).or_default();
             queue.remove(&compute_priority(side, price, sequence));
+            if let Some(key) = resting.get_trigger_key() {
+                self.stops.remove(&key);
+            }
             self.ids_by_pair.remove(&(pair, id));
             if let Some(time) = resting.expires_at {
                 self.ids_by_expiry.remove(&(time, sequence));
@@ -103,6 +129,16 @@ impl Book {
         (self.queues.get(&(pair, side)).into_iter())
             .flat_map(move |queue| queue.range((start, Unbounded)))
             .map(|(_, id)| (id.0, self.orders[id].order))
+    }
+
+    /// Iterates over the stop orders and brackets of one side of `pair` in trigger order.
+    pub fn iter_stops(
+        &self,
+        pair: PairId,
+        side: Side,
+    ) -> impl Iterator<Item = (OrderId, RestingOrder)> {
+        let keys = (pair, side, (0, 0))..=(pair, side, (u64::MAX, Sequence::MAX));
+        self.stops.range(keys).map(|(_, id)| (*id, self.orders[id]))
     }
 
     /// Iterates over the orders of `account` with a number of at least `first`, in number order.

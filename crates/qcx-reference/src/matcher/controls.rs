@@ -191,6 +191,11 @@ impl ReferenceShard {
                 self.remove_order(account, order, RemovalCause::PairDelisted);
             }
         }
+        for side in [Side::Buy, Side::Sell] {
+            for ((account, _), stop) in Vec::from_iter(self.book.iter_stops(pair, side)) {
+                self.remove_order(account, stop.order, RemovalCause::PairDelisted);
+            }
+        }
         Ok(())
     }
 

@@ -11,6 +11,7 @@ mod placement;
 mod protection;
 mod queries;
 mod requests;
+mod stops;
 mod tags;
 mod timers;
 mod venue;
@@ -43,7 +44,7 @@ pub struct Execution {
     pub outcome: Outcome,
     /// The `MakerFill` and `OrderRemoved` records that the event caused, in execution order.
     pub notifications: Vec<(AccountId, Record)>,
-    /// The records that follow the event's own.
+    /// The records that follow the event's own, including those of the stops that it triggered.
     pub later_records: Vec<(AccountId, Record)>,
 }
 
@@ -66,6 +67,8 @@ pub struct ReferenceShard {
     /// The band of a pair that is listed after genesis.
     default_band_ppm: u32,
     recent_prices: HashMap<PairId, RecentPrices>,
+    /// Those of the current event and of the stops that it has triggered.
+    traded_prices: BTreeSet<(PairId, Price)>,
     book: Book,
     ledger: Ledger,
     accounts: HashMap<AccountId, AccountKeys>,
@@ -115,6 +118,7 @@ impl ReferenceShard {
             listings: listings.collect(),
             default_band_ppm: genesis.dynamic_bands.as_ref().map_or(0, |bands| bands.default_ppm),
             recent_prices: HashMap::default(),
+            traded_prices: BTreeSet::new(),
             book: Book::default(),
             ledger: Ledger::default(),
             accounts: HashMap::default(),
@@ -173,8 +177,9 @@ impl ReferenceShard {
         self.sequence += 1;
         let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
         let notifications = std::mem::take(&mut self.notifications);
-        let later_records = Vec::from_iter(self.annotation.take());
-        Some(Execution { sequence: self.sequence, outcome, notifications, later_records })
+        let (sequence, mut later_records) = (self.sequence, Vec::from_iter(self.annotation.take()));
+        later_records.extend(self.execute_stops());
+        Some(Execution { sequence, outcome, notifications, later_records })
     }
 
     fn apply_action(&mut self, account: AccountId, event: &Event) -> Result<Outcome, RejectReason> {
@@ -198,6 +203,13 @@ impl ReferenceShard {
                     return Err(RejectReason::TargetChanged);
                 }
                 return self.place_order(id, order, Some(target), None);
+            }
+            Action::PlaceStop(ref placement) => {
+                require_that(
+                    self.rules_version >= RulesVersion::V5,
+                    RejectReason::UnsupportedAction,
+                )?;
+                return self.place_stop(id, placement);
             }
             Action::Cancel { pair, target } => {
                 return self.reduce_target(account, pair, target, Quantity(u64::MAX));
@@ -393,8 +405,19 @@ impl ReferenceShard {
     /// Returns the escrow that `resting` reserves while its open quantity is `quantity`.
     fn compute_reserve(&self, resting: &RestingOrder, quantity: Quantity) -> u128 {
         let OpenOrder { pair, side, price, .. } = resting.order;
-        (self.listings[&pair].compute_cost(side, price, quantity, resting.maker_fee_ppm))
+        let (price, fee_ppm) = (resting.trigger)
+            .map_or((price, resting.maker_fee_ppm), |trigger| {
+                (trigger.reserved_price, trigger.reserved_fee_ppm)
+            });
+        (self.listings[&pair].compute_cost(side, price, quantity, fee_ppm))
             .expect("validation rejects an order whose cost overflows")
+    }
+
+    fn insert_order(&mut self, account: AccountId, resting: RestingOrder) {
+        let OpenOrder { pair, side, open_quantity, .. } = resting.order;
+        let reserve = self.compute_reserve(&resting, open_quantity);
+        self.ledger.reserve(account, self.listings[&pair].get_escrow_asset(side), reserve);
+        self.book.insert_order(account, resting);
     }
 
     /// Removes `quantity` from an open order, releases its escrow, and returns the order's new value.

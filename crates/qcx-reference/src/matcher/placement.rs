@@ -21,12 +21,12 @@ const SCAN_REFILL_PER_EVENT: u64 = 64;
 const SHARD_SCAN_FACTOR: u64 = 4;
 
 /// An incoming order with everything that its validation and planning depend on.
-struct Taker {
+pub struct Taker {
     account: AccountId,
-    order: Order,
-    listing: Listing,
+    pub order: Order,
+    pub listing: Listing,
     /// The target of a `replace`, which counts as already cancelled.
-    replaced: Option<OpenOrder>,
+    pub replaced: Option<OpenOrder>,
     /// The amount of a `buy_with_quote`, whose order has the largest quantity.
     quote_amount: Option<u128>,
     band_edge: Option<Price>,
@@ -81,13 +81,13 @@ struct Plan {
 }
 
 impl ReferenceShard {
-    pub(super) fn place_order(
-        &mut self,
-        (account, number): OrderId,
+    pub(super) fn create_taker(
+        &self,
+        account: AccountId,
         order: Order,
         target: Option<OrderNumber>,
         quote_amount: Option<u128>,
-    ) -> Result<Outcome, RejectReason> {
+    ) -> Result<Taker, RejectReason> {
         let listing = self.find_listing(order.pair)?;
         self.check_not_frozen(account)?;
         require_that(listing.rules.status == MarketStatus::Open, RejectReason::CancelOnly)?;
@@ -95,7 +95,17 @@ impl ReferenceShard {
         let replaced =
             target.map(|target| self.find_target(account, order.pair, target)).transpose()?;
         let band_edge = self.find_band_edge(&order);
-        let taker = Taker { account, order, listing, replaced, quote_amount, band_edge };
+        Ok(Taker { account, order, listing, replaced, quote_amount, band_edge })
+    }
+
+    pub(super) fn place_order(
+        &mut self,
+        (account, number): OrderId,
+        order: Order,
+        target: Option<OrderNumber>,
+        quote_amount: Option<u128>,
+    ) -> Result<Outcome, RejectReason> {
+        let taker = self.create_taker(account, order, target, quote_amount)?;
         match quote_amount {
             Some(amount) => self.validate_quote_amount(&taker, amount)?,
             None => self.validate_order(&taker)?,
@@ -103,7 +113,7 @@ impl ReferenceShard {
         let plan = self.plan_matching(&taker);
         self.check_plan(&taker, &plan)?;
 
-        if let Some(target) = replaced {
+        if let Some(target) = taker.replaced {
             self.remove_quantity((account, target.number), target.open_quantity);
         }
         let mut fills = Vec::new();
@@ -224,7 +234,8 @@ impl ReferenceShard {
         length
     }
 
-    fn validate_order(&self, taker: &Taker) -> Result<(), RejectReason> {
+    /// Returns the escrow that the order requires.
+    pub(super) fn validate_terms(&self, taker: &Taker) -> Result<u128, RejectReason> {
         use RejectReason::*;
         let Taker { account, order, listing, replaced, .. } = *taker;
         let (Order { price, quantity, time_in_force, .. }, rules) = (order, listing.rules);
@@ -256,9 +267,16 @@ impl ReferenceShard {
             let is_immediate = matches!(time_in_force, TimeInForce::Ioc | TimeInForce::Fok);
             require_that(is_immediate || !is_at_limit, TooManyOpenOrders)?;
         }
+        Ok(cost)
+    }
+
+    fn validate_order(&self, taker: &Taker) -> Result<(), RejectReason> {
+        use RejectReason::*;
+        let cost = self.validate_terms(taker)?;
         require_that(cost <= self.compute_available_escrow(taker), InsufficientEscrow)?;
         self.check_band(taker)?;
-        let may_trade = !is_post_only && listing.protection.mode != TradingMode::PostOnly;
+        let may_trade = taker.order.time_in_force != TimeInForce::PostOnly
+            && taker.listing.protection.mode != TradingMode::PostOnly;
         require_that(may_trade || self.iter_crossing_orders(taker).next().is_none(), WouldCross)
     }
 
@@ -279,7 +297,7 @@ impl ReferenceShard {
         require_that(self.iter_crossing_orders(taker).next().is_some(), InsufficientLiquidity)
     }
 
-    fn compute_available_escrow(&self, taker: &Taker) -> u128 {
+    pub(super) fn compute_available_escrow(&self, taker: &Taker) -> u128 {
         let Taker { account, order, listing, replaced, .. } = *taker;
         let released = (replaced.filter(|target| target.side == order.side))
             .and_then(|target| self.book.get_resting_order((account, target.number)))
@@ -390,14 +408,13 @@ impl ReferenceShard {
             order: OpenOrder { number, pair, side, price, open_quantity: quantity, sequence },
             maker_fee_ppm: taker.listing.rules.maker_fee_ppm,
             expires_at: get_expiry(&taker.order),
+            trigger: None,
         };
-        let reserve = self.compute_reserve(&resting, quantity);
-        self.ledger.reserve(taker.account, taker.listing.get_escrow_asset(side), reserve);
-        self.book.insert_order(taker.account, resting);
+        self.insert_order(taker.account, resting);
     }
 }
 
-fn get_expiry(order: &Order) -> Option<Timestamp> {
+pub fn get_expiry(order: &Order) -> Option<Timestamp> {
     match order.time_in_force {
         TimeInForce::GoodTillTime(time) => Some(time),
         _ => None,

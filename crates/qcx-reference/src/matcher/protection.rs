@@ -64,6 +64,7 @@ impl ReferenceShard {
         if self.rules_version < RulesVersion::V5 {
             return;
         }
+        self.traded_prices.insert((pair, price));
         let closing_prices = match self.list_closing_prices(pair) {
             Some((prices, true)) => prices,
             _ => vec![price; STEP_COUNT as usize],

@@ -114,6 +114,14 @@ impl ReferenceShard {
             AccountQuery::OpenOrders { first, max_count } => QueryResult::OpenOrders(
                 self.iter_open_orders(account, first).take(limit_rows(max_count)).collect(),
             ),
+            AccountQuery::DetailedOrders { first, max_count } => {
+                let orders = self.iter_open_orders(account, first).map(|order| {
+                    let resting = self.book.get_resting_order((account, order.number));
+                    let stop_order = resting.and_then(|resting| Some(resting.trigger?.terms));
+                    stop::DetailedOrder { order, stop_order }
+                });
+                QueryResult::DetailedOrders(orders.take(limit_rows(max_count)).collect())
+            }
             AccountQuery::OrderStatus { authorizer, number } => {
                 QueryResult::OrderStatus(self.get_order_status(account, authorizer, number))
             }

@@ -38,9 +38,11 @@ impl PreparedBatch {
         for leaf in &batch.leaves {
             let Leaf::Account(update) = codec::decode(leaf)? else { continue };
             for record in update.records {
+                if let Some(Outcome::Placed { fills, .. }) = record.get_outcome() {
+                    fill_count += fills.len() as u64;
+                }
                 let Record::Executed { sequence, event, outcome } = record else { continue };
                 match outcome {
-                    Outcome::Placed { fills, .. } => fill_count += fills.len() as u64,
                     Outcome::Rejected(_) => {}
                     _ if event.action.authorizer() == Authorizer::Account => {}
                     _ => _ = actions.insert((update.shard, sequence), event.action),

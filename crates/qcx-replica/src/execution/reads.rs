@@ -61,9 +61,12 @@ fn estimate_cost(query: &Query) -> VirtualTime {
     let row_count = match *query {
         Query::Depth { max_levels, .. } => 2 * max_levels.min(MAX_QUERY_ROWS),
         Query::BookOrders { max_count, .. }
-        | Query::Account { query: AccountQuery::OpenOrders { max_count, .. }, .. } => {
-            max_count.min(MAX_QUERY_ROWS)
-        }
+        | Query::Account {
+            query:
+                AccountQuery::OpenOrders { max_count, .. }
+                | AccountQuery::DetailedOrders { max_count, .. },
+            ..
+        } => max_count.min(MAX_QUERY_ROWS),
         Query::OwnerKeys { ref accounts, .. }
         | Query::AccountOwners(ref accounts)
         | Query::Registrations(ref accounts) => ROWS_PER_ACCOUNT_SEARCH * accounts.len() as u32,

@@ -373,7 +373,7 @@ impl Checker {
         for leaf in &batch.leaves {
             let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
             for record in update.records {
-                if let Record::Executed { sequence, event, .. } = record {
+                if let Record::Executed { event, .. } = &record {
                     let is_signed = self.signed_events.borrow().contains(&(
                         update.shard,
                         update.account,
@@ -384,6 +384,8 @@ impl Checker {
                         Authenticity,
                         "executes {event:?} without a valid signature"
                     );
+                }
+                if let Some(sequence) = record.get_outcome().and(record.get_sequence()) {
                     let last = self.sequences.entry((update.shard, header.height)).or_default();
                     *last = sequence.max(*last);
                 }

@@ -60,6 +60,7 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
         "rejections while cancel-only",
         "rejections while halted",
         "replayed transfer proofs",
+        "triggered stops",
         "revoked keys",
         "unauthorized events",
         "withdrawals",

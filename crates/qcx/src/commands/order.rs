@@ -3,10 +3,11 @@ use crate::decimals::{convert_price, convert_quantity};
 use crate::report::Report;
 use crate::session::Session;
 use crate::submission::{BotArguments, SenderArguments};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use qcx_client::Pair;
 use qcx_protocol::event::{Action, Order, SelfTradePrevention, Side, TimeInForce};
-use qcx_protocol::{Amount, Timestamp};
+use qcx_protocol::stop::ReplaceTarget;
+use qcx_protocol::{Amount, OrderNumber, Timestamp};
 use std::time::{Duration, UNIX_EPOCH};
 
 /// Place an order and wait for its receipt
@@ -14,7 +15,8 @@ use std::time::{Duration, UNIX_EPOCH};
 #[command(after_help = "Examples:
   qcx order buy 0.5 BTC-USD --price 64000.50 --account 1
   qcx order sell 0.1 BTC-USD --market --account 2 --receipt fill.json
-  qcx order sell 1 BTC-USD --price 65000 --good-till 10m --account 2")]
+  qcx order sell 1 BTC-USD --price 65000 --good-till 10m --account 2
+  qcx order sell 1 BTC-USD --market --stop-price 60000 --take-profit 70000 --account 2")]
 pub struct Arguments {
     #[command(flatten)]
     order: OrderArguments,
@@ -42,12 +44,18 @@ pub struct OrderArguments {
     /// Trade at any price, and cancel what does not fill at once
     #[arg(long = "market")]
     is_market: bool,
-    /// [default: gtc, or ioc with --market]
+    /// Reserve the funds now, and place the order once a trade reaches this price
+    #[arg(long, value_name = "PRICE")]
+    stop_price: Option<Amount>,
+    /// Until the stop price is reached, rest as a limit order at this price
+    #[arg(long = "take-profit", value_name = "PRICE", requires = "stop_price")]
+    take_profit_price: Option<Amount>,
+    /// [default: gtc, or ioc with --market and without --stop-price]
     #[arg(long, visible_alias = "tif", ignore_case = true)]
     time_in_force: Option<TimeInForceName>,
     /// Rest until this UTC time (2030-01-31T16:00:00Z) or for this duration (10m)
     #[arg(long, value_name = "TIME", value_parser = parse_expiry)]
-    #[arg(conflicts_with_all = ["time_in_force", "is_market"])]
+    #[arg(conflicts_with = "time_in_force")]
     good_till: Option<Expiry>,
     /// Which order to cancel when this order would trade with one of the same account
     #[arg(long, default_value = "cancel-maker", ignore_case = true)]
@@ -94,8 +102,9 @@ impl Expiry {
     fn resolve_time(self, executed: Option<&Action>) -> Timestamp {
         match (self, executed) {
             (Self::Absolute(time), _) => time,
-            (_, Some(Action::Place(order) | Action::Replace { order, .. }))
-                if let TimeInForce::GoodTillTime(time) = order.time_in_force =>
+            (_, Some(action))
+                if let Some(order) = action.get_operands().and_then(|operands| operands.order)
+                    && let TimeInForce::GoodTillTime(time) = order.time_in_force =>
             {
                 time
             }
@@ -117,7 +126,26 @@ fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
 }
 
 impl OrderArguments {
-    pub fn resolve_order(&self, market: &Pair, executed: Option<&Action>) -> Result<Order> {
+    /// Returns the action that places the order, instead of any `target`.
+    pub fn resolve_action(
+        &self,
+        market: &Pair,
+        target: Option<OrderNumber>,
+        executed: Option<&Action>,
+    ) -> Result<Action> {
+        let convert =
+            |price: Option<Amount>| price.map(|price| convert_price(market, price)).transpose();
+        let stop_prices = convert(self.stop_price)?.zip(Some(convert(self.take_profit_price)?));
+        let target = target.map(|number| ReplaceTarget { number, open_quantity: None });
+        Ok(Action::new_placement(self.resolve_order(market, executed)?, stop_prices, target))
+    }
+
+    fn resolve_order(&self, market: &Pair, executed: Option<&Action>) -> Result<Order> {
+        let is_immediate = self.is_market && self.stop_price.is_none();
+        ensure!(
+            !is_immediate || self.good_till.is_none(),
+            "--good-till cannot be used with --market, unless the order has a --stop-price"
+        );
         let expiry_time = self.good_till.map(|expiry| expiry.resolve_time(executed));
         Ok(Order {
             pair: market.pair,
@@ -132,7 +160,7 @@ impl OrderArguments {
                 Some(TimeInForceName::Ioc) => TimeInForce::Ioc,
                 Some(TimeInForceName::Fok) => TimeInForce::Fok,
                 Some(TimeInForceName::PostOnly) => TimeInForce::PostOnly,
-                None if self.is_market => TimeInForce::Ioc,
+                None if is_immediate => TimeInForce::Ioc,
                 None => expiry_time.map_or(TimeInForce::Gtc, TimeInForce::GoodTillTime),
             },
             self_trade: match self.self_trade {
@@ -148,7 +176,6 @@ pub fn run(context: &Context, mut arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     arguments.sender.is_auto_funded = arguments.is_auto_funded;
     arguments.sender.submit_pair_action(session, &arguments.order.pair, |market, executed| {
-        let order = arguments.order.resolve_order(market, executed)?;
-        Ok(arguments.bot.assign_bot(Action::Place(order)))
+        Ok(arguments.bot.assign_bot(arguments.order.resolve_action(market, None, executed)?))
     })
 }

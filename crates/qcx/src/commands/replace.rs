@@ -5,7 +5,6 @@ use crate::session::Session;
 use crate::submission::{BotArguments, SenderArguments};
 use anyhow::Result;
 use qcx_protocol::OrderNumber;
-use qcx_protocol::event::Action;
 
 /// Atomically cancel an order and place a new one
 ///
@@ -27,7 +26,7 @@ pub struct Arguments {
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     arguments.sender.submit_pair_action(session, &arguments.order.pair, |market, executed| {
-        let order = arguments.order.resolve_order(market, executed)?;
-        Ok(arguments.bot.assign_bot(Action::Replace { target: arguments.target, order }))
+        let action = arguments.order.resolve_action(market, Some(arguments.target), executed)?;
+        Ok(arguments.bot.assign_bot(action))
     })
 }

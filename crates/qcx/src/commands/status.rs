@@ -37,20 +37,28 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         "ID {id} is ambiguous: no order has used it, but a withdrawal, transfer or key change has; \
          repeat that command with --id {id} to get its outcome"
     );
+    let detailed = match status {
+        OrderStatus::Open(_) => {
+            session.read_shard(shard, || account.find_open_order(shard, id))?.value
+        }
+        _ => None,
+    };
     let (state, text, order) = match status {
-        OrderStatus::Open(order) => session.format_values(shard, |formatter| {
+        _ if let Some(detailed) = detailed => session.format_values(shard, |formatter| {
+            let order = detailed.order;
+            let trigger = detailed.stop_order.map_or("", |_| ", and waits for its stop price");
             let quantity = formatter.format_quantity(order.pair, order.open_quantity);
             (
                 "open",
-                format!("is open with quantity {quantity}"),
-                Some(describe_open_order(formatter, &order)),
+                format!("is open with quantity {quantity}{trigger}"),
+                Some(describe_open_order(formatter, &detailed)),
             )
         })?,
         OrderStatus::Unused => ("unused", "has not executed yet".to_owned(), None),
         OrderStatus::BelowFloor => {
             ("unusable", "has not executed, and is too low to execute now".to_owned(), None)
         }
-        OrderStatus::Closed => ("closed", "is closed".to_owned(), None),
+        OrderStatus::Open(_) | OrderStatus::Closed => ("closed", "is closed".to_owned(), None),
     };
     let report =
         Report::new(format!("ID {id} {text}"), json!({"id": id, "state": state, "order": order}));

@@ -29,6 +29,7 @@ mod retention;
 mod salvage;
 mod setup;
 mod shard_move;
+mod stops;
 mod storage;
 mod streams;
 mod topology;

@@ -50,7 +50,9 @@ impl Account {
         let (maker_fee_ppm, taker_fee_ppm) =
             (listing.rules.maker_fee_ppm, listing.rules.taker_fee_ppm);
         let tick_lot_value = market.tick_lot_value().unwrap_or_default().0;
-        let (side, amount, is_divisible) = match *action {
+        let stop_order = action.get_stop_order().filter(|_| operands.target.is_none());
+        let funded_action = stop_order.map(|stop| Action::Place(stop.to_funded_order()));
+        let (side, amount, is_divisible) = match *funded_action.as_ref().unwrap_or(action) {
             Action::BuyWithQuote { amount, .. } => (Side::Buy, amount.0, false),
             Action::Place(order) => match (order.side, order.price, u128::from(order.quantity.0)) {
                 (Side::Sell, _, lot_count) => {

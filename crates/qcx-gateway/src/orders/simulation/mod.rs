@@ -139,6 +139,7 @@ impl Simulation {
                     quantity,
                     time_in_force: None,
                     expire_time: None,
+                    stop: None,
                     self_trade_prevention: Default::default(),
                 };
                 (Command::Place(terms), shard)
