@@ -73,6 +73,20 @@ fn copies_that_are_sequenced_first_reveal_nothing() -> TestResult {
     Ok(())
 }
 
+/// 20,000 orders a second give 80,000 copies, which is four times the relay quota.
+#[test]
+fn flood_of_copies_frames_no_honest_replica_and_costs_the_victim_nothing() -> TestResult {
+    let config = SimulationConfig { is_sealed: true, ..SimulationConfig::new(1) };
+    let mut experiment = Experiment::start(Strategy::CopyCiphertexts, config)?;
+    let load = PairLoad { pair_count: 3000, pairs_per_second: 20_000.0, gap: Duration::ZERO };
+    let healthy = experiment.send_pairs(load)?;
+    experiment.adversary.set_active(true);
+    let attacked = experiment.send_pairs(load)?;
+    assert!(attacked.honest_exclusion == 0.0 && attacked.p99 <= 2 * healthy.p99, "{attacked:?}");
+    assert_eq!(experiment.simulation.get_client_statistics(TRADER_CLIENT).refusal_count, 0);
+    finish_attack(experiment, &["copied ciphertexts"]).map(drop)
+}
+
 #[test]
 fn blocks_that_a_leader_abandons_or_shows_to_some_reveal_nothing() -> TestResult {
     use Strategy::*;

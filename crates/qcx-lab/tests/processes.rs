@@ -298,6 +298,17 @@ fn overtakes_are_counted_for_each_gap() {
 }
 
 #[test]
+fn operator_wins_races_only_against_unsealed_orders() {
+    for (option, can_win) in [("--sealed", false), ("--unsealed", true)] {
+        let output =
+            Lab::new().run_command(&format!("races {option} --orders 50 --rate 100 --rtt-ms 40"));
+        let row = Vec::from_iter(output.lines().nth(1).unwrap().split(','));
+        let [race_count, win_count] = [row[3], row[4]].map(|count| count.parse::<usize>().unwrap());
+        assert!(race_count > 0 && (win_count > 0) == can_win, "{output}");
+    }
+}
+
+#[test]
 fn gateway_benchmark_runs_each_measurement() {
     let lab = Lab::new();
     let common = "gateway --shards 2 --accounts 2 --rounds 1 --seconds 2 --rate 100";

@@ -11,6 +11,7 @@ mod markets;
 mod node;
 mod overtakes;
 mod procedure;
+mod races;
 mod simulate;
 
 /// The clients' record grows throughout a run.
@@ -42,6 +43,8 @@ pub enum Command {
     Fairness(fairness::Arguments),
     /// Measure overtakes and latency under one adversary on a local cluster, and print CSV
     Overtakes(overtakes::Arguments),
+    /// Count the races that an operator wins by answering each order as soon as it can read it
+    Races(races::Arguments),
 }
 
 impl Command {
@@ -58,6 +61,7 @@ impl Command {
             Self::Simulate(arguments) => simulate::run(arguments),
             Self::Fairness(arguments) => fairness::run(arguments),
             Self::Overtakes(arguments) => overtakes::run(arguments),
+            Self::Races(arguments) => races::run(arguments),
         }
     }
 }

@@ -11,6 +11,7 @@ use qcx_client::*;
 use qcx_cluster::AuthorityRole;
 use qcx_protocol::event::Side;
 use qcx_protocol::genesis::Market;
+use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use qcx_workload::driver::{LatencySummary, LoadOptions, to_latency_us};
 use qcx_workload::{AccountKeys, Deposit, Listing, Row, RowAction, Workload};
@@ -25,7 +26,7 @@ const CLIENTS: [CoreIndex; 2] = [RACING_CLIENT, TRADER_CLIENT];
 /// Opens the connections and adapts the timers before the adversary starts.
 const WARM_UP_SECONDS: usize = 1;
 const FAIRNESS_WINDOW: Duration = Duration::from_millis(2);
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -65,8 +66,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if gaps_us.is_empty() {
         gaps_us.push((FAIRNESS_WINDOW + testbed.measure_round_trip()?).as_micros().try_into()?);
     }
-    let mut sender = PairSender::connect(&testbed, rate)?;
-    sender.send_pairs(&[0], WARM_UP_SECONDS * rate.get() as usize)?;
+    let mut sender = PairSender::connect(&testbed, [&testbed.client_topology; 2], rate)?;
+    sender.warm_up()?;
     testbed.trigger_adversary()?;
     let pairs = sender.send_pairs(&gaps_us, gaps_us.len() * pair_count.get())?;
 
@@ -87,7 +88,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn create_funding_workload() -> Workload {
+pub(super) fn create_funding_workload() -> Workload {
     let market = Market {
         pair: PAIR,
         name: "A-B".to_owned(),
@@ -108,23 +109,28 @@ fn create_funding_workload() -> Workload {
     Workload { listing, deposits: deposits.concat(), rows: Vec::new() }
 }
 
-struct PairSender {
-    driver: Driver,
+pub(super) struct PairSender {
+    pub driver: Driver,
     /// Indexed by client.
     origins: Vec<Origin>,
     pairs_per_second: f64,
-    last_number: OrderNumber,
+    pub last_number: OrderNumber,
 }
 
 impl PairSender {
-    fn connect(testbed: &Testbed, rate: NonZeroU32) -> Result<Self> {
-        let (genesis, topology) = (&testbed.cluster.genesis, &testbed.client_topology);
+    /// `topologies` is indexed by client.
+    pub fn connect(
+        testbed: &Testbed,
+        topologies: [&Topology; 2],
+        rate: NonZeroU32,
+    ) -> Result<Self> {
+        let genesis = &testbed.cluster.genesis;
         let custodian_keys = testbed.cluster.load_authority_keys(AuthorityRole::Custodian)?;
         let keys = AccountKeys::new(&genesis.compute_cluster_id(), &custodian_keys[0]);
         let (mut driver, mut origins) = (Driver::new()?, Vec::new());
         for account in CLIENTS.map(|client| AccountId(client as u64)) {
             let config = ClientConfig { seed: account.0, ..ClientConfig::default() };
-            let mut core = ClientCore::new(genesis, topology, config)?;
+            let mut core = ClientCore::new(genesis, topologies[account.0 as usize], config)?;
             let key = core.add_key(SecretKey::from_seed(&keys.derive_seed(account)));
             core.log_in(key, SHARD)?;
             origins.push(Origin { shard: SHARD, account, key });
@@ -132,6 +138,10 @@ impl PairSender {
         }
         let pairs_per_second = rate.get().into();
         Ok(Self { driver, origins, pairs_per_second, last_number: OrderNumber(0) })
+    }
+
+    pub fn warm_up(&mut self) -> Result<()> {
+        self.send_pairs(&[0], WARM_UP_SECONDS * self.pairs_per_second as usize).map(drop)
     }
 
     /// Starts the pairs at random times, and waits for all their receipts.
@@ -177,7 +187,7 @@ impl PairSender {
     }
 
     /// The trader's orders cross the colluding client's.
-    fn submit_request(&mut self, client: CoreIndex) -> Result<SubmissionId> {
+    pub fn submit_request(&mut self, client: CoreIndex) -> Result<SubmissionId> {
         self.last_number.0 += 1;
         let origin = self.origins[client];
         let action = if rand::random_bool(0.7) { RowAction::Place } else { RowAction::CancelAll };

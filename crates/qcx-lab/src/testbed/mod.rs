@@ -77,6 +77,10 @@ impl ClusterOptions {
         Ok(LinkConditions { round_trip, loss_probability: loss_percent / 100.0 })
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.sealed || (qcx_cluster::IS_SEALED_BY_DEFAULT && !self.unsealed)
+    }
+
     fn create_spec(&self, listing: &Listing) -> Result<ClusterSpec> {
         let base = ClusterSpec::new(listing.assets.clone(), listing.markets.clone());
         let cell_count = if self.process_per_replica { u16::MAX } else { 1 };
@@ -85,7 +89,7 @@ impl ClusterOptions {
             group_count: self.groups.unwrap_or(base.group_count.max(cell_count)),
             cell_count,
             checkpoint_interval: self.checkpoint_interval,
-            is_sealed: self.sealed || (base.is_sealed && !self.unsealed),
+            is_sealed: self.is_sealed(),
             config_overrides: self.overrides.join("\n").parse().context("invalid --set")?,
             ..base
         })

@@ -28,6 +28,10 @@ pub struct AuditReport {
     /// The digest of the header at `height`, which covers the whole history.
     pub header_digest: Option<Digest>,
     pub request_count: u64,
+    /// Those of the requests that were sealed, and have been opened.
+    pub opened_count: u64,
+    /// Those that were sealed and are void, which only the header's signatures show.
+    pub void_count: u64,
     pub event_count: u64,
     pub fill_count: u64,
     /// The escrow and fees that each shard holds at `height`.

@@ -11,6 +11,7 @@ use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
+use qcx_protocol::sealing::SealState;
 use qcx_protocol::{CommitteeChain, Digest, Height, Sequence, ShardId, codec};
 use qcx_sequencer::{RequestKey, Sequencer};
 use rayon::prelude::*;
@@ -168,7 +169,11 @@ impl Audit {
             let engine = self.state.find_latest_engine(shard).expect("an engine produced the leaf");
             self.supplies.record_action(engine, &action)?;
         }
-        self.report.request_count += batch.block.certified().requests.len() as u64;
+        for request in &batch.block.certified().requests {
+            self.report.request_count += 1;
+            self.report.opened_count += u64::from(request.seal_state() == Some(SealState::Opened));
+            self.report.void_count += u64::from(!request.is_readable());
+        }
         self.report.event_count += executed.event_count;
         self.report.fill_count += batch.fill_count;
         self.unchecked_event_count += executed.event_count;

@@ -10,5 +10,6 @@ mod frontend;
 mod frontend_harness;
 mod lag;
 mod overload;
+mod sealed_intake;
 mod verification;
 mod versions;

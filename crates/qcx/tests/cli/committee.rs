@@ -17,16 +17,22 @@ pub fn propose_change(workspace: &Workspace, name: &str, seat: usize) {
     ));
 }
 
-fn format_genesis_key(seat: usize) -> String {
+pub fn format_genesis_key(seat: usize) -> String {
     format!("qcx-local/keys/operator-{seat}-signing.key")
 }
 
 pub fn rotate_keys(workspace: &mut Workspace, name: &str, seat: usize) {
     propose_change(workspace, name, seat);
-    for key in [1, 2, 3].map(format_genesis_key) {
+    complete_change(workspace, name, seat, [1, 2, 3].map(format_genesis_key));
+}
+
+pub fn complete_change(workspace: &mut Workspace, name: &str, seat: usize, keys: [String; 3]) {
+    for key in keys {
         workspace.run_command(&format!("committee sign {name}.json --key {key}"));
     }
-    let address = workspace.cluster.as_ref().unwrap().nodes[2].info.status_address;
+    let address = workspace.cluster.as_ref().unwrap().nodes[if seat == 2 { 3 } else { 2 }]
+        .info
+        .status_address;
     workspace.run_command(&format!("committee submit {name}.json --node {address}"));
     let [signing_key, tls_key] =
         ["signing", "tls"].map(|kind| format!("../../../{name}/{kind}.key"));

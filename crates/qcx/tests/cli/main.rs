@@ -27,6 +27,7 @@ mod repetitions;
 mod reports;
 mod retention;
 mod salvage;
+mod sealing;
 mod setup;
 mod shard_move;
 mod stops;
