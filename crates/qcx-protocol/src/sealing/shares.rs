@@ -105,6 +105,12 @@ pub(super) fn multiply_by_omega(word: Word, exponent: usize) -> Word {
     }
 }
 
+fn is_opened_by(request: &SignedRequest, request_key: Word) -> bool {
+    let mut copy = request.clone();
+    open_requests(&mut [(&mut copy, Some(request_key))]);
+    copy.is_readable()
+}
+
 fn get_word(words: &SeatWords, seat: OperatorId) -> Word {
     Word::from_le_bytes(words[seat.index()])
 }
@@ -227,18 +233,21 @@ impl BlockOpener {
                 });
             }
         }
-        let find_request_key = |peer_index: usize, entry: &Entry| {
-            let claim = reports[peer_index].find_verdict(entry.index, &requests[entry.index])?;
-            claim.get_layout()?.request_key
+        let find_claim = |peer_index: usize, entry: &Entry| {
+            reports[peer_index].find_verdict(entry.index, &requests[entry.index])
         };
         for source in (0..PEER_COUNT).filter(|&index| !reports[index].requests.is_empty()) {
             self.try_partial_keys(|share_index, entry| {
+                let claim = find_claim(source, entry)?;
+                let request_key = claim.get_layout()?.request_key?;
                 let is_confirmed = (0..PEER_COUNT).filter(|&other| other != source).any(|other| {
-                    find_share(other, share_index)
-                        .or_else(|| find_request_key(other, entry))
-                        .is_some()
+                    find_share(other, share_index).is_some()
+                        || find_claim(other, entry).is_some_and(SignedRequest::is_readable)
                 });
-                Some(find_request_key(source, entry).filter(|_| is_confirmed)? ^ entry.known_sum)
+                // An honest peer may have adopted any void form, so its key must not open anything.
+                let is_consistent =
+                    claim.is_readable() || !is_opened_by(&requests[entry.index], request_key);
+                (is_confirmed && is_consistent).then_some(request_key ^ entry.known_sum)
             });
         }
         let mut is_complete = true;

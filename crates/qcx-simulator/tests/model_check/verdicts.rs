@@ -113,6 +113,17 @@ impl Model {
         decide_verdict(&self.create_opener(seat, request).0, request, reports.each_ref()).unwrap()
     }
 
+    /// Returns a void form with an arbitrary request key, and one with the key that decrypts it.
+    fn create_void_forms(&self, request: &SignedRequest, false_key_mask: u8) -> [SignedRequest; 2] {
+        let arbitrary = open_with_subkeys(request, &[2, 3, 4, 5].map(|byte| Subkey([byte; 32])));
+        let opened = open_with_subkeys(request, &self.select_subkeys(false_key_mask));
+        // The request key follows the signed bytes and the form's number.
+        let offset = size_of::<Signature>() + request.as_signed_bytes().message.len() + 1;
+        let mut bytes = arbitrary.as_bytes().to_vec();
+        bytes[offset..][..16].copy_from_slice(&opened.as_bytes()[offset..][..16]);
+        [SignedRequest::from_bytes(&bytes).unwrap_or(arbitrary.clone()), arbitrary]
+    }
+
     /// The operator knows all subkeys, so it can aim at the true or the false partial key of `seat`,
     /// in combination with either honest peer's share or objection.
     fn list_byzantine_reports(
@@ -138,7 +149,8 @@ impl Model {
         let shares = words.into_iter().map(|word| Some(encode_share(word))).chain(malformed);
         let masks = [0, 1 << seat.index(), defects.false_key_mask, 0xf];
         let forms = masks.map(|mask| vec![open_with_subkeys(request, &self.select_subkeys(mask))]);
-        let forms = [&forms[..], &[Vec::new()]].concat();
+        let [void, _] = self.create_void_forms(request, defects.false_key_mask);
+        let forms = [&forms[..], &[vec![void], Vec::new()]].concat();
         shares
             .flat_map(|shares| forms.iter().map(move |form| (shares.clone(), form.clone())))
             .collect()
@@ -153,6 +165,7 @@ impl Model {
         let is_eligible = defects.false_tag_mask == 0 && (is_flawless || !defects.has_key_checks);
         let share_count = shares.iter().filter(|&&share| share != INELIGIBLE).count();
         assert_eq!(share_count >= WEAK_QUORUM, is_eligible, "{byzantine} decrypts {defects:?}");
+        let honest_forms = OperatorId::ALL.map(|seat| self.open_honestly(seat, &request));
         let mut case_count = 0;
         for seat in byzantine.peers() {
             let opener = self.create_opener(seat, &request).0;
@@ -161,21 +174,31 @@ impl Model {
                     return self.list_byzantine_reports((byzantine, seat), defects, &request);
                 }
                 let shares = encode_share(self.compute_share(peer, seat, &request));
-                let form = vec![self.open_honestly(peer, &request)];
-                vec![(None, Vec::new()), (Some(shares), Vec::new()), (None, form)]
+                let mut forms = vec![honest_forms[peer.index()].clone()];
+                // No header distinguishes the void forms, so the peer may have the operator's.
+                let adopted = self.create_void_forms(&request, defects.false_key_mask);
+                forms.extend(adopted.into_iter().filter(|_| !is_flawless));
+                let served = forms.into_iter().map(|form| (None, vec![form]));
+                [(None, Vec::new()), (Some(shares), Vec::new())].into_iter().chain(served).collect()
             });
             for first in &first {
                 for second in &second {
                     for third in &third {
                         let reports = [first, second, third];
                         let verdict = decide_verdict(&opener, &request, reports);
-                        let lacks_honest_report =
-                            (seat.peers().into_iter().zip(reports)).any(|(peer, report)| {
-                                peer != byzantine && *report == (None, Vec::new())
+                        let honest = seat.peers().into_iter().zip(reports);
+                        let honest = Vec::from_iter(honest.filter(|(peer, _)| *peer != byzantine));
+                        // A peer adopts a form only if another honest one can serve its own.
+                        let must_decide = honest.iter().all(|(_, report)| !report.1.is_empty())
+                            || honest.iter().all(|(peer, (shares, forms))| {
+                                let own_form = honest_forms[peer.index()].as_bytes();
+                                shares.is_some()
+                                    || forms.iter().any(|form| form.as_bytes() == own_form)
                             });
                         assert!(
-                            verdict.as_ref().map_or(lacks_honest_report, |form| form.seal_state()
-                                == Some(expected)),
+                            verdict
+                                .as_ref()
+                                .map_or(!must_decide, |form| form.seal_state() == Some(expected)),
                             "seat {seat} decides {verdict:?} for {defects:?} with Byzantine seat {byzantine} and {reports:?}"
                         );
                         case_count += 1;
@@ -209,5 +232,5 @@ fn honest_replicas_reach_the_verdict_that_the_bytes_determine() {
     });
     let case_counts = all_defects
         .flat_map(|defects| OperatorId::ALL.map(|seat| model.check_request(seat, defects)));
-    assert_eq!(case_counts.sum::<usize>(), 2_764_800);
+    assert_eq!(case_counts.sum::<usize>(), 9_192_960);
 }
