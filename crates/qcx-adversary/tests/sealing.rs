@@ -73,17 +73,20 @@ fn copies_that_are_sequenced_first_reveal_nothing() -> TestResult {
     Ok(())
 }
 
-/// 20,000 orders a second give 80,000 copies, which is four times the relay quota.
+/// The operator logs four copies of each of 20,000 orders a second.
 #[test]
 fn flood_of_copies_frames_no_honest_replica_and_costs_the_victim_nothing() -> TestResult {
     let config = SimulationConfig { is_sealed: true, ..SimulationConfig::new(1) };
     let mut experiment = Experiment::start(Strategy::CopyCiphertexts, config)?;
     let load = PairLoad { pair_count: 3000, pairs_per_second: 20_000.0, gap: Duration::ZERO };
     let healthy = experiment.send_pairs(load)?;
+    let count_refusals =
+        |it: &Experiment| it.simulation.get_client_statistics(TRADER_CLIENT).refusal_count;
+    let initial_count = count_refusals(&experiment);
     experiment.adversary.set_active(true);
     let attacked = experiment.send_pairs(load)?;
     assert!(attacked.honest_exclusion == 0.0 && attacked.p99 <= 2 * healthy.p99, "{attacked:?}");
-    assert_eq!(experiment.simulation.get_client_statistics(TRADER_CLIENT).refusal_count, 0);
+    assert_eq!(count_refusals(&experiment), initial_count);
     finish_attack(experiment, &["copied ciphertexts"]).map(drop)
 }
 

@@ -16,7 +16,7 @@ fn count_opened_requests(workspace: &mut Workspace) -> u64 {
 
 fn place_orders(workspace: &Workspace) {
     for _ in 0..2 {
-        workspace.run_command("sell 0.01 BTC-USD --price 50000 -a 1 --receipt order.json");
+        workspace.run_command("order sell 0.01 BTC-USD --price 50000 -a 1 --receipt order.json");
     }
 }
 
@@ -46,8 +46,10 @@ fn existing_venue_seals_after_four_rotations_and_cannot_stop() {
     }
     workspace.assert_result("committee show", json!({"is_sealing": true}));
     place_orders(&workspace);
-    workspace.assert_result("verify order.json", json!({"has_current_signers": true}));
-    assert!(count_opened_requests(&mut workspace) > 0);
+    workspace
+        .assert_result("verify order.json", json!({"is_valid": true, "latest_known_epoch": 4}));
+    // Node 0 may stop before it has stored the orders. It catches up before it is ready again.
+    assert!((0..5).any(|_| count_opened_requests(&mut workspace) > 0));
 
     workspace.run_command("operator --name last --node localhost:1 -o last");
     let descriptor = workspace.read_file("last/operator.toml");
