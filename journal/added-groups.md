@@ -33,3 +33,38 @@ Only the chosen options were built. The others were rejected by reasoning.
 **The move is not atomic.** Each shard executes the plan by itself, and a group starts only with all its shards. The rest can always follow, with the same or a new proposal, unless another plan has
 taken one of them. The topology rules that out, because it derives each source from the lower IDs, and a source reports no readiness for a shard that it lacks. The remaining way is to remove a group
 from the topology while its plan is still approved, start another one with some of its shards, and then have a faulty operator sequence the old plan past admission. The manual forbids the first step.
+
+## The pause
+
+The first version fetched, decoded and hashed each state after the freeze, as dedicated groups did.
+
+| option | result |
+| --- | --- |
+| Move one shard at a time | Not possible: a group starts with all its shards. |
+| Send a snapshot ahead, and the changed pages after the freeze | Not built. The indexes and the hash tree would still be rebuilt after the freeze. |
+| Form the new group on the old nodes, and then move its replicas | Not built. It needs no transfer, but a restart of every old node and a handover of each replica. |
+| A mirror: the waiting replica executes the source group's blocks for its shards | Chosen. |
+
+The mirror replaced the download instead of adding to it: a replica that starts after the move copies a frozen engine, and has no block to execute. The state root omits keys, used numbers, waiting requests and
+controls, so a mirror's other state rests on determinism, as a replica's does, and on the operator's own source node, as the download did. A test compares the two snapshots byte for byte.
+
+## Fair order across the move
+
+A frozen shard ignores the requests that follow its move, and clients sent them again in no particular order.
+
+| option | result |
+| --- | --- |
+| The source nodes forward those requests in their order | Rejected. A sealed request opens only in its own group, and a client that has already switched would overtake them. |
+| Clients hold their requests around the move | Rejected. It favours whoever ignores the rule. |
+| Clients switch at an announced time, and the source executes a little longer | Rejected. In that interval, a request to the source overtakes an earlier one to the new group. |
+| Clients send each request to both groups, and the engine schedules the freeze | Not built. The move's event would no longer mark the freeze, on which disaster recovery and the checkers rely. |
+| Clients send to both groups after an administrator's announcement | Chosen. It changes no replicated rule. |
+
+Let A precede B at all honest nodes of both groups. If B executes in the source group, A was sequenced before it there. Otherwise A executes in the source group, or both execute in the new one, which
+sequenced their copies fairly while it waited for the state. A request without a copy was sent before the notice arrived, and so precedes the plan, which no operator sees for another 200 ms.
+A copy is a retry in every other respect: the used numbers skip it, and the SDK gives no denial until it has expired.
+
+The first version also copied requests with approvals. The plan's own denial under old rules then waited for that expiry, and ended as unknown.
+
+The limit: an administrator who announces a plan and does not send it leaves up to 3 s of copies in the waiting group. They expire without effect, but the group holds them until it starts, and a replica that loses
+its disk meanwhile votes again only after the move.

@@ -81,9 +81,6 @@ fn create_follower_identity(
         );
         return Err(ConfigError::new_invalid(&config.tls_key_file, cause).into());
     }
-    if config.groups.iter().any(|group| group.is_added()) {
-        return Err(NodeError::InvalidFollower("a follower cannot host an added group"));
-    }
     Ok((operator, FollowerIdentity { tls_key, sources, is_successor: follower.seat.is_some() }))
 }
 
@@ -176,9 +173,10 @@ impl NodeIdentity {
         self.definitions.iter().find(|definition| definition.group == group)
     }
 
-    /// Returns each hosted added group with each of its source groups.
+    /// Returns each hosted added group with each of its source groups. A follower has no such links.
     pub fn list_source_groups(&self) -> Vec<(GroupId, GroupId)> {
-        let links = self.definitions.iter().flat_map(|definition| {
+        let definitions = self.definitions.iter().filter(|_| self.follower.is_none());
+        let links = definitions.flat_map(|definition| {
             definition.list_sources().into_iter().map(|source| (definition.group, source))
         });
         links.collect()

@@ -6,8 +6,7 @@ use crate::monitoring::status::is_awaiting_shard;
 use crate::peers::Lane;
 use crate::router::Router;
 use crate::shared::Shared;
-use qcx_protocol::message::{CallId, ClientMessage, MAX_NODE_FRAME_BYTES, NodeMessage};
-use qcx_protocol::shard_move::{ReadinessReport, SourceRequest};
+use qcx_protocol::message::{ClientMessage, MAX_NODE_FRAME_BYTES, NodeMessage};
 use qcx_protocol::{GroupId, Timestamp, codec};
 use qcx_replica::ReplicaInput;
 use qcx_replica::execution::ExecutionInput;
@@ -81,16 +80,6 @@ impl SourceConnection<'_> {
         Router::new(self.shared, Lane::Bulk).deliver_input(self.group, input, None);
     }
 
-    fn create_readiness_report(&self) -> ClientMessage {
-        let identity = &self.shared.identity;
-        let definition = identity.find_definition(self.group).expect("the group is an added one");
-        let signature = identity.signing_key.sign(&identity.cluster_id, &**definition);
-        let report = ReadinessReport { definition: (**definition).clone(), signature };
-        let request = SourceRequest::ReportReadiness(Box::new(report));
-        // The link ignores a refusal of a call that it has not made.
-        ClientMessage::CallSource { call: CallId::MAX, group: self.source, request }
-    }
-
     fn close_connection(&mut self, error: &dyn Error) {
         if !std::mem::replace(&mut self.has_logged_failure, true) {
             let address = self.dialer.as_ref().map(Dialer::address);
@@ -159,7 +148,7 @@ impl SourceConnection<'_> {
             self.next_ping_at = now + PING_INTERVAL;
             connection.queue_message(&ClientMessage::Ping { call: 0 })?;
             if self.is_logged_in && is_awaiting_shard(self.shared, self.group) {
-                connection.queue_message(&self.create_readiness_report())?;
+                self.deliver_input(DestinationInput::Awaiting(self.source));
             }
         }
         connection.flush()?;

@@ -11,7 +11,7 @@ use crate::open_enum::impl_open_unit_enum;
 use crate::query::{Read, ReadAnswer};
 use crate::rules::{RulesNumber, RulesVersion};
 use crate::sealing::Subkey;
-use crate::shard_move::{SourceReport, SourceRequest};
+use crate::shard_move::{SourceBlock, SourceReport, SourceRequest};
 use crate::signature::{SignatureDomain, Statement};
 use crate::topology::ServedTopology;
 use crate::*;
@@ -82,6 +82,13 @@ pub enum ClientMessage {
     },
     /// The node answers with `NodeMessage::Readiness`.
     RequestReadiness,
+    /// From a connection with an administrator's login: the plan of this added group follows.
+    AnnounceMove(GroupId),
+    /// A second version of a request, for the added group to which its shards are about to move.
+    SubmitCopy {
+        group: GroupId,
+        request: SignedRequest,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -236,7 +243,7 @@ pub enum NodeMessage {
     ShardMoved {
         shard: ShardId,
     },
-    /// Answers `SourceRequest::FinalState`.
+    /// Answers `SourceRequest::Snapshot` and `SourceRequest::FinalProof`.
     FinalStateChunk {
         call: CallId,
         chunk: Bytes,
@@ -256,6 +263,13 @@ pub enum NodeMessage {
     Topology(ServedTopology),
     /// The added groups that this operator could start now with shards of this node.
     Readiness(Vec<SourceReport>),
+    /// Answers `SourceRequest::StreamBlocks`.
+    SourceBlock {
+        call: CallId,
+        block: Box<SourceBlock>,
+    },
+    /// From a node of this added group: it admits copies for `MOVE_NOTICE_DURATION`.
+    MoveAnnounced(GroupId),
 }
 
 /// What a node's release supports. The node does not sign it.

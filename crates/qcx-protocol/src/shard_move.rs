@@ -8,15 +8,20 @@ use crate::committee::OperatorSignature;
 use crate::event::Action;
 use crate::message::Lookup;
 use crate::signature::{SignatureDomain, Statement};
-use crate::{Committee, Epoch, Genesis, GroupId, ShardId, Signature};
+use crate::{
+    Committee, Epoch, Genesis, GroupId, Height, ShardId, Signature, SignedRequest, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 /// Above every group of a genesis.
 const FIRST_DEDICATED_GROUP: u16 = 10_000;
 /// The IDs of the added groups that need a definition.
 pub const DEFINED_GROUP_IDS: Range<u16> = 20_000..21_000;
+/// How long an added group admits copies of requests after an administrator has announced its plan.
+pub const MOVE_NOTICE_DURATION: Duration = Duration::from_secs(3);
 
 impl ShardId {
     pub fn to_dedicated_group(self) -> GroupId {
@@ -167,10 +172,25 @@ pub struct SourceReport {
 /// What an operator's replica of an added group asks of its replica of a source group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceRequest {
-    /// A chunk of the shard's final state. The reply waits until the move is certified.
-    FinalState { shard: ShardId, offset: u64 },
+    /// A chunk of the shard's current state, with its height. It follows `StreamBlocks`.
+    Snapshot { shard: ShardId, offset: u64 },
     /// A lookup that the added group has authorized.
     Lookup(Lookup),
     /// The added group could run its shards now, so the source replica may admit their move. It has no reply.
     ReportReadiness(Box<ReadinessReport>),
+    /// Ends the connection's earlier transfer. Each block above the shards' states gets a reply.
+    StreamBlocks(Vec<ShardId>),
+    /// The certificate and the proof of the shard's final state. The reply waits for its move.
+    FinalProof(ShardId),
+}
+
+/// What some shards execute of one committed block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceBlock {
+    pub height: Height,
+    pub epoch: Epoch,
+    pub time: Timestamp,
+    pub skips_lost_sequences: bool,
+    /// The valid requests that have a part for any of the shards, in order.
+    pub requests: Vec<SignedRequest>,
 }

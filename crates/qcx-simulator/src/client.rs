@@ -217,7 +217,9 @@ impl Simulation {
             tracing::debug!("client {client}: {output:?}");
             match output {
                 ClientOutput::Send(node, message) => {
-                    if let ClientMessage::Submit(request) = &message {
+                    if let ClientMessage::Submit(request)
+                    | ClientMessage::SubmitCopy { request, .. } = &message
+                    {
                         let max_expiries = &mut self.clients[client].max_expiries;
                         for part in request.iter_part_summaries() {
                             let max_expiry = max_expiries.entry(part.shard).or_default();

@@ -5,6 +5,7 @@ use crate::node::{Input, START_TIME};
 use crate::scheduler::Task;
 use crate::{NodeIndex, Simulation};
 use qcx_protocol::message::{ClientMessage, NodeMessage};
+use qcx_protocol::shard_move::SourceRequest;
 use qcx_protocol::{GroupId, OPERATOR_COUNT, codec};
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendInput;
@@ -185,6 +186,9 @@ impl Simulation {
         source: GroupId,
         message: &ClientMessage,
     ) {
+        if let ClientMessage::CallSource { request: SourceRequest::Snapshot { .. }, .. } = message {
+            self.statistics.add_count("snapshot requests", 1);
+        }
         let source_node = self.find_node(source, self.nodes[node].context.operator);
         if let Some(id) = self.find_initiated_connection(Initiator::AddedNode(node), source_node)
             && let Some(connection) = self.connections.get_mut(&id)

@@ -29,6 +29,8 @@ pub enum Step {
     ControlOperation,
     /// See `Simulation::start_rules_activation`.
     RulesActivation,
+    /// See `Simulation::announce_shard_move`.
+    MoveNotice,
     /// See `Simulation::start_shard_move`.
     ShardMove,
 }
@@ -186,6 +188,7 @@ impl Scenario {
                     Step::Operation => start_operation(&mut simulation),
                     Step::ControlOperation => simulation.start_control_operation(),
                     Step::RulesActivation => simulation.start_rules_activation(),
+                    Step::MoveNotice => simulation.announce_shard_move(),
                     Step::ShardMove => simulation.start_shard_move(),
                     Step::VenueOperation => simulation.start_venue_operation(),
                 }

@@ -52,6 +52,17 @@ impl Simulation {
         self.submit_next_plan();
     }
 
+    /// Makes an administrator announce each added group's plan, as `qcx submit` does before it.
+    pub fn announce_shard_move(&mut self) {
+        let key = qcx_protocol::testing::derive_test_key("administrator", 0);
+        let core = &mut self.clients[0].core;
+        let key = core.add_key(key);
+        for added in &self.config.added_groups {
+            core.announce_move(key, added.group).expect("the key was added");
+        }
+        self.schedule_flush(0);
+    }
+
     /// Submits the action with which releases up to 0.3.0 moved `shard` to its dedicated group.
     pub fn start_dedicated_move(&mut self, shard: ShardId) {
         self.submit_approved_actions(0, shard, vec![Action::MoveShard], Timestamp::MAX);
@@ -130,6 +141,10 @@ impl Scenario {
         let move_duration = group_count as u32
             * (20 * (config.network.min_delay + config.max_sync_delay)
                 + 40 * config.max_stage_delay);
+        if rng.random_bool(0.8) {
+            let notice_delay = move_duration.mul_f64(rng.random());
+            scenario.steps.push((move_time.saturating_sub(notice_delay), Step::MoveNotice));
+        }
         scenario.steps.push((move_time, Step::ShardMove));
         for (time, step) in other.steps {
             let Step::Fault(fault, duration) = step else { continue };

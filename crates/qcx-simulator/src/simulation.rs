@@ -135,6 +135,11 @@ impl Simulation {
         Ok(simulation)
     }
 
+    /// Returns a counter of `Statistics` before the end of the run.
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.statistics.get_count(name)
+    }
+
     /// Simulated time since the start.
     pub fn now(&self) -> Duration {
         self.scheduler.now()

@@ -10,6 +10,7 @@ mod diagnosis;
 mod failure;
 mod json_file;
 mod listing_names;
+mod move_notice;
 mod name_reservation;
 mod proposal;
 mod proposal_arguments;

@@ -248,6 +248,7 @@ impl ProposalFile {
                 submission.refuse_unless_executed(failure).wait()
             })?;
         }
+        crate::move_notice::announce_moves(session, &first.event.action, key)?;
         let is_directory = |path: &Path| path.is_dir() || path.to_string_lossy().ends_with('/');
         match &submissions[..] {
             [submission] if !receipt_path.is_some_and(is_directory) => {

@@ -167,6 +167,19 @@ class ClientMessageRequestReadiness:
     tag: ClassVar[str] = "RequestReadiness"
 
 
+@dataclass(frozen=True, slots=True)
+class ClientMessageAnnounceMove:
+    tag: ClassVar[str] = "AnnounceMove"
+    value: GroupId
+
+
+@dataclass(frozen=True, slots=True)
+class ClientMessageSubmitCopy:
+    tag: ClassVar[str] = "SubmitCopy"
+    group: GroupId
+    request: Bytes
+
+
 ClientMessage: TypeAlias = (
     ClientMessageSubmit
     | ClientMessageLogin
@@ -180,12 +193,14 @@ ClientMessage: TypeAlias = (
     | ClientMessageGetSubkeys
     | ClientMessageSharedLogin
     | ClientMessageRequestReadiness
+    | ClientMessageAnnounceMove
+    | ClientMessageSubmitCopy
 )
 
 
 @dataclass(frozen=True, slots=True)
-class SourceRequestFinalState:
-    tag: ClassVar[str] = "FinalState"
+class SourceRequestSnapshot:
+    tag: ClassVar[str] = "Snapshot"
     shard: ShardId
     offset: U64
 
@@ -202,8 +217,24 @@ class SourceRequestReportReadiness:
     value: ReadinessReport
 
 
+@dataclass(frozen=True, slots=True)
+class SourceRequestStreamBlocks:
+    tag: ClassVar[str] = "StreamBlocks"
+    value: tuple[ShardId, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class SourceRequestFinalProof:
+    tag: ClassVar[str] = "FinalProof"
+    value: ShardId
+
+
 SourceRequest: TypeAlias = (
-    SourceRequestFinalState | SourceRequestLookup | SourceRequestReportReadiness
+    SourceRequestSnapshot
+    | SourceRequestLookup
+    | SourceRequestReportReadiness
+    | SourceRequestStreamBlocks
+    | SourceRequestFinalProof
 )
 
 
@@ -400,6 +431,19 @@ class NodeMessageReadiness:
     value: tuple[SourceReport, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class NodeMessageSourceBlock:
+    tag: ClassVar[str] = "SourceBlock"
+    call: U64
+    block: SourceBlock
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageMoveAnnounced:
+    tag: ClassVar[str] = "MoveAnnounced"
+    value: GroupId
+
+
 NodeMessage: TypeAlias = (
     NodeMessageWelcome
     | NodeMessageBatch
@@ -419,7 +463,18 @@ NodeMessage: TypeAlias = (
     | NodeMessageGroupStarted
     | NodeMessageTopology
     | NodeMessageReadiness
+    | NodeMessageSourceBlock
+    | NodeMessageMoveAnnounced
 )
+
+
+@dataclass(frozen=True, slots=True)
+class SourceBlock:
+    height: U64
+    epoch: U32
+    time: Timestamp
+    skips_lost_sequences: bool
+    requests: tuple[Bytes, ...]
 
 
 @dataclass(frozen=True, slots=True)

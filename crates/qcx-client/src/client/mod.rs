@@ -285,6 +285,16 @@ impl Client {
         .await
     }
 
+    /// See `ClientCore::announce_move`.
+    pub async fn announce_move(&self, key: SecretKey, group: GroupId) -> Result<(), ClientError> {
+        self.call_worker(move |Worker { driver, core_index, .. }, reply| {
+            let core = driver.core_mut(*core_index);
+            let key = core.add_key(key);
+            send_reply(reply, core.announce_move(key, group));
+        })
+        .await
+    }
+
     /// Asks the nodes whether the added group could run its shards, and returns what they have
     /// answered so far. See `ClientCore::find_readiness_certificate`.
     pub async fn poll_readiness(

@@ -150,7 +150,10 @@ impl ClientCore {
                 let progress = context.sealing.on_answer(operator, node, key, (epoch, *subkeys));
                 self.submissions.on_subkeys(now, progress);
             }
-            NodeMessage::FinalStateChunk { .. } => {}
+            NodeMessage::MoveAnnounced(group) => {
+                context.sessions.record_move_notice(now, node, group)
+            }
+            NodeMessage::FinalStateChunk { .. } | NodeMessage::SourceBlock { .. } => {}
             NodeMessage::Error { description }
                 if description.starts_with(UNDECODABLE_FRAME_PREFIX)
                     && context.sessions.get_versions(node).is_none() =>

@@ -62,6 +62,15 @@ impl SealPlan {
         }
     }
 
+    /// For the group to which the request's shards are about to move. Subkeys do not depend on the group.
+    pub fn create_copy(&self, context: &Context, group: GroupId) -> Self {
+        let first_shard = context.sessions.find_first_arriving_shard(group);
+        let mut salt_input = self.salt_input;
+        salt_input[0] = !salt_input[0];
+        let routing_shard = first_shard.expect("a shard moves to the group");
+        Self { group, routing_shard, sets: self.sets.clone(), salt_input, ..*self }
+    }
+
     /// Returns one version for each set of subkeys. At most one of them opens.
     pub fn seal_parts(
         &self,

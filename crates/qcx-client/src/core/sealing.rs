@@ -87,12 +87,29 @@ impl Sealing {
     }
 
     fn find_scope(&mut self, sessions: &Sessions, key: KeyId, shard: ShardId) -> SubkeyScope {
-        let nodes = sessions.get_nodes(shard);
+        (key, self.find_node_set(sessions.get_nodes(shard)))
+    }
+
+    fn find_node_set(&mut self, nodes: GroupNodes) -> u32 {
         let index = self.node_sets.iter().position(|set| *set == nodes).unwrap_or_else(|| {
             self.node_sets.push(nodes);
             self.node_sets.len() - 1
         });
-        (key, index as u32)
+        index as u32
+    }
+
+    /// Saves every key a round trip to the nodes of `group`, once its shards have moved there.
+    pub fn inherit_subkeys(&mut self, sessions: &Sessions, group: GroupId) {
+        let nodes = sessions.get_group_nodes(group);
+        let is_current = |node: &&NodeIndex| self.node_epochs.get(node) == Some(&self.latest_epoch);
+        if nodes.iter().flatten().filter(is_current).count() < QUORUM {
+            return;
+        }
+        let set_index = self.find_node_set(nodes);
+        let sets = self.confirmed_sets.iter().filter(|(_, set)| set.epoch == self.latest_epoch);
+        let sets = Vec::from_iter(sets.map(|(&(key, _), &set)| ((key, set_index), set)));
+        self.confirmed_sets
+            .extend(sets.into_iter().filter(|(scope, _)| !self.fetches.contains_key(scope)));
     }
 
     /// Asks for the subkeys of a key that has logged in, unless they are current. Returns the epoch

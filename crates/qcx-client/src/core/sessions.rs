@@ -110,6 +110,8 @@ struct Group {
     verified_height: Height,
     /// Of an added group: the operators that have announced its start.
     announcers: OperatorSet,
+    /// Of an added group: when each operator last announced that its shards are about to move.
+    notice_times: [Option<Timestamp>; OPERATOR_COUNT],
     /// After two announcements, signing waits for a third until this time. Nodes without the
     /// shards' states refuse requests, and a receipt needs three that have it.
     usable_at: Timestamp,
@@ -288,6 +290,30 @@ impl Sessions {
             state.usable_at = Timestamp::ZERO;
         }
         moved_shards
+    }
+
+    pub fn record_move_notice(&mut self, now: Timestamp, node: NodeIndex, group: GroupId) {
+        if self.hosts_group(node, group) && self.has_received_welcome(node) {
+            self.groups[group].notice_times[self.nodes[node].operator.index()] = Some(now);
+        }
+    }
+
+    /// Returns the group to which `shard` is about to move, according to two of its nodes.
+    pub fn find_announced_group(&self, now: Timestamp, shard: ShardId) -> Option<GroupId> {
+        self.later_groups[usize::from(shard.0)].first().copied().filter(|&group| {
+            let times = self.groups[group].notice_times.iter().flatten();
+            times.filter(|&&time| now < time + shard_move::MOVE_NOTICE_DURATION).count()
+                >= WEAK_QUORUM
+        })
+    }
+
+    pub fn get_group_nodes(&self, group: GroupId) -> [Option<NodeIndex>; OPERATOR_COUNT] {
+        self.groups.get(group).map_or([None; _], |group| group.nodes)
+    }
+
+    /// Returns the lowest shard that moves to `group` next.
+    pub fn find_first_arriving_shard(&self, group: GroupId) -> Option<ShardId> {
+        self.iter_shards().find(|shard| self.later_groups[usize::from(shard.0)].contains(&group))
     }
 
     /// Whether `node` answers for `shard` from a later group than the client's.
@@ -620,7 +646,16 @@ impl Sessions {
         operators: OperatorSet,
         message: &ClientMessage,
     ) {
-        let recipients = self.get_nodes(shard).into_iter().flatten().filter(|&index| {
+        self.send_to_group(self.get_group(shard), operators, message);
+    }
+
+    pub fn send_to_group(
+        &mut self,
+        group: GroupId,
+        operators: OperatorSet,
+        message: &ClientMessage,
+    ) {
+        let recipients = self.get_group_nodes(group).into_iter().flatten().filter(|&index| {
             self.nodes[index].session.is_some() && operators.contains(self.nodes[index].operator)
         });
         self.outputs.push_message(recipients, message.clone());

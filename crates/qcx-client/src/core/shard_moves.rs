@@ -3,7 +3,7 @@
 //! The client connects and logs in there as soon as its topology lists the group. It switches when
 //! two of those nodes have announced the group's start, because one of them is honest.
 
-use super::{ClientCore, NodeIndex};
+use super::{ClientCore, InputError, KeyId, NodeIndex, OperatorSet};
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::shard_move::{
@@ -24,6 +24,7 @@ impl ClientCore {
         if shards.is_empty() {
             return;
         }
+        self.context.sealing.inherit_subkeys(&self.context.sessions, group);
         // The deduplication state has moved too, so no event executes twice.
         self.submissions.retry_group(&self.context, group);
         for &shard in &shards {
@@ -33,6 +34,17 @@ impl ClientCore {
         self.feeds.on_shards_moved(&mut self.context, &mut self.lookups, &shards, group);
         self.context.sessions.resample_clocks(self.context.now);
         self.next_tick_at = self.context.now;
+    }
+
+    /// Makes the nodes of the added group tell their clients to send it a copy of each request for
+    /// its shards. `key` is an administrator's. The plan should follow one round trip later.
+    pub fn announce_move(&mut self, key: KeyId, group: GroupId) -> Result<(), InputError> {
+        let sessions = &mut self.context.sessions;
+        if let Some(shard) = sessions.find_first_arriving_shard(group) {
+            sessions.log_in(key, shard)?;
+            sessions.send_to_group(group, OperatorSet::ALL, &ClientMessage::AnnounceMove(group));
+        }
+        Ok(())
     }
 
     /// Asks the connected nodes for the reports that `find_readiness_certificate` uses.

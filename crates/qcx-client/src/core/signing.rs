@@ -21,6 +21,8 @@ const PART_OVERHEAD_BYTES: usize = 18;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct DraftClass {
     pub group: GroupId,
+    /// The group that gets a copy, because the shard is about to move there.
+    pub next_group: Option<GroupId>,
     /// Set for cancellations that must not be refused together with orders.
     pub has_priority: bool,
     pub is_sealed: bool,
@@ -70,6 +72,10 @@ pub(crate) struct SigningJob {
     cluster_id: Digest,
     recipients: OperatorSet,
     seal_plan: Option<SealPlan>,
+    /// Set in the copy for a shard's next group. That group orders it as the source group does the
+    /// original, so requests keep their order whichever of them executes.
+    next_group: Option<GroupId>,
+    copy: Option<Box<Self>>,
     is_claimed: AtomicBool,
     result: OnceLock<SmallVec<[SignedRequest; 1]>>,
 }
@@ -90,7 +96,10 @@ impl SigningJob {
         let parts = SmallVec::<[_; 1]>::from_iter(parts);
         context.statistics.signed_request_count += 1;
         context.statistics.sealed_request_count += u64::from(is_sealed);
-        Self {
+        let next_group = context.sessions.find_announced_group(context.now, parts[0].shard);
+        let mut job = Self {
+            next_group: None,
+            copy: None,
             seal_plan: is_sealed.then(|| SealPlan::new(context, &parts[0], key)),
             parts,
             key: context.sessions.get_key(key).clone(),
@@ -98,7 +107,33 @@ impl SigningJob {
             recipients,
             is_claimed: AtomicBool::new(false),
             result: OnceLock::new(),
+        };
+        // A copy delays a denial until the expiry, and approved events compete with no order.
+        let next_group = next_group.filter(|_| job.parts[0].approvals.is_empty());
+        job.copy = next_group.map(|group| Box::new(job.create_copy(context, group)));
+        job
+    }
+
+    /// Its digest differs, so that its refusals do not count, and it expires before the original.
+    fn create_copy(&self, context: &Context, group: GroupId) -> Self {
+        let mut parts = self.parts.clone();
+        parts
+            .iter_mut()
+            .for_each(|part| part.expires_at = part.expires_at - Duration::from_nanos(1));
+        Self {
+            seal_plan: self.seal_plan.as_ref().map(|plan| plan.create_copy(context, group)),
+            parts,
+            key: self.key.clone(),
+            next_group: Some(group),
+            copy: None,
+            is_claimed: AtomicBool::new(false),
+            result: OnceLock::new(),
+            ..*self
         }
+    }
+
+    pub(super) fn has_copy(&self) -> bool {
+        self.copy.is_some()
     }
 
     pub(super) fn part_count(&self) -> usize {
@@ -118,16 +153,32 @@ impl SigningJob {
 
     /// Signs the request ahead of `send_request`. Returns false if another thread has begun to.
     pub fn try_sign(&self) -> bool {
-        !self.is_claimed.swap(true, Relaxed) && self.result.set(self.sign_request()).is_ok()
+        !self.is_claimed.swap(true, Relaxed)
+            && self.result.set(self.sign_request()).is_ok()
+            && self.copy.as_ref().is_none_or(|copy| copy.try_sign())
+    }
+
+    fn send_versions(
+        &self,
+        Context { sessions, .. }: &mut Context,
+    ) -> SmallVec<[SignedRequest; 1]> {
+        self.is_claimed.store(true, Relaxed);
+        let versions = self.result.get().cloned().unwrap_or_else(|| self.sign_request());
+        for request in versions.iter().cloned() {
+            let (group, message) = match self.next_group {
+                Some(group) => (group, ClientMessage::SubmitCopy { group, request }),
+                None => (sessions.get_group(request.first_shard()), ClientMessage::Submit(request)),
+            };
+            sessions.send_to_group(group, self.recipients, &message);
+        }
+        versions
     }
 
     /// Never waits for another thread, which may have been preempted: it signs the request again.
     pub(super) fn send_request(&self, context: &mut Context) -> SignedRequest {
-        self.is_claimed.store(true, Relaxed);
-        let mut versions = self.result.get().cloned().unwrap_or_else(|| self.sign_request());
-        for version in &versions {
-            let message = ClientMessage::Submit(version.clone());
-            context.sessions.send_message(version.first_shard(), self.recipients, &message);
+        let mut versions = self.send_versions(context);
+        if let Some(copy) = &self.copy {
+            copy.send_versions(context);
         }
         // An outcome names the event, but a skip names the digest. So retries track the versions in turn.
         let signed = versions.swap_remove(context.statistics.retry_count as usize % versions.len());

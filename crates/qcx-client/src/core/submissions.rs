@@ -156,7 +156,12 @@ impl Submissions {
                     drafts.by_ref().take(job.part_count())
                 {
                     let (shard, after) = (request.shard, request.after);
-                    let part = SignedPart { request: signed.clone(), shard, after };
+                    let part = SignedPart {
+                        request: signed.clone(),
+                        shard,
+                        after,
+                        has_copy: job.has_copy(),
+                    };
                     self.update_pipeline(space, |pipeline, digests| {
                         let serial = pipeline.add_sent_request(part, submissions, context.now);
                         digests.insert(signed.digest(), space, serial);
@@ -184,7 +189,8 @@ impl Submissions {
                 && request.events.iter().all(|event| event.action.is_cancellation());
             let is_sealed = must_seal(context, space, &request);
             let group = context.sessions.get_group(space.shard);
-            let class = DraftClass { group, has_priority, is_sealed };
+            let next_group = context.sessions.find_announced_group(context.now, space.shard);
+            let class = DraftClass { group, next_group, has_priority, is_sealed };
             Some(Draft { class, space, request, submissions })
         }));
         self.flush_queue = flush_queue;

@@ -411,7 +411,10 @@ impl Venue {
         let Some(mut connection) = self.replicas[node].connection.take() else { return };
         let replica = &mut self.replicas[node];
         match message {
-            ClientMessage::CallSource { .. } | ClientMessage::RequestReadiness => {
+            ClientMessage::CallSource { .. }
+            | ClientMessage::RequestReadiness
+            | ClientMessage::AnnounceMove(_)
+            | ClientMessage::SubmitCopy { .. } => {
                 panic!("a client sent CallSource")
             }
             ClientMessage::GetSubkeys { key } => {

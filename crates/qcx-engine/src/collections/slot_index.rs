@@ -27,6 +27,7 @@ struct Bucket {
 const EMPTY: Bucket = Bucket { hash: 0, slot: u32::MAX };
 
 /// Linear probing in a power-of-two number of buckets, of which at most 5/8 are occupied.
+#[derive(Clone)]
 struct Partition {
     buckets: Box<[Bucket]>,
     occupied_count: usize,
@@ -105,6 +106,7 @@ impl Probe<'_> {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct SlotIndex<K> {
     partitions: SmallVec<[Partition; 1]>,
     hasher: RandomState,

@@ -1,14 +1,14 @@
 //! Freezes a shard in its source group, and resumes it in an added group.
 
 use super::{ActionResult, ShardEngine, reject_if};
-use crate::account::{Account, AccountIndex, Accounts};
+use crate::account::{Account, Accounts};
+use crate::collections::SlotIndex;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::shard_move::{GroupDefinition, MovePlan};
 use qcx_protocol::{AccountId, GroupId, OrderNumber, Timestamp};
-use std::collections::BTreeMap;
 
 impl ShardEngine {
     pub(super) fn move_to_dedicated_group(&mut self) -> ActionResult {
@@ -59,11 +59,11 @@ impl ShardEngine {
         self.is_frozen = self.has_left_host_group();
     }
 
+    /// It is fast after `share_snapshot`.
     pub fn get_history_extent(&self) -> HistoryExtent {
-        let ids = self.accounts.iter().map(|account| account.id);
         HistoryExtent {
             accounts: self.accounts.clone(),
-            account_indexes: ids.zip(0..).collect(),
+            account_indexes: self.account_indexes.clone(),
             market_feed_index: self.market_feed_index,
             rules_version: self.rules_version(),
         }
@@ -73,14 +73,15 @@ impl ShardEngine {
 /// The outcomes and updates that a shard had produced at one moment.
 pub struct HistoryExtent {
     accounts: Accounts,
-    account_indexes: BTreeMap<AccountId, AccountIndex>,
+    account_indexes: SlotIndex<AccountId>,
     market_feed_index: u64,
     rules_version: RulesVersion,
 }
 
 impl HistoryExtent {
     fn find_account(&self, id: AccountId) -> Option<&Account> {
-        self.account_indexes.get(&id).map(|&index| &self.accounts[index])
+        let index = self.account_indexes.find(id, |index| self.accounts[index].id == id)?;
+        Some(&self.accounts[index])
     }
 
     /// Whether `number` had executed or was below the deduplication floor.

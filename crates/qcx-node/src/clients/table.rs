@@ -486,10 +486,15 @@ impl Client {
 /// Roughly the microseconds that the frontend needs. Admission limits an account's requests instead.
 fn estimate_call_cost(message: &ClientFrame, frame_size: usize, has_account: bool) -> usize {
     match message {
-        ClientFrame::Request(_) if has_account => 0,
+        ClientFrame::Request(_) | ClientFrame::Other(ClientMessage::SubmitCopy { .. })
+            if has_account =>
+        {
+            0
+        }
         ClientFrame::Request(_)
         | ClientFrame::Other(
             ClientMessage::Submit(_)
+            | ClientMessage::SubmitCopy { .. }
             | ClientMessage::Login { .. }
             | ClientMessage::SharedLogin { .. },
         ) => 16,

@@ -365,6 +365,13 @@ def create_vectors():
         if not isinstance(kind, str)
     }
     values["ClientMessage"][0] = submit
+    # Only a signed request decodes as one.
+    for message in values["ClientMessage"] + values["NodeMessage"]:
+        if "SubmitCopy" in message:
+            message["SubmitCopy"]["request"] = list(request_bytes)
+        elif "SourceBlock" in message:
+            message["SourceBlock"]["block"]["requests"] = [list(request_bytes)]
+    values["SourceBlock"][0]["requests"] = [list(request_bytes)]
     # The text form of a receipt omits a null time.
     values["Receipt"][0]["update"]["time"] = generate_value("Timestamp")
     return {

@@ -92,6 +92,6 @@ impl CertifiedHistory<'_> {
             return Ok(GroupState::new(genesis, group));
         }
         let engines = restore_stored_engines(&*self.disk, genesis, &self.committees, group)?;
-        Ok(GroupState::from_engines(genesis, group, engines))
+        Ok(GroupState::from_hashed_engines(genesis, group, engines))
     }
 }

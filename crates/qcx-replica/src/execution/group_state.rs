@@ -12,12 +12,12 @@ use super::shard_output::ShardOutput;
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
 use crate::verification::VerifiedBlock;
-use qcx_engine::{Recipients, ShardEngine, ShardSnapshot, Venue};
+use qcx_engine::{Recipients, ShardEngine, ShardSnapshot, StateTree, Venue};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::{MerkleProof, MerkleTree};
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
-use qcx_protocol::shard_move::GroupDefinition;
+use qcx_protocol::shard_move::{GroupDefinition, SourceBlock};
 use qcx_protocol::{Committee, Digest, Genesis, GroupId, Height, ShardId, Timestamp};
 use rayon::prelude::*;
 use std::cmp::Reverse;
@@ -80,14 +80,23 @@ impl GroupState {
 
     /// Creates the state at height 0. `engines` are in shard order.
     pub fn from_engines(genesis: &Genesis, group: GroupId, engines: Vec<ShardEngine>) -> Self {
-        let shards = Vec::from_iter(engines.iter().map(ShardEngine::shard));
+        let engines = engines.into_par_iter().with_max_len(1).map(add_tree);
+        Self::from_hashed_engines(genesis, group, engines.collect())
+    }
+
+    pub fn from_hashed_engines(
+        genesis: &Genesis,
+        group: GroupId,
+        engines: Vec<(ShardEngine, StateTree)>,
+    ) -> Self {
+        let shards = Vec::from_iter(engines.iter().map(|(engine, _)| engine.shard()));
         Self {
             venue: Venue::new(genesis),
             group,
             header: None,
             committees: Arc::default(),
             router: ShardRouter::new(genesis, &shards),
-            lanes: create_lanes(engines.into_par_iter().with_max_len(1), group, 0),
+            lanes: create_lanes(engines, group, 0),
             blocks: VecDeque::new(),
             snapshots: VecDeque::new(),
             generation: 0,
@@ -345,7 +354,7 @@ impl GroupState {
             (snapshot, &self.venue);
         let engines =
             shards.into_par_iter().with_max_len(1).map(|shard| ShardEngine::restore(venue, shard));
-        let mut lanes = create_lanes(engines, header.group, header.height);
+        let mut lanes = create_lanes(engines.map(add_tree).collect(), header.group, header.height);
         for lane in &mut lanes {
             if let Some(lagging) = lagging_shards.remove(&lane.shard) {
                 lane.restore_lag(lagging);
@@ -406,11 +415,36 @@ impl GroupState {
         })
     }
 
-    /// Returns a frozen shard's state, with its path to the latest header's `state_root`.
-    pub fn prove_final_state(&self, shard: ShardId) -> Option<(ShardSnapshot, MerkleProof)> {
-        let index = self.router.find_lane(shard)?;
-        let snapshot = self.lanes[index].get_published_final_state()?.clone();
-        Some((snapshot, build_state_tree(&self.lanes).prove_leaf(index as u32)))
+    /// Returns the path from a frozen shard's root to the latest header's `state_root`.
+    pub fn prove_final_state(&self, shard: ShardId) -> Option<MerkleProof> {
+        let index = self.router.find_lane(shard).filter(|_| self.is_shard_frozen(shard))?;
+        Some(build_state_tree(&self.lanes).prove_leaf(index as u32))
+    }
+
+    /// Returns the shard's latest state with its height, unless a job owns it.
+    pub fn share_latest_snapshot(&mut self, shard: ShardId) -> Option<(Height, ShardSnapshot)> {
+        let lane = &mut self.lanes[self.router.find_lane(shard)?];
+        Some((lane.executed_height, lane.get_engine_mut()?.share_snapshot()))
+    }
+
+    /// Returns what `shards` execute of each queued block above `height`.
+    pub fn list_source_blocks(&self, height: Height, shards: &[ShardId]) -> Vec<SourceBlock> {
+        let blocks = self.blocks.iter().filter(|block| block.height > height).map(|block| {
+            let lanes = shards.iter().filter_map(|&shard| self.router.find_lane(shard));
+            let parts = lanes.flat_map(|lane| block.list_parts(lane));
+            let mut indexes = Vec::from_iter(parts.map(|&(index, _)| index as usize));
+            indexes.sort_unstable();
+            indexes.dedup();
+            let requests = &block.block.certified().requests;
+            SourceBlock {
+                height: block.height,
+                epoch: block.committees.last().map_or(0, |latest| latest.epoch),
+                time: block.time,
+                skips_lost_sequences: block.skips_lost_sequences,
+                requests: indexes.into_iter().map(|index| requests[index].clone()).collect(),
+            }
+        });
+        blocks.collect()
     }
 
     pub fn hosts_shard(&self, shard: ShardId) -> bool {
@@ -447,14 +481,19 @@ impl GroupState {
     }
 }
 
+fn add_tree(engine: ShardEngine) -> (ShardEngine, StateTree) {
+    let tree = StateTree::new(&engine);
+    (engine, tree)
+}
+
 fn create_lanes(
-    engines: impl IndexedParallelIterator<Item = ShardEngine>,
+    engines: Vec<(ShardEngine, StateTree)>,
     group: GroupId,
     height: Height,
 ) -> Vec<Lane> {
-    let lanes = engines.enumerate().map(|(index, mut engine)| {
+    let lanes = engines.into_iter().enumerate().map(|(index, (mut engine, tree))| {
         engine.set_host_group(group);
-        Lane::new(index, engine, height)
+        Lane::new(index, engine, tree, height)
     });
     lanes.collect()
 }

@@ -31,7 +31,7 @@ pub struct Lane {
     work_progress: Arc<WorkProgress>,
     /// The engine's, at `executed_height`.
     pub status: EngineStatus,
-    /// How many committees the engine knows.
+    /// How many committees the lane has given the engine.
     committee_count: usize,
     pub executed_height: Height,
     /// The batches that follow `outputs` and are not hashed yet, oldest first.
@@ -78,15 +78,19 @@ impl LaggingShard {
 }
 
 impl Lane {
-    pub fn new(index: LaneIndex, engine: ShardEngine, executed_height: Height) -> Self {
-        let tree = StateTree::new(&engine);
+    pub fn new(
+        index: LaneIndex,
+        engine: ShardEngine,
+        tree: StateTree,
+        executed_height: Height,
+    ) -> Self {
         Self {
             shard: engine.shard(),
             index,
             shared_execution: None,
             work_progress: engine.work_progress().clone(),
             status: EngineStatus::new(&engine),
-            committee_count: 1,
+            committee_count: 0,
             executed_height,
             unhashed_timings: VecDeque::new(),
             unhashed_blocks: Vec::new(),
@@ -151,6 +155,10 @@ impl Lane {
     /// The engine may be ahead of the latest header.
     pub fn get_engine(&self) -> Option<&ShardEngine> {
         self.engine.as_deref()
+    }
+
+    pub fn get_engine_mut(&mut self) -> Option<&mut ShardEngine> {
+        self.engine.as_deref_mut()
     }
 
     /// Returns the engine if its state is the one in the header at `height`.

@@ -170,6 +170,11 @@ impl Execution {
         }
     }
 
+    /// The frontends already have the keys of the state.
+    pub(crate) fn skip_key_publication(&mut self) {
+        self.has_published_keys = true;
+    }
+
     pub(crate) fn set_final_state_missing(&mut self, is_missing: bool) {
         self.status.is_final_state_missing = is_missing;
     }
@@ -281,8 +286,16 @@ impl Execution {
     fn serve_added_group(&mut self, input: SourceInput, outbox: &mut Outbox) {
         match input {
             SourceInput::Call { connection, call, request } => match request {
-                SourceRequest::FinalState { shard, offset } => {
-                    self.exports.add_call((connection, shard), call, offset, outbox)
+                SourceRequest::StreamBlocks(shards)
+                    if shards.iter().all(|&shard| self.state.hosts_shard(shard)) =>
+                {
+                    self.exports.start_transfer(connection, call, shards)
+                }
+                SourceRequest::Snapshot { shard, offset } => {
+                    self.exports.request_snapshot((connection, call), shard, offset, outbox)
+                }
+                SourceRequest::FinalProof(shard) => {
+                    self.exports.request_proof((connection, call), shard)
                 }
                 SourceRequest::Lookup(lookup)
                     if lookup.iter_shards().all(|shard| self.state.is_shard_frozen(shard)) =>
@@ -295,12 +308,12 @@ impl Execution {
                         self.notify_frontends(FrontendNotice::DestinationReady(report), outbox);
                     }
                 }
-                SourceRequest::Lookup(_) => {
+                SourceRequest::Lookup(_) | SourceRequest::StreamBlocks(_) => {
                     Caller { connection, call }.refuse_call(RefusalCause::Unavailable, outbox)
                 }
             },
-            SourceInput::Encoded { connection, shard, bytes } => {
-                self.exports.add_encoding((connection, shard), bytes, outbox)
+            SourceInput::Encoded { connection, call, shard, bytes } => {
+                self.exports.add_encoding((connection, call), shard, bytes, outbox)
             }
         }
     }
@@ -356,6 +369,7 @@ impl Execution {
             self.state.push_block(verified, committees, block.time, block.snapshot.is_some());
             self.ordering_snapshots.extend(block.snapshot.map(|snapshot| *snapshot));
         }
+        self.exports.send_blocks(self.context.group, &mut self.state, outbox);
         while let Some(batch) = self.state.take_batch() {
             self.publish_batch(batch, now, outbox)?;
         }

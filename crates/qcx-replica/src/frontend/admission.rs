@@ -241,16 +241,17 @@ impl Admission {
         &mut self,
         connection: ConnectionId,
         request: &SignedRequest,
-
+        copy_group: Option<GroupId>,
         sessions: &Sessions,
         now: Timestamp,
     ) -> Result<(GroupId, Sender), RefusalCause> {
-        let group = match request.get_seal() {
-            Some(seal) => self.routes.check_route(self.check_seal(seal)?, request)?,
+        let sealed_group = request.get_seal().map(|seal| self.check_seal(seal)).transpose()?;
+        let group = match sealed_group.or(copy_group) {
+            Some(group) => self.routes.check_route(group, request)?,
             None => self.routes.route_request(request)?,
         };
         let state = &self.groups[&group];
-        if !self.routes.has_state(group)
+        if !self.routes.admits_requests(group, now)
             || (self.config.requires_ready_destination
                 && self.routes.has_move_to_unready_group(group, request, now))
         {
@@ -285,6 +286,12 @@ impl Admission {
             Sender::Anonymous
         };
         Ok((group, sender))
+    }
+
+    /// Returns no key unless `group` is an added group that waits for its shards.
+    pub fn list_administrators(&self, group: GroupId) -> &[PublicKey] {
+        let shard = self.routes.find_awaited_shard(group);
+        shard.map_or(&[], |shard| &self.authorities[usize::from(shard.0)].administrators.keys)
     }
 
     /// Whether the approvals name a threshold of distinct keys of the authority and no other key.

@@ -55,6 +55,12 @@ pub enum FrontendNotice {
     /// From execution: this operator's replica of an added group has just reported that its group
     /// could run the shards that this group has for it.
     DestinationReady(Box<ReadinessReport>),
+    /// From execution: like `Keys`, for an added group that mirrors its shards.
+    MirroredKeys { changes: Arc<[KeyChange]>, is_complete: bool },
+    /// From execution: the added group has started with those keys. Complete `Keys` imply that too.
+    Started,
+    /// From a frontend: an administrator is about to submit the added group's plan.
+    MoveAnnounced,
     /// From execution: a batch to deliver, with this operator's signature on its header.
     Batch(Arc<ExecutedBatch>, OperatorSignature),
     /// From a follower's execution: a batch to deliver, with a quorum of signatures.

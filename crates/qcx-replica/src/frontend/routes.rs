@@ -3,7 +3,7 @@
 use super::FrontendContext;
 use qcx_protocol::event::Action;
 use qcx_protocol::message::{NodeMessage, RefusalCause};
-use qcx_protocol::shard_move::ReadinessReport;
+use qcx_protocol::shard_move::{MOVE_NOTICE_DURATION, ReadinessReport};
 use qcx_protocol::{GroupId, RequestClass, ShardId, SignedRequest, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +18,8 @@ pub struct Routes {
     current_groups: Vec<Option<GroupId>>,
     /// The added groups that have their state.
     started_groups: BTreeSet<GroupId>,
+    /// Until when each added group admits requests without its state.
+    notice_ends: BTreeMap<GroupId, Timestamp>,
     /// By source group and added group, with the time of arrival.
     reports: BTreeMap<(GroupId, GroupId), (ReadinessReport, Timestamp)>,
 }
@@ -35,6 +37,7 @@ impl Routes {
             current_groups: shard_groups.iter().map(|groups| groups.first().copied()).collect(),
             shard_groups,
             started_groups: BTreeSet::new(),
+            notice_ends: BTreeMap::new(),
             reports: BTreeMap::new(),
         }
     }
@@ -81,7 +84,28 @@ impl Routes {
         is_new
     }
 
-    pub fn has_state(&self, group: GroupId) -> bool {
+    /// Returns the first shard of `group`, if that is a hosted added group that has not started.
+    pub fn find_awaited_shard(&self, group: GroupId) -> Option<ShardId> {
+        let index = self.shard_groups.iter().position(|groups| groups.contains(&group))?;
+        (!self.has_state(group)).then_some(ShardId(index as u16))
+    }
+
+    /// Returns whether the clients must hear of it. They hear of repetitions at most ten times in one notice.
+    pub fn record_notice(&mut self, group: GroupId, now: Timestamp) -> bool {
+        let (end, new_end) =
+            (self.notice_ends.entry(group).or_default(), now + MOVE_NOTICE_DURATION);
+        let is_new = new_end - *end >= MOVE_NOTICE_DURATION / 10;
+        if is_new {
+            *end = new_end;
+        }
+        is_new
+    }
+
+    pub fn admits_requests(&self, group: GroupId, now: Timestamp) -> bool {
+        self.has_state(group) || self.notice_ends.get(&group).is_some_and(|&end| now < end)
+    }
+
+    fn has_state(&self, group: GroupId) -> bool {
         !group.is_added() || self.started_groups.contains(&group)
     }
 

@@ -135,6 +135,12 @@ impl Frontend {
         outbox.push(Effect::SendToClients(self.sessions.list_connections(), message));
     }
 
+    fn announce_start(&mut self, group: GroupId, outbox: &mut Outbox) {
+        if self.admission.routes.record_start(group) {
+            self.send_to_all_clients(create_announcement(group), outbox);
+        }
+    }
+
     fn set_topology(&mut self, topology: Arc<ServedTopology>, outbox: &mut Outbox) {
         let previous =
             std::mem::replace(&mut self.topology, (topology.version > 0).then_some(topology));
@@ -202,8 +208,18 @@ impl Frontend {
             FrontendNotice::Keys { changes, is_complete } => {
                 self.admission.apply_key_changes(group, &changes, is_complete);
                 self.apply_rules_changes(&changes, outbox);
-                if is_complete && self.admission.routes.record_start(group) {
-                    self.send_to_all_clients(create_announcement(group), outbox);
+                if is_complete {
+                    self.announce_start(group, outbox);
+                }
+            }
+            FrontendNotice::MirroredKeys { changes, is_complete } => {
+                self.admission.apply_key_changes(group, &changes, is_complete);
+                self.apply_rules_changes(&changes, outbox);
+            }
+            FrontendNotice::Started => self.announce_start(group, outbox),
+            FrontendNotice::MoveAnnounced => {
+                if self.admission.routes.record_notice(group, now) {
+                    self.send_to_all_clients(NodeMessage::MoveAnnounced(group), outbox);
                 }
             }
             FrontendNotice::Dropped(requests) => {
@@ -291,11 +307,16 @@ impl Frontend {
             }
         }));
         for (connection, message, received_at) in messages.drain(..) {
-            let ClientMessage::Submit(request) = message else {
-                self.process_call(connection, message, now, outbox);
-                continue;
+            let (request, group) = match message {
+                ClientMessage::Submit(request) => (request, None),
+                ClientMessage::SubmitCopy { group, request } => (request, Some(group)),
+                message => {
+                    self.process_call(connection, message, now, outbox);
+                    continue;
+                }
             };
-            let result = self.admission.classify_request(connection, &request, &self.sessions, now);
+            let result =
+                self.admission.classify_request(connection, &request, group, &self.sessions, now);
             let Some(session) = self.sessions.get_mut(connection) else { continue };
             match result {
                 Ok((group, sender)) => {
@@ -349,7 +370,7 @@ impl Stage for Frontend {
                 ClientMessage::Hello { protocol_version } => {
                     self.answer_hello(connection, protocol_version, outbox);
                 }
-                ClientMessage::Submit(request)
+                ClientMessage::Submit(request) | ClientMessage::SubmitCopy { request, .. }
                     if request.has_legacy_format() && self.min_protocol_version > 1 =>
                 {
                     self.evict_outdated_client(connection, 1, outbox);

@@ -2,19 +2,22 @@
 //! starts when the states of all its shards have arrived.
 
 use super::final_state::{check_destination, restore_stored_engines};
+use super::mirror::{FinalShard, Mirror};
 use super::source_link::{SourceLink, refuse_call};
+use super::transfer::Transfer;
 use super::{DestinationInput, FinalState, FinalStateError, LoadedShard, SourceInput};
 use crate::checkpoints::CheckpointInput;
 use crate::execution::{
     Execution, ExecutionConfig, ExecutionError, ExecutionInput, ExecutionSnapshot, GroupState,
 };
+use crate::frontend::FrontendNotice;
 use crate::history::LookupInput;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, ReplicaContext, ReplicaError, ReplicaInput, Stage};
-use qcx_engine::{HistoryExtent, ShardEngine};
+use qcx_engine::HistoryExtent;
 use qcx_protocol::message::{FeedRange, Lookup, RefusalCause};
-use qcx_protocol::shard_move::GroupDefinition;
-use qcx_protocol::{GroupId, ShardId, Timestamp, codec};
+use qcx_protocol::shard_move::{GroupDefinition, ReadinessReport, SourceRequest};
+use qcx_protocol::{GroupId, ShardId, Timestamp};
 use qcx_storage::Disk;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,7 +39,11 @@ pub struct DestinationExecution {
     /// Shows which outcomes and updates of each shard precede its move.
     source_extents: BTreeMap<ShardId, HistoryExtent>,
     /// The shards that wait for the others.
-    downloaded: BTreeMap<ShardId, (ShardEngine, FinalState)>,
+    final_shards: BTreeMap<ShardId, FinalShard>,
+    /// By source group, until its shards are in `final_shards`.
+    transfers: BTreeMap<GroupId, Transfer>,
+    /// Whether the frontends have the keys of all mirrors, and so can admit copies of requests.
+    has_published_keys: bool,
     is_final_state_stored: bool,
     /// By source group.
     links: BTreeMap<GroupId, SourceLink>,
@@ -60,7 +67,9 @@ impl DestinationExecution {
             early_inputs: Vec::new(),
             checkpoint_fetch_at: None,
             source_extents: BTreeMap::new(),
-            downloaded: BTreeMap::new(),
+            final_shards: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            has_published_keys: false,
             is_final_state_stored: false,
             links: definition.list_sources().into_iter().map(create_link).collect(),
             has_started: false,
@@ -73,10 +82,6 @@ impl DestinationExecution {
 
     fn get_link(&mut self, source: GroupId) -> &mut SourceLink {
         self.links.get_mut(&source).expect("each source group has a link")
-    }
-
-    fn get_shard_link(&mut self, shard: ShardId) -> &mut SourceLink {
-        self.get_link(self.definition.find_source(shard).expect("the group has the shard"))
     }
 
     fn spawn_job(
@@ -97,45 +102,115 @@ impl DestinationExecution {
             let committees = context.committees.get_chain();
             let engines =
                 restore_stored_engines(&*disk, &context.genesis, &committees, context.group)?;
-            engines.into_iter().map(|engine| LoadedShard::new(engine, &definition)).collect()
+            let shards = engines.into_iter().map(|(engine, tree)| {
+                check_destination(&engine, &definition)?;
+                Ok(LoadedShard { extent: engine.get_history_extent(), engine, tree })
+            });
+            shards.collect()
         };
         self.spawn_job(move || DestinationInput::Read(read()), outbox);
     }
 
-    fn verify_download(&self, shard: ShardId, bytes: Vec<u8>, outbox: &mut Outbox) {
-        let (context, definition) = (self.context.clone(), self.definition.clone());
-        let verify = move || {
-            let state: FinalState = codec::decode(&bytes)?;
-            let engine = state.restore_engine(&context.genesis, &context.committees.get_chain())?;
-            if engine.shard() != shard {
-                return Err(FinalStateError::Unproven(shard));
-            }
-            Ok(Box::new((LoadedShard::new(engine, &definition)?, state)))
-        };
-        self.spawn_job(move || DestinationInput::Downloaded(shard, verify()), outbox);
+    fn notify_frontends(&self, notice: FrontendNotice, outbox: &mut Outbox) {
+        outbox.push(Effect::NotifyFrontends(self.context.group, notice));
     }
 
-    fn accept_shard(&mut self, loaded: LoadedShard, outbox: &mut Outbox) -> ShardEngine {
-        let LoadedShard { engine, extent } = loaded;
-        let shard = engine.shard();
-        tracing::info!(%shard, sequence = engine.sequence(), "verified the final state");
-        // Under an earlier clock, the engine would find every request expired.
-        let input = ReplicaInput::Ordering(OrderingInput::MoveTime(engine.time()));
-        outbox.push(Effect::Deliver(self.context.group, input));
-        self.source_extents.insert(shard, extent);
-        engine
-    }
-
-    /// Does nothing if a checkpoint has started execution.
-    fn start_from_engines(
-        &mut self,
-        engines: Vec<ShardEngine>,
-        now: Timestamp,
-        outbox: &mut Outbox,
-    ) {
+    /// Starts execution, unless a checkpoint has. `shards` are all of the group, in order.
+    fn accept_shards(&mut self, shards: Vec<LoadedShard>, now: Timestamp, outbox: &mut Outbox) {
+        let (group, mut engines) = (self.context.group, Vec::new());
+        tracing::info!(%group, shard_count = shards.len(), "verified the final states");
+        for LoadedShard { engine, tree, extent } in shards {
+            // Under an earlier clock, the engine would find every request expired.
+            let input = ReplicaInput::Ordering(OrderingInput::MoveTime(engine.time()));
+            outbox.push(Effect::Deliver(group, input));
+            self.source_extents.insert(engine.shard(), extent);
+            engines.push((engine, tree));
+        }
         if self.execution.is_none() {
-            let ReplicaContext { genesis, group, .. } = &self.context;
-            self.start_execution(GroupState::from_engines(genesis, *group, engines), now, outbox);
+            let state = GroupState::from_hashed_engines(&self.context.genesis, group, engines);
+            let has_keys = std::mem::take(&mut self.has_published_keys);
+            self.start_execution(state, now, outbox);
+            if let Some(execution) = self.execution.as_mut().filter(|_| has_keys) {
+                execution.skip_key_publication();
+                self.notify_frontends(FrontendNotice::Started, outbox);
+            }
+        }
+    }
+
+    /// Returns when to call again.
+    fn advance_transfers(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        if self.transfers.is_empty() {
+            return None;
+        }
+        self.transfers.retain(|_, transfer| {
+            let Some(shards) = transfer.take_final_shards() else { return true };
+            self.final_shards
+                .extend(shards.into_iter().map(|shard| (shard.snapshot.shard(), shard)));
+            false
+        });
+        if self.transfers.is_empty() {
+            self.finish_transfers(now, outbox);
+            return None;
+        }
+        let needs_keys = self.publish_keys(outbox);
+        let deadlines = self.transfers.iter_mut().filter_map(|(source, transfer)| {
+            if !needs_keys {
+                transfer.spawn_job(outbox);
+            }
+            transfer.send_calls(self.links.get_mut(source)?, now, outbox)
+        });
+        deadlines.min()
+    }
+
+    /// Gives the frontends all keys once every mirror is loaded, and again after one has restarted.
+    /// Returns whether that waits only for running jobs.
+    fn publish_keys(&mut self, outbox: &mut Outbox) -> bool {
+        let mirrors = self.transfers.values().map(Transfer::get_mirror);
+        let loaded = mirrors.map(|mirror| mirror.filter(|mirror| mirror.is_loaded()));
+        let Some(mirrors) = loaded.collect::<Option<Vec<_>>>().filter(|_| self.execution.is_none())
+        else {
+            self.has_published_keys = false;
+            return false;
+        };
+        if !self.has_published_keys && mirrors.iter().all(|mirror| mirror.is_idle()) {
+            let final_keys =
+                self.final_shards.values().flat_map(|shard| shard.loaded.engine.list_keys());
+            let changes =
+                mirrors.into_iter().flat_map(Mirror::iter_keys).chain(final_keys).collect();
+            self.notify_frontends(
+                FrontendNotice::MirroredKeys { changes, is_complete: true },
+                outbox,
+            );
+            self.has_published_keys = true;
+        }
+        !self.has_published_keys
+    }
+
+    /// Execution does not wait for the write, because the source groups keep the states.
+    fn finish_transfers(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let shards = std::mem::take(&mut self.final_shards).into_values();
+        let (shards, states): (_, Vec<_>) = shards
+            .map(|FinalShard { loaded, snapshot, proof }| (loaded, (snapshot, proof)))
+            .unzip();
+        self.accept_shards(shards, now, outbox);
+        let (disk, group) = (self.disk.clone(), self.context.group);
+        let write =
+            move || {
+                let states = states.into_iter().map(|(snapshot, (certificate, proof))| {
+                    FinalState { certificate, proof, snapshot: snapshot.encode().into() }
+                });
+                FinalState::write_all(&*disk, group, &Vec::from_iter(states))
+            };
+        self.spawn_job(move || DestinationInput::Stored(write()), outbox);
+    }
+
+    /// The report is this operator's signature of the readiness certificate.
+    fn report_readiness(&mut self, source: GroupId, outbox: &mut Outbox) {
+        let mut mirrors = self.transfers.values().map(Transfer::get_mirror);
+        if self.has_published_keys && mirrors.all(|mirror| mirror.is_some_and(Mirror::is_current)) {
+            let definition = (*self.definition).clone();
+            let report = ReadinessReport { signature: self.context.sign(&definition), definition };
+            self.get_link(source).send_call(SourceRequest::ReportReadiness(report.into()), outbox);
         }
     }
 
@@ -151,53 +226,65 @@ impl DestinationExecution {
         let group = self.context.group;
         match input {
             DestinationInput::Message(source, message) => {
-                if let Some((shard, bytes)) =
-                    self.get_link(source).handle_message(*message, now, outbox)
+                if let Some(link) = self.links.get_mut(&source)
+                    && let Some(message) = link.handle_message(*message, outbox)
+                    && let Some(transfer) = self.transfers.get_mut(&source)
                 {
-                    tracing::info!(%shard, size = bytes.len(), "downloaded the final state");
-                    self.verify_download(shard, bytes, outbox);
+                    transfer.handle_message(message, link, outbox);
                 }
             }
+            DestinationInput::Awaiting(source) => self.report_readiness(source, outbox),
             DestinationInput::Written(source, acknowledgement) => {
                 self.get_link(source).open_window(&acknowledgement)
             }
             DestinationInput::Disconnected(source) => {
-                self.get_link(source).handle_disconnection(now, outbox)
+                self.get_link(source).handle_disconnection(outbox);
+                self.transfers
+                    .get_mut(&source)
+                    .into_iter()
+                    .for_each(Transfer::handle_disconnection);
             }
             DestinationInput::Read(Ok(shards)) => {
-                let engines = shards.into_iter().map(|loaded| self.accept_shard(loaded, outbox));
-                let engines = engines.collect();
-                self.start_from_engines(engines, now, outbox);
+                self.accept_shards(shards, now, outbox);
                 self.is_final_state_stored = true;
             }
             DestinationInput::Read(Err(error @ FinalStateError::WrongGroup { .. })) => {
                 outbox.push(Effect::Halt(format!("group {group}: {error}")));
             }
+            DestinationInput::Read(Err(error)) if self.context.follower_sources.is_some() => {
+                let cause = match error {
+                    FinalStateError::Missing => "they are missing or corrupt".to_owned(),
+                    error => error.to_string(),
+                };
+                outbox.push(Effect::Halt(format!(
+                    "cannot load the final states of group {group}: {cause}. Copy the file {} from \
+                     that group's directory at a source into this follower's",
+                    qcx_storage::names::FileName::FinalState
+                )));
+            }
             DestinationInput::Read(Err(error)) => {
                 if !matches!(error, FinalStateError::Missing) {
                     tracing::error!(%group, %error, "cannot load the final states; fetching them again");
                 }
-                for shard in self.definition.clone().iter_shards() {
-                    self.get_shard_link(shard).start_download(shard, now);
+                for &source in self.links.keys() {
+                    let transfer =
+                        Transfer::new(self.context.clone(), self.definition.clone(), source);
+                    self.transfers.insert(source, transfer);
                 }
             }
-            DestinationInput::Downloaded(shard, Ok(download)) => {
-                let (loaded, state) = *download;
-                let engine = self.accept_shard(loaded, outbox);
-                self.downloaded.insert(shard, (engine, state));
-                if self.downloaded.len() == self.definition.shards.len() {
-                    let (engines, states): (_, Vec<_>) =
-                        std::mem::take(&mut self.downloaded).into_values().unzip();
-                    self.start_from_engines(engines, now, outbox);
-                    // Execution does not wait for the write, because the source groups keep the states.
-                    let disk = self.disk.clone();
-                    let write = move || FinalState::write_all(&*disk, group, &states);
-                    self.spawn_job(move || DestinationInput::Stored(write()), outbox);
+            DestinationInput::Mirrored(source, call, result) => {
+                let transfer = self.transfers.get_mut(&source);
+                let changes = transfer.map(|transfer| transfer.apply_result(call, result));
+                if let Some(changes) = changes.filter(|changes| !changes.is_empty())
+                    && self.has_published_keys
+                    && self.execution.is_none()
+                {
+                    let notice = FrontendNotice::MirroredKeys {
+                        changes: changes.into(),
+                        is_complete: false,
+                    };
+                    self.notify_frontends(notice, outbox);
                 }
-            }
-            DestinationInput::Downloaded(shard, Err(error)) => {
-                tracing::error!(%shard, %error, "cannot load the final state; fetching it again");
-                self.get_shard_link(shard).retry_download(shard, now);
             }
             DestinationInput::Stored(Ok(())) => self.is_final_state_stored = true,
             DestinationInput::Stored(Err(error)) => {
@@ -296,13 +383,6 @@ impl DestinationExecution {
     }
 }
 
-impl LoadedShard {
-    fn new(engine: ShardEngine, definition: &GroupDefinition) -> Result<Self, FinalStateError> {
-        check_destination(&engine, definition)?;
-        Ok(Self { extent: engine.get_history_extent(), engine })
-    }
-}
-
 impl Stage for DestinationExecution {
     type Input = ExecutionInput;
 
@@ -323,6 +403,7 @@ impl Stage for DestinationExecution {
         if !std::mem::replace(&mut self.has_started, true) {
             self.read_stored_states(outbox);
         }
+        let transfer_deadline = self.advance_transfers(now, outbox);
         let first_index = outbox.len();
         let deadline = self.execution.as_mut().and_then(|execution| {
             execution.set_final_state_missing(!self.is_final_state_stored);
@@ -334,7 +415,7 @@ impl Stage for DestinationExecution {
             let input = ReplicaInput::Checkpoint(CheckpointInput::Fetch { committed_height: 0 });
             outbox.push(Effect::Deliver(self.context.group, input));
         }
-        let link_deadlines = self.links.values_mut().map(|link| link.send_calls(now, outbox));
-        link_deadlines.chain([deadline, self.checkpoint_fetch_at]).flatten().min()
+        self.links.values_mut().for_each(|link| link.send_lookups(outbox));
+        [deadline, transfer_deadline, self.checkpoint_fetch_at].into_iter().flatten().min()
     }
 }

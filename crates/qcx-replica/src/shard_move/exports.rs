@@ -1,11 +1,11 @@
-//! Certifies, encodes and serves the final states of a source group's moved shards.
+//! Serves an added group's replica: its shards' states, the blocks that follow them, and the proofs
+//! of their final states.
 
-use super::{FinalState, SourceInput};
+use super::SourceInput;
 use crate::execution::{ExecutionInput, GroupState};
 use crate::ordering::OrderingInput;
 use crate::{ConnectionId, Effect, Job, Outbox, ReplicaInput};
 use bytes::Bytes;
-use qcx_engine::ShardSnapshot;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::message::{CallId, NodeMessage};
@@ -16,44 +16,125 @@ use std::time::Duration;
 const CHUNK_SIZE: usize = 1 << 20;
 const SEGMENT_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
-#[derive(Default)]
 enum Phase {
-    /// Waits for a new header that covers the move.
-    #[default]
-    Waiting,
-    Certifying(Height, Box<(ShardSnapshot, MerkleProof)>),
+    /// A job owns the engine.
+    AwaitingEngine,
     Encoding,
     Serving(Bytes),
+    /// Waits for a new header that covers the move.
+    AwaitingMove,
+    Certifying(Height, MerkleProof),
 }
 
-#[derive(Default)]
 struct Export {
     phase: Phase,
-    next_request_at: Timestamp,
-    /// With its offset.
-    unanswered_call: Option<(CallId, u64)>,
+    call: CallId,
+}
+
+/// One connection's state.
+struct Transfer {
+    stream_call: CallId,
+    shards: Vec<ShardId>,
+    streamed_height: Height,
+    exports: BTreeMap<ShardId, Export>,
 }
 
 #[derive(Default)]
-pub struct Exports(BTreeMap<(ConnectionId, ShardId), Export>);
+pub struct Exports {
+    transfers: BTreeMap<ConnectionId, Transfer>,
+    next_segment_request_at: Timestamp,
+}
+
+fn send_chunk(connection: ConnectionId, call: CallId, chunk: Bytes, is_last: bool) -> Effect {
+    Effect::SendToClient(connection, NodeMessage::FinalStateChunk { call, chunk, is_last })
+}
 
 impl Exports {
-    pub fn add_call(
-        &mut self,
-        key: (ConnectionId, ShardId),
-        call: CallId,
-        offset: u64,
-        outbox: &mut Outbox,
-    ) {
-        self.0.entry(key).or_default().unanswered_call = Some((call, offset));
-        self.answer_call(key, outbox);
+    pub fn start_transfer(&mut self, connection: ConnectionId, call: CallId, shards: Vec<ShardId>) {
+        let exports = BTreeMap::new();
+        let transfer = Transfer { stream_call: call, shards, streamed_height: 0, exports };
+        self.transfers.insert(connection, transfer);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.0.retain(|&(other, _), _| other != connection);
+        self.transfers.remove(&connection);
     }
 
-    /// Makes an idle `group` commit the block whose header an export waits for. Returns when to call
+    pub fn request_snapshot(
+        &mut self,
+        (connection, call): (ConnectionId, CallId),
+        shard: ShardId,
+        offset: u64,
+        outbox: &mut Outbox,
+    ) {
+        let Some(transfer) = self.transfers.get_mut(&connection) else { return };
+        let export = transfer.exports.entry(shard);
+        let export = export.or_insert(Export { phase: Phase::AwaitingEngine, call });
+        if let Phase::Serving(encoding) = &export.phase {
+            let start = encoding.len().min(offset as usize);
+            let end = encoding.len().min(start + CHUNK_SIZE);
+            let is_last = end == encoding.len();
+            outbox.push(send_chunk(connection, call, encoding.slice(start..end), is_last));
+            if is_last {
+                transfer.exports.remove(&shard);
+            }
+        }
+    }
+
+    pub fn request_proof(&mut self, (connection, call): (ConnectionId, CallId), shard: ShardId) {
+        if let Some(transfer) = self.transfers.get_mut(&connection) {
+            transfer.exports.insert(shard, Export { phase: Phase::AwaitingMove, call });
+        }
+    }
+
+    /// Call after `state` has queued blocks, and before it can drop them.
+    pub fn send_blocks(&mut self, group: GroupId, state: &mut GroupState, outbox: &mut Outbox) {
+        for (&connection, transfer) in &mut self.transfers {
+            for block in state.list_source_blocks(transfer.streamed_height, &transfer.shards) {
+                transfer.streamed_height = block.height;
+                let (call, block) = (transfer.stream_call, Box::new(block));
+                outbox.push(Effect::SendToClient(
+                    connection,
+                    NodeMessage::SourceBlock { call, block },
+                ));
+            }
+            for (&shard, &mut Export { ref mut phase, call }) in &mut transfer.exports {
+                if let Phase::AwaitingEngine = phase
+                    && let Some((height, snapshot)) = state.share_latest_snapshot(shard)
+                {
+                    *phase = Phase::Encoding;
+                    let job = Job::new_blocking(move || {
+                        let bytes = codec::encode(&(height, Bytes::from(snapshot.encode()))).into();
+                        let input = SourceInput::Encoded { connection, call, shard, bytes };
+                        ReplicaInput::Execution(ExecutionInput::Source(input))
+                    });
+                    outbox.push(Effect::Spawn(group, job));
+                }
+            }
+        }
+    }
+
+    pub fn add_encoding(
+        &mut self,
+        (connection, call): (ConnectionId, CallId),
+        shard: ShardId,
+        bytes: Bytes,
+        outbox: &mut Outbox,
+    ) {
+        let transfer = self.transfers.get_mut(&connection);
+        let export = transfer.and_then(|transfer| transfer.exports.get_mut(&shard));
+        if let Some(export) = export.filter(|export| export.call == call) {
+            export.phase = Phase::Serving(bytes);
+            self.request_snapshot((connection, call), shard, 0, outbox);
+        }
+    }
+
+    fn iter_phases(&mut self) -> impl Iterator<Item = (ShardId, &mut Phase)> {
+        let exports = self.transfers.values_mut().flat_map(|transfer| &mut transfer.exports);
+        exports.map(|(&shard, export)| (shard, &mut export.phase))
+    }
+
+    /// Makes an idle `group` commit the block whose header a proof waits for. Returns when to call
     /// again, because a replica that does not vote yet seals no segment.
     pub fn request_header(
         &mut self,
@@ -62,90 +143,47 @@ impl Exports {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Option<Timestamp> {
-        let waiting = self.0.iter_mut().filter(|((_, shard), export)| {
-            matches!(export.phase, Phase::Waiting) && state.is_shard_frozen(*shard)
-        });
-        let deadlines = waiting.map(|(_, export)| {
-            if export.next_request_at <= now {
-                export.next_request_at = now + SEGMENT_REQUEST_INTERVAL;
-                let input = ReplicaInput::Ordering(OrderingInput::RequestSegment);
-                outbox.push(Effect::Deliver(group, input));
-            }
-            export.next_request_at
-        });
-        deadlines.min()
+        self.iter_phases().find(|(shard, phase)| {
+            matches!(phase, Phase::AwaitingMove) && state.is_shard_frozen(*shard)
+        })?;
+        if self.next_segment_request_at <= now {
+            self.next_segment_request_at = now + SEGMENT_REQUEST_INTERVAL;
+            let input = ReplicaInput::Ordering(OrderingInput::RequestSegment);
+            outbox.push(Effect::Deliver(group, input));
+        }
+        Some(self.next_segment_request_at)
     }
 
     /// Call when `state` has a new header, which `add_certificate` will receive.
     pub fn prove_states(&mut self, state: &GroupState) {
-        for (&(_, shard), Export { phase, .. }) in &mut self.0 {
-            if let Phase::Waiting = phase
-                && let Some(proven) = state.prove_final_state(shard)
+        for (shard, phase) in self.iter_phases() {
+            if let Phase::AwaitingMove = phase
+                && let Some(proof) = state.prove_final_state(shard)
             {
-                *phase = Phase::Certifying(state.height(), Box::new(proven));
+                *phase = Phase::Certifying(state.height(), proof);
             }
         }
     }
 
     /// Call when the pending headers will get no certificate.
     pub fn discard_proofs(&mut self) {
-        for Export { phase, .. } in self.0.values_mut() {
+        for (_, phase) in self.iter_phases() {
             if let Phase::Certifying(..) = phase {
-                *phase = Phase::Waiting;
+                *phase = Phase::AwaitingMove;
             }
         }
     }
 
     pub fn add_certificate(&mut self, certificate: &SignedHeader, outbox: &mut Outbox) {
-        for (&(connection, shard), Export { phase, .. }) in &mut self.0 {
-            if let Phase::Certifying(height, proven) = phase
-                && *height == certificate.header.height
-            {
-                let (group, certificate, (snapshot, proof)) =
-                    (certificate.header.group, certificate.clone(), (**proven).clone());
-                let job = Job::new_blocking(move || {
-                    let state =
-                        FinalState { certificate, proof, snapshot: snapshot.encode().into() };
-                    let input = SourceInput::Encoded {
-                        connection,
-                        shard,
-                        bytes: codec::encode(&state).into(),
-                    };
-                    ReplicaInput::Execution(ExecutionInput::Source(input))
-                });
-                outbox.push(Effect::Spawn(group, job));
-                *phase = Phase::Encoding;
-            }
-        }
-    }
-
-    pub fn add_encoding(
-        &mut self,
-        key: (ConnectionId, ShardId),
-        bytes: Bytes,
-        outbox: &mut Outbox,
-    ) {
-        if let Some(export) = self.0.get_mut(&key) {
-            export.phase = Phase::Serving(bytes);
-            self.answer_call(key, outbox);
-        }
-    }
-
-    fn answer_call(&mut self, key: (ConnectionId, ShardId), outbox: &mut Outbox) {
-        if let Some(Export { phase: Phase::Serving(encoding), unanswered_call, .. }) =
-            self.0.get_mut(&key)
-            && let Some((call, offset)) = unanswered_call.take()
-        {
-            let start = encoding.len().min(offset as usize);
-            let end = encoding.len().min(start + CHUNK_SIZE);
-            let (chunk, is_last) = (encoding.slice(start..end), end == encoding.len());
-            outbox.push(Effect::SendToClient(
-                key.0,
-                NodeMessage::FinalStateChunk { call, chunk, is_last },
-            ));
-            if is_last {
-                self.0.remove(&key);
-            }
+        for (&connection, transfer) in &mut self.transfers {
+            transfer.exports.retain(|_, Export { phase, call }| match phase {
+                Phase::Certifying(height, proof) if *height == certificate.header.height => {
+                    let chunk = codec::encode(&(certificate, proof)).into();
+                    outbox.push(send_chunk(connection, *call, chunk, true));
+                    false
+                }
+                _ => true,
+            });
         }
     }
 }

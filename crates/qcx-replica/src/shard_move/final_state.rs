@@ -1,10 +1,10 @@
 //! A moved shard's last state in its source group, which is its first state in the added group.
 
 use bytes::Bytes;
-use qcx_engine::{ShardEngine, ShardSnapshot, SnapshotError, Venue};
+use qcx_engine::{ShardEngine, ShardSnapshot, SnapshotError, StateTree, Venue};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::committee::CertificateError;
-use qcx_protocol::header::SignedHeader;
+use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::{CommitteeChain, Genesis, GroupId, ShardId};
@@ -29,6 +29,10 @@ pub enum FinalStateError {
     Missing,
     #[error("its certificate does not prove that shard {0} moved with this state")]
     Unproven(ShardId),
+    #[error("the copy of the shards lacks blocks of the source group")]
+    Behind,
+    #[error("the source node refused the transfer: {0}")]
+    Refused(qcx_protocol::message::RefusalCause),
     #[error("the shards have moved to {actual:?}; expected {expected}")]
     WrongGroup { expected: String, actual: Option<GroupDefinition> },
     #[error(transparent)]
@@ -60,22 +64,40 @@ impl FinalState {
     }
 
     /// Returns the frozen engine, if a quorum of its source group certified its state root.
-    pub fn restore_engine(
+    fn restore_engine(
         &self,
         genesis: &Genesis,
         committees: &CommitteeChain,
-    ) -> Result<ShardEngine, FinalStateError> {
-        let (header, venue) = (&self.certificate.header, Venue::new(genesis));
-        committees
-            .find_signers(header.epoch, |committee| self.certificate.verify_quorum(committee))?;
+    ) -> Result<(ShardEngine, StateTree), FinalStateError> {
+        verify_certificate(&self.certificate, committees)?;
+        let venue = Venue::new(genesis);
         let engine = ShardEngine::restore(&venue, ShardSnapshot::decode(&venue, &self.snapshot)?);
-        let shard = engine.shard();
-        let source = engine.get_destination().and_then(|definition| definition.find_source(shard));
-        let is_proven = source == Some(header.group)
-            && self.proof.compute_root_from_hash(engine.compute_state_root())
-                == Some(header.state_root);
-        is_proven.then_some(engine).ok_or(FinalStateError::Unproven(shard))
+        let tree = StateTree::new(&engine);
+        verify_final_root(&engine, &tree, &self.certificate.header, &self.proof)?;
+        Ok((engine, tree))
     }
+}
+
+pub fn verify_certificate(
+    certificate: &SignedHeader,
+    committees: &CommitteeChain,
+) -> Result<(), CertificateError> {
+    let verify = |committee: &_| certificate.verify_quorum(committee);
+    committees.find_signers(certificate.header.epoch, verify).map(drop)
+}
+
+/// Checks that `header` has the root of `engine`, which has left that header's group.
+pub fn verify_final_root(
+    engine: &ShardEngine,
+    tree: &StateTree,
+    header: &Header,
+    proof: &MerkleProof,
+) -> Result<(), FinalStateError> {
+    let shard = engine.shard();
+    let source = engine.get_destination().and_then(|definition| definition.find_source(shard));
+    let is_proven = source == Some(header.group)
+        && proof.compute_root_from_hash(tree.root()) == Some(header.state_root);
+    is_proven.then_some(()).ok_or(FinalStateError::Unproven(shard))
 }
 
 /// Returns the frozen engines of all shards of the added `group`, in shard order. `disk` is its own.
@@ -84,15 +106,15 @@ pub fn restore_stored_engines(
     genesis: &Genesis,
     committees: &CommitteeChain,
     group: GroupId,
-) -> Result<Vec<ShardEngine>, FinalStateError> {
+) -> Result<Vec<(ShardEngine, StateTree)>, FinalStateError> {
     let states = FinalState::read_all(disk, group)?.into_par_iter().with_max_len(1);
     let engines: Vec<_> =
         states.map(|state| state.restore_engine(genesis, committees)).collect::<Result<_, _>>()?;
-    let actual = engines.first().and_then(ShardEngine::get_destination);
+    let actual = engines.first().and_then(|(engine, _)| engine.get_destination());
     let is_complete = actual.is_some_and(|definition| {
         definition.group == group
-            && definition.iter_shards().eq(engines.iter().map(ShardEngine::shard))
-            && engines.iter().all(|engine| engine.get_destination() == actual)
+            && definition.iter_shards().eq(engines.iter().map(|(engine, _)| engine.shard()))
+            && engines.iter().all(|(engine, _)| engine.get_destination() == actual)
     });
     if !is_complete {
         let expected = format!("all shards of group {group}");

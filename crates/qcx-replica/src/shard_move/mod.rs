@@ -1,13 +1,15 @@
 //! Moves shards from their source groups to an added group.
 //!
 //! A source group freezes a shard and keeps its final state forever. Each operator's replica of the
-//! added group connects as a client to the same operator's replica of each source group. It fetches
-//! the final states with their certificates, and forwards the lookups of the earlier history.
+//! added group connects as a client to the same operator's replica of each source group. It mirrors
+//! the shards until their final states are certified, and forwards the lookups of the earlier history.
 
 mod destination;
 mod exports;
 mod final_state;
+mod mirror;
 mod source_link;
+mod transfer;
 
 pub use destination::DestinationExecution;
 pub(crate) use exports::Exports;
@@ -15,7 +17,7 @@ pub use final_state::{FinalState, FinalStateError, restore_stored_engines};
 
 use crate::ConnectionId;
 use bytes::Bytes;
-use qcx_engine::{HistoryExtent, ShardEngine};
+use qcx_engine::{HistoryExtent, ShardEngine, StateTree};
 use qcx_protocol::message::{CallId, NodeMessage};
 use qcx_protocol::shard_move::SourceRequest;
 use qcx_protocol::{GroupId, ShardId};
@@ -25,8 +27,8 @@ use qcx_protocol::{GroupId, ShardId};
 pub enum SourceInput {
     /// From a frontend, which has checked the operator's login.
     Call { connection: ConnectionId, call: CallId, request: SourceRequest },
-    /// From this stage's job: an encoded `FinalState`.
-    Encoded { connection: ConnectionId, shard: ShardId, bytes: Bytes },
+    /// From this stage's job: the reply to a `SourceRequest::Snapshot`.
+    Encoded { connection: ConnectionId, call: CallId, shard: ShardId, bytes: Bytes },
 }
 
 /// For the execution stage of an added group. A `GroupId` names the source group of a link.
@@ -39,8 +41,10 @@ pub enum DestinationInput {
     Written(GroupId, crate::Acknowledgement),
     /// From this stage's job.
     Read(Result<Vec<LoadedShard>, FinalStateError>),
-    /// From this stage's job.
-    Downloaded(ShardId, Result<Box<(LoadedShard, FinalState)>, FinalStateError>),
+    /// From a job of the mirror whose `SourceRequest::StreamBlocks` had this call.
+    Mirrored(GroupId, CallId, Result<mirror::MirrorProgress, FinalStateError>),
+    /// From the driver, four times a second while the group has a quorum and awaits its shards.
+    Awaiting(GroupId),
     /// From this stage's job.
     Stored(std::io::Result<()>),
 }
@@ -48,6 +52,7 @@ pub enum DestinationInput {
 /// A verified `FinalState`.
 pub struct LoadedShard {
     engine: ShardEngine,
+    tree: StateTree,
     extent: HistoryExtent,
 }
 

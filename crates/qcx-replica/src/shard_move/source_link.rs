@@ -4,38 +4,24 @@ use super::DestinationInput;
 use crate::execution::ExecutionInput;
 use crate::reply_window::ReplyWindows;
 use crate::{Acknowledgement, ConnectionId, Effect, Outbox, ReplicaContext, ReplicaInput};
+use qcx_protocol::GroupId;
 use qcx_protocol::message::{
     CallId, ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause,
 };
 use qcx_protocol::shard_move::SourceRequest;
-use qcx_protocol::{GroupId, ShardId, Timestamp};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
-use std::time::Duration;
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A download's call is its shard's ID.
-const MAX_DOWNLOAD_CALL: CallId = u16::MAX as CallId;
-/// Their chunks fit in the source node's write buffer.
-const MAX_DOWNLOADS_IN_FLIGHT: usize = 64;
 /// Below the source node's limits for one connection.
 const MAX_LOOKUPS_IN_FLIGHT: usize = 32;
 const MAX_QUEUED_LOOKUPS: usize = 4096;
 /// The SDK has no more lookups in flight.
 const MAX_QUEUED_LOOKUPS_PER_CONNECTION: usize = 128;
 
-#[derive(Default)]
-struct Download {
-    bytes: Vec<u8>,
-    /// `None` while a call is in flight.
-    next_call_at: Option<Timestamp>,
-}
-
 pub struct SourceLink {
     context: ReplicaContext,
     source: GroupId,
-    is_connected: bool,
-    downloads: BTreeMap<ShardId, Download>,
+    pub is_connected: bool,
     /// No queue is empty. Connections take turns.
     queued_lookups: BTreeMap<ConnectionId, VecDeque<(CallId, Lookup)>>,
     queued_count: usize,
@@ -60,22 +46,13 @@ impl SourceLink {
             context,
             source,
             is_connected: false,
-            downloads: BTreeMap::new(),
             queued_lookups: BTreeMap::new(),
             queued_count: 0,
             last_served: None,
             sent_lookups: BTreeMap::new(),
             windows: ReplyWindows::default(),
-            last_call: MAX_DOWNLOAD_CALL,
+            last_call: 0,
         }
-    }
-
-    pub fn start_download(&mut self, shard: ShardId, time: Timestamp) {
-        self.downloads.insert(shard, Download { bytes: Vec::new(), next_call_at: Some(time) });
-    }
-
-    pub fn retry_download(&mut self, shard: ShardId, now: Timestamp) {
-        self.start_download(shard, now + RETRY_INTERVAL);
     }
 
     pub fn queue_lookup(
@@ -107,13 +84,12 @@ impl SourceLink {
         self.windows.apply_acknowledgement(acknowledgement);
     }
 
-    /// Returns a shard's encoded `FinalState` when its download is complete.
+    /// Returns the message unless it concerns the login or a lookup.
     pub fn handle_message(
         &mut self,
         message: NodeMessage,
-        now: Timestamp,
         outbox: &mut Outbox,
-    ) -> Option<(ShardId, Vec<u8>)> {
+    ) -> Option<NodeMessage> {
         match message {
             NodeMessage::Welcome { challenge, .. } => {
                 self.is_connected = true;
@@ -124,20 +100,7 @@ impl SourceLink {
                     ClientMessage::Login { key: self.context.signing_key.public_key(), signature };
                 self.send_message(login, outbox);
             }
-            NodeMessage::FinalStateChunk { call, chunk, is_last } => {
-                let shard = ShardId(call.try_into().ok()?);
-                let download = self.downloads.get_mut(&shard)?;
-                download.bytes.extend_from_slice(&chunk);
-                download.next_call_at = Some(now);
-                return is_last.then(|| Some((shard, self.downloads.remove(&shard)?.bytes)))?;
-            }
-            NodeMessage::CallRefused { call: call @ ..=MAX_DOWNLOAD_CALL, cause } => {
-                let shard = ShardId(call as u16);
-                self.downloads.get(&shard)?;
-                tracing::warn!(%shard, %cause, "the source node refused the final state");
-                self.retry_download(shard, now);
-            }
-            NodeMessage::CallRefused { call, cause } => {
+            NodeMessage::CallRefused { call, cause } if self.sent_lookups.contains_key(&call) => {
                 // Any other cause is about this link, and would mislead the client.
                 let cause = match cause {
                     RefusalCause::Overloaded | RefusalCause::Pruned => cause,
@@ -162,48 +125,29 @@ impl SourceLink {
                 let group = self.context.group;
                 self.windows.record_reply(connection, byte_count, group, create_input, outbox);
             }
-            _ => {}
+            message => return Some(message),
         }
         None
     }
 
-    pub fn handle_disconnection(&mut self, now: Timestamp, outbox: &mut Outbox) {
+    pub fn handle_disconnection(&mut self, outbox: &mut Outbox) {
         self.is_connected = false;
-        // The next connection gets another certificate, so the chunks would not match.
-        for shard in std::mem::take(&mut self.downloads).into_keys() {
-            self.start_download(shard, now);
-        }
         for caller in std::mem::take(&mut self.sent_lookups).into_values().flatten() {
             refuse_call(caller, RefusalCause::Unavailable, outbox);
         }
     }
 
-    /// Returns when to call again.
-    pub fn send_calls(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+    pub fn send_lookups(&mut self, outbox: &mut Outbox) {
         while self.sent_lookups.len() < MAX_LOOKUPS_IN_FLIGHT
             && let Some((caller, lookup)) = self.pop_lookup()
         {
             if self.is_connected {
-                self.last_call += 1;
-                self.sent_lookups.insert(self.last_call, Some(caller));
-                self.send_call(self.last_call, SourceRequest::Lookup(lookup), outbox);
+                let call = self.send_call(SourceRequest::Lookup(lookup), outbox);
+                self.sent_lookups.insert(call, Some(caller));
             } else {
                 refuse_call(caller, RefusalCause::Unavailable, outbox);
             }
         }
-        if !self.is_connected {
-            return None;
-        }
-        let mut requests = Vec::new();
-        for (&shard, download) in self.downloads.iter_mut().take(MAX_DOWNLOADS_IN_FLIGHT) {
-            if download.next_call_at.take_if(|time| *time <= now).is_some() {
-                let offset = download.bytes.len() as u64;
-                requests.push((shard.0.into(), SourceRequest::FinalState { shard, offset }));
-            }
-        }
-        requests.into_iter().for_each(|(call, request)| self.send_call(call, request, outbox));
-        let active = self.downloads.values().take(MAX_DOWNLOADS_IN_FLIGHT);
-        active.filter_map(|download| download.next_call_at).min()
     }
 
     fn pop_lookup(&mut self) -> Option<((ConnectionId, CallId), Lookup)> {
@@ -221,8 +165,11 @@ impl SourceLink {
         Some(((connection, call), lookup))
     }
 
-    fn send_call(&self, call: CallId, request: SourceRequest, outbox: &mut Outbox) {
-        self.send_message(ClientMessage::CallSource { call, group: self.source, request }, outbox);
+    pub fn send_call(&mut self, request: SourceRequest, outbox: &mut Outbox) -> CallId {
+        self.last_call += 1;
+        let (call, group) = (self.last_call, self.source);
+        self.send_message(ClientMessage::CallSource { call, group, request }, outbox);
+        call
     }
 
     fn send_message(&self, message: ClientMessage, outbox: &mut Outbox) {

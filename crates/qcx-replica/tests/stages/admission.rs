@@ -5,12 +5,15 @@ use crate::frontend_harness::*;
 use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::Action;
 use qcx_protocol::genesis::Authority;
+use qcx_protocol::message::ClientMessage;
 use qcx_protocol::message::RefusalCause::*;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::shard_move::*;
 use qcx_protocol::*;
 use qcx_replica::frontend::*;
+use qcx_replica::ordering::OrderingInput;
+use qcx_replica::{Effect, ReplicaInput};
 use std::time::Duration;
 
 fn create_limited_harness() -> FrontendHarness {
@@ -272,5 +275,41 @@ fn move_is_admitted_only_shortly_after_its_destination_was_ready() {
         harness.now = harness.now + Duration::from_millis(delay_ms);
         let request = sign_control(&harness, "administrator", action.clone());
         assert_eq!(harness.submit_requests(connection, &[request]), [expected]);
+    }
+}
+
+#[test]
+fn added_group_admits_copies_only_after_an_administrator_has_announced_its_plan() {
+    let group = GroupId(20_000);
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let shards = vec![MovedShard { shard: ShardId(0), source: GroupId(0) }];
+    let mut context = harness.venue.create_frontend_context();
+    context.groups.push(group);
+    context.definitions.push(GroupDefinition { group, shards }.into());
+    harness.frontend = Frontend::new(context, FrontendConfig::default(), [0; 32]);
+    let load = OrderingLoad { is_accepting: true, ..Default::default() };
+    harness.send_notice(group.0, FrontendNotice::Load(load));
+    let (connection, challenge) = harness.open_connection();
+    for (key_name, delay_ms, expected) in
+        [("custodian", 0, false), ("administrator", 2_999, true), ("administrator", 3_000, false)]
+    {
+        let key = testing::derive_test_key(key_name, 0);
+        harness.send_message(connection, harness.venue.sign_login(&key, challenge));
+        harness.send_message(connection, ClientMessage::AnnounceMove(group));
+        for effect in harness.poll_effects() {
+            if let Effect::NotifyFrontends(group, notice) = effect {
+                harness.send_notice(group.0, notice);
+            }
+        }
+        harness.now = harness.now + Duration::from_millis(delay_ms);
+        let request =
+            sign_control(&harness, "administrator", Action::CollectFees { asset: AssetId(0) });
+        harness.send_message(connection, ClientMessage::SubmitCopy { group, request });
+        let is_admission = |effect: &Effect| matches!(effect, Effect::Deliver(to, ReplicaInput::Ordering(OrderingInput::Admit(_))) if *to == group);
+        assert_eq!(
+            harness.poll_effects().iter().any(is_admission),
+            expected,
+            "{key_name}, {delay_ms} ms"
+        );
     }
 }

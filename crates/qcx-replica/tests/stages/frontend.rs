@@ -78,7 +78,7 @@ fn only_the_own_operator_may_fetch_a_final_state() {
     for (key, is_allowed) in [(own_key, true), (other_key, false), (derive_account_key(1), false)] {
         let (connection, challenge) = harness.open_connection();
         harness.send_message(connection, harness.venue.sign_login(&key, challenge));
-        let request = shard_move::SourceRequest::FinalState { shard: ShardId(0), offset: 0 };
+        let request = shard_move::SourceRequest::Snapshot { shard: ShardId(0), offset: 0 };
         harness.send_message(
             connection,
             ClientMessage::CallSource { call: 1, group: GroupId(0), request },

@@ -101,22 +101,40 @@ fn power_loss_of_all_nodes_keeps_only_each_accounts_order_of_unsynced_requests()
     simulation.finish().map(drop)
 }
 
-/// The source group receives the orders in sequence, after the move. The clients then send them to
-/// the added group all at once.
-#[test]
-#[should_panic(expected = "an order was overtaken")]
-fn known_issue_shard_move_reorders_the_requests_in_flight() {
+/// The source group receives the first orders before the move and the others after it. A slow stage
+/// delays the added group's start until all have been sent.
+fn check_order_across_move(seed: u64, is_announced: bool) -> TestResult {
     let config = SimulationConfig {
         client_count: CLIENT_COUNT,
         shard_count: 2,
         added_groups: define_added_groups(&[&[0]]),
-        ..SimulationConfig::new(0)
+        is_sealed: seed.is_multiple_of(2),
+        ..SimulationConfig::new(seed)
     };
-    let mut simulation = Simulation::start(config, None).unwrap();
-    for node in 4..8 {
-        simulation.inject_fault(Fault::Pause { node, is_clock_frozen: false }, SECOND / 4);
+    let mut simulation = Simulation::start(config, None)?;
+    simulation.run_for(SECOND)?;
+    if is_announced {
+        simulation.announce_shard_move();
     }
+    for node in 4..8 {
+        let (stage, extra_delay) = (StageKind::Execution, SECOND / 4);
+        simulation.inject_fault(Fault::SlowStage { node, stage, extra_delay }, SECOND / 2);
+    }
+    let mut submissions = submit_spaced_orders(&mut simulation)?;
     simulation.start_shard_move();
-    let submissions = submit_spaced_orders(&mut simulation).unwrap();
-    assert_order(&mut simulation, submissions, 0).unwrap();
+    submissions.extend(submit_spaced_orders(&mut simulation)?);
+    assert_order(&mut simulation, submissions, seed)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn announced_move_keeps_the_order_of_the_requests_in_flight() -> TestResult {
+    (0..10).try_for_each(|seed| check_order_across_move(seed, true))
+}
+
+/// The clients send their requests to the added group all at once.
+#[test]
+#[should_panic(expected = "an order was overtaken")]
+fn plan_without_an_announcement_reorders_the_requests_in_flight() {
+    (0..10).try_for_each(|seed| check_order_across_move(seed, false)).unwrap();
 }

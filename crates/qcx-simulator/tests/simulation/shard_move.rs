@@ -6,6 +6,7 @@ use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::topology::AddedGroup;
 use qcx_protocol::{AccountId, GroupId, PairId, ShardId};
 use qcx_replica::audit::audit_group;
+use qcx_replica::shard_move::FinalState;
 use std::sync::Arc;
 
 const SHARD: ShardId = ShardId(0);
@@ -252,5 +253,33 @@ fn every_client_reaches_operator_0_in_both_groups() -> TestResult {
     let in_destination = simulation.submit_order(1, OperatorSet::ALL);
     simulation.wait_for_receipt(in_destination, SECOND / 20)?;
     simulation.heal_faults();
+    simulation.finish().map(drop)
+}
+
+/// The state root omits the keys, the used numbers, the waiting requests and the controls.
+#[test]
+fn mirror_ends_in_the_same_snapshot_as_its_source_and_the_move_transfers_no_state() -> TestResult {
+    let config =
+        SimulationConfig { added_groups: define_added_groups(&[&[0, 1]]), ..create_config() };
+    let mut simulation = Simulation::start(config, None)?;
+    for _ in 0..200 {
+        simulation.start_venue_operation();
+        simulation.start_random_operation();
+        simulation.run_for(SECOND / 100)?;
+    }
+    simulation.wait_for_clients()?;
+    let count_requests = |simulation: &Simulation| simulation.get_count("snapshot requests");
+    let count_before_move = count_requests(&simulation);
+    commit_orders_across_move(&mut simulation)?;
+    assert_eq!(count_requests(&simulation), count_before_move);
+    // This replica copies the frozen engines.
+    simulation.inject_fault(Fault::DamageDisk(5, DiskDamage::Wipe), Duration::ZERO);
+    simulation.run_for(LIVENESS_LIMIT)?;
+    assert!(count_requests(&simulation) > count_before_move);
+    let [mirrored, copied] = [4, 5].map(|node| {
+        let states = FinalState::read_all(&simulation.get_disk(node).copy_contents(), ADDED_GROUP);
+        Vec::from_iter(states.unwrap().into_iter().map(|state| state.snapshot))
+    });
+    assert!(mirrored.len() == 2 && mirrored == copied);
     simulation.finish().map(drop)
 }

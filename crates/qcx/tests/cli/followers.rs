@@ -265,3 +265,24 @@ fn followed_export_resumes_and_writes_each_row_once() {
         "cannot write the table balances",
     );
 }
+
+#[test]
+fn follower_of_an_added_group_starts_from_a_copy_of_its_final_states() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    crate::shard_move::start_cell(&workspace, &mut cluster, &[0, 1]);
+    workspace.run_command("admin move-shards");
+    deposit_coin(&workspace);
+    cluster.start().unwrap();
+    let mut follower = create_follower(&workspace, &mut cluster, "sources = [0, 2]");
+    authorize_follower(&workspace, "follower.key");
+    follower.override_config(&"groups = [20000]".parse().unwrap()).unwrap();
+    let config = format!("--config {}", follower.config_path().display());
+    workspace.assert_error(&format!("node {config}"), 1, "Copy the file 00000000000000.state");
+
+    let get_path = |node: &Node| node.data_directory().join("group-20000/00000000000000.state");
+    std::fs::copy(get_path(&cluster.nodes[4]), get_path(&follower)).unwrap();
+    follower.start().unwrap();
+    wait_for_height(&follower, &deposit_coin(&workspace));
+    workspace.assert_result(&format!("audit {config}"), json!({"groups": [{"event_count": 2}]}));
+}

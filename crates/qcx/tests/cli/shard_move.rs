@@ -408,7 +408,7 @@ fn shard_keeps_trading_until_its_dedicated_group_votes() {
 }
 
 /// Starts a new group for `shards` on four new nodes.
-fn start_cell(workspace: &Workspace, cluster: &mut Cluster, shards: &[u16]) {
+pub fn start_cell(workspace: &Workspace, cluster: &mut Cluster, shards: &[u16]) {
     let group = cluster.define_group(shards.iter().copied().map(ShardId).collect()).unwrap();
     let first_index = cluster.nodes.len();
     (0..4).for_each(|index| _ = cluster.add_node(index, group).unwrap());

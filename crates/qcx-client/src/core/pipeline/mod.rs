@@ -107,6 +107,8 @@ pub(super) struct SignedPart {
     pub request: SignedRequest,
     pub shard: ShardId,
     pub after: Option<OrderNumber>,
+    /// Whether the next group of the shard has another version.
+    pub has_copy: bool,
 }
 
 impl std::ops::Deref for SignedPart {
@@ -172,7 +174,7 @@ impl InFlightRequest {
             sent_at: self.sent_at,
             expires_at,
             last_refusal,
-            was_retried,
+            was_retried: was_retried || self.signed.has_copy,
             was_throttled,
         }
     }

@@ -250,10 +250,10 @@ impl Pipeline {
         let draft = create_request(context, space, shard_time, &request.submissions, after);
         let Submission { key, options, .. } = request.submissions[0];
         let is_sealed = must_seal(context, space, &draft);
-        let signed = SigningJob::new(context, [draft], key, options.recipients, is_sealed)
-            .send_request(context);
+        let job = SigningJob::new(context, [draft], key, options.recipients, is_sealed);
         let signed = SignedPart {
-            request: signed,
+            request: job.send_request(context),
+            has_copy: job.has_copy(),
             shard: space.shard,
             after: after.map(|predecessor| predecessor.number),
         };

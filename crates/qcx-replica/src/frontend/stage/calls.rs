@@ -46,7 +46,14 @@ impl Frontend {
                 return outbox.push(Effect::SendToClient(connection, pong));
             }
             ClientMessage::GetSubkeys { key } => return self.send_subkeys(connection, key, outbox),
+            ClientMessage::AnnounceMove(group) => {
+                let keys = self.admission.list_administrators(group);
+                let is_allowed = keys.iter().any(|key| self.sessions.is_logged_in(connection, key));
+                let notice = Effect::NotifyFrontends(group, FrontendNotice::MoveAnnounced);
+                return outbox.extend(is_allowed.then_some(notice));
+            }
             ClientMessage::Submit(_)
+            | ClientMessage::SubmitCopy { .. }
             | ClientMessage::Login { .. }
             | ClientMessage::SharedLogin { .. }
             | ClientMessage::Hello { .. }
