@@ -56,10 +56,18 @@ class AccountHistory:
 
         fills = [record] if record["type"] == "maker_fill" else record.get("fills", [])
         self.fills += [
-            StreamedFill(receipt_id, fill["price"], fill["quantity"], truncate_time(update["time"]))
+            StreamedFill(
+                receipt_id,
+                fill["price"],
+                fill["quantity"],
+                Decimal(fill["fee"]),
+                truncate_time(update["time"]),
+            )
             for fill in fills
         ]
         self._update_balances(shard, record, fills)
+        if record["type"] == "rebate":
+            self.fills[-1] = self.fills[-1]._replace(commission=-Decimal(record["rebate"]))
         if record["type"] == "maker_fill":
             self.maker_fills.append(record | {"time": update["time"]})
         if record.get("action") in (
@@ -110,12 +118,12 @@ class AccountHistory:
         return request if has_same_terms and request.kind in record["action"] else None
 
     def _update_balances(self, shard: int, record: Json, fills: list[Json]) -> None:
-        """The local cluster's pairs have no fees."""
         base, quote = PAIRS[shard].split("-")
         for fill in fills:
             quantity = Decimal(fill["quantity"]) * (1 if record["side"] == "buy" else -1)
             self.balances[shard, base] += quantity
-            self.balances[shard, quote] -= quantity * Decimal(fill["price"])
+            self.balances[shard, quote] -= quantity * Decimal(fill["price"]) + Decimal(fill["fee"])
+        self.balances[shard, quote] += Decimal(record.get("rebate", 0))
         if "amount" in record and record["status"] == "applied":
             sign = 1 if record["action"] in ("deposit", "transfer_in") else -1
             self.balances[shard, record["asset"]] += sign * Decimal(record["amount"])

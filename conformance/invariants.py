@@ -6,7 +6,7 @@ from decimal import Decimal
 
 from record import Attempt, Status
 from run import InterfaceRecord
-from venue import REQUEST_TIMEOUT_S
+from venue import MAKER_REBATE_PPM, REQUEST_TIMEOUT_S, TAKER_FEE_PPM
 
 # The tolerated difference between consensus time and this machine's clock.
 CLOCK_TOLERANCE_S = 1
@@ -185,6 +185,13 @@ def check_price_band(record: InterfaceRecord) -> Iterator[str]:
             yield f"traded outside the dynamic band: {fill}"
 
 
+def check_fee_tier(record: InterfaceRecord) -> Iterator[str]:
+    for fill in record.history.fills:
+        rate_ppm = fill.commission * 10**6 / (Decimal(fill.price) * Decimal(fill.quantity))
+        if rate_ppm not in (TAKER_FEE_PPM, -MAKER_REBATE_PPM):
+            yield f"the rate {rate_ppm} ppm is not that of the tier: {fill}"
+
+
 def check_balances(record: InterfaceRecord) -> Iterator[str]:
     """The final escrow equals the sum of the account's certified changes."""
     actual = {
@@ -206,5 +213,6 @@ CHECKS = [
     check_reads,
     check_streamed_fills,
     check_price_band,
+    check_fee_tier,
     check_balances,
 ]

@@ -89,6 +89,8 @@ class StreamedFill(NamedTuple):
     receipt_id: str
     price: str
     quantity: str
+    # The fee less the rebate.
+    commission: Decimal
     # When the trade matched, in RFC 3339 form without a zone, to the millisecond.
     time: str
 

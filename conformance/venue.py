@@ -22,6 +22,9 @@ REQUEST_TIMEOUT_S = 2
 STEP_TIMEOUT_S = 60
 DEPOSIT_AMOUNT = 10**9
 BAND_PERCENT = 10
+# The tier of every account.
+MAKER_REBATE_PPM = 100
+TAKER_FEE_PPM = 300
 
 
 @dataclass
@@ -80,7 +83,10 @@ class Venue:
         for pair in PAIRS:
             options = f"--band-percent {BAND_PERCENT} --band-window 24h"
             await self.run_command(f"admin set-protection {pair} {options}")
+            await self.run_command(f"admin set-rules {pair} --taker-fee-ppm {2 * TAKER_FEE_PPM}")
         for account in accounts:
+            rates = f"--maker-rebate-ppm {MAKER_REBATE_PPM} --taker-fee-ppm {TAKER_FEE_PPM}"
+            await self.run_command(f"admin set-fee-tier --account {account} {rates}")
             for pair in PAIRS:
                 for asset in pair.split("-"):
                     deposit = f"deposit {DEPOSIT_AMOUNT} {asset} --pair {pair} --account {account}"

@@ -4,6 +4,7 @@ import asyncio
 import re
 from contextlib import AsyncExitStack
 from datetime import datetime
+from decimal import Decimal
 from enum import IntEnum
 from typing import TypeAlias
 
@@ -23,6 +24,7 @@ class Tag(IntEnum):
     BODY_LENGTH = 9
     CHECK_SUM = 10
     CL_ORD_ID = 11
+    COMMISSION = 12
     END_SEQ_NO = 16
     EXEC_ID = 17
     LAST_PX = 31
@@ -294,7 +296,8 @@ class FixAdapter(Adapter):
         price, quantity = (format_decimal(fields[tag]) for tag in (Tag.LAST_PX, Tag.LAST_QTY))
         time = datetime.strptime(fields[Tag.TRANSACT_TIME], "%Y%m%d-%H:%M:%S.%f")
         receipt_id, text = fields[Tag.SECONDARY_EXEC_ID], time.isoformat(timespec="milliseconds")
-        self.streamed_fills.append(StreamedFill(receipt_id, price, quantity, text))
+        commission = Decimal(fields[Tag.COMMISSION])
+        self.streamed_fills.append(StreamedFill(receipt_id, price, quantity, commission, text))
 
     async def send_request(self, request: Request) -> Answer:
         if not self._is_logged_on:

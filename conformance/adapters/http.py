@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import random
 from contextlib import AsyncExitStack, suppress
+from decimal import Decimal
 
 import aiohttp
 
@@ -27,7 +28,10 @@ def create_target_parameters(request: Request) -> Json:
 
 
 def convert_fill(receipt_id: str, fill: Json) -> StreamedFill:
-    return StreamedFill(receipt_id, fill["price"], fill["quantity"], truncate_time(fill["time"]))
+    commission = Decimal(fill["fee"]) - Decimal(fill["rebate"])
+    return StreamedFill(
+        receipt_id, fill["price"], fill["quantity"], commission, truncate_time(fill["time"])
+    )
 
 
 def create_parameters(request: Request) -> Json:

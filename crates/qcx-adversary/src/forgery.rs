@@ -48,6 +48,7 @@ fn falsify_record(record: &mut Record) {
             *outcome = Outcome::Rejected(RejectReason::MarketHalted)
         }
         Record::Triggered(triggered) => triggered.order.quantity.0 ^= 1,
+        Record::Rebate(rebate) => rebate.amount.0 ^= 1,
         Record::MakerFill { fill, .. } => fill.price.0 += 1,
         Record::OrderRemoved { .. }
         | Record::RemainderCancelled(_)

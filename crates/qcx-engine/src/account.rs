@@ -2,13 +2,14 @@
 
 use crate::book::NO_BOT;
 use crate::collections::{NumberSet, PagedVec, PrefetchQueue};
-use crate::controls::AccountControlState;
+use crate::controls::{AccountControlState, FeeTierState};
 use crate::grants::GrantState;
 use crate::metering::AccountScanBudget;
 use crate::number_zones::{Zone, ZoneState, is_future_number};
 use crate::tags::RecentTags;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
+use qcx_protocol::fees::FeeRates;
 use qcx_protocol::funds::RecentTransfers;
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, Timestamp};
@@ -62,6 +63,8 @@ pub(crate) struct Account {
     pub period_event_count: u32,
     /// A copy of `AccountControlState::is_frozen`, in memory that every order reads anyway.
     pub is_frozen: bool,
+    /// Whether `Settings::fee_tier` has a tier, for the same reason.
+    pub has_fee_tier: bool,
     pub settings: Arc<Settings>,
 }
 
@@ -83,6 +86,7 @@ pub(crate) struct Settings {
     pub controls: Option<Box<AccountControlState>>,
     pub grants: Option<Box<GrantState>>,
     pub recent_transfers: Option<Box<RecentTransfers>>,
+    pub fee_tier: FeeTierState,
 }
 
 impl Account {
@@ -92,6 +96,16 @@ impl Account {
 
     pub fn settings_mut(&mut self) -> &mut Settings {
         Arc::make_mut(&mut self.settings)
+    }
+
+    #[inline]
+    pub fn get_fee_tier(&self) -> Option<FeeRates> {
+        if self.has_fee_tier { self.settings.fee_tier.tier } else { None }
+    }
+
+    pub fn set_fee_tier(&mut self, state: FeeTierState) {
+        self.has_fee_tier = state.tier.is_some();
+        self.settings_mut().fee_tier = state;
     }
 
     /// Lists the deadline of each armed dead-man switch with its bot.

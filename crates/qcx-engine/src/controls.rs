@@ -1,6 +1,7 @@
 //! The replicated state behind `qcx_protocol::controls`.
 
 use qcx_protocol::controls::Authorities;
+use qcx_protocol::fees::FeeRates;
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::{PairId, Timestamp};
@@ -52,4 +53,11 @@ pub(crate) struct AccountControlState {
     pub is_frozen: bool,
     pub freeze_proposal: LatestProposal,
     pub owner_key_proposal: LatestProposal,
+}
+
+/// Snapshots embed it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct FeeTierState {
+    pub tier: Option<FeeRates>,
+    pub proposal: LatestProposal,
 }

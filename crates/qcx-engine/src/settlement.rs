@@ -5,6 +5,8 @@ use crate::book::RestingOrder;
 use crate::ledger::{BalanceSlot, Ledger};
 use crate::market::{Units, compute_fee};
 use qcx_protocol::AccountId;
+use qcx_protocol::event::Side;
+use qcx_protocol::outcome::Fill;
 
 /// The buyer or the seller of a trade.
 pub(crate) struct Party {
@@ -45,5 +47,22 @@ impl Ledger {
         self.transfer(buyer.funding_slot, Some(seller.account), notional - seller_fee);
         self.transfer(buyer.funding_slot, None, buyer_fee + seller_fee);
         [buyer_fee, seller_fee]
+    }
+
+    /// Pays `maker` from the fee of the settled `taker_fill`, and returns the amount.
+    pub fn settle_rebate(
+        &mut self,
+        units: &Units,
+        taker_fill: Fill,
+        maker: AccountId,
+        rate_ppm: u32,
+    ) -> u128 {
+        let notional = units.compute_notional(taker_fill.price.0, taker_fill.quantity.0);
+        let rebate =
+            compute_fee(notional.expect("the trade has settled"), rate_ppm).min(taker_fill.fee.0);
+        if let Some(fee_slot) = self.find_slot(None, units.get_funding_asset(Side::Buy)) {
+            self.transfer(fee_slot, Some(maker), rebate);
+        }
+        rebate
     }
 }

@@ -1,6 +1,6 @@
 //! The terms of the stop orders that wait for their trigger. `Books` holds the orders themselves.
 
-use crate::book::{BookSide, OrderSlot, RestingOrder};
+use crate::book::{BookSide, FeeRate, OrderSlot, RestingOrder};
 use crate::market::MarketIndex;
 use qcx_protocol::Sequence;
 use qcx_protocol::event::Side;
@@ -26,7 +26,11 @@ impl Stop {
     pub fn to_funded_order(self, order: &RestingOrder) -> RestingOrder {
         let price =
             if order.side == Side::Buy { self.terms.get_escrow_price().0 } else { order.price };
-        RestingOrder { price, fee_rate: self.escrow_fee_ppm.into(), ..*order }
+        RestingOrder {
+            price,
+            fee_rate: FeeRate::from_signed(self.escrow_fee_ppm.try_into().unwrap_or(i32::MAX)),
+            ..*order
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use qcx_protocol::event::{Action, Event};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Outcome, Record, RemovalCause};
 use qcx_protocol::trade::AccountTrade;
-use qcx_protocol::{AccountId, Sequence, ShardId, Timestamp, codec};
+use qcx_protocol::{AccountId, Amount, Sequence, ShardId, Timestamp, codec};
 use qcx_replica::execution::CertifiedBatch;
 
 pub struct AccountRecord {
@@ -22,6 +22,7 @@ pub struct AccountRecord {
     pub record: Record,
     /// Why the shard cancelled the remainder of the record's order.
     pub remainder_cause: Option<RemovalCause>,
+    rebate: Amount,
 }
 
 pub struct DecodedBatch<'a> {
@@ -73,6 +74,12 @@ impl<'a> DecodedBatch<'a> {
                         }
                         continue;
                     }
+                    Record::Rebate(paid) => {
+                        if let Some(AccountRecord { rebate, .. }) = records.last_mut() {
+                            *rebate = paid.amount;
+                        }
+                        continue;
+                    }
                     Record::Skipped { .. } | Record::SkippedPart { .. } | Record::Bot { .. } => {
                         continue;
                     }
@@ -87,6 +94,7 @@ impl<'a> DecodedBatch<'a> {
                     tag,
                     record,
                     remainder_cause: None,
+                    rebate: Amount::ZERO,
                 });
             }
         }
@@ -108,6 +116,7 @@ impl<'a> DecodedBatch<'a> {
 
 impl AccountRecord {
     pub fn iter_trades(&self) -> impl Iterator<Item = AccountTrade> {
-        self.record.iter_trades(self.shard, self.time)
+        let trades = self.record.iter_trades(self.shard, self.time);
+        trades.map(|trade| AccountTrade { rebate: self.rebate, ..trade })
     }
 }

@@ -23,6 +23,8 @@ define_row! {
         seller_account: AccountId,
         seller_order_id: OrderNumber,
         seller_fee: Amount,
+        buyer_rebate: Amount,
+        seller_rebate: Amount,
     }
 }
 
@@ -65,5 +67,7 @@ fn join_parties<'a>(batch: &DecodedBatch<'a>, parties: &[Party]) -> Option<Trade
         seller_account: seller.account,
         seller_order_id: sell.order,
         seller_fee: sell.fee,
+        buyer_rebate: buy.rebate,
+        seller_rebate: sell.rebate,
     })
 }

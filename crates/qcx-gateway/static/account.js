@@ -3,7 +3,7 @@
 import { createOrderRow } from "./activity.js";
 import { fetchJson, toApiError } from "./api.js";
 import { createButton, createRow, getElement, getTypedElement, setContent } from "./dom.js";
-import { describeOrder, formatDecimal } from "./format.js";
+import { describeFeeTier, describeOrder, formatDecimal } from "./format.js";
 import { DOUBLE_CLICK_INTERVAL_MS } from "./repeated_input.js";
 import { cancelOrder, cancelOrders } from "./requests.js";
 import { renderCancellationFailures } from "./results.js";
@@ -48,6 +48,8 @@ export class AccountView {
   ownLevels = new Map();
   /** @type {Map<string, string> | undefined} By asset, in the selected pair's shard. */
   availableBalances;
+  /** @type {FeeTier | null | undefined} In the selected pair's shard. */
+  feeTier;
   #isDirty = true;
   #pair = "";
   #allPairsInput = getTypedElement("all-pairs", HTMLInputElement);
@@ -85,7 +87,8 @@ export class AccountView {
 
   #clearPairData() {
     this.ownLevels = new Map();
-    this.availableBalances = undefined;
+    this.availableBalances = this.feeTier = undefined;
+    setContent("fee-tier");
     setContent("balances");
   }
 
@@ -141,7 +144,7 @@ export class AccountView {
     const pairFilter = this.#allPairsInput.checked ? "" : pair;
     this.#isDirty = false;
     try {
-      /** @type {[{orders: Order[], next?: string}, {account: string, balances: Record<string, string>[]}, {shards: {is_frozen: boolean}[]}]} */
+      /** @type {[{orders: Order[], next?: string}, {account: string, balances: Record<string, string>[]}, {shards: {is_frozen: boolean, fee_tier: FeeTier | null}[]}]} */
       const [{ orders, next }, { account, balances }, { shards }] = await Promise.all([
         fetchOrderPage(pairFilter, PAGE_SIZE, cursors.at(-1)),
         fetchJson(`balances?${new URLSearchParams({ pair })}`),
@@ -171,6 +174,8 @@ export class AccountView {
       this.#showOrders(`No open orders in ${pairFilter || "any pair"}.`, ...orderRows);
       this.#showPageButtons(next);
       setContent("balances", ...balanceRows);
+      this.feeTier = shards[0]?.fee_tier;
+      setContent("fee-tier", describeFeeTier(this.feeTier));
       setContent("identity", `Account ${account}${shards[0]?.is_frozen ? " (frozen)" : ""}`);
     } catch (error) {
       this.#isDirty = true;

@@ -37,6 +37,18 @@ export function formatRounded(value, step) {
   });
 }
 
+/** @param {FeeTier | null | undefined} tier */
+export function describeFeeTier(tier) {
+  if (!tier) return "";
+  const [maker, taker, rebate] = [
+    tier.maker_fee_ppm,
+    tier.taker_fee_ppm,
+    tier.maker_rebate_ppm,
+  ].map((rate) => rate / 10_000);
+  const makerText = rebate > 0 ? `rebate ${rebate}%` : `fee up to ${maker}%`;
+  return `Your tier: maker ${makerText}, taker fee up to ${taker}%`;
+}
+
 /** @param {string} time RFC 3339 */
 export function formatTime(time) {
   return new Date(time).toTimeString().slice(0, "00:00:00".length);
@@ -67,7 +79,10 @@ export function describeOrder(part) {
  * @type {(kind: string, order: Order, fill: OrderReport["fill"]) => string}
  */
 export function describeDetail(kind, { removal_cause, reject_reason }, fill) {
-  if (fill) return `Trade ${fill.trade_id} at ${fill.time}`;
+  if (fill) {
+    const [label, amount] = fill.rebate === "0" ? ["fee", fill.fee] : ["rebate", fill.rebate];
+    return `Trade ${fill.trade_id} at ${fill.time}${amount === "0" ? "" : `, ${label} ${amount}`}`;
+  }
   const reason = ["cancelled", "rejected"].includes(kind) && (removal_cause ?? reject_reason);
   return reason ? formatLabel(reason) : "";
 }

@@ -90,7 +90,7 @@ function readTerms() {
 }
 
 /** @type {(marketView: MarketView, accountView: AccountView) => ReturnType<typeof estimateOrder>} */
-function estimateTicket(marketView, { availableBalances, ownLevels }) {
+function estimateTicket(marketView, { availableBalances, ownLevels, feeTier }) {
   if (!stopPrice.disabled) return describeStopOrder();
   const order = {
     side: readSide(),
@@ -99,7 +99,17 @@ function estimateTicket(marketView, { availableBalances, ownLevels }) {
   };
   const bookSide = order.side === "buy" ? "asks" : "bids";
   const levels = marketView.hasCurrentBook ? marketView.listLevels(bookSide) : undefined;
-  return estimateOrder(order, marketView.market, levels, ownLevels, availableBalances);
+  const taker_fee_ppm = Math.min(
+    marketView.market.taker_fee_ppm,
+    feeTier?.taker_fee_ppm ?? Infinity,
+  );
+  return estimateOrder(
+    order,
+    { ...marketView.market, taker_fee_ppm },
+    levels,
+    ownLevels,
+    availableBalances,
+  );
 }
 
 /** @type {(marketView: MarketView, accountView: AccountView) => void} */

@@ -17,6 +17,8 @@ interface Market {
   taker_fee_ppm: number;
 }
 
+type FeeTier = Record<"maker_fee_ppm" | "taker_fee_ppm" | "maker_rebate_ppm", number>;
+
 interface Trade {
   trade_id: string;
   price: string;
@@ -56,7 +58,14 @@ interface Outcome {
 interface OrderReport extends Outcome {
   kind: string;
   request: { client_order_id: string | null } | null;
-  fill: { trade_id: string; time: string; price: string; quantity: string } | null;
+  fill: {
+    trade_id: string;
+    time: string;
+    price: string;
+    quantity: string;
+    fee: string;
+    rebate: string;
+  } | null;
 }
 
 interface TradingRequest {

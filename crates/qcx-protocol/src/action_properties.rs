@@ -67,6 +67,7 @@ impl Action {
             | Self::DelistPair { .. }
             | Self::ChangeTickSize { .. }
             | Self::SetProtection(_)
+            | Self::SetFeeTier(_)
             | Self::SetAdministrators { .. }
             | Self::CollectFees { .. } => Category::Other(Administrators),
             Self::Register { .. }
@@ -188,6 +189,7 @@ impl Action {
             | Self::SetFrozen { .. }
             | Self::SetOwnerKey { .. }
             | Self::SetCustodians { .. }
+            | Self::SetFeeTier(_)
             | Self::Unrecognized(_) => return None,
             #[cfg(feature = "next-rules")]
             Self::Echo(_) => return None,

@@ -62,6 +62,8 @@ pub enum Capability {
     Retention,
     /// An account can have the orders of `crate::stop`.
     Stops,
+    /// An account can have the tier of `crate::fees`.
+    FeeTiers,
 }
 
 impl Capability {
@@ -92,6 +94,7 @@ impl Capability {
             | Self::MovePlans
             | Self::Retention
             | Self::Stops
+            | Self::FeeTiers
             | Self::PairNameReservation => V5,
         }
     }
@@ -146,6 +149,7 @@ impl Action {
             Self::GrantKey(_) | Self::AuthorizeEntry(_) | Self::EnterShard(_) => {
                 Capability::Grants.get_first_version()
             }
+            Self::SetFeeTier(_) => Capability::FeeTiers.get_first_version(),
             Self::PlaceStop(_) => Capability::Stops.get_first_version(),
             Self::SetProtection(_) => Capability::PriceProtection.get_first_version(),
             Self::MoveShards(_) => Capability::MovePlans.get_first_version(),

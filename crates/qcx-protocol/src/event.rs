@@ -2,6 +2,7 @@
 
 use crate::entry::EntryProof;
 use crate::envelope::{Envelope, FIELD_INDEXES, Instruction};
+use crate::fees::FeeTierChange;
 use crate::genesis::{Authority, Market};
 use crate::open_enum::{UnrecognizedVariant, impl_open_enum};
 use crate::protection::ProtectionChange;
@@ -224,6 +225,8 @@ pub enum Action {
     PruneHistory(HistoryPrefix),
     /// Places a stop order or a bracket. Its execution has a `Record::Triggered`.
     PlaceStop(Box<StopPlacement>),
+    /// Sets the fee tier of the request's account, which need not be registered in the shard.
+    SetFeeTier(FeeTierChange),
     /// Has the outcome `Outcome::Echoed` with the same value.
     #[cfg(feature = "next-rules")]
     Echo(u64),

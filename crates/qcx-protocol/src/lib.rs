@@ -13,6 +13,7 @@ pub mod decode_limit;
 pub mod entry;
 pub mod envelope;
 pub mod event;
+pub mod fees;
 pub mod funds;
 pub mod genesis;
 pub mod hash;

@@ -2,6 +2,7 @@
 
 use crate::entry::RegistryKeys;
 use crate::event::{Event, Side};
+use crate::fees::Rebate;
 use crate::header::Header;
 use crate::market_data::MarketUpdate;
 use crate::open_enum::{UnrecognizedVariant, impl_open_enum, impl_open_unit_enum};
@@ -79,6 +80,8 @@ pub enum Record {
     RemainderCancelled(CancelledRemainder),
     /// A trade has reached the stop price of one of the account's orders.
     Triggered(Box<TriggeredOrder>),
+    /// The rebate for the preceding `MakerFill`, which is in the same update.
+    Rebate(Rebate),
     /// A record of a later release. The records around it are complete without it.
     Unrecognized(UnrecognizedVariant),
 }
@@ -96,7 +99,7 @@ impl Record {
     /// Whether the record is always in the update of the record before it.
     #[inline]
     pub fn is_annotation(&self) -> bool {
-        matches!(self, Self::RemainderCancelled(_))
+        matches!(self, Self::RemainderCancelled(_) | Self::Rebate(_))
     }
 
     /// Returns the cause of a `RemainderCancelled`.
@@ -118,6 +121,7 @@ impl Record {
             Self::Executed { sequence, .. }
             | Self::MakerFill { sequence, .. }
             | Self::RemainderCancelled(CancelledRemainder { sequence, .. })
+            | Self::Rebate(Rebate { sequence, .. })
             | Self::OrderRemoved { sequence, .. } => Some(sequence),
             Self::Triggered(ref triggered) => Some(triggered.sequence),
             Self::Skipped { .. }
@@ -299,7 +303,7 @@ pub enum RejectReason {
     #[error("the name, shard, assets or tick_size × lot_size of the listing is invalid")]
     InvalidListing,
     #[error(
-        "a fee exceeds 100,000 ppm, price_band is empty, or band_ppm or band_window_s is out of range"
+        "a rate exceeds 100,000 ppm, a maker has both a fee and a rebate, price_band is empty, or band_ppm or band_window_s is out of range"
     )]
     InvalidRules,
     #[error("fewer than 2 signers of the proof are current; custodians must approve the credit")]

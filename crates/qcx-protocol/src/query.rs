@@ -3,6 +3,7 @@
 use crate::controls::{AccountControls, ShardControls};
 use crate::entry::AccountGrants;
 use crate::event::{ApiKey, Authorizer, Side};
+use crate::fees::FeeRates;
 use crate::funds::{ShardFunds, TransferId};
 use crate::market_data::{BookOrders, Depth};
 use crate::message::FeedReader;
@@ -120,6 +121,8 @@ pub enum AccountQuery {
         first: OrderNumber,
         max_count: u32,
     },
+    /// Administrators may also read this.
+    FeeTier,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +145,7 @@ pub enum QueryResult {
     Grants(AccountGrants),
     Funds(ShardFunds),
     DetailedOrders(Vec<DetailedOrder>),
+    FeeTier(Option<FeeRates>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

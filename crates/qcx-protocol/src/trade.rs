@@ -5,7 +5,7 @@
 
 use crate::event::{Action, Order, Side};
 use crate::market_data::{BookChange, BookChangeKind, MarketUpdate};
-use crate::outcome::{Fill, Outcome, Record};
+use crate::outcome::{AccountUpdate, Fill, Outcome, Record};
 use crate::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::str::FromStr;
@@ -49,6 +49,8 @@ pub struct AccountTrade {
     pub side: Side,
     /// What the account paid the venue, in the quote asset.
     pub fee: Amount,
+    /// What it received as the maker. Only `AccountUpdate::iter_trades` sets this.
+    pub rebate: Amount,
 }
 
 impl AccountTrade {
@@ -145,7 +147,20 @@ impl Record {
         self.iter_fills(shard).filter_map(move |(id, Fill { price, quantity, fee })| {
             let (pair, order, side, taker_side) = traded_order?;
             let trade = Trade { id, time, pair, price, quantity, taker_side };
-            Some(AccountTrade { trade, order, side, fee })
+            Some(AccountTrade { trade, order, side, fee, rebate: Amount::ZERO })
+        })
+    }
+}
+
+impl AccountUpdate {
+    /// Returns the account's side of each trade, with its rebate. `time` is that of the update.
+    pub fn iter_trades(&self, time: Timestamp) -> impl Iterator<Item = AccountTrade> {
+        self.records.iter().enumerate().flat_map(move |(index, record)| {
+            let rebate = match self.records.get(index + 1) {
+                Some(Record::Rebate(rebate)) => rebate.amount,
+                _ => Amount::ZERO,
+            };
+            record.iter_trades(self.shard, time).map(move |trade| AccountTrade { rebate, ..trade })
         })
     }
 }

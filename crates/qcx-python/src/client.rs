@@ -400,6 +400,16 @@ impl Client {
         })
     }
 
+    fn start_fee_tier_read(&self, account_index: usize, shard: u16) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let account = state.accounts[account_index].clone();
+            Operation::from_call(async move {
+                let tier = account.get_fee_tier(ShardId(shard)).await?.value;
+                Ok(Output::Encoded(encode(&Vec::from_iter(tier))))
+            })
+        })
+    }
+
     /// With `number`, the output has at most that order.
     #[pyo3(signature = (account_index, shard, number = None))]
     fn start_open_orders_read(

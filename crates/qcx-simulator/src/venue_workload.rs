@@ -6,6 +6,7 @@ use crate::{Simulation, Submission};
 use qcx_client::SubmitOptions;
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::*;
+use qcx_protocol::fees::{FeeRates, FeeTierChange};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::protection::{ProtectionChange, TradingMode};
 use qcx_protocol::query::{AccountQuery, Query};
@@ -118,7 +119,7 @@ fn draw_account_action(
 
 fn draw_approved_actions(rng: &mut ChaCha8Rng, shard: ShardId) -> Vec<Action> {
     let (rules, (asset, amount)) = (Box::new(draw_rules(rng)), draw_funds(rng, shard));
-    match rng.random_range(0..13) {
+    match rng.random_range(0..16) {
         0 | 1 => vec![Action::Deposit { asset, amount }],
         2 => vec![Action::CollectFees { asset: QUOTE_ASSET }],
         3 | 4 => {
@@ -136,6 +137,12 @@ fn draw_approved_actions(rng: &mut ChaCha8Rng, shard: ShardId) -> Vec<Action> {
             vec![listing, Action::ListPair { market: Box::new(market), rules }]
         }
         5..=7 => vec![draw_protection(rng, shard)],
+        8..=10 => {
+            let [taker_fee_ppm, maker_rebate_ppm] = [(); 2].map(|()| rng.random_range(0..3_000));
+            let tier = FeeRates { maker_fee_ppm: 0, taker_fee_ppm, maker_rebate_ppm };
+            let (tier, proposed_at) = (rng.random_bool(0.9).then_some(tier), Timestamp::MAX);
+            vec![Action::SetFeeTier(FeeTierChange { tier, proposed_at })]
+        }
         _ => vec![Action::SetRules { pair: draw_pair(rng, shard), rules, expected_rules: None }],
     }
 }

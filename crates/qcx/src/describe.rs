@@ -4,6 +4,7 @@ use crate::decimals::ShardFormatter;
 use crate::report::{Report, join_values};
 use qcx_protocol::condition::Condition;
 use qcx_protocol::event::*;
+use qcx_protocol::fees::{FeeRates, FeeTierChange, Rebate};
 use qcx_protocol::genesis::{Authority, Market};
 use qcx_protocol::outcome::*;
 use qcx_protocol::protection::ProtectionChange;
@@ -172,6 +173,15 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
         }
         Action::SetProtection(ref change) => describe!("set the protection of {pair}", pair)
             .merge(": ", describe_protection_change(change)),
+        Action::SetFeeTier(FeeTierChange { tier, proposed_at }) => {
+            let text = tier.map_or("remove the fee tier".to_owned(), |tier| {
+                let FeeRates { maker_fee_ppm, taker_fee_ppm, maker_rebate_ppm } = tier;
+                format!(
+                    "set the fee tier: maker fee {maker_fee_ppm} ppm, taker fee {taker_fee_ppm} ppm, maker rebate {maker_rebate_ppm} ppm"
+                )
+            });
+            add_proposal_time(describe!("{text}", tier), proposed_at)
+        }
         Action::ActivateRules { version } => {
             let rules_version = version.0;
             describe!("activate rules version {rules_version}", rules_version)
@@ -479,6 +489,10 @@ fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
             describe!("ID {id}: stop triggered", id)
                 .merge(": ", describe_order(formatter, order))
                 .merge("\n  ", describe_outcome(formatter, sequence, order.pair, outcome))
+        }
+        Record::Rebate(Rebate { sequence, fill_index, amount: rebate }) => {
+            let trade_id = TradeId { shard: formatter.shard, sequence, fill_index };
+            describe!("[{trade_id}] rebate {rebate}", trade_id, rebate, sequence)
         }
         Record::RemainderCancelled(CancelledRemainder { sequence, order: id, cause }) => {
             let cause = get_variant_name(&cause);

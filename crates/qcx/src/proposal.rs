@@ -65,6 +65,7 @@ pub fn get_proposal_time_mut<'a>(
         | Action::SetCustodians { proposed_at, .. }
         | Action::SetFrozen { proposed_at, .. }
         | Action::SetOwnerKey { proposed_at, .. } => Some(proposed_at),
+        Action::SetFeeTier(change) => Some(&mut change.proposed_at),
         Action::SetProtection(change) => Some(&mut change.proposed_at),
         _ => match &mut envelope.condition {
             Some(Condition::ProposedAt(proposed_at)) => Some(proposed_at),

@@ -47,6 +47,7 @@ from .results import (
 from .venue import Topology, Venue
 from .wire import (
     BookChangeKind,
+    FeeRates,
     MarketStatus,
     Receipt,
     RejectReason,
@@ -66,6 +67,7 @@ __all__ = [
     "Client",
     "Depth",
     "Execution",
+    "FeeRates",
     "FeedUpdate",
     "Fill",
     "Level",

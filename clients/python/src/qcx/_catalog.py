@@ -1,6 +1,7 @@
 """Converts wire records to results, with the pairs and assets that the Rust SDK has read."""
 
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from decimal import Decimal
 
 from . import wire
@@ -171,6 +172,8 @@ class Catalog:
                 case wire.RecordMakerFill(pair=pair, side=side, fill_index=fill_index, fill=fill):
                     market = await self.get_market(shard, pair)
                     fills.append(_convert_fill(market, receipt, record, side, fill_index, fill))
+                case wire.RecordRebate(value=rebate):
+                    fills[-1] = replace(fills[-1], rebate=rebate.amount)
                 case wire.RecordTriggered(value=triggered):
                     triggers.append(await self._convert_trigger(receipt, record_index, triggered))
                     fills.extend(triggers[-1].fills)

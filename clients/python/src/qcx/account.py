@@ -273,6 +273,18 @@ class Account:
         )
         return {asset: TotalBalance(*map(Decimal, amounts)) for asset, amounts in rows}
 
+    async def get_fee_tier(self, pair: str) -> wire.FeeRates | None:
+        """Reads the tier in the shard of `pair`. Each fee is the lower of it and the pair's."""
+        session = self._session
+        async with session.limit_reads(pair):
+            shard = await session.find_shard(pair)
+            token = session.bridge.client.start_fee_tier_read(self._account_index, shard)
+            encoded = await session.complete_call(
+                session.bridge.start_call(token), self._describe_shard(shard)
+            )
+        tiers: tuple[wire.FeeRates, ...] = decode(encoded, tuple[wire.FeeRates, ...])
+        return tiers[0] if tiers else None
+
     async def get_open_orders(self, pair: str) -> list[OpenOrder]:
         """Reads the open orders in `pair`. Each page of 10,000 is a separate verified read."""
         async with self._session.limit_reads(pair):

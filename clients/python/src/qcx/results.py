@@ -69,7 +69,7 @@ class Rules:
 
 @dataclass(frozen=True, slots=True)
 class Fill:
-    """The account's side of one trade. `fee` is in the quote asset.
+    """The account's side of one trade. `fee` and `rebate` are in the quote asset.
 
     The orders matched at `time`. The header that certifies the trade has `header_time`.
     """
@@ -84,6 +84,7 @@ class Fill:
     trade_id: str = field(default="", compare=False)
     time: datetime = field(default=_UNIX_EPOCH, compare=False)
     header_time: datetime = field(default=_UNIX_EPOCH, compare=False)
+    rebate: Decimal = Decimal(0)
 
 
 @dataclass(frozen=True, slots=True)

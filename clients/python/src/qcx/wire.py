@@ -876,6 +876,18 @@ class ActionPruneHistory:
     value: HistoryPrefix
 
 
+@dataclass(frozen=True, slots=True)
+class ActionPlaceStop:
+    tag: ClassVar[str] = "place_stop"
+    value: StopPlacement
+
+
+@dataclass(frozen=True, slots=True)
+class ActionSetFeeTier:
+    tag: ClassVar[str] = "set_fee_tier"
+    value: FeeTierChange
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -924,6 +936,8 @@ Action: TypeAlias = (
     | ActionSetProtection
     | ActionMoveShards
     | ActionPruneHistory
+    | ActionPlaceStop
+    | ActionSetFeeTier
 )
 
 
@@ -931,6 +945,19 @@ Action: TypeAlias = (
 class HistoryPrefix:
     group: GroupId
     end_height: U64
+
+
+@dataclass(frozen=True, slots=True)
+class FeeTierChange:
+    tier: FeeRates | None
+    proposed_at: Timestamp
+
+
+@dataclass(frozen=True, slots=True)
+class FeeRates:
+    maker_fee_ppm: U32
+    taker_fee_ppm: U32
+    maker_rebate_ppm: U32
 
 
 @dataclass(frozen=True, slots=True)
@@ -1375,6 +1402,12 @@ class RecordTriggered:
     value: TriggeredOrder
 
 
+@dataclass(frozen=True, slots=True)
+class RecordRebate:
+    tag: ClassVar[str] = "rebate"
+    value: Rebate
+
+
 Record: TypeAlias = (
     RecordExecuted
     | RecordMakerFill
@@ -1386,7 +1419,15 @@ Record: TypeAlias = (
     | RecordUnrecognized
     | RecordRemainderCancelled
     | RecordTriggered
+    | RecordRebate
 )
+
+
+@dataclass(frozen=True, slots=True)
+class Rebate:
+    sequence: U64
+    fill_index: U32
+    amount: Amount
 
 
 @dataclass(frozen=True, slots=True)
@@ -1734,6 +1775,11 @@ class AccountQueryDetailedOrders:
     max_count: U32
 
 
+@dataclass(frozen=True, slots=True)
+class AccountQueryFeeTier:
+    tag: ClassVar[str] = "fee_tier"
+
+
 AccountQuery: TypeAlias = (
     AccountQuerySummary
     | AccountQueryOpenOrders
@@ -1743,6 +1789,7 @@ AccountQuery: TypeAlias = (
     | AccountQueryGrants
     | AccountQueryFunds
     | AccountQueryDetailedOrders
+    | AccountQueryFeeTier
 )
 
 
@@ -1872,6 +1919,12 @@ class QueryResultDetailedOrders:
     value: tuple[DetailedOrder, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultFeeTier:
+    tag: ClassVar[str] = "fee_tier"
+    value: FeeRates | None
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1889,6 +1942,7 @@ QueryResult: TypeAlias = (
     | QueryResultGrants
     | QueryResultFunds
     | QueryResultDetailedOrders
+    | QueryResultFeeTier
 )
 
 

@@ -11,6 +11,7 @@ use futures_channel::oneshot;
 use qcx_protocol::controls::AccountControls;
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Order, Scopes};
+use qcx_protocol::fees::FeeRates;
 use qcx_protocol::query::*;
 use qcx_protocol::request::{Approval, ApprovalStatement};
 use qcx_protocol::stop::{DetailedOrder, StopOrder, StopPlacement};
@@ -328,6 +329,14 @@ impl Account {
         shard: ShardId,
     ) -> Result<Verified<AccountControls>, ClientError> {
         extract_result!(self.read_state(shard, AccountQuery::Controls).await?, AccountControls)
+    }
+
+    /// `MarketRules::apply_tier` gives the account's rates in a pair. An administrator's key may call it.
+    pub async fn get_fee_tier(
+        &self,
+        shard: ShardId,
+    ) -> Result<Verified<Option<FeeRates>>, ClientError> {
+        extract_result!(self.read_state(shard, AccountQuery::FeeTier).await?, FeeTier)
     }
 
     /// Reads the status of a trading event. Withdrawals, transfers and key changes have their own

@@ -10,7 +10,7 @@ mod seek_index;
 pub(crate) use account_index::AccountMaps;
 pub(crate) use depth_index::{BookSide, DepthIndex, FillState, IndexSettings, TakerLimits};
 pub(crate) use levels::{Level, LevelKey};
-pub(crate) use order::{NO_BOT, NO_SLOT, OrderKind, OrderSlot, RestingOrder, Slot};
+pub(crate) use order::{FeeRate, NO_BOT, NO_SLOT, OrderKind, OrderSlot, RestingOrder, Slot};
 
 use crate::account::AccountIndex;
 use crate::collections::{PrefetchQueue, prefetch};

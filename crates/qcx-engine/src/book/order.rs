@@ -37,24 +37,33 @@ pub(crate) struct RestingOrder {
     pub links: QueueLinks,
 }
 
-/// Parts per million in three bytes, so that an order fits one cache line.
+/// Signed parts per million in three bytes, so that an order fits one cache line. A rebate is
+/// negative.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct FeeRate([u8; 3]);
 
-impl From<u32> for FeeRate {
-    /// Saturates far above the largest valid rate.
+impl FeeRate {
+    /// Saturates far beyond the valid rates.
     #[inline]
-    fn from(rate_ppm: u32) -> Self {
-        let [bytes @ .., _] = rate_ppm.min((1 << 24) - 1).to_le_bytes();
+    pub fn from_signed(rate_ppm: i32) -> Self {
+        let [bytes @ .., _] = rate_ppm.clamp(-(1 << 23), (1 << 23) - 1).to_le_bytes();
         Self(bytes)
     }
-}
 
-impl FeeRate {
     #[inline]
-    pub fn to_ppm(self) -> u32 {
+    pub fn to_signed(self) -> i32 {
         let [low, middle, high] = self.0;
-        u32::from_le_bytes([low, middle, high, 0])
+        i32::from_le_bytes([0, low, middle, high]) >> 8
+    }
+
+    #[inline]
+    pub fn get_fee_ppm(self) -> u32 {
+        self.to_signed().max(0).cast_unsigned()
+    }
+
+    #[inline]
+    pub fn get_rebate_ppm(self) -> u32 {
+        self.to_signed().min(0).unsigned_abs()
     }
 }
 
@@ -92,7 +101,7 @@ impl RestingOrder {
 
     /// The escrow that a limit order reserves when `open_quantity` lots of it are open.
     pub fn compute_reserve(&self, units: &Units, open_quantity: u64) -> u128 {
-        let fee_ppm = self.fee_rate.to_ppm();
+        let fee_ppm = self.fee_rate.get_fee_ppm();
         let escrow = units.compute_escrow(self.side, self.price, open_quantity, fee_ppm);
         escrow.expect("the escrow of a resting order fits 128 bits")
     }
@@ -135,7 +144,7 @@ impl MerkleRecord for Slot {
         bytes[24..32].copy_from_slice(&order.quantity.to_le_bytes());
         bytes[32..40].copy_from_slice(&order.expires_at.0.to_le_bytes());
         bytes[40..44].copy_from_slice(&order.funding_slot.to_le_bytes());
-        bytes[44..48].copy_from_slice(&order.fee_rate.to_ppm().to_le_bytes());
+        bytes[44..48].copy_from_slice(&order.fee_rate.to_signed().to_le_bytes());
         bytes[48..50].copy_from_slice(&order.market.to_le_bytes());
         bytes[50] = order.side as u8;
         bytes[51] = order.bot;

@@ -2,7 +2,7 @@
 
 use super::ShardEngine;
 use super::prefetch::{FILLS_PER_TAKER, FILLS_PER_WINDOW};
-use crate::book::{OrderKind, RestingOrder};
+use crate::book::{FeeRate, OrderKind, RestingOrder};
 use crate::ledger::BalanceSlot;
 use crate::matching::{BookEvent, Matcher, Taker};
 use crate::output::Routing;
@@ -98,8 +98,10 @@ impl ShardEngine {
             funding_slot,
             fee_ppm,
         };
-        let taker_party = create_party(taker.account, funding_slot, taker.fee_ppm);
-        let maker_party = create_party(maker.account, maker.funding_slot, maker.fee_rate.to_ppm());
+        let taker_fee_ppm = self.get_fee_rates(taker.account, taker.market).taker_fee_ppm;
+        let taker_party = create_party(taker.account, funding_slot, taker_fee_ppm);
+        let maker_party =
+            create_party(maker.account, maker.funding_slot, maker.fee_rate.get_fee_ppm());
         let parties = match maker.side {
             Side::Buy => [&maker_party, &taker_party],
             Side::Sell => [&taker_party, &maker_party],
@@ -112,7 +114,11 @@ impl ShardEngine {
         };
         let id = ShardTradeId { sequence: self.sequence, fill_index };
         self.publish_resting_fill(id, maker, create_fill(maker.side));
-        create_fill(taker.order.side)
+        let taker_fill = create_fill(taker.order.side);
+        if maker.fee_rate.get_rebate_ppm() > 0 {
+            self.pay_rebate(&taker.units, id, maker, taker_fill);
+        }
+        taker_fill
     }
 
     /// Reports a trade of `order` to its account, and gives the latest book change the trade's `id`.
@@ -141,6 +147,8 @@ impl ShardEngine {
         funding_slot: BalanceSlot,
         quantity: u64,
     ) -> RestingOrder {
+        let rates = self.get_fee_rates(taker.account, taker.market);
+        let rate_ppm = rates.maker_fee_ppm.cast_signed() - rates.maker_rebate_ppm.cast_signed();
         RestingOrder {
             number,
             sequence: self.sequence,
@@ -152,7 +160,7 @@ impl ShardEngine {
             },
             account: taker.account,
             funding_slot,
-            fee_rate: self.markets.get_rules(taker.market).maker_fee_ppm.into(),
+            fee_rate: FeeRate::from_signed(rate_ppm),
             kind: OrderKind::Limit,
             market: taker.market,
             side: taker.order.side,

@@ -5,6 +5,7 @@ mod custody;
 mod deadlines;
 mod entries;
 mod execution;
+mod fees;
 mod funds;
 mod keys;
 mod listings;

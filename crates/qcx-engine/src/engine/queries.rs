@@ -177,6 +177,7 @@ impl ShardEngine {
                 self.can_read_outcome(id, key, authorizer)
             }
             AccountQuery::Controls => self.can_read_outcome(id, key, Authorizer::Custodians),
+            AccountQuery::FeeTier => self.can_read_outcome(id, key, Authorizer::Administrators),
             AccountQuery::Funds(_) => self.can_read(id, key) || !self.is_registered(id),
             _ => self.can_read(id, key),
         };
@@ -187,6 +188,7 @@ impl ShardEngine {
             return Ok(match query {
                 AccountQuery::Controls => QueryResult::AccountControls(AccountControls::default()),
                 AccountQuery::Funds(transfers) => QueryResult::Funds(self.get_funds(id, transfers)),
+                AccountQuery::FeeTier => QueryResult::FeeTier(None),
                 // No other query is authorized for an account that does not exist.
                 _ => QueryResult::OrderStatus(OrderStatus::Unused),
             });
@@ -223,6 +225,7 @@ impl ShardEngine {
                     .map(|(&bot, &deadline)| BotDeadline { bot, deadline })
                     .collect(),
             }),
+            AccountQuery::FeeTier => QueryResult::FeeTier(account.get_fee_tier()),
             AccountQuery::Grants => QueryResult::Grants(account.describe_grants()),
             AccountQuery::Funds(ref transfers) => QueryResult::Funds(self.get_funds(id, transfers)),
             AccountQuery::Settings => QueryResult::Settings(AccountSettings {

@@ -554,6 +554,7 @@ impl ShardEngine {
             Action::SetRules { pair, ref rules, ref expected_rules } => {
                 self.set_pair_rules(pair, rules, expected_rules.as_deref(), None)
             }
+            Action::SetFeeTier(change) => self.set_fee_tier(account, change),
             Action::SetProtection(ref change) => self.set_protection(change),
             Action::DelistPair { pair } => self.delist_pair(pair),
             Action::ChangeTickSize { pair, successor, tick_size } => {

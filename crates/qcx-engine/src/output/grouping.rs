@@ -31,7 +31,7 @@ pub(super) fn compute_max_size(record: &Record) -> u16 {
             ) => 0,
             _ => return UNKNOWN_SIZE,
         },
-        Record::MakerFill { .. } | Record::OrderRemoved { .. } => 0,
+        Record::MakerFill { .. } | Record::OrderRemoved { .. } | Record::Rebate(_) => 0,
         _ => return UNKNOWN_SIZE,
     };
     u16::try_from(MAX_TRADING_RECORD_BYTES + fill_count * MAX_FILL_BYTES).unwrap_or(UNKNOWN_SIZE)
@@ -178,6 +178,7 @@ mod tests {
         for record in executed.chain([
             Record::MakerFill { sequence, fill_index, pair, order, side, fill, open_quantity },
             Record::OrderRemoved { sequence, pair, order, quantity, cause },
+            Record::Rebate(fees::Rebate { sequence, fill_index, amount: fill.fee }),
         ]) {
             let max_size = compute_max_size(&record);
             assert!(max_size < UNKNOWN_SIZE && codec::encode(&record).len() <= max_size.into());

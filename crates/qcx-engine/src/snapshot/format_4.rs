@@ -36,6 +36,7 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
             AccountExtensionV1::from_state(account),
             &account.settings.grants,
             &account.settings.recent_transfers,
+            account.settings.fee_tier,
         )
     }));
     writer.write_table(state.balances.iter().map(BalanceV1::from_state));
@@ -72,9 +73,16 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         protections: reader.read_value()?,
         reserved_names: reader.read_value()?,
         accounts: reader.read_table(
-            |(record, extension, grants, transfers): (AccountV1, AccountExtensionV1, _, _)| {
+            |(record, extension, grants, transfers, tier): (
+                AccountV1,
+                AccountExtensionV1,
+                _,
+                _,
+                _,
+            )| {
                 let mut account = record.into_state();
                 extension.extend_account(&mut account);
+                account.set_fee_tier(tier);
                 let settings = account.settings_mut();
                 (settings.grants, settings.recent_transfers) = (grants, transfers);
                 account

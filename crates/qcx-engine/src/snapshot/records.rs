@@ -3,10 +3,10 @@
 //! A record that a release has written never changes: new data needs a type with the next version.
 //! The state's own types are free to change. The exceptions are the values that records embed:
 //! `NumberSet`, `ZoneState`, `RecentTags`, `ScanBudget`, `LatestProposal`, `GrantState`,
-//! `ProtectionState`, `Stop` and the protocol's types.
+//! `FeeTierState`, `ProtectionState`, `Stop` and the protocol's types.
 
 use crate::account::{Account, Settings};
-use crate::book::{OrderKind, RestingOrder, Slot};
+use crate::book::{FeeRate, OrderKind, RestingOrder, Slot};
 use crate::collections::NumberSet;
 use crate::controls::{AccountControlState, LatestProposal, ShardControlState};
 use crate::ledger::BalanceEntry;
@@ -130,6 +130,7 @@ impl<'a> AccountV1<'a> {
             retention_period_end: self.retention_period_end,
             period_event_count: self.period_event_count,
             is_frozen: false,
+            has_fee_tier: false,
             settings: Arc::new(Settings {
                 dead_man_deadline: self.dead_man_deadline,
                 management_numbers: self.management_numbers.into_owned(),
@@ -214,6 +215,7 @@ pub(super) struct OrderV1 {
     expires_at: Timestamp,
     account: u32,
     funding_slot: u32,
+    /// A rebate is negative, in two's complement.
     fee_ppm: u32,
     market: u16,
     side: Side,
@@ -234,7 +236,7 @@ impl<Bot> SlotV1<Bot> {
             expires_at: order.expires_at,
             account: order.account,
             funding_slot: order.funding_slot,
-            fee_ppm: order.fee_rate.to_ppm(),
+            fee_ppm: order.fee_rate.to_signed().cast_unsigned(),
             market: order.market,
             side: order.side,
         };
@@ -253,7 +255,7 @@ impl<Bot> SlotV1<Bot> {
                 expires_at: record.expires_at,
                 account: record.account,
                 funding_slot: record.funding_slot,
-                fee_rate: record.fee_ppm.into(),
+                fee_rate: FeeRate::from_signed(record.fee_ppm.cast_signed()),
                 kind: OrderKind::Limit,
                 market: record.market,
                 side: record.side,

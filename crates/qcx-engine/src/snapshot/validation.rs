@@ -32,6 +32,8 @@ impl ShardState {
         require(venue.genesis.get_group(self.shard).is_some(), "the shard is in the genesis")?;
         require(self.rules_version <= RulesVersion::LATEST, "this build has the rules version")?;
         require(self.accounts.iter().all(Account::is_valid), "keys and numbers are ordered")?;
+        let mut tiers = self.accounts.iter().filter_map(Account::get_fee_tier);
+        require(tiers.all(|tier| tier.is_valid()), "fee tiers are valid")?;
         let mut channels = self.transfers.values();
         require(
             channels.all(|channel| channel.credited_indexes.is_valid()),
@@ -152,10 +154,11 @@ impl ShardState {
     /// Returns the escrow that `order` reserves.
     fn validate_order(&self, order: &RestingOrder, units: &[Units]) -> Validation<u128> {
         let RestingOrder { side, price, quantity, account, funding_slot, .. } = *order;
-        let fee_ppm = order.fee_rate.to_ppm();
+        let fee_ppm = order.fee_rate.get_fee_ppm();
+        let is_rate_valid = order.fee_rate.to_signed().unsigned_abs() <= MAX_FEE_PPM;
         let units = units.get(usize::from(order.market)).ok_or("an order's pair is listed")?;
         require(
-            price > 0 && quantity > 0 && fee_ppm <= MAX_FEE_PPM && order.sequence <= self.sequence,
+            price > 0 && quantity > 0 && is_rate_valid && order.sequence <= self.sequence,
             "an order's price, quantity, fee and sequence are in range",
         )?;
         require(

@@ -9,6 +9,7 @@ pub use qcx_engine::*;
 pub use qcx_protocol::condition::Condition;
 pub use qcx_protocol::envelope::Instruction;
 pub use qcx_protocol::event::*;
+pub use qcx_protocol::fees::*;
 pub use qcx_protocol::market_data::*;
 pub use qcx_protocol::outcome::*;
 pub use qcx_protocol::protection::*;

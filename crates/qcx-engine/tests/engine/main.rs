@@ -4,6 +4,7 @@ mod bots;
 mod controls;
 mod custody;
 mod entries;
+mod fee_tiers;
 mod harness;
 mod later_releases;
 mod matching_rules;

@@ -34,6 +34,20 @@ fn generate_protection() -> impl Strategy<Value = Action> {
     )
 }
 
+fn generate_fee_tier() -> impl Strategy<Value = Action> {
+    let generate_rate = || prop_oneof![Just(0), 0..105_000u32];
+    let tier = (generate_rate(), generate_rate(), generate_rate()).prop_map(
+        |(maker_fee_ppm, taker_fee_ppm, maker_rebate_ppm)| FeeRates {
+            maker_fee_ppm,
+            taker_fee_ppm,
+            maker_rebate_ppm,
+        },
+    );
+    (weighted(0.9, tier), 990..1_070u64).prop_map(|(tier, time_ms)| {
+        Action::SetFeeTier(FeeTierChange { tier, proposed_at: Timestamp(1_000_000 * time_ms) })
+    })
+}
+
 fn generate_count(usual: std::ops::Range<u64>) -> impl Strategy<Value = u64> {
     prop_oneof![60 => usual, 1 => Just(0), 1 => Just(u64::MAX), 1 => any::<u64>()]
 }
@@ -196,6 +210,7 @@ fn generate_action() -> impl Strategy<Value = Action> {
                 Action::SetRules { pair, rules, expected_rules }
             }),
         3 => generate_protection(),
+        6 => generate_fee_tier(),
         12 => generate_stop(),
         6 => generate_management_action(),
         3 => generate_control(),
@@ -297,7 +312,7 @@ fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
             assert_eq!(actual, Ok(QueryResult::OpenOrders(expected)));
         }
         let orders = AccountQuery::DetailedOrders { first: OrderNumber(0), max_count: 1_000 };
-        for query in [AccountQuery::Controls, orders] {
+        for query in [AccountQuery::Controls, AccountQuery::FeeTier, orders] {
             let query = Query::Account { account, key: get_owner_key(account), query };
             assert_eq!(shard.engine.answer_query(&query), reference.answer_query(&query));
         }

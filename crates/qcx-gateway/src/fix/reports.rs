@@ -7,6 +7,7 @@ use super::tags::*;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::orders::*;
 use crate::values::format_variant;
+use qcx_protocol::Amount;
 use qcx_protocol::outcome::RejectReason;
 
 // Values of ExecType that are not values of OrdStatus.
@@ -135,12 +136,13 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
 }
 
 fn describe_fill(order: &OrderState, fill: &Fill) -> Builder {
+    let sign = if fill.rebate > Amount::ZERO { "-" } else { "" };
     describe_order(TRADE, order)
         // FIX 4.4 has no TrdMatchID in this message, and a validating client would reject it.
         .add_field(COMPLIANCE_ID, fill.trade_id)
         .add_field(LAST_PX, fill.price)
         .add_field(LAST_QTY, fill.quantity)
-        .add_field(COMMISSION, fill.fee)
+        .add_field(COMMISSION, format_args!("{sign}{}", fill.fee.max(fill.rebate)))
         .add_field(COMM_TYPE, ABSOLUTE_COMMISSION)
         .add_field(LAST_LIQUIDITY_IND, if fill.liquidity == Liquidity::Maker { 1 } else { 2 })
 }

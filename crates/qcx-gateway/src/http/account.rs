@@ -224,8 +224,11 @@ pub async fn get_account(
     let summaries = filter.read_summaries(&services, principal.account).await?;
     let (account, bot) = (&services.orders.get_account(principal.account), principal.bot);
     let read_shard = |shard| async move {
-        let (settings, controls) =
-            tokio::try_join!(account.get_settings(shard), account.get_controls(shard))?;
+        let (settings, controls, fee_tier) = tokio::try_join!(
+            account.get_settings(shard),
+            account.get_controls(shard),
+            account.get_fee_tier(shard)
+        )?;
         let AccountControls { is_frozen, bot_deadlines, .. } = controls.value;
         let deadline = match bot {
             Some(bot) => bot_deadlines
@@ -234,9 +237,12 @@ pub async fn get_account(
                 .map(|entry| Time(entry.deadline)),
             None => settings.value.dead_man_deadline.map(Time),
         };
-        ApiResult::Ok(
-            json!({"shard": shard, "is_frozen": is_frozen, "dead_man_deadline": deadline}),
-        )
+        ApiResult::Ok(json!({
+            "shard": shard,
+            "is_frozen": is_frozen,
+            "dead_man_deadline": deadline,
+            "fee_tier": fee_tier.value,
+        }))
     };
     let shards = try_join_all(summaries.into_iter().map(|(shard, _)| read_shard(shard))).await?;
     Ok(Json(json!({"account": principal.account.to_string(), "bot": bot, "shards": shards})))

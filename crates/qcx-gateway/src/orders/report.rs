@@ -60,6 +60,7 @@ pub struct OrderState {
     /// In the quote asset, without fees.
     pub filled_value: WideAmount,
     pub fees: WideAmount,
+    pub rebates: WideAmount,
     /// Totals of the chain of orders that this order replaced.
     pub prior_filled_quantity: WideAmount,
     pub prior_filled_value: WideAmount,
@@ -102,6 +103,7 @@ impl OrderState {
             filled_quantity: WideAmount::ZERO,
             filled_value: WideAmount::ZERO,
             fees: WideAmount::ZERO,
+            rebates: WideAmount::ZERO,
             prior_filled_quantity: WideAmount::ZERO,
             prior_filled_value: WideAmount::ZERO,
             created_at: time,
@@ -156,6 +158,7 @@ impl OrderState {
         self.filled_quantity = self.filled_quantity + fill.quantity;
         self.filled_value = self.filled_value + fill.value;
         self.fees = self.fees + fill.fee.into();
+        self.rebates = self.rebates + fill.rebate.into();
         self.status = match self.open_quantity {
             WideAmount::ZERO => OrderStatus::Filled,
             _ => OrderStatus::PartiallyFilled,
@@ -196,6 +199,7 @@ pub struct Fill {
     pub quantity: WideAmount,
     pub value: WideAmount,
     pub fee: Amount,
+    pub rebate: Amount,
     pub liquidity: Liquidity,
 }
 
@@ -218,6 +222,7 @@ impl Fill {
                 tick_lot_count,
             ),
             fee: fill.fee,
+            rebate: Amount::ZERO,
             liquidity,
         }
     }

@@ -74,7 +74,9 @@ impl<'a> Tracker<'a> {
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
         self.update.recovery_epoch = self.update.receipt_id.recovery_epoch.try_into().ok();
         self.update.reports.reserve(records.len());
-        records.iter().try_for_each(|record| self.apply_record(record))?;
+        for (index, record) in records.iter().enumerate() {
+            self.apply_record(record, records.get(index + 1))?;
+        }
         let account = self.state.account;
         if let Some(tag_count) = self.known_tag_count {
             self.state
@@ -88,7 +90,11 @@ impl<'a> Tracker<'a> {
         Ok(())
     }
 
-    fn apply_record(&mut self, record: &Record) -> Result<(), StoreError> {
+    fn apply_record(
+        &mut self,
+        record: &Record,
+        next_record: Option<&Record>,
+    ) -> Result<(), StoreError> {
         self.request = None;
         match record {
             &Record::Tagged { number, ref event_tag, tag_count } => {
@@ -117,7 +123,10 @@ impl<'a> Tracker<'a> {
                 self.apply_outcome(record, event, outcome)?;
             }
             Record::MakerFill { pair, order, .. } => {
-                for fill in self.iter_fills(record, *pair, Liquidity::Maker) {
+                for mut fill in self.iter_fills(record, *pair, Liquidity::Maker) {
+                    if let Some(Record::Rebate(rebate)) = next_record {
+                        fill.rebate = rebate.amount;
+                    }
                     let order = self.change_order(*order, |order| order.add_fill(&fill))?;
                     self.add_report(ReportKind::Fill, Some(order)).fill = Some(fill);
                 }
@@ -161,7 +170,10 @@ impl<'a> Tracker<'a> {
             &Record::Bot { bot, .. } => {
                 self.state.next_event_bots.insert(self.update.receipt_id.shard, bot);
             }
-            Record::Skipped { .. } | Record::SkippedPart { .. } | Record::Unrecognized(_) => {}
+            Record::Rebate(_)
+            | Record::Skipped { .. }
+            | Record::SkippedPart { .. }
+            | Record::Unrecognized(_) => {}
         }
         Ok(())
     }

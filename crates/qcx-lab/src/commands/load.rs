@@ -44,9 +44,24 @@ pub struct Arguments {
 /// What all shares of a run have in common.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct RunIdentity {
+    #[serde(with = "nested_genesis")]
     pub genesis: Genesis,
     pub source: WorkloadOptions,
     pub share_count: NonZeroUsize,
+}
+
+/// The encoding of a genesis ends before absent fields, so it needs a length prefix in a struct.
+mod nested_genesis {
+    use qcx_protocol::{Genesis, codec};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(genesis: &Genesis, serializer: S) -> Result<S::Ok, S::Error> {
+        codec::encode(genesis).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Genesis, D::Error> {
+        codec::decode(&Vec::<u8>::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
 }
 
 /// A temporary file that only the same build of `qcx-lab check` reads.

@@ -158,6 +158,7 @@ impl History {
                 Record::MakerFill { .. }
                 | Record::OrderRemoved { .. }
                 | Record::RemainderCancelled(_)
+                | Record::Rebate(_)
                 | Record::Triggered(_) => {
                     let sequence = record.get_sequence().expect("the record has a sequence number");
                     let notification =

@@ -2,6 +2,7 @@
 
 use foldhash::HashMap;
 use qcx_protocol::event::Side;
+use qcx_protocol::fees::FeeRates;
 use qcx_protocol::market_data::DepthLevel;
 use qcx_protocol::query::OpenOrder;
 use qcx_protocol::stop::StopOrder;
@@ -24,8 +25,8 @@ fn compute_priority(side: Side, price: Price, sequence: Sequence) -> Priority {
 #[derive(Clone, Copy, Debug)]
 pub struct RestingOrder {
     pub order: OpenOrder,
-    /// The rate that applied when the order was placed.
-    pub maker_fee_ppm: u32,
+    /// Those that applied when the order was placed.
+    pub rates: FeeRates,
     pub expires_at: Option<Timestamp>,
     pub trigger: Option<Trigger>,
 }

@@ -20,6 +20,7 @@ pub(super) enum Setting {
     OwnerKey(AccountId),
     Rules(PairId),
     Protection(PairId),
+    FeeTier(AccountId),
 }
 
 #[derive(Clone, Debug)]

@@ -53,6 +53,11 @@ impl Ledger {
         *self.fees.entry(asset).or_default() += amount;
     }
 
+    pub fn pay_from_fees(&mut self, account: AccountId, asset: AssetId, amount: u128) {
+        *self.fees.entry(asset).or_default() -= amount;
+        self.get_balance_mut(account, asset).available.0 += amount;
+    }
+
     pub fn collect_fees(&mut self, account: AccountId, asset: AssetId) -> u128 {
         let amount = self.fees.remove(&asset).unwrap_or(0);
         self.get_balance_mut(account, asset).available.0 += amount;

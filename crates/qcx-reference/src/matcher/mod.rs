@@ -5,6 +5,7 @@ mod authorization;
 mod book;
 mod controls;
 mod entries;
+mod fees;
 mod ledger;
 mod listing;
 mod placement;
@@ -27,6 +28,7 @@ use listing::Listing;
 use protection::RecentPrices;
 use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
+use qcx_protocol::fees::FeeRates;
 use qcx_protocol::funds::RecentDebit;
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
@@ -42,7 +44,7 @@ use venue::{AccountKeys, require_that};
 pub struct Execution {
     pub sequence: Sequence,
     pub outcome: Outcome,
-    /// The `MakerFill` and `OrderRemoved` records that the event caused, in execution order.
+    /// The `MakerFill`, `Rebate` and `OrderRemoved` records that the event caused, in execution order.
     pub notifications: Vec<(AccountId, Record)>,
     /// The records that follow the event's own, including those of the stops that it triggered.
     pub later_records: Vec<(AccountId, Record)>,
@@ -73,6 +75,7 @@ pub struct ReferenceShard {
     ledger: Ledger,
     accounts: HashMap<AccountId, AccountKeys>,
     entry_histories: HashMap<AccountId, EntryHistory>,
+    fee_tiers: HashMap<AccountId, FeeRates>,
     /// Unbounded, unlike the engine's window, so the reference has no deduplication floor.
     used_numbers: HashMap<(AccountId, Authorizer), BTreeSet<OrderNumber>>,
     tag_ids: HashMap<AccountId, Vec<String>>,
@@ -123,6 +126,7 @@ impl ReferenceShard {
             ledger: Ledger::default(),
             accounts: HashMap::default(),
             entry_histories: HashMap::default(),
+            fee_tiers: HashMap::default(),
             used_numbers: HashMap::default(),
             tag_ids: HashMap::default(),
             streams: HashMap::default(),
@@ -294,6 +298,7 @@ impl ReferenceShard {
             Action::SetVenueStatus { status, proposed_at } => {
                 self.set_venue_status(status, proposed_at)?
             }
+            Action::SetFeeTier(change) => self.set_fee_tier(account, change)?,
             Action::SetProtection(ref change) => self.set_protection(change)?,
             Action::DelistPair { pair } => self.delist_pair(pair)?,
             Action::ChangeTickSize { pair, successor, tick_size } => {
@@ -406,7 +411,7 @@ impl ReferenceShard {
     fn compute_reserve(&self, resting: &RestingOrder, quantity: Quantity) -> u128 {
         let OpenOrder { pair, side, price, .. } = resting.order;
         let (price, fee_ppm) = (resting.trigger)
-            .map_or((price, resting.maker_fee_ppm), |trigger| {
+            .map_or((price, resting.rates.maker_fee_ppm), |trigger| {
                 (trigger.reserved_price, trigger.reserved_fee_ppm)
             });
         (self.listings[&pair].compute_cost(side, price, quantity, fee_ppm))

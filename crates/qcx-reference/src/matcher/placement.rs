@@ -388,7 +388,8 @@ impl ReferenceShard {
                 compute_amount(side),
             );
         }
-        let fee_rates = [(maker, released.maker_fee_ppm), (account, listing.rules.taker_fee_ppm)];
+        let taker_fee_ppm = self.find_rates(account, pair).taker_fee_ppm;
+        let fee_rates = [(maker, released.rates.maker_fee_ppm), (account, taker_fee_ppm)];
         let [fill, taker_fill] = fee_rates.map(|(payer, fee_ppm)| {
             let fee = compute_fee(compute_amount(Side::Buy), fee_ppm);
             self.ledger.charge_fee(payer, listing.quote, fee);
@@ -399,6 +400,13 @@ impl ReferenceShard {
         let record =
             Record::MakerFill { sequence, fill_index, pair, order, side, fill, open_quantity };
         self.notifications.push((maker, record));
+        let full_rebate = compute_fee(compute_amount(Side::Buy), released.rates.maker_rebate_ppm);
+        let amount = Amount(full_rebate).min(taker_fill.fee);
+        if amount > Amount::ZERO {
+            self.ledger.pay_from_fees(maker, listing.quote, amount.0);
+            let rebate = fees::Rebate { sequence, fill_index, amount };
+            self.notifications.push((maker, Record::Rebate(rebate)));
+        }
         taker_fill
     }
 
@@ -406,7 +414,7 @@ impl ReferenceShard {
         let (Order { pair, side, .. }, sequence) = (taker.order, self.sequence);
         let resting = RestingOrder {
             order: OpenOrder { number, pair, side, price, open_quantity: quantity, sequence },
-            maker_fee_ppm: taker.listing.rules.maker_fee_ppm,
+            rates: self.find_rates(taker.account, pair),
             expires_at: get_expiry(&taker.order),
             trigger: None,
         };

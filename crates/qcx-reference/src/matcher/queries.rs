@@ -92,6 +92,7 @@ impl ReferenceShard {
                 Authorizer::Custodians
             }
             AccountQuery::OrderStatus { authorizer, .. } => authorizer,
+            AccountQuery::FeeTier => Authorizer::Administrators,
             _ => Authorizer::Account,
         };
         let is_authority = (self.controls.authorities.get_authority(role))
@@ -135,6 +136,7 @@ impl ReferenceShard {
                         .collect(),
                 })
             }
+            AccountQuery::FeeTier => QueryResult::FeeTier(self.fee_tiers.get(&account).copied()),
             AccountQuery::Grants => QueryResult::Grants(self.describe_grants(account)),
             AccountQuery::Funds(ref ids) => QueryResult::Funds(self.describe_funds(account, ids)),
             AccountQuery::Settings => {

@@ -81,7 +81,8 @@ impl ReferenceShard {
         };
         let order = OpenOrder { number, pair, side, price, open_quantity, sequence: self.sequence };
         let trigger = Some(Trigger { terms, reserved_price, reserved_fee_ppm });
-        self.insert_order(account, RestingOrder { order, maker_fee_ppm, expires_at, trigger });
+        let rates = self.find_rates(account, pair);
+        self.insert_order(account, RestingOrder { order, rates, expires_at, trigger });
         Ok(outcome)
     }
 

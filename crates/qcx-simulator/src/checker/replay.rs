@@ -362,6 +362,7 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
         Record::OrderRemoved { cause: RemovalCause::Expired, .. } => "expired orders",
         Record::OrderRemoved { cause: RemovalCause::DeadManSwitch, .. } => "dead-man removals",
         Record::Bot { .. } => "bot events",
+        Record::Rebate(_) => "rebates",
         Record::Triggered(_) => "triggered stops",
         Record::RemainderCancelled(_) => "remainders cancelled by dynamic band",
         Record::Skipped { cause: SkipCause::Unauthorized, .. } => "unauthorized events",

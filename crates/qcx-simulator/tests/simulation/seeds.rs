@@ -52,6 +52,7 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
         "interrupted transfers",
         "invalid transfer proofs",
         "listed pairs",
+        "rebates",
         "rejections by dynamic band",
         "rejections by minimum notional",
         "rejections by open-order limit",

@@ -20,6 +20,7 @@ mod disaster_recovery;
 mod doctor;
 mod evidence;
 mod export;
+mod fee_rates;
 mod gateway;
 mod genesis;
 mod init;
@@ -84,6 +85,7 @@ define_commands! {
     Status => status,
     Orders => orders,
     Balance => balance,
+    FeeRates => fee_rates,
     Book => book,
     Markets => markets,
     Watch => watch,

@@ -10,6 +10,7 @@ mod controls;
 mod disaster_recovery;
 mod doctor;
 mod evidence;
+mod fee_tiers;
 mod followers;
 mod funds;
 mod harness;

@@ -1,4 +1,5 @@
 mod controls;
+mod fee_tier;
 mod listings;
 mod moves;
 mod protection;
@@ -29,6 +30,7 @@ const LATEST_RULES_VERSION: u32 = RulesVersion::LATEST.to_number();
   qcx admin set-rules BTC-USD --maker-fee-ppm 100 --taker-fee-ppm 400
   qcx admin set-rules BTC-USD --status halted --propose rules.json
   qcx admin set-protection BTC-USD --mode limit-only --band-percent 5
+  qcx admin set-fee-tier --account 7 --maker-rebate-ppm 50 --taker-fee-ppm 200
   qcx admin list-asset DOGE --shard 1
   qcx admin list-pair DOGE USD --shard 1 --tick-size 0.00001 --lot-size 1")]
 pub struct Arguments {
@@ -56,6 +58,10 @@ enum Command {
     ///
     /// The settings that are not given keep their values.
     SetProtection(protection::ProtectionArguments),
+    /// Lower an account's fees, or give it a maker rebate
+    ///
+    /// One proposal covers every shard, unless you select one. Resting orders keep their rates.
+    SetFeeTier(fee_tier::FeeTierArguments),
     /// Switch shards to this release's execution rules, after all four operators have upgraded
     ///
     /// One proposal covers every shard, unless you select one. The switch cannot be reverted, so
@@ -167,6 +173,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         Command::PruneHistory { group, end_height, proposal } => {
             retention::propose_pruning(session, group, end_height, &proposal)
         }
+        Command::SetFeeTier(arguments) => fee_tier::propose_fee_tier(session, arguments),
         Command::ListAsset(arguments) => propose_asset(session, arguments),
         Command::ListPair(arguments) => propose_pair(session, arguments),
         Command::ReserveName { pair, proposal } => {

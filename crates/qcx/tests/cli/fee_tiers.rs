@@ -1,0 +1,35 @@
+//! Fee tiers and maker rebates, from the command line.
+
+use crate::harness::*;
+use crate::reports::{export_rows, format_current_time};
+use serde_json::json;
+
+#[test]
+fn tier_is_shown_paid_exported_and_removed() {
+    let workspace = Workspace::start_funded_cluster();
+    workspace.run_command("admin set-rules BTC-USD --maker-fee-ppm 100 --taker-fee-ppm 400");
+    for (options, expected) in [
+        ("--maker-fee-ppm 1", "--taker-fee-ppm"),
+        ("--taker-fee-ppm 1", "--maker-fee-ppm"),
+        ("--maker-fee-ppm 1 --maker-rebate-ppm 1 --taker-fee-ppm 1", "cannot be used"),
+        ("--maker-rebate-ppm 100001 --taker-fee-ppm 1", "100000"),
+    ] {
+        workspace.assert_error(&format!("admin set-fee-tier -a 1 {options}"), 2, expected);
+    }
+    let assert_rates = |[maker, taker, rebate]: [u32; 3]| {
+        let row =
+            json!({"maker_fee_ppm": maker, "taker_fee_ppm": taker, "maker_rebate_ppm": rebate});
+        workspace.assert_result("fee-rates --pair btc-usd -a 1", json!({"fee_rates": [row]}));
+    };
+    workspace.run_command("admin set-fee-tier -a 1 --maker-rebate-ppm 50 --taker-fee-ppm 900");
+    assert_rates([0, 400, 50]);
+    workspace.run_command("order sell 0.1 BTC-USD -p 1000 -a 1");
+    workspace.run_command("order buy 0.1 BTC-USD -p 1000 -a 2");
+    workspace.run_command("admin set-fee-tier -a 1 --remove");
+    assert_rates([100, 400, 0]);
+
+    let options = format!("trades --to {}", format_current_time());
+    let rows = export_rows(&workspace, &workspace.cluster.as_ref().unwrap().nodes[0], &options);
+    let row = json!({"buyer_fee": "0.04", "buyer_rebate": "0", "seller_fee": "0", "seller_rebate": "0.005"});
+    assert_includes(&json!(rows), json!([row]));
+}

@@ -1,0 +1,20 @@
+# Stops and brackets
+
+The behaviour is in [matching.md](../docs/matching.md#stops-and-brackets). These were the choices.
+
+- **A stop occupies an order slot.** Cancellation, replacement, expiry, the open-order limit, the
+  dead man's switch and delisting then need no second implementation. The trigger prices are in a
+  separate copy-on-write table, so an ordinary order does not grow.
+- **A stop triggers on the highest and lowest price of a cascade,** not on its last price. With
+  the last price, a sweep through a stop price followed by one fill in the other direction would
+  leave the stop dormant.
+- **A triggered order takes a sequence number of its own.** A fill is identified by its taker's
+  sequence number, and one event can trigger many takers. The sequence number therefore no longer
+  counts events.
+- **The cascade is metered like a large sweep.** It continues in later blocks when the block's
+  budget is spent, which bounds the execution time of a block.
+- **A stop reserves its funds when it is placed.** A stop that could fail for lack of funds at the
+  moment it is needed protects nobody. A stop-market buy has no limit, so it reserves 10% above its
+  stop price.
+- **Fingerprints of other orders are unchanged,** because the stop fields are not encoded when
+  they are absent.
