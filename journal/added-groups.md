@@ -68,3 +68,9 @@ The first version also copied requests with approvals. The plan's own denial und
 
 The limit: an administrator who announces a plan and does not send it leaves up to 3 s of copies in the waiting group. They expire without effect, but the group holds them until it starts, and a replica that loses
 its disk meanwhile votes again only after the move.
+
+## A lookup that missed the redirection
+
+At 30,000 events/s, `add-cell` once reported an executed event as below the deduplication floor. Retention had added a second input for lookups, for a shard that is ahead of its header. The added group
+redirected only the first kind to the source, so three replicas searched their own history and answered "absent". 300 seeds had passed, because the simulator's jobs rarely fall behind. The redirection now
+uses a match without a wildcard, and a scenario slows the jobs.

@@ -176,3 +176,17 @@ impl HistoryStatus {
         self.is_disk_full || self.are_peer_disks_full
     }
 }
+
+impl LookupInput {
+    /// Returns the client's call, if this is one. An added group must not search its own history for
+    /// what precedes a move, so this match has no wildcard.
+    pub fn get_call(&self) -> Option<(ConnectionId, CallId, &Lookup)> {
+        match self {
+            Self::Lookup { connection, call, lookup, .. }
+            | Self::UnpublishedLookup { connection, call, lookup, .. } => {
+                Some((*connection, *call, lookup))
+            }
+            Self::Disconnected(_) | Self::Written(_) | Self::Searched(_) | Self::Appended => None,
+        }
+    }
+}

@@ -11,7 +11,6 @@ use crate::execution::{
     Execution, ExecutionConfig, ExecutionError, ExecutionInput, ExecutionSnapshot, GroupState,
 };
 use crate::frontend::FrontendNotice;
-use crate::history::LookupInput;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, ReplicaContext, ReplicaError, ReplicaInput, Stage};
 use qcx_engine::HistoryExtent;
@@ -324,15 +323,13 @@ impl DestinationExecution {
 
     /// Redirects the authorized lookups of the source groups' history, from `first_index` on.
     fn redirect_lookups(&mut self, first_index: usize, outbox: &mut Outbox) {
-        let is_lookup = |effect: &mut Effect| {
-            matches!(effect, Effect::Deliver(_, ReplicaInput::Lookup(LookupInput::Lookup { .. })))
-        };
-        for effect in Vec::from_iter(outbox.extract_if(first_index.., is_lookup)) {
-            let Effect::Deliver(
-                _,
-                ReplicaInput::Lookup(LookupInput::Lookup { connection, call, ref lookup, .. }),
-            ) = effect
-            else {
+        for effect in outbox.split_off(first_index) {
+            let client_call = match &effect {
+                Effect::Deliver(_, ReplicaInput::Lookup(input)) => input.get_call(),
+                _ => None,
+            };
+            let Some((connection, call, lookup)) = client_call else {
+                outbox.push(effect);
                 continue;
             };
             match self.select_source_part(lookup) {

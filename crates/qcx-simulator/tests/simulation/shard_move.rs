@@ -283,3 +283,34 @@ fn mirror_ends_in_the_same_snapshot_as_its_source_and_the_move_transfers_no_stat
     assert!(mirrored.len() == 2 && mirrored == copied);
     simulation.finish().map(drop)
 }
+
+/// With slow jobs, one shard has executed a block while the header still waits for the other.
+#[test]
+fn outcome_from_before_the_move_is_found_while_its_shard_is_ahead_of_the_header() -> TestResult {
+    let config =
+        SimulationConfig { added_groups: define_added_groups(&[&[0, 1]]), ..create_config() };
+    let mut simulation = Simulation::start(config, None)?;
+    let originals = commit_orders(&mut simulation, 30)?;
+    commit_orders_across_move(&mut simulation)?;
+    for node in 4..8 {
+        let (stage, extra_delay) = (StageKind::Jobs, SECOND / 100);
+        simulation.inject_fault(Fault::SlowStage { node, stage, extra_delay }, 10 * SECOND);
+    }
+    // A new client has no recent outcomes.
+    let client = simulation.add_client_with_key(AccountId(0), derive_test_key("account", 0));
+    let mut resubmissions = Vec::new();
+    for original in originals {
+        let record = simulation.get_record(original).clone();
+        resubmissions.push(simulation.submit_event(client, SHARD, record.event, record.options));
+        for shard in [0, 1, 0, 1] {
+            let action = Action::CancelAll { pair: PairId(shard.into()) };
+            simulation.submit_action(1, ShardId(shard), action, Default::default());
+            simulation.run_for(SECOND / 100)?;
+        }
+    }
+    for resubmission in resubmissions {
+        let execution = simulation.wait_for_receipt(resubmission, 10 * SECOND)?;
+        assert_eq!(execution.update().header().group, GroupId(0));
+    }
+    simulation.finish().map(drop)
+}
