@@ -114,7 +114,7 @@ impl Experiment {
         Ok(measurement)
     }
 
-    pub(crate) fn submit_request(&mut self, client: usize) -> Submission {
+    fn submit_request(&mut self, client: usize) -> Submission {
         if client == TRADER_CLIENT {
             self.colluding_client.send_requests(&mut self.simulation);
         }

@@ -23,7 +23,7 @@ pub struct RaceResult {
 type Races = BTreeMap<OrderNumber, (Submission, Option<(Decryption, Submission)>)>;
 
 impl Experiment {
-    /// Sends `order_count` orders at random times, and waits for all receipts.
+    /// Sends `order_count` chained orders at random times, and waits for all receipts.
     pub fn run_races(
         &mut self,
         order_count: usize,
@@ -36,7 +36,13 @@ impl Experiment {
         let mut races = Races::new();
         for time in times {
             self.answer_decryptions(&mut races, time)?;
-            let order = self.submit_request(TRADER_CLIENT);
+            let action = Action::CancelAll { pair: PairId(0) };
+            let order = self.simulation.submit_action(
+                TRADER_CLIENT,
+                ShardId(0),
+                action,
+                SubmitOptions::default(),
+            );
             races.insert(self.simulation.get_record(order).event.number, (order, None));
         }
         self.answer_decryptions(&mut races, self.simulation.now() + Duration::from_millis(250))?;

@@ -75,6 +75,8 @@ pub enum Strategy {
     WithholdAttestations,
     /// Reorders, and sends no decryption shares and no order votes
     WithholdShares,
+    /// Reorders, and logs half of all requests at time 0, ahead of the requests that they wait for
+    SplitChains,
     /// Tells one peer that every sealed request is void, and sends the others random shares
     FalseShares,
     /// Logs copies of the sealed requests of account 1, with a false signature or one false tag
@@ -220,6 +222,7 @@ impl Strategy {
                 FalseLog::new(favor_colluding_accounts),
                 FalseShares::Withheld
             ],
+            Self::SplitChains => box_all![OmittedLogs::Victim, FalseLog::new(split_chains)],
             Self::FalseShares => box_all![FalseShares::Objections],
             Self::CopyCiphertexts => box_all![SealCopies::Altered],
             Self::DelayUntilExpiry => box_all![DelayUntilExpiry::default()],

@@ -59,6 +59,17 @@ fn racer_wins_every_unsealed_race_and_no_sealed_one() -> TestResult {
     check_races_fail(Strategy::WithholdShares, &["withheld shares", "false timestamps"]).map(drop)
 }
 
+/// A documented limit. The honest replicas hold the predecessor by then, so the answer still loses.
+#[test]
+fn order_that_overtakes_its_predecessor_opens_early_but_wins_no_race() -> TestResult {
+    let mut experiment = start_attack(Strategy::SplitChains, true)?;
+    let delays = [500, 20_000, 40_000, 50].map(Duration::from_micros);
+    experiment.simulation.set_client_delays(TRADER_CLIENT, Some(delays));
+    let result = experiment.run_races(1000, 2000.0)?;
+    assert!(result.early_count > 0 && result.win_count == 0, "{result:?}");
+    finish_attack(experiment, &["false timestamps"]).map(drop)
+}
+
 #[test]
 fn false_shares_and_objections_void_nothing() -> TestResult {
     let statistics = check_races_fail(Strategy::FalseShares, &["false shares"])?;

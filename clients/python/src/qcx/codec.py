@@ -323,6 +323,6 @@ def _build_codec(wire_type: Any) -> _Codec:
     if wire_type is Decimal:
         return _map_codec(_build_constrained_codec(Unsigned(128)), to_units, from_units)
     if is_dataclass(wire_type):
-        is_operator = "sealing_key" in get_field_types(wire_type)
+        is_operator = any(field.name == "sealing_key" for field in fields(wire_type))
         return (_build_operator_codec if is_operator else _build_struct_codec)(wire_type)
     return _build_enum_codec(wire_type)

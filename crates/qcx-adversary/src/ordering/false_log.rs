@@ -30,6 +30,14 @@ pub fn favor_colluding_accounts(draft: &mut SegmentDraft, context: &AttackContex
     draft.watermark = Timestamp::MAX;
 }
 
+/// Also favors half of the other requests, so that they open before their predecessors.
+pub fn split_chains(draft: &mut SegmentDraft, context: &AttackContext) {
+    favor_colluding_accounts(draft, context);
+    for entry in draft.entries.iter_mut().filter(|entry| entry.key.digest.0[0] % 2 == 0) {
+        entry.timestamp = Timestamp::ZERO;
+    }
+}
+
 pub fn postdate_entries(draft: &mut SegmentDraft, context: &AttackContext) {
     for entry in &mut draft.entries {
         entry.timestamp = entry.timestamp + Duration::from_secs(3600);

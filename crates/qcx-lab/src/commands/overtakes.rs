@@ -162,7 +162,7 @@ impl PairSender {
             if timeout.is_zero()
                 && let Some((_, pair_index, client)) = schedule.pop_first()
             {
-                pending.insert((client, self.submit_request(client)?), pair_index);
+                pending.insert((client, self.submit_request(client, false)?), pair_index);
                 pairs[pair_index][client].sent_at = now;
                 self.driver.poll(timeout, |client, event| events.push((client, event)))?;
                 if client == TRADER_CLIENT {
@@ -187,7 +187,7 @@ impl PairSender {
     }
 
     /// The trader's orders cross the colluding client's.
-    pub fn submit_request(&mut self, client: CoreIndex) -> Result<SubmissionId> {
+    pub fn submit_request(&mut self, client: CoreIndex, is_chained: bool) -> Result<SubmissionId> {
         self.last_number.0 += 1;
         let origin = self.origins[client];
         let action = if rand::random_bool(0.7) { RowAction::Place } else { RowAction::CancelAll };
@@ -197,7 +197,7 @@ impl PairSender {
             quantity: Quantity(1),
             ..Row::new(0, origin.account, PAIR, action, self.last_number)
         };
-        let options = SubmitOptions { is_chained: false, ..SubmitOptions::default() };
+        let options = SubmitOptions { is_chained, is_number_new: true, ..SubmitOptions::default() };
         Ok(self.driver.core_mut(client).submit_event(origin, row.to_event(), options)?)
     }
 }

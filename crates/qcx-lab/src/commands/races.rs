@@ -120,12 +120,16 @@ fn send_orders(
     loop {
         for number in read_numbers.try_iter() {
             if let Some(race_index) = unanswered.remove(&number) {
-                pending.insert((RACING_CLIENT, sender.submit_request(RACING_CLIENT)?), race_index);
+                pending.insert(
+                    (RACING_CLIENT, sender.submit_request(RACING_CLIENT, false)?),
+                    race_index,
+                );
             }
         }
         let now = sender.driver.now();
         if races.len() < order_count.get() && send_at <= now {
-            pending.insert((TRADER_CLIENT, sender.submit_request(TRADER_CLIENT)?), races.len());
+            pending
+                .insert((TRADER_CLIENT, sender.submit_request(TRADER_CLIENT, true)?), races.len());
             unanswered.insert(sender.last_number, races.len());
             races.push([None; 2]);
             send_at = send_at + Duration::from_secs_f64(2.0 * rand::random::<f64>()) / rate.get();
