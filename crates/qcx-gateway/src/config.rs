@@ -76,6 +76,9 @@ pub struct ClientSection {
     pub token_file: PathBuf,
     #[serde(default)]
     pub read_only: bool,
+    /// The client's FIX session reports all orders of the account. It requires `read_only`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drop_copy: bool,
     /// Permits withdrawals and transfers.
     #[serde(default)]
     pub can_withdraw: bool,
@@ -96,6 +99,7 @@ impl ClientSection {
             name,
             account,
             read_only: false,
+            drop_copy: false,
             can_withdraw: false,
             bot: None,
             max_requests_per_second: Self::get_default_rate_limit(),
@@ -230,6 +234,9 @@ impl GatewayConfig {
                     "client {:?} has both read_only and can_withdraw",
                     client.name
                 ));
+            }
+            if client.drop_copy && !client.read_only {
+                return Err(format!("client {:?} has drop_copy without read_only", client.name));
             }
             if !names.insert(&client.name) {
                 return Err(format!("clients.name {:?} occurs more than once", client.name));

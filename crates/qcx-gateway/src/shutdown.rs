@@ -10,6 +10,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Shutdown(watch::Sender<bool>);
 
 /// A connection holds this until it has sent its last message.
+#[derive(Clone)]
 pub struct ShutdownSignal(watch::Receiver<bool>);
 
 impl Shutdown {

@@ -37,9 +37,10 @@ function listConditionalTags(fields) {
 }
 
 /** Every message that a test receives passes through this check. */
-export function assertConditionalFields(fields) {
+export function assertConditionalFields(fields, optionalTags = []) {
   const text = JSON.stringify(fields);
-  for (const tag of listConditionalTags(fields)) assert(fields[tag], `no tag ${tag} in ${text}`);
+  for (const tag of listConditionalTags(fields))
+    assert(fields[tag] || optionalTags.includes(tag), `no tag ${tag} in ${text}`);
   if (fields[35] === "8" && fields[38] && !"48C".includes(fields[39])) {
     const [leaves, total, filled] = [151, 38, 14].map((tag) => parseAmount(fields[tag]));
     assert.equal(leaves, total - filled, `LeavesQty is not OrderQty - CumQty in ${text}`);
@@ -52,6 +53,7 @@ const acceptedBodies = new Map();
 export class FixClient {
   nextSequence = 1;
   lastReceivedSequence = 0;
+  optionalTags = [];
   #partialMessage = "";
   #answers = [];
   #earlierBodies;
@@ -115,7 +117,7 @@ export class FixClient {
       () => JSON.stringify(this.#answers) + this.#partialMessage,
     );
     const answers = this.#answers.splice(0);
-    answers.forEach(assertConditionalFields);
+    for (const fields of answers) assertConditionalFields(fields, this.optionalTags);
     assertIncludes(answers, expectedAnswers.map(parseFields));
     return answers;
   }

@@ -91,7 +91,7 @@ export class Initiator extends ChildProcess {
       if ((!fields.event || fields[35] === "3") && !isRepeated) answers.push(fields);
       this.#execIds.add(fields[17]);
     }
-    answers.forEach(assertConditionalFields);
+    for (const fields of answers) assertConditionalFields(fields);
     assertIncludes(answers, expectedAnswers.map(parseFields));
     return answers;
   }

@@ -267,7 +267,8 @@ impl Application {
 
     fn prepare_reports(&mut self, update: &FeedUpdate) {
         let source = Source { client: self.principal.name.clone(), protocol: Protocol::Fix };
-        let messages = reports::translate_update(update, &source);
+        let messages =
+            reports::translate_update(update, (!self.principal.is_drop_copy).then_some(&source));
         if messages.is_empty() {
             self.orders.save_fix_position(&self.principal, update.receipt_id);
         } else {

@@ -2,11 +2,13 @@
 
 use super::application::Application;
 use super::builder::SessionId;
+use super::disconnect::cancel_account_orders;
 use super::framing::Decoder;
 use super::message::Message;
 use super::message_store::MessageStore;
 use super::requests::decode_request;
 use super::session::{ClockReading, Phase, Session};
+use super::tags::CANCEL_ON_DISCONNECT;
 use crate::clients::Principal;
 use crate::error::{GatewayError, StoreError};
 use crate::listener::Socket;
@@ -19,6 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -96,12 +99,13 @@ async fn serve_principal(
 ) -> Result<Option<Connection>, StoreError> {
     let principal = application.principal.clone();
     let mut store = MessageStore::open(application.orders.clone(), principal.clone())?;
+    let mut cancellation = JoinSet::new();
     loop {
         if let Some(connection) = next_connection {
             if !Arc::ptr_eq(&connection.principal, &principal) {
                 return Ok(Some(connection));
             }
-            serve_connection(id, &mut store, application, connection).await?;
+            serve_connection(id, &mut store, application, &mut cancellation, connection).await?;
         }
         // The feed position advances without a connection too, so that updates can be pruned.
         next_connection = tokio::select! {
@@ -116,6 +120,7 @@ async fn serve_connection(
     id: &SessionId,
     store: &mut MessageStore,
     application: &mut Application,
+    cancellation: &mut JoinSet<()>,
     Connection { socket, decoder, logon, permit, mut shutdown, .. }: Connection,
 ) -> Result<(), StoreError> {
     let (mut reader, writer) = tokio::io::split(socket);
@@ -123,9 +128,20 @@ async fn serve_connection(
     let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
     application.start_connection();
     let session = Session::new(id, store, read_clock());
-    let driver = Driver { session, application, decoder, output };
+    let cancels_on_disconnect = logon.has_flag(CANCEL_ON_DISCONNECT);
+    let mut driver = Driver { session, application, decoder, output };
     tracing::info!(client = id.client, "a FIX client connected");
-    let cause = driver.run_session(logon, &mut reader, &mut shutdown).await?;
+    driver.process_message(logon).await?;
+    let is_logged_on = matches!(driver.session.get_phase(), Phase::LoggedOn);
+    if is_logged_on {
+        // Another attempt would cancel the orders of this connection.
+        cancellation.shutdown().await;
+    }
+    let cause = driver.run_session(&mut reader, &mut shutdown).await?;
+    if is_logged_on && cancels_on_disconnect {
+        let (orders, principal) = (application.orders.clone(), application.principal.clone());
+        cancellation.spawn(cancel_account_orders(orders, principal, shutdown.clone()));
+    }
     tracing::info!(client = id.client, cause, "a FIX client disconnected");
     drop(permit);
     tokio::spawn(async move {
@@ -150,7 +166,6 @@ impl Driver<'_> {
     /// Returns why the connection ended.
     async fn run_session(
         mut self,
-        logon: Message,
         reader: &mut ReadHalf<Socket>,
         shutdown: &mut ShutdownSignal,
     ) -> Result<String, StoreError> {
@@ -159,7 +174,6 @@ impl Driver<'_> {
         let principal = self.application.principal.clone();
         let mut revocation = std::pin::pin!(principal.wait_for_revocation());
         let mut shutdown = std::pin::pin!(shutdown.wait_for_shutdown());
-        self.process_message(logon).await?;
         self.process_input().await?;
         loop {
             self.flush_output().await;

@@ -60,6 +60,7 @@ const LOGON_FIELDS: FieldList = &[
     (HEART_BT_INT, Number),
     (RESET_SEQ_NUM_FLAG, FLAG),
     (NEXT_EXPECTED_MSG_SEQ_NUM, Number),
+    (CANCEL_ON_DISCONNECT, FLAG),
     (USERNAME, Any),
     (PASSWORD, Any),
     (RAW_DATA_LENGTH, Number),
@@ -209,7 +210,10 @@ pub fn find_id_tag(message_type: &str) -> Option<Tag> {
 
 /// Whether `tag` is in the range of FIX 4.4, or is the gateway's own.
 pub fn is_defined_tag(tag: Tag) -> bool {
-    matches!(tag, 1..=956 | SELF_TRADE_PREVENTION | AUTO_FUND | TAKE_PROFIT_PX)
+    matches!(
+        tag,
+        1..=956 | SELF_TRADE_PREVENTION | AUTO_FUND | TAKE_PROFIT_PX | CANCEL_ON_DISCONNECT
+    )
 }
 
 /// Whether FIX 4.4 defines `message_type`, or reserves it for private use.

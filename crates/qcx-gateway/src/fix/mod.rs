@@ -11,6 +11,7 @@ mod builder;
 mod connection;
 mod delivery;
 mod dictionary;
+mod disconnect;
 mod framing;
 mod message;
 mod message_store;

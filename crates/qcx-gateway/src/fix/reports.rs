@@ -72,12 +72,16 @@ fn create_mass_cancel_report(has_symbol: bool, result: Result<u64, &ApiError>) -
     }
 }
 
-/// Returns the messages about the requests and orders of `source`.
-pub fn translate_update(update: &FeedUpdate, source: &Source) -> Vec<Builder> {
+/// Returns the messages about the requests and orders of `source`, or else a drop copy.
+pub fn translate_update(update: &FeedUpdate, source: Option<&Source>) -> Vec<Builder> {
     let time = format_time(update.time.to_utc());
     let suffix = update.recovery_epoch.map(|epoch| format!("-R{epoch}")).unwrap_or_default();
     let messages = update.reports.iter().enumerate().filter_map(|(index, report)| {
-        let builder = translate_report(report, source)?.add_field(TRANSACT_TIME, &time);
+        let builder = match source {
+            Some(source) => translate_report(report, source),
+            None => describe_order_change(report),
+        };
+        let builder = builder?.add_field(TRANSACT_TIME, &time);
         if builder.message_type != EXECUTION_REPORT {
             return Some(builder);
         }
@@ -100,39 +104,41 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
         ReportKind::Accepted => describe_order(target.map_or(NEW, |_| REPLACED), order?),
         ReportKind::Cancelled if target.is_some() => describe_order(CANCELED, order?)
             .add_optional(TEXT, order?.removal_cause.map(format_variant)),
-        ReportKind::Rejected => {
-            let builder = describe_order(REJECTED, order?)
-                .add_field(ORD_REJ_REASON, encode_reasons(error.as_ref()?, true).0);
-            if order?.triggered_at.is_some() {
-                return Some(builder.add_optional(TEXT, report.reject_reason));
-            }
-            builder
-        }
+        ReportKind::Rejected if request.is_some() => describe_order_change(report)?,
         ReportKind::CancelRejected => create_cancel_reject(false, error.as_ref()?, order),
         ReportKind::ReplaceRejected => create_cancel_reject(true, error.as_ref()?, order),
         ReportKind::CancelledAll | ReportKind::CancelAllRejected => {
             let result = error.as_ref().map_or(Ok(report.cancelled_count.unwrap_or(0)), Err);
             create_mass_cancel_report(true, result).add_field(ORDER_ID, request?.event_id)
         }
-        ReportKind::Fill => return Some(describe_fill(order?, &report.fill?)),
         ReportKind::Replaced if request.is_some() => return None,
-        ReportKind::Cancelled | ReportKind::Replaced => {
-            let cause = order?.removal_cause.map(format_variant);
-            return Some(describe_order(CANCELED, order?).add_optional(TEXT, cause));
-        }
-        ReportKind::Expired => return Some(describe_order(EXPIRED, order?)),
-        ReportKind::Reduced => {
-            let builder = describe_order(RESTATED, order?);
-            return Some(builder.add_field(EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE));
-        }
-        ReportKind::Triggered => {
-            let builder = describe_order(RESTATED, order?).add_field(TEXT, "triggered");
-            return Some(builder.add_field(EXEC_RESTATEMENT_REASON, MARKET_OPTION));
-        }
-        ReportKind::Other => return None,
+        _ => return describe_order_change(report),
     };
     let builder = builder.add_optional(CL_ORD_ID, request?.client_order_id.as_ref());
     Some(builder.add_optional(ORIG_CL_ORD_ID, target).add_optional(TEXT, report.reject_reason))
+}
+
+/// Describes what `report` does to its order, without reference to a request.
+fn describe_order_change(report: &Report) -> Option<Builder> {
+    use ReportKind::*;
+    let order = report.order.as_ref()?;
+    Some(match report.kind {
+        Accepted => describe_order(NEW, order),
+        Rejected => describe_order(REJECTED, order)
+            .add_field(ORD_REJ_REASON, encode_reasons(&report.reject_reason?.into(), true).0)
+            .add_optional(TEXT, report.reject_reason),
+        Fill => describe_fill(order, &report.fill?),
+        Cancelled | Replaced => describe_order(CANCELED, order)
+            .add_optional(TEXT, order.removal_cause.map(format_variant)),
+        Expired => describe_order(EXPIRED, order),
+        Reduced => {
+            describe_order(RESTATED, order).add_field(EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE)
+        }
+        Triggered => describe_order(RESTATED, order)
+            .add_field(TEXT, "triggered")
+            .add_field(EXEC_RESTATEMENT_REASON, MARKET_OPTION),
+        CancelRejected | ReplaceRejected | CancelledAll | CancelAllRejected | Other => return None,
+    })
 }
 
 fn describe_fill(order: &OrderState, fill: &Fill) -> Builder {

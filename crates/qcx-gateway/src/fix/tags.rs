@@ -120,6 +120,7 @@ pub const QTY_TYPE: Tag = 854;
 pub const SELF_TRADE_PREVENTION: Tag = 7928;
 pub const AUTO_FUND: Tag = 7929;
 pub const TAKE_PROFIT_PX: Tag = 7930;
+pub const CANCEL_ON_DISCONNECT: Tag = 8013;
 
 // Values of MsgType.
 pub const HEARTBEAT: &str = "0";

@@ -9,7 +9,7 @@ use crate::orders::{Completion, OrderReference, OrderState, Request, check_order
 use crate::services::Services;
 use crate::values::{OrderId, ReceiptId, Time, iter_shards};
 use axum::body::Bytes;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures_util::future::try_join_all;
 use qcx_protocol::controls::AccountControls;
 use qcx_protocol::query::{AccountSummary, Balance};
@@ -74,8 +74,16 @@ pub async fn cancel_all_orders(
     services: SharedServices,
     Authenticated(principal): Authenticated,
     Query(query): Query<CancelAllOrders>,
-) -> CompletionResponse {
-    execute_request(&services, &principal, query.into_request()).await
+) -> ApiResult<Response> {
+    Ok(match query.into_cancellation()? {
+        MassCancellation::OnePair(request) => {
+            execute_request(&services, &principal, *request).await?.into_response()
+        }
+        MassCancellation::AllPairs(id) => {
+            let result = services.orders.execute_mass_cancel(principal, Protocol::Rest, id);
+            Json(CancelledOrders { cancelled_count: result.await? }).into_response()
+        }
+    })
 }
 
 pub async fn set_dead_man_switch(

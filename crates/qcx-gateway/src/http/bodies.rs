@@ -7,14 +7,26 @@ use crate::orders::{
 };
 use crate::values::Time;
 use qcx_protocol::event::{SelfTradePrevention, Side};
-use qcx_protocol::{Amount, ShardId};
-use serde::Deserialize;
+use qcx_protocol::{Amount, ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 pub fn convert_time(field: &str, time: jiff::Timestamp) -> ApiResult<Time> {
     Time::from_utc(time).ok_or_else(|| {
         to_invalid_request(format!("{field} is not between the years 1970 and 2554"))
     })
+}
+
+pub fn convert_time_range(
+    start_time: Option<jiff::Timestamp>,
+    end_time: Option<jiff::Timestamp>,
+) -> ApiResult<std::ops::Range<Time>> {
+    let start =
+        start_time.map_or(Ok(Time(Timestamp::ZERO)), |time| convert_time("start_time", time))?;
+    let end = end_time.map_or(Ok(Time(Timestamp::MAX)), |time| convert_time("end_time", time))?;
+    (start <= end)
+        .then_some(start..end)
+        .ok_or_else(|| to_invalid_request("start_time is after end_time"))
 }
 
 #[derive(Deserialize)]
@@ -151,13 +163,32 @@ impl CancelOrder {
 pub struct CancelAllOrders {
     client_order_id: Option<Arc<str>>,
     deadline: Option<jiff::Timestamp>,
-    pair: String,
+    pair: Option<String>,
+}
+
+pub enum MassCancellation {
+    OnePair(Box<Request>),
+    /// With the client order ID.
+    AllPairs(Option<Arc<str>>),
+}
+
+/// The answer to `MassCancellation::AllPairs`, which has no single receipt.
+#[derive(Serialize)]
+pub struct CancelledOrders {
+    pub cancelled_count: u64,
 }
 
 impl CancelAllOrders {
-    pub fn into_request(self) -> Request {
+    pub fn into_cancellation(self) -> ApiResult<MassCancellation> {
         let Self { client_order_id, deadline, pair } = self;
-        Request { deadline, ..Request::new(client_order_id, Command::CancelAll { pair }) }
+        match pair.map(|pair| Command::CancelAll { pair }) {
+            Some(command) => {
+                let request = Request { deadline, ..Request::new(client_order_id, command) };
+                Ok(MassCancellation::OnePair(request.into()))
+            }
+            None if deadline.is_some() => Err(to_invalid_request("a deadline requires a pair")),
+            None => Ok(MassCancellation::AllPairs(client_order_id)),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! REST endpoints that page through the account's history.
 
 use super::account::check_page_size;
-use super::bodies::convert_time;
+use super::bodies::convert_time_range;
 use super::extractors::*;
 use crate::error::{ApiResult, ErrorCode};
 use crate::market_data::Freshness;
@@ -9,8 +9,8 @@ use crate::orders::*;
 use crate::values::{OrderId, ReceiptId, Time};
 use axum::body::Bytes;
 use axum::response::Response;
+use qcx_protocol::ShardId;
 use qcx_protocol::event::Side;
-use qcx_protocol::{ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,22 +25,21 @@ pub struct PageQuery {
     end_time: Option<jiff::Timestamp>,
     limit: Option<usize>,
     after: Option<String>,
+    #[serde(default)]
+    sort: SortOrder,
 }
 
 impl PageQuery {
     fn to_positions(&self) -> ApiResult<std::ops::Range<HistoryPosition>> {
-        let to_position = |field, time: Option<_>, default| {
-            let time = time.map_or(Ok(Time(default)), |time| convert_time(field, time));
-            time.map(HistoryPosition::from_time)
-        };
-        let start = to_position("start_time", self.start_time, Timestamp::ZERO)?;
-        let end = to_position("end_time", self.end_time, Timestamp::MAX)?;
-        if start > end {
-            return Err(to_invalid_request("start_time is after end_time"));
-        }
+        let times = convert_time_range(self.start_time, self.end_time)?;
+        let [start, end] = [times.start, times.end].map(HistoryPosition::from_time);
         let Some(text) = &self.after else { return Ok(start..end) };
         let message = format!("after: {text:?} is not the `next` value of a page");
-        Ok(start..end.min(HistoryPosition::parse(text).ok_or_else(|| to_invalid_request(message))?))
+        let cursor = HistoryPosition::parse(text).ok_or_else(|| to_invalid_request(message))?;
+        Ok(match self.sort {
+            SortOrder::Ascending => start.max(cursor)..end,
+            SortOrder::Descending => start..end.min(cursor),
+        })
     }
 }
 
@@ -123,6 +122,7 @@ pub async fn list_history(
         kind,
         pair,
         positions: parameters.to_positions()?,
+        sort: parameters.sort,
         max_count: check_page_size(parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE))?,
     };
     let account = principal.account;

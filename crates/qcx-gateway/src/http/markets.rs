@@ -1,12 +1,14 @@
 //! REST endpoints for the venue's public data.
 
 use super::account::PairFilter;
+use super::bodies::convert_time_range;
 use super::extractors::*;
 use crate::clients::Reader;
 use crate::error::ApiResult;
 use crate::listings::read_listings;
 use crate::market_data::{Freshness, SECONDS_PER_DAY};
 use crate::quota::Quota;
+use crate::values::Time;
 use axum::body::Bytes;
 use axum::response::Response;
 use futures_util::future::join_all;
@@ -15,6 +17,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 const DEFAULT_LIMIT: usize = 100;
 const DEFAULT_CANDLE_INTERVAL: NonZeroU32 = NonZeroU32::new(60).unwrap();
@@ -24,6 +27,11 @@ fn partition_results<T>(results: Vec<(ShardId, Option<T>)>) -> (Vec<T>, BTreeSet
     let failures = results.iter().filter(|(_, value)| value.is_none());
     let unavailable_shards = failures.map(|(shard, _)| *shard).collect();
     (results.into_iter().filter_map(|(_, value)| value).collect(), unavailable_shards)
+}
+
+/// Deadlines refer to this clock.
+pub async fn get_time(_: Reader) -> Json<Value> {
+    Json(json!({"time": Time::from_utc(jiff::Timestamp::now())}))
 }
 
 pub async fn list_markets(
@@ -101,26 +109,71 @@ pub async fn get_book(
     encode_list(&reader.quota, list_levels).await
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TradeQuery {
+    start_time: Option<jiff::Timestamp>,
+    end_time: Option<jiff::Timestamp>,
+    limit: Option<usize>,
+}
+
+/// Selects up to `limit` rows: the first from `start_time` on, or else the last before `end_time`.
+struct RowSelection {
+    times: Range<Time>,
+    has_start: bool,
+    limit: usize,
+    /// How many of the latest rows can be selected.
+    candidate_count: usize,
+}
+
+impl RowSelection {
+    fn new(TradeQuery { start_time, end_time, limit }: TradeQuery) -> ApiResult<Self> {
+        let limit = limit.unwrap_or(DEFAULT_LIMIT);
+        Ok(Self {
+            times: convert_time_range(start_time, end_time)?,
+            has_start: start_time.is_some(),
+            limit,
+            candidate_count: start_time.or(end_time).map_or(limit, |_| usize::MAX),
+        })
+    }
+
+    /// `rows` are oldest first.
+    fn retain_rows<T>(&self, rows: &mut Vec<T>, get_time: impl Fn(&T) -> Time) {
+        rows.retain(|row| self.times.contains(&get_time(row)));
+        if !self.has_start {
+            rows.drain(..rows.len().saturating_sub(self.limit));
+        }
+        rows.truncate(self.limit);
+    }
+}
+
 pub async fn list_trades(
     services: SharedServices,
     reader: Reader,
     Path(pair): Path<String>,
-    Query(query): Query<LimitQuery>,
+    Query(query): Query<TradeQuery>,
 ) -> ApiResult<Response> {
+    let selection = RowSelection::new(query)?;
     let market = services.market_data.get_market(&pair, Freshness::from(&reader)).await?;
-    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
-    market.history.wait_for_trades(&market.name, limit).await;
+    market.history.wait_for_trades(&market.name, selection.candidate_count).await;
     let last_index = market.lock_book().sequence;
     market.history.wait_for_update(last_index).await;
     // Trades after `last_index` evict older ones, so a list without them could be too short.
-    let trades = market.history.list_trades(&market.name, u64::MAX, limit);
-    encode_list(&reader.quota, move || json!({"trades": trades})).await
+    let (mut trades, complete_since) =
+        market.history.list_latest_trades(&market.name, selection.candidate_count);
+    trades.reverse();
+    selection.retain_rows(&mut trades, |trade| trade.time);
+    trades.reverse();
+    encode_list(&reader.quota, move || json!({"trades": trades, "complete_since": complete_since}))
+        .await
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CandleQuery {
     interval_seconds: Option<NonZeroU32>,
+    start_time: Option<jiff::Timestamp>,
+    end_time: Option<jiff::Timestamp>,
     limit: Option<usize>,
 }
 
@@ -136,8 +189,17 @@ pub async fn list_candles(
         let message = format!("interval_seconds {interval_seconds} exceeds {SECONDS_PER_DAY}");
         return Err(to_invalid_request(message));
     }
-    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
-    market.history.wait_for_candles(&market.name, interval_seconds, limit).await;
-    let candles = market.history.list_candles(&market.name, interval_seconds, limit);
-    encode_list(&reader.quota, move || json!(candles)).await
+    let CandleQuery { start_time, end_time, limit, .. } = query;
+    let selection = RowSelection::new(TradeQuery { start_time, end_time, limit })?;
+    market
+        .history
+        .wait_for_candles(&market.name, interval_seconds, selection.candidate_count)
+        .await;
+    let create_list = move || {
+        let mut list =
+            market.history.list_candles(&market.name, interval_seconds, selection.candidate_count);
+        selection.retain_rows(&mut list.candles, |candle| candle.time);
+        json!(list)
+    };
+    encode_list(&reader.quota, create_list).await
 }

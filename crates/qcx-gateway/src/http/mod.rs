@@ -2,6 +2,7 @@
 
 mod account;
 mod balance_stream;
+mod batch;
 mod bodies;
 mod console;
 mod extractors;
@@ -52,6 +53,7 @@ fn create_market_router() -> Router<Arc<Services>> {
         .route("/v1/markets/{pair}/book", get(get_book))
         .route("/v1/markets/{pair}/trades", get(list_trades))
         .route("/v1/markets/{pair}/candles", get(list_candles))
+        .route("/v1/time", get(get_time))
         .route("/v1/tickers", get(list_tickers))
         .route("/v1/ws", get(websocket::accept_connection))
 }
@@ -120,6 +122,10 @@ pub async fn serve_requests(
         .route("/v1/orders/{order}", get(get_order).delete(cancel_order))
         .route("/v1/orders/{order}/replace", post(replace_order))
         .route("/v1/orders/{order}/reduce", post(reduce_order))
+        .route(
+            "/v1/batch",
+            post(batch::execute_batch).layer(DefaultBodyLimit::max(batch::MAX_BATCH_BYTES)),
+        )
         .route("/v1/dead-man-switch", put(set_dead_man_switch))
         .route("/v1/closed-orders", route_history(ClosedOrders, "orders"))
         .route("/v1/fills", route_history(Fills, "fills"))

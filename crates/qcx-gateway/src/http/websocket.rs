@@ -6,7 +6,7 @@ use super::framing::*;
 use super::responder::{Responder, ResponseQueue};
 use super::streams::{Subscriber, stream_outages};
 use super::subscriptions::{Subscription, SubscriptionKey, SubscriptionParams};
-use crate::clients::{Principal, Reader};
+use crate::clients::{Principal, Protocol, Reader};
 use crate::error::{ApiResult, ErrorCode};
 use crate::market_data::BookChannel;
 use crate::orders::{OrderReference, Request};
@@ -82,6 +82,7 @@ struct Credentials {
 enum Step {
     Acknowledge,
     Submit(Arc<Principal>, Box<Request>),
+    CancelAllPairs(Arc<Principal>, Option<Arc<str>>),
     /// The account is that of the connection's token, if it has one.
     Subscribe(Box<Subscriber>, SubscriptionKey, Subscription, ApiResult<AccountId>),
 }
@@ -220,6 +221,15 @@ impl Connection {
                     (&self.services.orders, |result| responder.send_result(result));
                 submit_websocket_request(orders, principal, *request, reply);
             }
+            Ok(Step::CancelAllPairs(principal, id)) => {
+                let result =
+                    self.services.orders.execute_mass_cancel(principal, Protocol::WebSocket, id);
+                tokio::spawn(async {
+                    responder.send_result(
+                        result.await.map(|cancelled_count| CancelledOrders { cancelled_count }),
+                    );
+                });
+            }
             Ok(Step::Subscribe(subscriber, key, subscription, account)) => {
                 self.start_subscription(*subscriber, key, subscription, account, responder);
             }
@@ -336,7 +346,14 @@ impl Connection {
             Operation::CancelOrder => {
                 CancelOrder::into_request(call.decode_params()?, call.decode_target()?)
             }
-            Operation::CancelAllOrders => CancelAllOrders::into_request(call.decode_params()?),
+            Operation::CancelAllOrders => {
+                match CancelAllOrders::into_cancellation(call.decode_params()?)? {
+                    MassCancellation::OnePair(request) => *request,
+                    MassCancellation::AllPairs(id) => {
+                        return Ok(Step::CancelAllPairs(principal?, id));
+                    }
+                }
+            }
             Operation::SetDeadManSwitch => SetDeadManSwitch::into_request(call.decode_params()?),
         };
         Ok(Step::Submit(principal?, Box::new(request)))

@@ -13,7 +13,7 @@ pub const SECONDS_PER_DAY: u64 = 86_400;
 
 #[derive(Serialize)]
 pub struct Candle {
-    time: Time,
+    pub time: Time,
     open: WideAmount,
     high: WideAmount,
     low: WideAmount,

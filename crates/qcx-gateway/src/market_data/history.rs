@@ -5,6 +5,7 @@ use super::candles::{CandleList, SECONDS_PER_DAY, Statistics};
 use super::feed_reader::FeedReader;
 use super::trades::{MAX_TRADE_COUNT, PairView, Trade, TradeHistory};
 use crate::error::ErrorCode;
+use crate::values::Time;
 use parking_lot::Mutex;
 use qcx_client::{ClientError, Pair};
 use qcx_protocol::{ShardId, compute_recovery_epoch};
@@ -182,6 +183,13 @@ impl ShardHistory {
     /// Returns the latest known trades up to the update `last_index`, newest first.
     pub fn list_trades(&self, name: &str, last_index: u64, max_count: usize) -> Vec<Trade> {
         self.read_pair(name, |pair| pair.list_trades(last_index, max_count))
+    }
+
+    /// Also returns the time from which the gateway has every trade, if it lacks earlier ones.
+    pub fn list_latest_trades(&self, name: &str, max_count: usize) -> (Vec<Trade>, Option<Time>) {
+        self.read_pair(name, |pair| {
+            (pair.list_trades(u64::MAX, max_count), pair.find_complete_time())
+        })
     }
 
     pub async fn wait_for_candles(&self, name: &str, interval_s: NonZeroU32, count: usize) {

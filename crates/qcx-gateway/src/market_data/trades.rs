@@ -23,7 +23,7 @@ pub struct Trade {
     price: WideAmount,
     quantity: WideAmount,
     taker_side: Side,
-    time: Time,
+    pub time: Time,
     header_time: Time,
 }
 
@@ -197,6 +197,14 @@ impl PairView<'_> {
         let trades = trades.rev().take(MAX_TRADE_COUNT);
         let trades = trades.skip_while(|(_, trade)| trade.feed_index > last_index);
         trades.take(max_count).map(|(pair, trade)| trade.to_trade(pair)).collect()
+    }
+
+    /// Returns the time from which `list_trades` can list every trade, if it lacks earlier ones.
+    pub fn find_complete_time(&self) -> Option<Time> {
+        let trades = self.listings.iter().flat_map(|(_, history)| &history.trades);
+        let oldest = trades.rev().nth(MAX_TRADE_COUNT - 1);
+        let evicted_until_s = oldest.map(|trade| trade.time.0 / NANOSECONDS_PER_SECOND + 1);
+        evicted_until_s.max(self.complete_since_s).map(convert_seconds)
     }
 
     /// Returns the latest candles that lack no trade, oldest first.

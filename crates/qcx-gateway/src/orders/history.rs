@@ -63,18 +63,39 @@ impl fmt::Display for HistoryPosition {
     }
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SortOrder {
+    Ascending,
+    #[default]
+    Descending,
+}
+
+impl SortOrder {
+    /// `items` are oldest first.
+    fn arrange_items<T>(
+        self,
+        mut items: impl DoubleEndedIterator<Item = T>,
+    ) -> impl Iterator<Item = T> {
+        std::iter::from_fn(move || match self {
+            Self::Ascending => items.next(),
+            Self::Descending => items.next_back(),
+        })
+    }
+}
+
 pub struct HistoryQuery {
     pub kind: HistoryKind,
     pub pair: Option<Pair>,
     pub positions: std::ops::Range<HistoryPosition>,
     pub max_count: usize,
+    pub sort: SortOrder,
 }
 
 #[derive(Default)]
 pub struct HistoryPage {
-    /// Newest first.
     pub rows: Vec<(HistoryPosition, Report)>,
-    /// The end of the next page's `positions`.
+    /// The end of the next page's `positions`, or in ascending order their start.
     pub next: Option<HistoryPosition>,
     /// Earlier rows may have been pruned.
     pub complete_since: Option<Time>,
@@ -162,6 +183,9 @@ impl OrderEntry {
         };
         let times = try_join_all(iter_shards(&self.sdk).filter(is_listed).map(read_time)).await?;
         self.flush_store().await;
+        if query.positions.is_empty() {
+            return Ok(());
+        }
         let (entry, keys) = (self.clone(), query.encode_keys(account));
         let latest_row_time = tokio::task::spawn_blocking(move || entry.find_latest_time(keys))
             .await
@@ -202,20 +226,25 @@ impl OrderEntry {
         })
     }
 
-    /// Yields the committed index entries among `keys`, newest first.
+    /// Yields the committed index entries among `keys`.
     fn iter_entries(
         &self,
         keys: RangeInclusive<Vec<u8>>,
+        sort: SortOrder,
     ) -> impl Iterator<Item = Result<IndexEntry, StoreError>> {
         let keyspace = &self.database.keyspaces[get_keyspace_index(keys.start())];
-        keyspace.range(keys).rev().map(|entry| {
+        sort.arrange_items(keyspace.range(keys)).map(|entry| {
             let value = self.database.check_read(entry.value())?;
             Ok(codec::decode(split_value(&value)?.1)?)
         })
     }
 
     fn find_latest_time(&self, keys: RangeInclusive<Vec<u8>>) -> Result<Option<Time>, StoreError> {
-        Ok(self.iter_entries(keys).next().transpose()?.map(|entry| entry.time))
+        Ok(self
+            .iter_entries(keys, SortOrder::Descending)
+            .next()
+            .transpose()?
+            .map(|entry| entry.time))
     }
 
     /// Blocks, and reads committed data only. Call `synchronize_history` first.
@@ -239,11 +268,11 @@ impl OrderEntry {
     fn collect_rows(
         &self,
         state: &mut State,
-        query @ HistoryQuery { kind, pair, positions, max_count }: &HistoryQuery,
+        query @ HistoryQuery { kind, pair, positions, max_count, sort }: &HistoryQuery,
         page: &mut HistoryPage,
     ) -> Result<Option<HistoryPosition>, StoreError> {
         let mut scanned_count = 0;
-        for entry in self.iter_entries(query.encode_keys(state.account)) {
+        for entry in self.iter_entries(query.encode_keys(state.account), *sort) {
             let entry @ IndexEntry { time, receipt_id, .. } = entry?;
             let mut reports = Vec::new();
             if pair.as_ref().is_none_or(|pair| pair.shard == receipt_id.shard) {
@@ -253,21 +282,29 @@ impl OrderEntry {
                 }
             }
             scanned_count += 1 + reports.len();
-            for (row_index, report) in reports.into_iter().enumerate().rev() {
+            let row_count = reports.len();
+            for (row_index, report) in sort.arrange_items(reports.into_iter().enumerate()) {
                 let position = HistoryPosition { time, receipt_id, row_index };
                 let pairs = pair.as_ref().zip(report.order.as_ref());
-                if position >= positions.end
+                if !positions.contains(&position)
                     || pairs.is_some_and(|(pair, order)| pair.name != *order.pair)
                 {
                     continue;
                 }
                 if page.rows.len() == *max_count {
-                    return Ok(page.rows.last().map(|(position, _)| *position));
+                    return Ok(match sort {
+                        SortOrder::Ascending => Some(position),
+                        SortOrder::Descending => page.rows.last().map(|(position, _)| *position),
+                    });
                 }
                 page.rows.push((position, report));
             }
-            let position = HistoryPosition { time, receipt_id, row_index: 0 };
-            if scanned_count >= MAX_SCANNED_COUNT && position < positions.end {
+            let row_index = if *sort == SortOrder::Ascending { row_count } else { 0 };
+            let position = HistoryPosition { time, receipt_id, row_index };
+            if scanned_count >= MAX_SCANNED_COUNT
+                && positions.start < position
+                && position < positions.end
+            {
                 return Ok(Some(position));
             }
         }

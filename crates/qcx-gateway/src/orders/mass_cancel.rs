@@ -25,6 +25,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
+use tokio::sync::mpsc;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,6 +33,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_START_DELAY: Duration = Duration::from_millis(1500);
 /// A longer rejection does not fit in a tag, so the end marker has only the number of its pairs.
 const MAX_RECORDED_REJECTION_BYTES: usize = 160;
+
+pub fn create_mass_cancel_id() -> Arc<str> {
+    format!("cancel-all-{:032x}", rand::random::<u128>()).into()
+}
 
 /// The start marker or a part, and this attempt's latest result for it.
 struct Step {
@@ -205,6 +210,24 @@ impl OrderEntry {
             }
             attempt.send_answers(late_results, answer_deadline, reply).await;
         });
+    }
+
+    /// Like `cancel_all_pairs`, with the first result. Without `id`, it cannot be repeated.
+    pub fn execute_mass_cancel(
+        self: &Arc<Self>,
+        principal: Arc<Principal>,
+        protocol: Protocol,
+        id: Option<Arc<str>>,
+    ) -> impl Future<Output = ApiResult<u64>> + use<> {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let reply = move |result| drop(sender.send(result));
+        self.cancel_all_pairs(principal, protocol, id.unwrap_or_else(create_mass_cancel_id), reply);
+        async move {
+            receiver
+                .recv()
+                .await
+                .ok_or_else(|| describe_unknown_outcome("the gateway is stopping"))?
+        }
     }
 
     /// Returns no step for a mass cancel that has ended.

@@ -1,0 +1,145 @@
+/** Batches, mass cancels, time ranges, the FIX drop copy, and cancel on disconnect. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { FixClient } from "./fix_client.js";
+import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+
+const createPlacement = (...terms) => ({ method: "place_order", params: createOrder(...terms) });
+const INVALID_REQUEST = { error: { code: "invalid_request" } };
+
+test("REST and WebSocket requests of bots", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 100 SOL -a ${SELLER}`);
+  const send = (...request) => venue.sendRequest(SELLER, ...request);
+  const countOrders = async () => (await send("GET", "orders")).orders.length;
+  const placeInBothShards = async (id) => {
+    for (const pair of ["BTC-USD", "SOL-USD"])
+      await venue.placeOrder(`${id}-${pair}`, "sell", "500", "1", { pair });
+  };
+
+  await context.test("the time is the gateway's", async () => {
+    const startTime = Date.now();
+    const time = Date.parse((await send("GET", "time")).time);
+    assert(startTime <= time && time <= Date.now());
+  });
+
+  await context.test("a batch executes in order, and once", async () => {
+    const params = { client_order_id: "b", price: "102", quantity: "1" };
+    const calls = [
+      createPlacement("a", "sell", "101", "1"),
+      { method: "replace_order", order: "client:a", params },
+      createPlacement("large", "sell", "101", "1000"),
+      { method: "cancel_order", order: "client:b", params: { client_order_id: "c" } },
+    ];
+    for (const invalid of [{ method: "cancel_order", order: "client:a", params: {} }, calls[0], {}])
+      assertIncludes(await send("POST", "batch", { calls: [calls[0], invalid] }), INVALID_REQUEST);
+    for (const duplicate of [false, true])
+      assertIncludes(await send("POST", "batch", { calls }), {
+        results: [
+          { result: { order: { status: "open" }, duplicate } },
+          { result: { order: { price: "102" } } },
+          { error: { reason: "insufficient_escrow" } },
+          { result: { order: { status: "cancelled" } } },
+        ],
+      });
+    const many = Array.from({ length: 101 }, (_, index) =>
+      createPlacement(`${index}`.padEnd(64, "-"), "sell", "500", "0.01"),
+    );
+    assertIncludes(await send("POST", "batch", { calls: many }), INVALID_REQUEST);
+    await send("POST", "batch", { calls: many.slice(1) });
+    assertIncludes(await send("DELETE", "orders?pair=BTC-USD"), { cancelled_count: 100 });
+  });
+
+  await context.test("without a pair, all pairs are cancelled once for each ID", async () => {
+    await placeInBothShards("first");
+    assertIncludes(await send("DELETE", "orders?deadline=2100-01-01T00:00:00Z"), INVALID_REQUEST);
+    assertIncludes(await send("DELETE", "orders?client_order_id=all"), { cancelled_count: 2 });
+    await placeInBothShards("second");
+    assertIncludes(await send("DELETE", "orders?client_order_id=all"), { cancelled_count: 2 });
+    assert.equal(await countOrders(), 2);
+    const stream = await venue.openStream(SELLER);
+    stream.sendCall("place_order", createOrder("pipelined", "sell", "500", "1"));
+    assertIncludes(await stream.callMethod("cancel_all_orders"), {
+      result: { cancelled_count: 3 },
+    });
+    assert.equal(await countOrders(), 0);
+  });
+
+  await context.test("history pages ascend, and trades and candles have time ranges", async () => {
+    const prices = ["1", "2", "3", "4", "5"];
+    for (const price of prices) await venue.placeOrder(`ask-${price}`, "sell", price, "1");
+    for (const quantity of ["3", "2"])
+      await venue.placeOrder(`bid-${quantity}`, "buy", "5", quantity);
+    const fills = [];
+    for (let page = { next: "" }; page.next !== undefined; fills.push(...page.fills))
+      page = await send("GET", `fills?sort=ascending&limit=2${page.next && `&after=${page.next}`}`);
+    assert.deepEqual(
+      fills.map(({ price }) => price),
+      prices,
+    );
+
+    const { time } = fills[3];
+    for (const [query, expected] of [
+      [`start_time=${time}`, ["5", "4"]],
+      [`start_time=${fills[0].time}&limit=2`, ["2", "1"]],
+      [`end_time=${time}&limit=2`, ["3", "2"]],
+    ])
+      assertIncludes(await send("GET", `markets/BTC-USD/trades?${query}`), {
+        trades: expected.map((price) => ({ price })),
+        complete_since: null,
+      });
+    const readCandles = async (query) =>
+      (await send("GET", `markets/BTC-USD/candles?${query}`)).candles;
+    const [first] = await readCandles("start_time=2020-01-01T00:00:00Z&limit=1");
+    assert.equal(first.open, "1");
+    assert.deepEqual(await readCandles(`end_time=${first.time}`), []);
+    assertIncludes(
+      await send("GET", `markets/BTC-USD/trades?start_time=${time}&end_time=${first.time}`),
+      INVALID_REQUEST,
+    );
+  });
+});
+
+test("a drop copy has the orders of every interface", async (context) => {
+  const venue = await Venue.start(context, (config) =>
+    config.replace("read_only = false", "read_only = true\ndrop_copy = true"),
+  );
+  venue.runCommand(`order sell 2 BTC-USD -p 100 -a ${SELLER} --id 1`);
+  const session = new FixClient(venue);
+  // FIX requires ClOrdID(11) only of an order that has one.
+  session.optionalTags = [11];
+  await session.assertLogon("141=Y", "35=A", "150=0|37=0-1|38=2");
+  await venue.placeOrder("bid", "buy", "100", "1");
+  venue.runCommand(`replace 1 sell 1 BTC-USD -p 101 -a ${SELLER} --id 2`);
+  venue.runCommand(`cancel 2 BTC-USD -a ${SELLER} --id 3`);
+  await session.assertAnswers("150=F|31=100", "150=4|37=0-1", "150=0|37=0-2", "150=4|37=0-2");
+  await session.assertExchange("D", "11=order|55=BTC-USD|54=2|40=2|38=1|44=100", "150=8|37=NONE");
+});
+
+test("cancel on disconnect", async (context) => {
+  const venue = await Venue.start(context);
+  const countOrders = () => venue.runCommand(`orders -a ${BUYER}`).open_orders.length;
+  const openSession = async (id, options) => {
+    const session = new FixClient(venue, BUYER);
+    session.sendMessage("A", `141=Y${options}|98=0|108=30|554=${session.token}`);
+    await waitUntil(() => session.lastReceivedSequence > 0);
+    const orderCount = countOrders();
+    session.sendMessage("D", `11=${id}|55=BTC-USD|54=1|40=2|38=1|44=100`);
+    await waitUntil(() => countOrders() > orderCount);
+    return session;
+  };
+  (await openSession("kept", "")).socket.destroy();
+  const session = await openSession("cancelled", "|8013=Y");
+  assert.equal(countOrders(), 2);
+  session.sendMessage("D", "11=in-flight|55=BTC-USD|54=1|40=2|38=1|44=100");
+  session.socket.end();
+  const getStatus = async () =>
+    (await venue.sendRequest(BUYER, "GET", "orders/client:in-flight")).status;
+  await waitUntil(async () => (await getStatus()) === "cancelled");
+  assert.equal(countOrders(), 0);
+
+  await openSession("shutdown", "|8013=Y");
+  await venue.gateway.sendSignal("SIGTERM");
+  await waitUntil(() => countOrders() === 0);
+});
