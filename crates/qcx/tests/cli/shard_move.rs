@@ -543,3 +543,34 @@ fn second_shard_moves_to_the_nodes_of_the_first() {
     assert_eq!(get_receipt_group(&workspace, "order sell 1 SOL-USD -p 100 -a 1"), 10_001);
     workspace.assert_result(SELL_ORDER, json!({"is_resubmission": true}));
 }
+
+/// Release 0.3.0 took the venue of `fixtures/0.3.0-rules-4`, moved shard 0, filled `BUY_ORDER` with the
+/// ID 9 and more until the dedicated group had a checkpoint, and was killed.
+#[test]
+fn shard_that_a_release_moved_passes_the_audit_trades_and_returns() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.3.0-rules-4/moved");
+    let (workspace, mut cluster) = unpack_fixture(&fixture);
+    (0..4).for_each(|index| _ = cluster.add_node(index, DEDICATED_GROUP).unwrap());
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
+    cluster.start().unwrap();
+    wait_for_status(&cluster.nodes[4], |status| status.checkpoints.height > 0);
+    let check_old_receipts = || {
+        for (command, group) in
+            [(SELL_ORDER.to_owned(), 0), (format!("{BUY_ORDER} --id 9"), 10_000)]
+        {
+            workspace.assert_result(&command, json!({"is_resubmission": true}));
+            assert_eq!(get_receipt_group(&workspace, &command), group);
+        }
+    };
+    check_old_receipts();
+    assert_eq!(get_receipt_group(&workspace, BUY_ORDER), DEDICATED_GROUP.0);
+
+    workspace.run_command("admin activate-rules");
+    start_cell(&workspace, &mut cluster, &[0, 1]);
+    workspace.run_command("admin move-shards");
+    assert_eq!(get_receipt_group(&workspace, BUY_ORDER), 20_000);
+    check_old_receipts();
+    cluster.start().unwrap();
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
