@@ -14,6 +14,7 @@ use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -79,6 +80,8 @@ struct Node {
     versions: Option<NodeVersions>,
     /// Whether the node has failed to decode a `Hello`, and has answered none since.
     is_outdated: bool,
+    /// The groups that it has announced and that the topology does not list for it yet.
+    unlisted_starts: BTreeSet<GroupId>,
     has_reported_fault: bool,
     /// Since its last valid `Welcome`.
     has_sent_invalid_proof: bool,
@@ -190,6 +193,7 @@ impl Sessions {
             paced_logins: None,
             versions: None,
             is_outdated: false,
+            unlisted_starts: BTreeSet::new(),
             has_reported_fault: false,
             has_sent_invalid_proof: false,
             has_disconnected: false,
@@ -272,7 +276,10 @@ impl Sessions {
         node: NodeIndex,
         group: GroupId,
     ) -> Vec<ShardId> {
-        if !self.hosts_group(node, group) || !self.has_received_welcome(node) {
+        if !self.has_received_welcome(node) {
+            return Vec::new();
+        } else if !self.hosts_group(node, group) {
+            self.nodes[node].unlisted_starts.insert(group);
             return Vec::new();
         }
         let state = &mut self.groups[group];
@@ -290,6 +297,10 @@ impl Sessions {
             state.usable_at = Timestamp::ZERO;
         }
         moved_shards
+    }
+
+    pub fn take_unlisted_starts(&mut self, node: NodeIndex) -> BTreeSet<GroupId> {
+        std::mem::take(&mut self.nodes[node].unlisted_starts)
     }
 
     pub fn record_move_notice(&mut self, now: Timestamp, node: NodeIndex, group: GroupId) {
@@ -432,6 +443,11 @@ impl Sessions {
         }
     }
 
+    /// Logs in the keys of the groups that an open session's node has gained.
+    pub fn send_missing_logins(&mut self, node: NodeIndex) {
+        self.list_keys(node).into_iter().for_each(|key| self.send_login(node, key));
+    }
+
     fn push_login(&mut self, nodes: &[NodeIndex], login: ClientMessage) {
         self.outputs.push_message(nodes.iter().copied(), login);
         for &node in nodes {
@@ -479,8 +495,11 @@ impl Sessions {
         self.nodes[node].min_session_count
     }
 
-    fn has_quorum_in_each_group(&self, node: NodeIndex) -> bool {
-        self.get_min_session_count(node) >= QUORUM
+    /// Whether requests wait for `node`. None waits for a group whose shards have not arrived.
+    fn is_session_urgent(&self, node: NodeIndex) -> bool {
+        self.nodes[node].groups.iter().any(|group| {
+            self.groups[*group].connected.len() < QUORUM && self.shard_groups.contains(group)
+        })
     }
 
     pub fn send_hello(&mut self, node: NodeIndex) {
@@ -519,7 +538,7 @@ impl Sessions {
         node_time: Timestamp,
     ) -> bool {
         if self.nodes[node].paced_logins.is_none() {
-            let (keys, is_urgent) = (self.list_keys(node), !self.has_quorum_in_each_group(node));
+            let (keys, is_urgent) = (self.list_keys(node), self.is_session_urgent(node));
             self.nodes[node].paced_logins = needs_pacing(keys.len(), is_urgent)
                 .then(|| PacedLogins::new(now, challenge, node_time, keys));
         }
@@ -530,7 +549,7 @@ impl Sessions {
     pub fn send_paced_logins(&mut self, now: Timestamp) -> Option<(NodeIndex, Digest, Timestamp)> {
         (0..self.nodes.len()).find_map(|node| {
             self.nodes[node].paced_logins.as_ref().filter(|logins| logins.next_step_at <= now)?;
-            let is_urgent = !self.has_quorum_in_each_group(node);
+            let is_urgent = self.is_session_urgent(node);
             let Node { operator, paced_logins, .. } = &mut self.nodes[node];
             let logins = paced_logins.as_mut()?;
             let statement = LoginStatement { operator: *operator, challenge: logins.challenge };
@@ -580,7 +599,7 @@ impl Sessions {
         entry.clock_offset = Some(i128::from(node_time.0) - i128::from(now.0));
         self.update_groups();
         self.send_ping(now, node);
-        self.list_keys(node).into_iter().for_each(|key| self.send_login(node, key));
+        self.send_missing_logins(node);
     }
 
     pub fn on_disconnected(&mut self, node: NodeIndex) {

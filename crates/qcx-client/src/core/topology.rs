@@ -1,8 +1,8 @@
 //! Changes the topology of a running client.
 
 use super::{ClientCore, InputError, NodeIndex};
-use qcx_protocol::WEAK_QUORUM;
 use qcx_protocol::topology::{NodeAddress, ServedTopology, Topology};
+use qcx_protocol::{GroupId, WEAK_QUORUM};
 use std::collections::BTreeSet;
 
 impl ClientCore {
@@ -12,17 +12,24 @@ impl ClientCore {
     /// Returns the nodes whose connections the driver must replace. If the followers change, it must
     /// also replace all of theirs.
     pub fn set_topology(&mut self, topology: &Topology) -> Result<Vec<NodeIndex>, InputError> {
-        let merged = merge_topology(&self.topology, topology);
+        let (current, extended_nodes) = extend_nodes(&self.topology, topology);
+        let merged = merge_topology(&current, topology);
         self.context.sessions.set_routes(&self.genesis, &merged)?;
         self.assembler.set_node_count(merged.nodes.len());
         let changed_nodes: Vec<_> = (0..merged.nodes.len())
-            .filter(|&node| self.topology.nodes.get(node) != merged.nodes.get(node))
+            .filter(|&node| current.nodes.get(node) != merged.nodes.get(node))
             .collect();
         changed_nodes.iter().for_each(|&node| self.on_disconnected(node));
         if merged.followers != self.topology.followers {
             self.replace_followers(&merged.followers);
         }
         self.topology = merged;
+        for node in extended_nodes {
+            self.context.sessions.send_missing_logins(node);
+            for group in self.context.sessions.take_unlisted_starts(node) {
+                self.on_group_started(node, group);
+            }
+        }
         Ok(changed_nodes)
     }
 
@@ -57,6 +64,30 @@ impl ClientCore {
             followers,
         })
     }
+}
+
+/// Gives the nodes of `current` the new added groups that `next` lists for them, and returns their
+/// indexes. They keep their connections, because replacing all four at once would stall trading.
+fn extend_nodes(current: &Topology, next: &Topology) -> (Topology, Vec<NodeIndex>) {
+    let is_new = |group: &GroupId| {
+        group.is_added() && current.nodes.iter().all(|node| !node.groups.contains(group))
+    };
+    let (mut extended, mut indexes) = (current.clone(), Vec::new());
+    for (index, node) in extended.nodes.iter_mut().enumerate() {
+        let is_extension = |other: &&NodeAddress| {
+            let known_groups = other.groups.iter().filter(|group| !is_new(group));
+            (other.operator, &other.client_address) == (node.operator, &node.client_address)
+                && other.groups.iter().any(is_new)
+                && BTreeSet::from_iter(known_groups) == BTreeSet::from_iter(&node.groups)
+        };
+        if let Some(other) =
+            next.nodes.iter().find(is_extension).filter(|_| !node.groups.is_empty())
+        {
+            node.groups.clone_from(&other.groups);
+            indexes.push(index);
+        }
+    }
+    (extended, indexes)
 }
 
 /// An index never changes its operator, because buffered signatures refer to it. A node keeps its

@@ -58,3 +58,45 @@ fn two_announcements_route_only_the_shards_of_their_group() {
         assert_eq!(core.list_shard_groups(), [GroupId(0), expected]);
     }
 }
+
+#[test]
+fn nodes_that_gain_an_added_group_keep_their_connections_and_their_announcements() {
+    let mut core = connect_core(&create_topology());
+    let mut later = Topology { nodes: create_topology().nodes, ..create_later_topology(1) };
+    later.nodes.iter_mut().for_each(|node| node.groups.push(ADDED_GROUP));
+    for node in 0..2 {
+        core.on_message(NOW, node, NodeMessage::GroupStarted(ADDED_GROUP));
+    }
+    assert_eq!(core.list_shard_groups(), [GroupId(0); 2]);
+    assert_eq!(core.set_topology(&later), Ok(Vec::new()));
+    assert!(core.is_ready());
+    assert_eq!(core.list_shard_groups(), [GroupId(0), ADDED_GROUP]);
+}
+
+#[test]
+fn logins_at_a_group_that_waits_for_its_shards_are_paced() {
+    let mut core = connect_core(&create_topology());
+    for account in (0..200).map(AccountId) {
+        let key = core.add_key(derive_account_key(account));
+        core.log_in(key, ShardId(1)).unwrap();
+    }
+    core.set_topology(&create_later_topology(1)).unwrap();
+    let welcome = NodeMessage::Welcome {
+        protocol_version: PROTOCOL_VERSION,
+        cluster_id: core.committee().cluster_id,
+        challenge: Digest::ZERO,
+        time: NOW,
+        committee_changes: Vec::new(),
+    };
+    core.on_message(NOW, OPERATOR_COUNT, welcome);
+    let login_counts = (0..6).map(|step| {
+        core.flush(NOW + Duration::from_millis(50 * step));
+        let is_login = |output: &ClientOutput| {
+            matches!(output, ClientOutput::Send(OPERATOR_COUNT, ClientMessage::Login { .. }))
+        };
+        std::iter::from_fn(|| core.pop_output()).filter(is_login).count()
+    });
+    let login_counts = Vec::from_iter(login_counts);
+    assert!(login_counts.iter().all(|&count| count <= 64), "{login_counts:?}");
+    assert_eq!(login_counts.iter().sum::<usize>(), 200);
+}
