@@ -332,6 +332,9 @@ fn open_replica(
     let mut replica_config = config.replica.clone();
     replica_config.execution.verification_time =
         qcx_protocol::signature::estimate_verification_time();
+    // About five blocks of each group share a verification, a message and a history write.
+    replica_config.execution.certification_interval *=
+        (identity.groups.len() as u32 / 5).clamp(1, 12);
     replica_config.ordering.lost_peer = lost_peer;
     replica_config.history.lookup_cache_bytes /= identity.groups.len();
     replica_config.history.sync_delay_ms *= identity.groups.len().min(8) as u64;

@@ -8,6 +8,7 @@ use crate::router::{Delivery, Router};
 use crate::shared::{GroupHandle, Shared};
 use qcx_protocol::{Timestamp, codec};
 use qcx_replica::ordering::OrderingInput;
+use qcx_replica::verification::SharedBatch;
 use qcx_replica::{ClockOffset, Effect, Outbox, PeerMessage, Stage};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -53,6 +54,8 @@ struct OrderingThread<'a> {
     commands: Vec<OrderingCommand>,
     links: PeerLinks<'a>,
     outbox: Outbox,
+    /// Is passed on at the end of each `poll_stages`.
+    shared_batch: SharedBatch,
     payload: Vec<u8>,
     watermark: Timestamp,
     /// The latest `OrderingInput::WallClockOffset`.
@@ -73,6 +76,7 @@ pub(crate) fn run_ordering_thread(
         inbox,
         commands: Vec::new(),
         outbox: Outbox::new(),
+        shared_batch: SharedBatch::default(),
         payload: Vec::new(),
         watermark: Timestamp::ZERO,
         wall_clock_offset: ClockOffset::ZERO,
@@ -205,6 +209,7 @@ impl OrderingThread<'_> {
                 self.links.flush();
             }
         }
+        self.shared_batch.take_effect().map_or(Ok(()), |effect| router.route_effect(effect))?;
         // Dropping `router` wakes other threads, which no peer waits for.
         self.links.flush();
         Ok(())
@@ -215,6 +220,11 @@ impl OrderingThread<'_> {
             let (group, recipients, message) = match effect {
                 Effect::SendToPeer(group, peer, message) => (group, Recipients::One(peer), message),
                 Effect::Broadcast(group, message) => (group, Recipients::All, message),
+                effect if self.stages.len() > 1 => {
+                    let effect = self.shared_batch.filter_effect(effect);
+                    effect.map_or(Ok(()), |effect| router.route_effect(effect))?;
+                    continue;
+                }
                 effect => {
                     router.route_effect(effect)?;
                     continue;

@@ -21,6 +21,9 @@ const MAX_HEADER_DELAY: Duration = Duration::from_millis(2);
 /// The same for attestations. It exceeds a log write, but a committed block may already wait for them.
 const MAX_ATTESTATION_DELAY: Duration = Duration::from_micros(700);
 
+/// From this many active groups on, a commit takes much longer than a verification.
+const MIN_SLOW_ROUND_GROUP_COUNT: usize = 8;
+
 /// A stage's input. One from a peer counts against that peer's quota until it has been handled.
 pub(crate) struct Delivery<T> {
     pub input: T,
@@ -133,6 +136,13 @@ impl<'a> Router<'a> {
             ReplicaInput::Verification(input) => {
                 handle.verification.push(Delivery { input, permit }, wake_list)
             }
+            // They precede their block, and execution polls for any that do not.
+            ReplicaInput::Execution(
+                input @ (ExecutionInput::Peer(_, ExecutionMessage::Attestations(_))
+                | ExecutionInput::Verdicts(_)),
+            ) if self.shared.count_active_groups() >= MIN_SLOW_ROUND_GROUP_COUNT => {
+                handle.execution.push_deferred(Delivery { input, permit })
+            }
             ReplicaInput::Execution(input) => {
                 if let ExecutionInput::Execute(block) = &input {
                     handle
@@ -169,7 +179,13 @@ impl<'a> Router<'a> {
             ReplicaInput::Ordering(Admit(_)) => 200,
             ReplicaInput::Ordering(Executed { deadline: None, .. } | Stored { .. }) => 5_000,
             ReplicaInput::Ordering(Executed { .. }) => 1_000,
-            ReplicaInput::Execution(ExecutionInput::Peer(_, ExecutionMessage::Headers(_))) => 8_000,
+            ReplicaInput::Execution(ExecutionInput::Peer(_, ExecutionMessage::Headers(_))) => {
+                if is_paced() {
+                    20_000
+                } else {
+                    8_000
+                }
+            }
             ReplicaInput::History(HistoryInput::Append(_)) if is_paced() => 20_000,
             _ => return Timestamp::ZERO,
         };

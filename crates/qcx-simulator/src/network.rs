@@ -16,6 +16,8 @@ pub struct NetworkConditions {
     pub max_jitter: Duration,
     /// Limits each direction of each connection. Its queue is unbounded.
     pub bytes_per_second: Option<u32>,
+    /// The chance that a frame, and so its stream, waits 1.25 round trips for a TCP retransmission.
+    pub retransmission_probability: f64,
     /// This and the next two fields apply between nodes. Client connections are reliable streams.
     pub loss_probability: f64,
     pub duplicate_probability: f64,
@@ -140,7 +142,11 @@ impl Network {
     /// A degraded network delays no message beyond the end of the degradation.
     pub fn draw_arrival(&self, sent_at: Duration, rng: &mut ChaCha8Rng) -> Duration {
         let mut draw_delay = |conditions: NetworkConditions| {
-            conditions.min_delay + conditions.max_jitter.mul_f64(rng.random())
+            let probability = conditions.retransmission_probability;
+            let is_retransmitted = probability > 0.0 && rng.random_bool(probability);
+            conditions.min_delay
+                + conditions.min_delay * 5 / 2 * u32::from(is_retransmitted)
+                + conditions.max_jitter.mul_f64(rng.random())
         };
         let latest = sent_at.max(self.degraded_until) + draw_delay(self.stable);
         if sent_at < self.degraded_until {

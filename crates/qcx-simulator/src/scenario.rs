@@ -264,6 +264,7 @@ fn draw_partition(node: NodeIndex, rng: &mut ChaCha8Rng) -> Fault {
 
 fn draw_degradation(_: NodeIndex, rng: &mut ChaCha8Rng) -> Fault {
     Fault::DegradeNetwork(NetworkConditions {
+        retransmission_probability: 0.0,
         min_delay: choose_microseconds(rng, &[100, 2000, 50_000]),
         max_jitter: choose_milliseconds(rng, &[1, 20, 300]),
         bytes_per_second: None,

@@ -126,6 +126,11 @@ pub struct ExecutionConfig {
     /// its processor, and a simulation does not depend on its host's.
     #[serde(skip)]
     pub verification_time: std::time::Duration,
+    /// The shortest interval between two broadcasts of signatures, and between two verifications of
+    /// the peers' signatures. Only history waits for certificates, so both are batched across blocks.
+    /// A node lengthens it with its number of groups, whose blocks are further apart.
+    #[serde(skip)]
+    pub certification_interval: std::time::Duration,
 }
 
 impl Default for ExecutionConfig {
@@ -135,6 +140,7 @@ impl Default for ExecutionConfig {
             max_waiting_reads: 65_536,
             max_waiting_reads_per_connection: 4_096,
             verification_time: qcx_protocol::signature::MIN_VERIFICATION_TIME,
+            certification_interval: std::time::Duration::from_millis(8),
         }
     }
 }

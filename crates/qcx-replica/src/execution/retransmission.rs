@@ -105,11 +105,11 @@ impl Retransmission {
     }
 
     /// Sends a request if the lowest uncertified header has lacked signatures for too long, and
-    /// returns when to call again. A replica that is not ready expects no broadcast signatures.
+    /// returns when to call again. A replica that is not ready has no `broadcast_interval`.
     pub fn request_missing_headers(
         &mut self,
         certifier: &Certifier,
-        is_ready: bool,
+        broadcast_interval: Option<Duration>,
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Option<Timestamp> {
@@ -117,7 +117,8 @@ impl Retransmission {
         let first_height = certifier.certified_height() + 1;
         let has_progressed = first_height != self.requested_height;
         let interval = if has_progressed { MIN_MESSAGE_INTERVAL } else { REQUEST_TIMEOUT };
-        let broadcast_timeout = if is_ready { REQUEST_TIMEOUT } else { Duration::ZERO };
+        let broadcast_timeout =
+            broadcast_interval.map_or(Duration::ZERO, |interval| REQUEST_TIMEOUT.max(2 * interval));
         let deadline = (executed_at + broadcast_timeout).max(self.requested_at + interval);
         if now < deadline {
             return Some(deadline);

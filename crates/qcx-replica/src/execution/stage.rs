@@ -28,10 +28,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The shortest interval between two broadcasts of signatures, and between two verifications of
-/// the peers' signatures. Only history waits for certificates, so both are batched across blocks.
-const CERTIFICATION_INTERVAL: Duration = Duration::from_millis(8);
-
 /// How often a header that waits for jobs checks whether their shards have begun to lag.
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(8);
 
@@ -531,7 +527,7 @@ impl Execution {
         if now < self.next_broadcast_time {
             return Some(self.next_broadcast_time);
         }
-        self.next_broadcast_time = now + CERTIFICATION_INTERVAL;
+        self.next_broadcast_time = now + self.config.certification_interval;
         while !self.unsent_headers.is_empty() {
             let header_count = self.unsent_headers.len().min(MAX_HEADERS_PER_MESSAGE);
             let message =
@@ -545,7 +541,7 @@ impl Execution {
     /// again.
     fn certify_batches(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         if now >= self.next_verification_time && self.certifier.has_verifiable_shares() {
-            self.next_verification_time = now + CERTIFICATION_INTERVAL;
+            self.next_verification_time = now + self.config.certification_interval;
             for certificate in self.certifier.certify_headers(now) {
                 self.store_batch(certificate, outbox);
             }
@@ -557,8 +553,8 @@ impl Execution {
         if self.certifier.has_verifiable_shares() {
             return Some(self.next_verification_time);
         }
-        let is_ready = self.is_serving();
-        self.retransmission.request_missing_headers(&self.certifier, is_ready, now, outbox)
+        let interval = self.is_serving().then_some(self.config.certification_interval);
+        self.retransmission.request_missing_headers(&self.certifier, interval, now, outbox)
     }
 
     fn store_batch(&mut self, certificate: SignedHeader, outbox: &mut Outbox) {

@@ -25,6 +25,11 @@ pub(super) fn is_network_slow(env: &Environment, health: &PeerHealth) -> bool {
     health.get_round_trip(env).max(health.get_sustained_round_trip()) >= MIN_ROUND_TRIP
 }
 
+/// On a faster network, attachments only hide lost packets, so they stop with the hedging.
+fn should_attach(env: &Environment, health: &PeerHealth) -> bool {
+    env.hedging_nonce.is_some() || is_network_slow(env, health)
+}
+
 /// Sends `peer` the requests of `keys` that neither its log nor a committed one shows.
 fn attach_requests<'a>(
     Dependencies { env, health, store, logs, sequencer }: &mut Dependencies,
@@ -53,7 +58,7 @@ fn attach_requests<'a>(
 
 pub(super) fn attach_proposed_requests(dependencies: &mut Dependencies, block: &Block) {
     let Dependencies { env, health, store, .. } = dependencies;
-    if !is_network_slow(env, health) {
+    if !should_attach(env, health) {
         return;
     }
     let start = env.now - ATTACHMENT_PERIOD;
@@ -71,7 +76,7 @@ pub(super) fn attach_relayed_requests(
     dependencies: &mut Dependencies,
     relayed: &[(RequestKey, OperatorId)],
 ) {
-    if is_network_slow(dependencies.env, dependencies.health) {
+    if should_attach(dependencies.env, dependencies.health) {
         for peer in dependencies.env.operator.peers() {
             let others = relayed.iter().filter(|(_, author)| *author != peer);
             attach_requests(dependencies, peer, others.map(|(key, _)| key));

@@ -143,7 +143,9 @@ impl Reporter {
             horizon: chain.sequencer().horizon(),
         };
         let has_changed = load != self.load || self.has_admitted;
-        if has_changed && env.poll_deadline(self.load_sent_at + LOAD_INTERVAL) {
+        let is_routine = is_accepting == self.load.is_accepting;
+        let interval = env.pacing.interval().filter(|_| is_routine).unwrap_or_default();
+        if has_changed && env.poll_deadline(self.load_sent_at + interval.max(LOAD_INTERVAL)) {
             (self.load, self.load_sent_at, self.has_admitted) = (load, env.now, false);
             env.push_effect(Effect::NotifyFrontends(env.group, FrontendNotice::Load(load)));
         }

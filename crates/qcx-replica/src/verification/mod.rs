@@ -6,6 +6,7 @@
 
 mod batch;
 mod relayed;
+mod shared_batch;
 mod stage;
 mod verdict_table;
 mod verified_block;
@@ -15,6 +16,7 @@ pub(crate) use batch::{
     MAX_JOB_DURATION, MIN_JOB_DURATION, compute_batch_size, split_into_batches, verify_requests,
 };
 pub use relayed::RelayedRequest;
+pub use shared_batch::SharedBatch;
 pub use stage::{Verification, VerificationInput};
 pub(crate) use verdict_table::VerdictTable;
 pub use verified_block::VerifiedBlock;

@@ -1,5 +1,6 @@
 //! The verification stage. Ordering sends it the requests that this replica attests or relays.
 
+use super::SharedBatch;
 use super::relayed::{RelayedQueue, RelayedRequest};
 use super::{Verdicts, verify_requests};
 use crate::execution::{ExecutionInput, ExecutionMessage};
@@ -7,6 +8,7 @@ use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, SignedRequest, Timestamp};
+use std::mem::take;
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -16,6 +18,9 @@ pub enum VerificationInput {
     /// From this stage's jobs, and from ordering for requests that were verified at intake. The
     /// valid ones are attested to the peers.
     AttestVerified(Verdicts),
+    /// The same two, for several groups of the node.
+    AttestShared(SharedBatch),
+    SharedVerdicts(Vec<(GroupId, Verdicts)>),
     /// Each returns in an `OrderingInput::Verified`.
     Relayed(Vec<RelayedRequest>),
 }
@@ -58,22 +63,27 @@ impl Verification {
             outbox.push(Effect::Deliver(self.group, input));
         }
     }
+}
 
-    fn publish_verdicts(&mut self, outbox: &mut Outbox) {
-        if !self.unattested.is_empty() {
-            let message = ExecutionMessage::Attestations(std::mem::take(&mut self.unattested));
-            outbox.push(Effect::Broadcast(self.group, PeerMessage::Execution(message)));
-        }
-        // The frontends learn of valid signatures from execution.
-        if !self.verdicts.invalid.is_empty() {
-            let verdicts = Verdicts { valid: Vec::new(), invalid: self.verdicts.invalid.clone() };
-            let notice = FrontendNotice::Verdicts(Arc::new(verdicts));
-            outbox.push(Effect::NotifyFrontends(self.group, notice));
-        }
-        if !self.verdicts.is_empty() {
-            let input = ExecutionInput::Verdicts(std::mem::take(&mut self.verdicts));
-            outbox.push(Effect::Deliver(self.group, ReplicaInput::Execution(input)));
-        }
+/// Sends the peers the digests of `attested`, and this node's other stages `verdicts`.
+fn publish_verdicts(
+    group: GroupId,
+    attested: Vec<Digest>,
+    verdicts: Verdicts,
+    outbox: &mut Outbox,
+) {
+    if !attested.is_empty() {
+        let message = ExecutionMessage::Attestations(attested);
+        outbox.push(Effect::Broadcast(group, PeerMessage::Execution(message)));
+    }
+    // The frontends learn of valid signatures from execution.
+    if !verdicts.invalid.is_empty() {
+        let verdicts = Verdicts { valid: Vec::new(), invalid: verdicts.invalid.clone() };
+        outbox.push(Effect::NotifyFrontends(group, FrontendNotice::Verdicts(Arc::new(verdicts))));
+    }
+    if !verdicts.is_empty() {
+        let input = ExecutionInput::Verdicts(verdicts);
+        outbox.push(Effect::Deliver(group, ReplicaInput::Execution(input)));
     }
 }
 
@@ -88,6 +98,19 @@ impl Stage for Verification {
                 self.verdicts.valid.extend(valid);
                 self.verdicts.invalid.extend(invalid);
             }
+            VerificationInput::AttestShared(batch) => {
+                let cluster_id = self.cluster_id;
+                let job = Job::new(move || {
+                    let verdicts = batch.verify_requests(&cluster_id);
+                    ReplicaInput::Verification(VerificationInput::SharedVerdicts(verdicts))
+                });
+                outbox.push(Effect::Spawn(self.group, job));
+            }
+            VerificationInput::SharedVerdicts(groups) => {
+                for (group, verdicts) in groups {
+                    publish_verdicts(group, verdicts.valid.clone(), verdicts, outbox);
+                }
+            }
             VerificationInput::Relayed(requests) => {
                 for relayed in requests {
                     self.relayed_queues[relayed.author.index()].requests.push_back(relayed);
@@ -98,7 +121,8 @@ impl Stage for Verification {
 
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         self.verify_relayed_requests(outbox);
-        self.publish_verdicts(outbox);
+        let (attested, verdicts) = (take(&mut self.unattested), take(&mut self.verdicts));
+        publish_verdicts(self.group, attested, verdicts, outbox);
         self.relayed_queues.iter().any(|queue| !queue.requests.is_empty()).then_some(now)
     }
 }

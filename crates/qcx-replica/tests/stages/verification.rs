@@ -12,7 +12,7 @@ use qcx_replica::execution::{
 use qcx_replica::frontend::{FrontendConfig, FrontendInput, FrontendNotice};
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::verification::{
-    RelayedRequest, Verdicts, Verification, VerificationInput, VerifiedBlock,
+    RelayedRequest, SharedBatch, Verdicts, Verification, VerificationInput, VerifiedBlock,
 };
 use qcx_replica::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};
 
@@ -117,6 +117,39 @@ fn forgery_from_another_connection_does_not_end_an_accounts_deferral() {
     let verdicts = harness.submit_requests(forger, &[corrupt_signature(&requests[1])]);
     assert_eq!(verdicts, [Err(RefusalCause::InvalidSignature)]);
     assert_eq!(list_deferred(&mut harness, owner, &requests[1..]), [requests[1].digest()]);
+}
+
+#[test]
+fn shared_batch_gives_each_group_its_own_verdicts() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut requests = harness.sign_orders(1, 4);
+    requests[3] = corrupt_signature(&requests[3]);
+    let digests = Vec::from_iter(requests.iter().map(SignedRequest::digest));
+    let mut batch = SharedBatch::default();
+    for (group, requests) in [0, 7].map(GroupId).into_iter().zip(requests.chunks(2)) {
+        let input = ReplicaInput::Verification(VerificationInput::Attest(requests.into()));
+        assert!(batch.filter_effect(Effect::Deliver(group, input)).is_none());
+    }
+    let Some(Effect::Deliver(_, ReplicaInput::Verification(input))) = batch.take_effect() else {
+        panic!("the batch has no input")
+    };
+    assert!(batch.take_effect().is_none());
+    let (mut attested, mut verdicts) = (Vec::new(), Vec::new());
+    for effect in run_verification(&harness, input) {
+        match effect {
+            Effect::Broadcast(
+                group,
+                PeerMessage::Execution(ExecutionMessage::Attestations(digests)),
+            ) => attested.push((group.0, digests)),
+            Effect::Deliver(group, ReplicaInput::Execution(ExecutionInput::Verdicts(own))) => {
+                verdicts.push((group.0, own.valid, own.invalid))
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(attested, [(0, digests[..2].to_vec()), (7, vec![digests[2]])]);
+    let expected = [(0, digests[..2].to_vec(), vec![]), (7, vec![digests[2]], vec![digests[3]])];
+    assert_eq!(verdicts, expected);
 }
 
 #[test]

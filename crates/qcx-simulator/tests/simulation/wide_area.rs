@@ -71,3 +71,27 @@ fn optimistic_proposal_gets_no_vote_if_its_parent_gets_no_qc() -> TestResult {
     assert_eq!((status.view_timeout_count - initial_count, status.excluded), (2, None));
     simulation.finish().map(drop)
 }
+
+/// Each connection between nodes is stalled a sixth of the time, and each of a client 1%.
+#[test]
+fn retransmissions_delay_under_a_twentieth_of_the_orders() -> TestResult {
+    let mut config = SimulationConfig { client_count: 32, ..SimulationConfig::new(1) };
+    (config.network.min_delay, config.checkpoint_interval) = (DELAY, 1 << 30);
+    let network = NetworkConditions { retransmission_probability: 0.004, ..config.network };
+    let mut simulation = Simulation::start(config, None)?;
+    simulation.inject_fault(Fault::DegradeNetwork(network), 100 * SECOND);
+    let mut submissions = Vec::new();
+    for index in 0..8000 {
+        submissions.push(simulation.submit_order(index % 32, OperatorSet::ALL));
+        simulation.run_for(SECOND / 2000)?;
+    }
+    let mut delayed_count = 0;
+    for &submission in &submissions[2000..] {
+        simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?;
+        let record = simulation.get_record(submission);
+        let latency = record.completed_at.unwrap() - record.submitted_at;
+        delayed_count += usize::from(latency > DELAY * 15 / 2);
+    }
+    assert!(delayed_count < 300, "{delayed_count} of 6000 orders took over 7.5 delays");
+    Ok(())
+}

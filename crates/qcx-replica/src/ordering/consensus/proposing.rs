@@ -6,8 +6,8 @@ use crate::ordering::{OrderingMessage, Proposal};
 use foldhash::HashSet;
 use qcx_consensus::{Block, View, select_leader};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::{OperatorId, QUORUM, Signature, Timestamp};
-use qcx_sequencer::{Cut, RequestKey, Segment, TipStatement};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, QUORUM, Signature, Timestamp, WEAK_QUORUM};
+use qcx_sequencer::{Cut, RequestKey, Segment, SignedSegment, TipStatement};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,9 +28,15 @@ fn select_signed_extension(
     author: OperatorId,
     parent_cut: &Cut,
     expected_keys: &HashSet<RequestKey>,
+    sufficient_watermark: Timestamp,
 ) -> Option<(Vec<Arc<Segment>>, Signature)> {
     let is_available = |key: &RequestKey| store.is_available(sequencer, key);
-    let extension = logs.select_extension(env, author, parent_cut, is_available, expected_keys);
+    let mut extension = logs.select_extension(env, author, parent_cut, is_available, expected_keys);
+    let is_sufficient =
+        |signed: &&SignedSegment| signed.segment.watermark() >= sufficient_watermark;
+    if let Some(index) = extension.iter().position(is_sufficient) {
+        extension.truncate(index + 1);
+    }
     let last = extension.last()?;
     if author != env.operator
         && let statement = (TipStatement { group: env.group, tip: last.compute_tip() })
@@ -41,6 +47,16 @@ fn select_signed_extension(
         return None;
     }
     Some((extension.iter().map(|signed| signed.segment.clone()).collect(), last.signature))
+}
+
+/// The highest watermark of the logs that `block` extends so far, if those are at least two.
+///
+/// A distant leader's own log is a transit ahead of that. Its later segments would raise no horizon,
+/// and every voter would wait for the requests in them that a client has to retransmit.
+fn find_peer_watermark(block: &Block) -> Option<Timestamp> {
+    let last_segments = block.extensions.iter().filter_map(|segments| segments.last());
+    let watermarks = last_segments.map(|segment| segment.watermark());
+    watermarks.clone().max().filter(|_| watermarks.count() >= WEAK_QUORUM)
 }
 
 fn count_extended_logs(
@@ -103,12 +119,18 @@ impl Consensus {
             RarePath::LeaderOmitsMissingRequests.record_if(!expected_keys.is_empty());
             expected_keys.clear();
         }
-        let tip_signatures = OperatorId::ALL.map(|author| {
-            let (segments, signature) =
-                select_signed_extension(dependencies, author, &parent_cut, &expected_keys)?;
-            block.extensions[author.index()] = segments;
-            Some(signature)
-        });
+        let mut tip_signatures = [None; OPERATOR_COUNT];
+        for seat in author.peers().into_iter().chain([author]) {
+            let is_trimmed = seat == author && dependencies.env.hedging_nonce.is_some();
+            let watermark = find_peer_watermark(&block).filter(|_| is_trimmed);
+            let watermark = watermark.unwrap_or(Timestamp::MAX);
+            if let Some((segments, signature)) =
+                select_signed_extension(dependencies, seat, &parent_cut, &expected_keys, watermark)
+            {
+                (block.extensions[seat.index()], tip_signatures[seat.index()]) =
+                    (segments, Some(signature));
+            }
+        }
         for (seat, segments) in OperatorId::ALL.into_iter().zip(&mut block.extensions) {
             if segments.is_empty()
                 && dependencies.env.committees().has_seat_changed(seat, parent_qc.statement.epoch)
