@@ -17,7 +17,7 @@ Every honest log then reached the leader a round trip late, and every view took 
 | Send the requests that a peer probably lacks (chosen) | Below. |
 
 An attachment is an ordinary `Requests` message without a fetch, so the protocol is unchanged. The recipient keeps at most 4 MiB of them for each peer,
-and uses them only to answer its own next fetch. So the relay quota applies as before. Nothing is attached below a round trip of 50 ms, or while no replica lacks a request.
+and uses them only to answer its own next fetch. So the relay quota applies as before. Nothing is attached below a round trip of 8 ms, or while no replica lacks a request.
 
 ## Each step
 

@@ -53,3 +53,32 @@ It would save one delay and one fsync. But the view change must then find a bloc
 without anyone else holding its QC. That needs a single known leader per view, and here a view with both a QC and a TC before it can
 have two. History, checkpoints and disaster recovery also assume that each committed block has one durable QC of its own
 view and epoch. A fast path on four votes has the same problem: a TC may show only two of the four.
+
+## Second pass: what a voter waits for
+
+The simulator now has TCP's retransmissions (`retransmission_probability`). Without loss, its p99 at 30 ms is 110: six delays, up to one for a proposal, and three syncs.
+With loss, views took 18.7 ms instead of 15.7. A leader's own log is a transit ahead of its peers' logs, so its proposal named requests whose retransmissions
+could reach the voters only 22 ms later. Some client is always stalled, so that slowed every view. **Those segments raise no horizon**, which needs three logs.
+
+p50 / p99 in ms at a round trip of 30 ms. The simulator has 32 clients and 2,000 orders/s for 25 s, with two seeds. The real runs are `peak` with 0.1% loss and
+200,000 resting orders, for 5 s each on a quiet 32-vCPU Zen 3, with one build.
+
+| design | simulator | real processes | kept |
+| --- | --- | --- | --- |
+| Before | 105 / 127, 128 | 125 / 157, 124 / 159 | |
+| The leader's own log ends at its peers' highest watermark | 103 / 123, 122 | 118 / 135, 116 / 131 | yes |
+| That, and a peer's segment starts no round | 103 / 119, 119 | 118 / 137, 118 / 138, 116 / 134 | no |
+| Those two, and [attached requests](attached-requests.md) from 8 ms on | 102 / 117, 121 | 115 / 129 | the attachments |
+| The third row without loss | 102 / 110 | 117 / 130 | |
+
+- A peer's segment starts a round at any phase, which made 880 segments/s instead of 565. Ending that saved 1.3 µs per event, but no real latency. The simulator loses
+  frames, not bytes, and so overrates fewer frames.
+- We suspected the horizon's wait for the slowest log. Without it, the simulator's figures were identical.
+- Whole proposals instead of compact ones gained 8 ms in one simulated run, for the same wrong reason: a real one would take 80 packets.
+
+**The limit at 30 ms** is no longer loss. It is seven delays, or 105 ms, and about 2 ms for each of the seven hops and 4 for execution, which include the proxy's lateness.
+The seventh delay is the wait for a proposal. A leader needs its parent's digest, and a voter its parent's QC, so only other voting rules remove it.
+
+**At 2 ms**, optimistic proposals gained 0.8 ms in the simulator, and nothing on real processes: 15.4 / 20.9 and 15.2 / 21.0, against 15.4 / 20.3 and 15.6 / 21.9, for 3 µs more per event.
+Rounds of 1.1 ms gained nothing either. The same machine has 7.1 / 14.0 without any delay, so the distance adds 6.3 to 7.9 ms to the p99, against a floor of 6.
+The target of 14 needs a local p99 of 7.

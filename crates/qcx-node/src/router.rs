@@ -136,7 +136,7 @@ impl<'a> Router<'a> {
             ReplicaInput::Verification(input) => {
                 handle.verification.push(Delivery { input, permit }, wake_list)
             }
-            // They precede their block, and execution polls for any that do not.
+            // They precede their block. Otherwise its deadline, which is short for a small block, applies.
             ReplicaInput::Execution(
                 input @ (ExecutionInput::Peer(_, ExecutionMessage::Attestations(_))
                 | ExecutionInput::Verdicts(_)),

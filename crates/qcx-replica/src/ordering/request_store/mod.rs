@@ -319,12 +319,10 @@ impl RequestStore {
         self.unwritten_requests.len() >= MAX_UNWRITTEN_REQUESTS
     }
 
-    /// Returns whether a request has waited `MAX_WRITE_DELAY`, and two rounds, for a WAL record.
+    /// Returns whether a request has waited `MAX_WRITE_DELAY` for a WAL record.
     pub fn poll_write_deadline(&mut self, env: &mut Environment) -> bool {
-        let round = env.pacing.interval().unwrap_or_default();
-        let deadline = env.now + MAX_WRITE_DELAY.max(2 * round);
         !self.unwritten_requests.is_empty()
-            && env.poll_deadline(*self.write_deadline.get_or_insert(deadline))
+            && env.poll_deadline(*self.write_deadline.get_or_insert(env.now + MAX_WRITE_DELAY))
     }
 
     /// Must be called for every WAL record.
