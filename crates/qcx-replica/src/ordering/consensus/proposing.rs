@@ -28,12 +28,13 @@ fn select_signed_extension(
     author: OperatorId,
     parent_cut: &Cut,
     expected_keys: &HashSet<RequestKey>,
-    sufficient_watermark: Timestamp,
+    sufficient_watermark: Option<Timestamp>,
 ) -> Option<(Vec<Arc<Segment>>, Signature)> {
     let is_available = |key: &RequestKey| store.is_available(sequencer, key);
     let mut extension = logs.select_extension(env, author, parent_cut, is_available, expected_keys);
-    let is_sufficient =
-        |signed: &&SignedSegment| signed.segment.watermark() >= sufficient_watermark;
+    let is_sufficient = |signed: &&SignedSegment| {
+        sufficient_watermark.is_some_and(|time| signed.segment.watermark() >= time)
+    };
     if let Some(index) = extension.iter().position(is_sufficient) {
         extension.truncate(index + 1);
     }
@@ -123,7 +124,6 @@ impl Consensus {
         for seat in author.peers().into_iter().chain([author]) {
             let is_trimmed = seat == author && dependencies.env.hedging_nonce.is_some();
             let watermark = find_peer_watermark(&block).filter(|_| is_trimmed);
-            let watermark = watermark.unwrap_or(Timestamp::MAX);
             if let Some((segments, signature)) =
                 select_signed_extension(dependencies, seat, &parent_cut, &expected_keys, watermark)
             {
