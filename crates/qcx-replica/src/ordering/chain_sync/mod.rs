@@ -321,6 +321,11 @@ impl ChainSync {
         let request = self.sources.take_request(sender, first_height, env.now);
         let fetch = self.fetch.filter(|fetch| fetch.first_height == first_height);
         let Some((fetch, request)) = fetch.zip(request) else {
+            // Otherwise a slow peer would stay excluded, or be tried again, whatever the others cost.
+            if let Some(request) = request.filter(|_| !reply.blocks.is_empty()) {
+                let cost = (env.now - request.sent_at + MIN_REPLY_COST) / reply.blocks.len() as u32;
+                self.sources.record_cost(sender, 2 * cost);
+            }
             self.early_replies[sender.index()].insert_reply(
                 self.cursor,
                 first_height,

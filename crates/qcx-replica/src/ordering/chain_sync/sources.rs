@@ -126,8 +126,9 @@ impl Sources {
             self.list_idle_peers(env, health).min_by_key(|peer| self.costs[peer.index()])?;
         let have_all_failed = self.costs[source.index()] == FAILURE_COST;
         // Trying the other peers repeats the replies that the current one has sent ahead.
-        let reset_interval =
-            RESET_INTERVAL.max(8 * self.get_slow_link_timeout(env, health, source));
+        let mut reply_times = env.operator.peers().map(|peer| self.reply_times[peer.index()]);
+        reply_times.sort_unstable();
+        let reset_interval = RESET_INTERVAL.max(16 * reply_times[1]);
         let interval = if have_all_failed { RETRY_INTERVAL } else { reset_interval };
         if env.poll_deadline(self.costs_reset_at + interval) {
             (self.costs, self.costs_reset_at) = (Default::default(), env.now);

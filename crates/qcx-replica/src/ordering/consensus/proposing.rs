@@ -104,7 +104,8 @@ impl Consensus {
             return false;
         };
         dependencies.logs.flush_own_log(dependencies.env, dependencies.health);
-        let tc = self.pacemaker.high_tc().filter(|_| expected_qc.is_none()).cloned();
+        let is_optimistic = expected_qc.is_some();
+        let tc = self.pacemaker.high_tc().filter(|_| !is_optimistic).cloned();
         let parent_qc = expected_qc.unwrap_or_else(|| self.pacemaker.high_qc().clone());
         let mut block =
             Block { view, author, parent: parent_qc.block(), extensions: Default::default() };
@@ -122,7 +123,8 @@ impl Consensus {
         }
         let mut tip_signatures = [None; OPERATOR_COUNT];
         for seat in author.peers().into_iter().chain([author]) {
-            let is_trimmed = seat == author && dependencies.env.hedging_nonce.is_some();
+            let is_trimmed =
+                seat == author && is_optimistic && dependencies.env.hedging_nonce.is_some();
             let watermark = find_peer_watermark(&block).filter(|_| is_trimmed);
             if let Some((segments, signature)) =
                 select_signed_extension(dependencies, seat, &parent_cut, &expected_keys, watermark)
