@@ -26,6 +26,9 @@ Pooling alone was expected to suffice. But the replica kept fetching, probably b
 | a source's timeout is twice the reply time of the faster other peer | 398 |
 | also the other peers are tried again only after eight such timeouts, instead of 1 s | under 370, the test's limit |
 
+An unrelated change of timing then gave 551 for 276. Every peer that is asked twice in sequence starts to send ahead, and two gaps still allowed that.
+A peer whose reply was late counted as untried, and one whose reply was still on its way counted as fast. Both now count as slow, which gives COUNT.
+
 A source cannot raise its own timeout, and one outage raises it to at most 0.9 s, because a sample can only double. The test is `slow_catch_up_fetches_few_blocks_twice`.
 
 **Left.** The first slow fetch is still repeated. A link must have room for the four logs.

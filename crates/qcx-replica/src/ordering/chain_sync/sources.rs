@@ -79,7 +79,12 @@ impl Sources {
     ) -> Duration {
         let others = (env.operator.peers().into_iter())
             .filter(|&peer| peer != source && health[peer].is_reachable(env.now));
-        let reply_time = others.map(|peer| self.reply_times[peer.index()]).min();
+        let estimate_time = |peer: OperatorId| {
+            let request = self.requests[peer.index()].filter(|_| self.is_in_flight(health, peer));
+            let elapsed = request.map_or(Duration::ZERO, |request| env.now - request.sent_at);
+            self.reply_times[peer.index()].max(elapsed.min(FIRST_REPLY_TIME))
+        };
+        let reply_time = others.map(estimate_time).min();
         (2 * reply_time.unwrap_or_default()).min(MAX_TIMEOUT)
     }
 
