@@ -75,6 +75,7 @@ p50 / p99 in ms at a round trip of 30 ms. The simulator has 32 clients and 2,000
   frames, not bytes, and so overrates fewer frames.
 - We suspected the horizon's wait for the slowest log. Without it, the simulator's figures were identical.
 - Whole proposals instead of compact ones gained 8 ms in one simulated run, for the same wrong reason: a real one would take 80 packets.
+- Ending the own log early in every proposal delayed orders by 1 s on congested links, where views are long. Only optimistic proposals do it.
 
 **The limit at 30 ms** is no longer loss. It is seven delays, or 105 ms, and about 2 ms for each of the seven hops and 4 for execution, which include the proxy's lateness.
 The seventh delay is the wait for a proposal. A leader needs its parent's digest, and a voter its parent's QC, so only other voting rules remove it.

@@ -27,7 +27,7 @@ Pooling alone was expected to suffice. But the replica kept fetching, probably b
 | also the other peers are tried again only after eight such timeouts, instead of 1 s | under 370, the test's limit |
 
 An unrelated change of timing then gave 551 for 276. Every peer that is asked twice in sequence starts to send ahead, and two gaps still allowed that.
-A peer whose reply was late counted as untried, and one whose reply was still on its way counted as fast. Both now count as slow, which gives COUNT.
+A peer whose reply was late counted as untried, and one whose reply was still on its way counted as fast. Both now count as slow, which gives 383.
 
 A source cannot raise its own timeout, and one outage raises it to at most 0.9 s, because a sample can only double. The test is `slow_catch_up_fetches_few_blocks_twice`.
 
