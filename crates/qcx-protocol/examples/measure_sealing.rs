@@ -26,7 +26,8 @@ fn print_time<T>(name: &str, mut run_step: impl FnMut() -> T) {
 
 fn create_request(key: PublicKey, event_count: u64) -> Request {
     let action = Action::Cancel { pair: PairId(300), target: OrderNumber(1 << 50) };
-    let events = (0..event_count).map(|index| Event::new(OrderNumber(1 << 50 | index), action.clone()));
+    let events =
+        (0..event_count).map(|index| Event::new(OrderNumber(1 << 50 | index), action.clone()));
     Request {
         shard: ShardId(0),
         account: AccountId(20_000),
@@ -46,7 +47,8 @@ fn main() {
     });
     let key = derive_test_key("account", 0);
     let subkeys = combine_subkeys([&master_keys[0], &master_keys[1]], &key.public_key());
-    let context = BlockContext { group: GroupId(0), digest: Digest::ZERO, epoch: 0, time: Timestamp::ZERO };
+    let context =
+        BlockContext { group: GroupId(0), digest: Digest::ZERO, epoch: 0, time: Timestamp::ZERO };
     for event_count in [1, 8] {
         let part = create_request(key.public_key(), event_count);
         let parameters = SealParameters {
@@ -59,7 +61,8 @@ fn main() {
             has_key_checks: false,
             min_padded_bytes: 14 + 32 * event_count as usize,
         };
-        let sign_request = |_| SignedRequest::sign(part.clone(), &Digest::ZERO, &key).expect("it is valid");
+        let sign_request =
+            |_| SignedRequest::sign(part.clone(), &Digest::ZERO, &key).expect("it is valid");
         let seal_request = |_| {
             SignedRequest::seal_parts(std::slice::from_ref(&part), &Digest::ZERO, &key, &parameters)
                 .expect("it is valid")
@@ -67,7 +70,9 @@ fn main() {
         let signed = Vec::from_iter((0..REQUEST_COUNT).map(sign_request));
         let sealed = Vec::from_iter((0..REQUEST_COUNT).map(seal_request));
         let [signed_size, sealed_size] = [&signed, &sealed].map(|list| list[0].as_bytes().len());
-        print!("{event_count} events, {signed_size} bytes signed, {sealed_size} sealed; ns per request:");
+        print!(
+            "{event_count} events, {signed_size} bytes signed, {sealed_size} sealed; ns per request:"
+        );
         print_time("sign", || Vec::from_iter((0..REQUEST_COUNT).map(sign_request)));
         print_time("seal", || Vec::from_iter((0..REQUEST_COUNT).map(seal_request)));
         for (name, list) in [("read signed", &signed), ("read sealed", &sealed)] {
@@ -75,11 +80,17 @@ fn main() {
         }
         let references = Vec::from_iter(&sealed);
         let create_opener = |index: usize| {
-            BlockOpener::new(OperatorId::ALL[index], &context, &master_keys[index..=index], &references)
+            BlockOpener::new(
+                OperatorId::ALL[index],
+                &context,
+                &master_keys[index..=index],
+                &references,
+            )
         };
         print_time("shares", || create_opener(0));
         let shares = [1, 2, 3].map(|index| create_opener(index).1[0].clone());
-        let reports = shares.each_ref().map(|shares| PeerReport { shares: Some(shares), requests: &[] });
+        let reports =
+            shares.each_ref().map(|shares| PeerReport { shares: Some(shares), requests: &[] });
         let (mut opener, mut opened) = (create_opener(0).0, sealed.clone());
         print_time("decide", || opener.clone().decide_verdicts(&sealed, &reports));
         assert!(opener.decide_verdicts(&sealed, &reports));
@@ -89,7 +100,9 @@ fn main() {
         });
         assert!(opened.iter().all(SignedRequest::is_readable));
         print_time("read opened", || {
-            Vec::from_iter(opened.iter().map(|request| SignedRequest::from_bytes(request.as_bytes())))
+            Vec::from_iter(
+                opened.iter().map(|request| SignedRequest::from_bytes(request.as_bytes())),
+            )
         });
         println!();
     }

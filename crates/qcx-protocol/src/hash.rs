@@ -1,8 +1,8 @@
 //! Keyed BLAKE3 with one key per kind of hashed value.
 
 use crate::codec::{self, define_byte_array};
-use blake3::BLOCK_LEN;
 use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
+use blake3::{BLOCK_LEN, CHUNK_LEN};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -27,6 +27,11 @@ impl Digest {
     pub fn get_prefix(&self) -> u64 {
         u64::from_le_bytes(self.0.as_chunks().0[0])
     }
+}
+
+/// Inputs of one class have equally many whole blocks, and either all or none have a partial one.
+fn select_size_class(size: usize) -> usize {
+    size / BLOCK_LEN + size.div_ceil(BLOCK_LEN)
 }
 
 /// A domain tag: an ASCII label, zero-padded to the 32 bytes of a BLAKE3 key.
@@ -60,37 +65,77 @@ impl HashDomain {
         self.compress_blocks(inputs, CHUNK_END_AND_ROOT, outputs);
     }
 
-    /// Returns `hash_bytes` of each input. All but the last block of short inputs use SIMD lanes.
+    /// Returns `hash_bytes` of each input. The whole blocks of inputs up to one chunk use SIMD lanes.
     pub fn hash_slices(&self, inputs: &[&[u8]]) -> Vec<Digest> {
         if inputs.len() < MIN_LANE_COUNT {
             return inputs.iter().map(|input| self.hash_bytes(input)).collect();
         }
-        let hash_unbatched = |input: &&[u8]| match input.len().div_ceil(BLOCK_LEN) {
-            2..=6 => Digest::ZERO,
+        let hash_unbatched = |input: &&[u8]| match input.len() {
+            BLOCK_LEN..=CHUNK_LEN => Digest::ZERO,
             _ => self.hash_bytes(input),
         };
         let mut digests = Vec::from_iter(inputs.iter().map(hash_unbatched));
         for (inputs, digests) in inputs.chunks(BATCH_SIZE).zip(digests.chunks_mut(BATCH_SIZE)) {
-            self.hash_size_class::<64>(inputs, digests);
-            self.hash_size_class::<128>(inputs, digests);
-            self.hash_size_class::<192>(inputs, digests);
-            self.hash_size_class::<256>(inputs, digests);
-            self.hash_size_class::<320>(inputs, digests);
+            let sizes = inputs.iter().map(|input| input.len()).filter(|&size| size <= CHUNK_LEN);
+            let classes = sizes.fold(0_u64, |bits, size| bits | 1 << select_size_class(size));
+            macro_rules! hash_size_classes {
+                ($($block_count:literal)*) => {$(
+                    for size in [$block_count * BLOCK_LEN, $block_count * BLOCK_LEN + 1] {
+                        let class = select_size_class(size);
+                        if classes >> class & 1 == 1 {
+                            self.hash_size_class::<{ $block_count * BLOCK_LEN }>(class, inputs, digests);
+                        }
+                    }
+                )*};
+            }
+            hash_size_classes!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
         }
         digests
     }
 
-    /// Hashes the inputs whose last block starts at `OFFSET`.
-    fn hash_size_class<const OFFSET: usize>(&self, inputs: &[&[u8]], digests: &mut [Digest]) {
+    /// Returns `hash_bytes` of each input followed by 0x80 and zeros up to a multiple of 64 bytes. A
+    /// partial block cannot use the SIMD lanes, and takes six times as long.
+    pub(crate) fn hash_padded_slices(&self, inputs: &[&[u8]]) -> Vec<Digest> {
+        let get_size = |input: &&[u8]| (input.len() + 1).next_multiple_of(BLOCK_LEN);
+        let (mut digests, mut bytes) = (Vec::with_capacity(inputs.len()), Vec::new());
+        for inputs in inputs.chunks(BATCH_SIZE) {
+            bytes.clear();
+            bytes.resize(inputs.iter().map(get_size).sum(), 0);
+            let mut remainder = &mut bytes[..];
+            let padded = inputs.iter().map(|input| {
+                let output = remainder.split_off_mut(..get_size(input)).expect("the sizes add up");
+                output[..input.len()].copy_from_slice(input);
+                output[input.len()] = 0x80;
+                &*output
+            });
+            digests.extend(self.hash_slices(&SmallVec::<[_; BATCH_SIZE]>::from_iter(padded)));
+        }
+        digests
+    }
+
+    pub(crate) fn hash_padded_bytes(&self, bytes: &[u8]) -> Digest {
+        self.hash_padded_slices(&[bytes])[0]
+    }
+
+    /// Hashes the inputs of `class`, whose whole blocks have `SIZE` bytes.
+    fn hash_size_class<const SIZE: usize>(
+        &self,
+        class: usize,
+        inputs: &[&[u8]],
+        digests: &mut [Digest],
+    ) {
         let members = inputs.iter().enumerate().filter_map(|(index, input)| {
-            let (prefix, suffix) = input.split_first_chunk::<OFFSET>()?;
-            (1..=BLOCK_LEN).contains(&suffix.len()).then_some((index, prefix, suffix))
+            let (prefix, suffix) = input.split_first_chunk::<SIZE>()?;
+            (select_size_class(input.len()) == class).then_some((index, prefix, suffix))
         });
         let prefixes: SmallVec<[_; BATCH_SIZE]> = members.clone().map(|member| member.1).collect();
-        if prefixes.is_empty() {
-            return;
-        }
         let mut states = SmallVec::<[_; BATCH_SIZE]>::from_elem([0; 32], prefixes.len());
+        if class == select_size_class(SIZE) {
+            self.hash_many(&prefixes, &mut states);
+            return members
+                .zip(states)
+                .for_each(|((index, ..), hash)| digests[index] = Digest(hash));
+        }
         self.compress_blocks(&prefixes, 0, &mut states);
         let platform = Platform::detect();
         for ((index, _, suffix), state) in members.zip(&states) {
@@ -154,6 +199,17 @@ mod tests {
             let expected = Vec::from_iter(inputs.iter().map(|input| domain.hash_bytes(input)));
             assert_eq!(domain.hash_slices(&inputs), expected);
         }
+    }
+
+    #[test]
+    fn padded_hash_is_that_of_the_padded_bytes() {
+        let (domain, bytes) = (HashDomain::new("qcx/1/test"), [7; 1100]);
+        let inputs = Vec::from_iter((0..bytes.len()).map(|size| &bytes[..size]));
+        let expected = inputs.iter().map(|input| {
+            let zeros = vec![0; 63 - input.len() % 64];
+            domain.hash_bytes(&[input, &[0x80][..], &zeros].concat())
+        });
+        assert_eq!(domain.hash_padded_slices(&inputs), Vec::from_iter(expected));
     }
 
     #[test]

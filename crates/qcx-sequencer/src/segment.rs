@@ -21,6 +21,8 @@ const ANCHOR_WATERMARK: Timestamp = Timestamp(2);
 /// Marks the anchors of release 0.2.0, after which sequence numbers continue without a gap.
 const GAPLESS_ANCHOR_WATERMARK: Timestamp = Timestamp(1);
 const BYTES_PER_UNIT: usize = 256;
+/// The tags, commitment and salt, which would make a sealed request of one event cost two units.
+const SEAL_BYTES: usize = 112;
 const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
 const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
 
@@ -67,7 +69,9 @@ impl RequestSize {
 
 impl From<&SignedRequest> for RequestSize {
     fn from(request: &SignedRequest) -> Self {
-        let unit_count = request.event_count().max(1 + request.as_bytes().len() / BYTES_PER_UNIT);
+        let seal_size = if request.seal_state().is_some() { SEAL_BYTES } else { 0 };
+        let content_size = request.as_bytes().len() - seal_size;
+        let unit_count = request.event_count().max(1 + content_size / BYTES_PER_UNIT);
         Self(u16::try_from(unit_count).ok().and_then(NonZeroU16::new).unwrap_or(NonZeroU16::MAX))
     }
 }

@@ -47,7 +47,7 @@ impl SimulationConfig {
             client_count: 2,
             checkpoint_interval: 1000,
             genesis_format_version: GENESIS_FORMAT_VERSION,
-            is_sealed: false,
+            is_sealed: true,
             replica,
             active_group_counts: [1; _],
             network: NetworkConditions::with_delay(Duration::from_micros(500)),

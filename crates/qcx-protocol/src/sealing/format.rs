@@ -6,7 +6,6 @@
 //! sealed    = prefix, 0, ciphertext, 4 tags
 //! opened    = prefix, 1, request key, 4 tags, content
 //! void      = prefix, 2, ciphertext, 4 tags
-//!           | prefix, 3, request key, ciphertext, 4 tags
 //! content   = salt, index of the last part, part table, payloads
 //! plaintext = content, 0x80, zeros
 //! ```
@@ -39,7 +38,6 @@ pub const MAX_PLAINTEXT_BYTES: usize = MAX_REQUEST_BYTES - 512;
 pub(super) const SEALED_FORM: u8 = 0;
 const OPENED_FORM: u8 = 1;
 const VOID_FORM: u8 = 2;
-const DECRYPTED_VOID_FORM: u8 = 3;
 
 /// One word for each seat.
 pub(super) type SeatWords = [[u8; WORD_BYTES]; OPERATOR_COUNT];
@@ -72,6 +70,7 @@ pub(super) struct Layout<'a> {
     pub prefix: &'a [u8],
     pub key_checks: Option<&'a SeatWords>,
     pub commitment: &'a [u8; 32],
+    /// Only the opened form has it.
     pub request_key: Option<Word>,
     pub tags: &'a SeatWords,
     /// The content of the opened form, and otherwise the ciphertext.
@@ -106,9 +105,7 @@ impl<'a> Layout<'a> {
         let prefix = &bytes[..bytes.len() - reader.0.len()];
         let &form: &u8 = read_reference(&mut reader)?;
         let request_key = match form {
-            OPENED_FORM | DECRYPTED_VOID_FORM => {
-                Some(Word::from_le_bytes(reader.read_array().ok()?))
-            }
+            OPENED_FORM => Some(Word::from_le_bytes(reader.read_array().ok()?)),
             _ => None,
         };
         let tags = if form == OPENED_FORM {
@@ -121,7 +118,7 @@ impl<'a> Layout<'a> {
         let state = match form {
             SEALED_FORM => SealState::Sealed,
             OPENED_FORM => SealState::Opened,
-            VOID_FORM | DECRYPTED_VOID_FORM => SealState::Void,
+            VOID_FORM => SealState::Void,
             _ => return None,
         };
         let is_valid =
@@ -142,7 +139,7 @@ impl<'a> Layout<'a> {
 
     fn encode_sealed(&self) -> Vec<u8> {
         let mut bytes = [self.prefix, &[SEALED_FORM], self.text].concat();
-        if let (SealState::Opened, Some(key)) = (self.seal.state, self.request_key) {
+        if let Some(key) = self.request_key {
             let start = self.prefix.len() + 1;
             bytes.push(PADDING_MARKER);
             bytes.resize(start + self.ciphertext_size, 0);
@@ -162,14 +159,12 @@ impl<'a> Layout<'a> {
         }
     }
 
-    /// Like `encode_opened`. `request_key` is present if the plaintext is what makes it void.
-    pub fn encode_void(&self, request_key: Option<Word>, bytes: &mut Vec<u8>) {
+    /// Like `encode_opened`.
+    pub fn encode_void(&self, bytes: &mut Vec<u8>) {
         bytes.clear();
-        bytes.extend_from_slice(self.prefix);
-        bytes.push(if request_key.is_some() { DECRYPTED_VOID_FORM } else { VOID_FORM });
-        bytes.extend(request_key.into_iter().flat_map(Word::to_le_bytes));
-        bytes.extend_from_slice(self.text);
-        bytes.extend_from_slice(self.tags.as_flattened());
+        for field in [self.prefix, &[VOID_FORM], self.text, self.tags.as_flattened()] {
+            bytes.extend_from_slice(field);
+        }
     }
 }
 
@@ -200,7 +195,7 @@ pub(crate) fn parse_seal(
 pub(crate) fn compute_sealed_digest(bytes: &[u8]) -> Result<Digest, RequestError> {
     let layout = Layout::parse(bytes).filter(|layout| {
         layout.seal.state != SealState::Opened
-            || COMMITMENT_DOMAIN.hash_bytes(layout.text).0 == *layout.commitment
+            || COMMITMENT_DOMAIN.hash_padded_bytes(layout.text).0 == *layout.commitment
     });
     Ok(REQUEST_DOMAIN.hash_bytes(&layout.ok_or(RequestError::MalformedSeal)?.encode_sealed()))
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 const CHUNK_REQUEST_COUNT: usize = 256;
 
 /// The verdicts of a block, for a replica that has its requests: the request key of each sealed one in
-/// 16 bytes, which are zero if it was ineligible.
+/// 16 bytes, which are zero if it is void.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestKeys(pub Bytes);
 
@@ -67,7 +67,7 @@ fn open_chunk(
     let contents = Vec::from_iter(keyed.map(|(layout, _)| {
         remove_padding(remainder.split_off(..layout.text.len()).expect("it was concatenated"))
     }));
-    let mut contents = COMMITMENT_DOMAIN.hash_slices(&contents).into_iter().zip(&contents);
+    let mut contents = COMMITMENT_DOMAIN.hash_padded_slices(&contents).into_iter().zip(&contents);
     let mut bytes = Vec::new();
     for ((layout, key), (request, _)) in layouts.iter().zip(requests) {
         if buffer.is_full() {
@@ -83,7 +83,7 @@ fn open_chunk(
                 continue;
             }
         }
-        layout.encode_void(*key, &mut bytes);
+        layout.encode_void(&mut bytes);
         let void = UnhashedRequest::parse_bytes(&bytes, request.digest());
         buffer.push_request(&void.expect("the sealed form was parsed"));
     }

@@ -74,7 +74,7 @@ impl SignedRequest {
             apply_keystreams(std::iter::once(input), plaintext);
             bytes.push(SEALED_FORM);
             bytes.extend_from_slice(plaintext);
-            append_tags(BODY_DOMAIN.hash_bytes(bytes), bytes);
+            append_tags(BODY_DOMAIN.hash_padded_bytes(bytes), bytes);
             Self::from_bytes(bytes)
         })
     }
@@ -96,7 +96,7 @@ fn move_content(
         return Err(RequestError::InvalidSize(bytes.len()));
     }
     bytes.truncate(bytes.len() - reader.0.len());
-    let commitment = COMMITMENT_DOMAIN.hash_bytes(plaintext);
+    let commitment = COMMITMENT_DOMAIN.hash_padded_bytes(plaintext);
     plaintext.push(PADDING_MARKER);
     let min_size = parameters.min_padded_bytes.saturating_add(SALT_BYTES + 2);
     let size = min_size.clamp(plaintext.len(), MAX_PLAINTEXT_BYTES);

@@ -105,12 +105,6 @@ pub(super) fn multiply_by_omega(word: Word, exponent: usize) -> Word {
     }
 }
 
-fn is_opened_by(request: &SignedRequest, request_key: Word) -> bool {
-    let mut copy = request.clone();
-    open_requests(&mut [(&mut copy, Some(request_key))]);
-    copy.is_readable()
-}
-
 fn get_word(words: &SeatWords, seat: OperatorId) -> Word {
     Word::from_le_bytes(words[seat.index()])
 }
@@ -167,7 +161,7 @@ impl BlockOpener {
         let bodies = members.iter().map(|(_, request)| {
             &request.as_bytes()[..request.as_bytes().len() - size_of::<SeatWords>()]
         });
-        let body_hashes = BODY_DOMAIN.hash_slices(&Vec::from_iter(bodies));
+        let body_hashes = BODY_DOMAIN.hash_padded_slices(&Vec::from_iter(bodies));
         let checked = layouts.iter().enumerate();
         let checked =
             Vec::from_iter(checked.filter_map(|(index, it)| Some((index, it.key_checks?))));
@@ -238,16 +232,12 @@ impl BlockOpener {
         };
         for source in (0..PEER_COUNT).filter(|&index| !reports[index].requests.is_empty()) {
             self.try_partial_keys(|share_index, entry| {
-                let claim = find_claim(source, entry)?;
-                let request_key = claim.get_layout()?.request_key?;
+                let request_key = find_claim(source, entry)?.get_layout()?.request_key?;
                 let is_confirmed = (0..PEER_COUNT).filter(|&other| other != source).any(|other| {
                     find_share(other, share_index).is_some()
                         || find_claim(other, entry).is_some_and(SignedRequest::is_readable)
                 });
-                // An honest peer may have adopted any void form, so its key must not open anything.
-                let is_consistent =
-                    claim.is_readable() || !is_opened_by(&requests[entry.index], request_key);
-                (is_confirmed && is_consistent).then_some(request_key ^ entry.known_sum)
+                is_confirmed.then_some(request_key ^ entry.known_sum)
             });
         }
         let mut is_complete = true;

@@ -20,7 +20,7 @@ pub fn replace_tag(request: &SignedRequest, seat: OperatorId, subkey: &Subkey) -
     let mut bytes = request.as_bytes().to_vec();
     let (body, tags) = bytes.split_at_mut(request.as_bytes().len() - size_of_val(layout.tags));
     let partial_key = derive_partial_keys(std::iter::once((subkey, layout.commitment)))[0];
-    let tag = compute_tags(std::iter::once((partial_key, BODY_DOMAIN.hash_bytes(body))))[0];
+    let tag = compute_tags(std::iter::once((partial_key, BODY_DOMAIN.hash_padded_bytes(body))))[0];
     tags.as_chunks_mut().0[seat.index()] = tag.to_le_bytes();
     SignedRequest::from_bytes(&bytes).expect("a tag can have any value")
 }
@@ -61,7 +61,7 @@ impl Interception {
         let tags = request.get_layout().expect("the request is sealed").tags;
         let body = &request.as_bytes()[..request.as_bytes().len() - size_of_val(tags)];
         let own_tag = u128::from_le_bytes(tags[seat.index()]);
-        Self { body_hash: BODY_DOMAIN.hash_bytes(body), own_tag, request }
+        Self { body_hash: BODY_DOMAIN.hash_padded_bytes(body), own_tag, request }
     }
 
     pub fn find_partial_key(&self, guesses: &[u128]) -> Option<u128> {

@@ -113,17 +113,6 @@ impl Model {
         decide_verdict(&self.create_opener(seat, request).0, request, reports.each_ref()).unwrap()
     }
 
-    /// Returns a void form with an arbitrary request key, and one with the key that decrypts it.
-    fn create_void_forms(&self, request: &SignedRequest, false_key_mask: u8) -> [SignedRequest; 2] {
-        let arbitrary = open_with_subkeys(request, &[2, 3, 4, 5].map(|byte| Subkey([byte; 32])));
-        let opened = open_with_subkeys(request, &self.select_subkeys(false_key_mask));
-        // The request key follows the signed bytes and the form's number.
-        let offset = size_of::<Signature>() + request.as_signed_bytes().message.len() + 1;
-        let mut bytes = arbitrary.as_bytes().to_vec();
-        bytes[offset..][..16].copy_from_slice(&opened.as_bytes()[offset..][..16]);
-        [SignedRequest::from_bytes(&bytes).unwrap_or(arbitrary.clone()), arbitrary]
-    }
-
     /// The operator knows all subkeys, so it can aim at the true or the false partial key of `seat`,
     /// in combination with either honest peer's share or objection.
     fn list_byzantine_reports(
@@ -149,8 +138,8 @@ impl Model {
         let shares = words.into_iter().map(|word| Some(encode_share(word))).chain(malformed);
         let masks = [0, 1 << seat.index(), defects.false_key_mask, 0xf];
         let forms = masks.map(|mask| vec![open_with_subkeys(request, &self.select_subkeys(mask))]);
-        let [void, _] = self.create_void_forms(request, defects.false_key_mask);
-        let forms = [&forms[..], &[vec![void], Vec::new()]].concat();
+        let void = RequestKeys(vec![0; 16].into()).open_requests(std::slice::from_ref(request));
+        let forms = [&forms[..], &[void, Vec::new()]].concat();
         shares
             .flat_map(|shares| forms.iter().map(move |form| (shares.clone(), form.clone())))
             .collect()
@@ -174,12 +163,10 @@ impl Model {
                     return self.list_byzantine_reports((byzantine, seat), defects, &request);
                 }
                 let shares = encode_share(self.compute_share(peer, seat, &request));
-                let mut forms = vec![honest_forms[peer.index()].clone()];
-                // No header distinguishes the void forms, so the peer may have the operator's.
-                let adopted = self.create_void_forms(&request, defects.false_key_mask);
-                forms.extend(adopted.into_iter().filter(|_| !is_flawless));
-                let served = forms.into_iter().map(|form| (None, vec![form]));
-                [(None, Vec::new()), (Some(shares), Vec::new())].into_iter().chain(served).collect()
+                let forms = [Vec::new(), vec![honest_forms[peer.index()].clone()]];
+                let pair_with_shares =
+                    |form: Vec<_>| [(None, form.clone()), (Some(shares.clone()), form)];
+                forms.into_iter().flat_map(pair_with_shares).collect()
             });
             for first in &first {
                 for second in &second {
@@ -188,17 +175,16 @@ impl Model {
                         let verdict = decide_verdict(&opener, &request, reports);
                         let honest = seat.peers().into_iter().zip(reports);
                         let honest = Vec::from_iter(honest.filter(|(peer, _)| *peer != byzantine));
-                        // A peer adopts a form only if another honest one can serve its own.
+                        // A peer that has delivered a void request also serves its shares.
                         let must_decide = honest.iter().all(|(_, report)| !report.1.is_empty())
-                            || honest.iter().all(|(peer, (shares, forms))| {
-                                let own_form = honest_forms[peer.index()].as_bytes();
-                                shares.is_some()
-                                    || forms.iter().any(|form| form.as_bytes() == own_form)
+                            || honest.iter().all(|(_, (shares, forms))| {
+                                shares.is_some() || forms.iter().any(SignedRequest::is_readable)
                             });
                         assert!(
-                            verdict
-                                .as_ref()
-                                .map_or(!must_decide, |form| form.seal_state() == Some(expected)),
+                            verdict.as_ref().map_or(!must_decide, |form| {
+                                form.seal_state() == Some(expected)
+                                    && form.as_bytes() == honest_forms[0].as_bytes()
+                            }),
                             "seat {seat} decides {verdict:?} for {defects:?} with Byzantine seat {byzantine} and {reports:?}"
                         );
                         case_count += 1;
@@ -232,5 +218,5 @@ fn honest_replicas_reach_the_verdict_that_the_bytes_determine() {
     });
     let case_counts = all_defects
         .flat_map(|defects| OperatorId::ALL.map(|seat| model.check_request(seat, defects)));
-    assert_eq!(case_counts.sum::<usize>(), 9_192_960);
+    assert_eq!(case_counts.sum::<usize>(), 512 * 4 * 3 * 60 * 4 * 4);
 }

@@ -11,6 +11,16 @@ const LAGGING_NODE: NodeIndex = 3;
 const BYTES_PER_SECOND: u32 = 300_000;
 const SEND_INTERVAL: Duration = Duration::from_millis(4);
 
+/// The links are sized for unsealed requests, which have half the bytes.
+fn create_config(network: NetworkConditions, is_sealed: bool) -> SimulationConfig {
+    SimulationConfig {
+        network,
+        is_sealed,
+        checkpoint_interval: 1 << 30,
+        ..SimulationConfig::new(0)
+    }
+}
+
 fn run_load(simulation: &mut Simulation, duration: Duration) -> Result<Vec<Submission>, Violation> {
     let (end, mut submissions) = (simulation.now() + duration, Vec::new());
     while simulation.now() < end {
@@ -22,7 +32,7 @@ fn run_load(simulation: &mut Simulation, duration: Duration) -> Result<Vec<Submi
 }
 
 fn check_fault_during_lag(lag: Duration, extra_fault: Option<Fault>) -> TestResult {
-    let latency = measure_fault_during_lag(lag, extra_fault)?;
+    let latency = measure_fault_during_lag(lag, extra_fault, false)?;
     assert!(latency < LIVENESS_LIMIT, "an order took {latency:?}");
     Ok(())
 }
@@ -32,13 +42,13 @@ fn check_fault_during_lag(lag: Duration, extra_fault: Option<Fault>) -> TestResu
 fn measure_fault_during_lag(
     lag: Duration,
     extra_fault: Option<Fault>,
+    is_sealed: bool,
 ) -> Result<Duration, Violation> {
     let network = NetworkConditions {
         bytes_per_second: Some(BYTES_PER_SECOND),
         ..NetworkConditions::with_delay(Duration::from_micros(1500))
     };
-    let config =
-        SimulationConfig { network, checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+    let config = create_config(network, is_sealed);
     let mut simulation = Simulation::start(config, None)?;
     run_load(&mut simulation, SECOND * 2 / 5)?;
     let links = list_links_between(&[LAGGING_NODE], &[0, 1, 2]);
@@ -63,6 +73,14 @@ fn partitioned_replica_catches_up_while_the_quorum_needs_it() -> TestResult {
     check_fault_during_lag(SECOND, None)
 }
 
+/// Shares are late on the full links, and fetching their blocks again would keep the links full.
+#[test]
+fn partitioned_replica_catches_up_on_sealed_blocks_while_the_quorum_needs_it() -> TestResult {
+    let latency = measure_fault_during_lag(SECOND, None, true)?;
+    assert!(latency < LIVENESS_LIMIT, "an order took {latency:?}");
+    Ok(())
+}
+
 #[test]
 fn paused_replica_catches_up_while_the_quorum_needs_it() -> TestResult {
     check_fault_during_lag(
@@ -80,7 +98,7 @@ fn replica_without_clients_catches_up_while_the_quorum_needs_it() -> TestResult 
 #[test]
 fn orders_wait_for_about_the_lag_of_a_replica_that_the_quorum_needs() -> TestResult {
     let lag = 6 * SECOND;
-    let latency = measure_fault_during_lag(lag, None)?;
+    let latency = measure_fault_during_lag(lag, None, false)?;
     assert!(latency > LIVENESS_LIMIT, "the missed blocks no longer exceed the link: {latency:?}");
     // The load fills half of each link, so the other half needs the lag for the missed blocks.
     assert!(latency <= lag + LIVENESS_LIMIT, "an order took {latency:?}");
@@ -95,8 +113,7 @@ fn restart_under_load(
         bytes_per_second: Some(BYTES_PER_SECOND),
         ..NetworkConditions::with_delay(Duration::from_millis(20))
     };
-    let mut config =
-        SimulationConfig { network, checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+    let mut config = create_config(network, false);
     config.replica.history = Default::default();
     let mut simulation = Simulation::start(config, None)?;
     simulation.inject_fault(Fault::Kill(LAGGING_NODE), 2 * SECOND);
@@ -124,8 +141,7 @@ fn slow_catch_up_fetches_few_blocks_twice() -> TestResult {
         bytes_per_second: Some(2 * BYTES_PER_SECOND),
         ..NetworkConditions::with_delay(Duration::from_millis(20))
     };
-    let mut config =
-        SimulationConfig { network, checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+    let mut config = create_config(network, false);
     config.replica.history = Default::default();
     let mut simulation = Simulation::start(config, None)?;
     simulation.inject_fault(Fault::Kill(LAGGING_NODE), 8 * SECOND);

@@ -263,25 +263,27 @@ fn stall_with_votes_in_transit(seed: u64) -> Result<bool, Violation> {
 /// The links are too slow for logs that name every expired copy of each waiting order.
 #[test]
 fn orders_drain_within_two_seconds_of_a_long_partition() {
-    let drain_time = measure_drain_time(300_000);
-    assert!(drain_time <= LIVENESS_LIMIT, "the orders took {drain_time:?} after the heal");
+    for is_sealed in [false, true] {
+        let drain_time = measure_drain_time(300_000, is_sealed);
+        assert!(drain_time <= LIVENESS_LIMIT, "the orders took {drain_time:?} after the heal");
+    }
 }
 
 /// A link with a third of that bandwidth cannot carry the queue's unexpired requests in 2 s.
 #[test]
 fn queue_that_exceeds_the_links_drains_in_proportion_to_their_bandwidth() {
-    let drain_time = measure_drain_time(100_000);
+    let drain_time = measure_drain_time(100_000, false);
     assert!(drain_time > LIVENESS_LIMIT, "the queue no longer exceeds the links: {drain_time:?}");
     assert!(drain_time <= 3 * LIVENESS_LIMIT, "the orders took {drain_time:?} after the heal");
 }
 
 /// Returns the time from the end of a long partition until all 2,000 queued orders have receipts.
-fn measure_drain_time(bytes_per_second: u32) -> Duration {
+fn measure_drain_time(bytes_per_second: u32, is_sealed: bool) -> Duration {
     let network = NetworkConditions {
         bytes_per_second: Some(bytes_per_second),
         ..NetworkConditions::with_delay(Duration::from_millis(1))
     };
-    let config = SimulationConfig { network, ..SimulationConfig::new(0) };
+    let config = SimulationConfig { network, is_sealed, ..SimulationConfig::new(0) };
     let mut simulation = Simulation::start(config, None).unwrap();
     let (links, duration) = (list_links_between(&[0, 1], &[2, 3]), 75 * SECOND);
     simulation.inject_fault(Fault::Partition(links, LinkFailure::Disconnect), duration);

@@ -174,6 +174,34 @@ fn replica_catches_up_on_void_requests_from_the_history_of_one_peer() -> TestRes
     Ok(())
 }
 
+/// Node 0 opens the block with the shares of nodes 1 and 3. Nodes 1 and 2 get only each other's.
+#[test]
+fn replica_that_has_delivered_an_invalid_plaintext_still_serves_its_shares() -> TestResult {
+    let mut simulation = start_sealed_simulation(1)?;
+    let height = get_status(&simulation, 0).execution.executed_height;
+    simulation.set_message_filter(|sender, recipient, message| {
+        let is_verdict = matches!(
+            message,
+            PeerMessage::Ordering(OrderingMessage::RequestKeys(_) | OrderingMessage::Chain { .. })
+        );
+        !is_verdict
+            && (!is_shares(message)
+                || recipient == 0
+                || [sender, recipient] == [1, 2]
+                || [sender, recipient] == [2, 1])
+    });
+    let request = simulation.seal_order(0, 0, Some(SealDefect::FalseSubkey(OperatorId::ALL[3])));
+    send_request(&mut simulation, request);
+    simulation.run_for(SECOND / 2)?;
+    let heights = [0, 1, 2].map(|node| get_status(&simulation, node).execution.executed_height);
+    assert!(heights[0] > height && heights[0] > heights[1].max(heights[2]), "{heights:?}");
+    simulation.heal_faults();
+    simulation.inject_fault(Fault::Kill(3), PERMANENT);
+    simulation.check_liveness()?;
+    assert_eq!(simulation.finish()?.get_count("void requests"), 1);
+    Ok(())
+}
+
 #[test]
 fn sealing_adds_no_message_delay() -> TestResult {
     const DELAY: Duration = Duration::from_millis(20);

@@ -208,7 +208,9 @@ fn backoff_from_the_source_group_does_not_delay_an_order_after_the_move() -> Tes
 /// and its denial comes first.
 #[test]
 fn denials_in_two_groups_end_when_their_own_clocks_pass_the_expiry() -> TestResult {
-    let mut simulation = start_with_added_group()?;
+    // A client that seals would wait for its subkeys, and sign only after the power loss.
+    let mut simulation =
+        Simulation::start(SimulationConfig { is_sealed: false, ..create_config() }, None)?;
     commit_orders_across_move(&mut simulation)?;
     let advance_clocks = |simulation: &mut Simulation, nodes: std::ops::Range<NodeIndex>, step| {
         nodes.for_each(|node| {

@@ -38,6 +38,8 @@ struct IncompleteBlock {
 
 struct RecentBlock {
     certified: Arc<CertifiedBlock>,
+    /// The horizon after it.
+    time: Timestamp,
     /// The oldest write-ahead log record that holds the block or one of its requests.
     min_wal_sequence: u64,
     /// The value of `delivered_event_count` before this block.
@@ -256,6 +258,7 @@ impl CommittedChain {
         let certified = Arc::new(CertifiedBlock { block, certificate, requests });
         self.recent.push_back(RecentBlock {
             certified: certified.clone(),
+            time,
             min_wal_sequence,
             preceding_event_count: self.delivered_event_count,
         });
@@ -353,6 +356,12 @@ impl CommittedChain {
     ) -> Option<impl Iterator<Item = &Arc<CertifiedBlock>>> {
         let is_in_memory = self.height.saturating_sub(height) <= self.recent.len() as u64;
         is_in_memory.then(|| self.list_recent_above(height).map(|block| &block.certified))
+    }
+
+    /// The delivered block at `height` with the horizon after it, if memory holds it.
+    pub fn find_recent_block(&self, height: Height) -> Option<(&CertifiedBlock, Timestamp)> {
+        let block = self.recent.iter().nth_back(self.height.checked_sub(height)? as usize)?;
+        Some((&block.certified, block.time))
     }
 
     /// Sequenced requests, newest block first.

@@ -2,7 +2,7 @@
 //! sees it. journal/sealing-in-the-replica.md has the safety argument.
 //!
 //! Secrecy depends on one rule: a block's shares leave only with this replica's order vote for that
-//! very block, or once the block is committed. Only `Unsealer::release_shares` permits them to leave.
+//! very block, or once the block is committed.
 
 mod key_handover;
 mod reports;
@@ -36,10 +36,12 @@ const MAX_SERVED_KEY_COUNT: usize = 8192;
 /// Reading a request's key costs about as much as sending this many bytes.
 const SERVICE_BYTES_PER_KEY: usize = 64;
 
+/// In the order of the peers. Each is empty if the block has no sealed request.
+type PeerShares = [BlockShares; OPERATOR_COUNT - 1];
+
 struct PreparedBlock {
     opener: BlockOpener,
-    /// In the order of the peers. Empty if the block has no sealed request.
-    shares: [BlockShares; OPERATOR_COUNT - 1],
+    shares: PeerShares,
     is_released: bool,
     /// Whether no peer has reported anything since the verdict rule last found the block incomplete.
     is_waiting: bool,
@@ -128,7 +130,21 @@ impl Unsealer {
         }
     }
 
-    /// Does nothing if it lacks master keys.
+    /// Returns `None` if it lacks master keys.
+    fn create_opener(
+        &mut self,
+        env: &Environment,
+        context: &BlockContext,
+        requests: &[&SignedRequest],
+    ) -> Option<(BlockOpener, PeerShares)> {
+        let mut epochs = BTreeSet::new();
+        epochs.extend(requests.iter().filter_map(|request| context.find_key_epoch(request)));
+        let epochs = epochs.into_iter().filter(|&epoch| is_sealing(env, epoch));
+        let epoch_keys = Vec::from_iter(epochs.map(|epoch| self.keys.find_master_keys(env, epoch)));
+        let epoch_keys = epoch_keys.into_iter().collect::<Option<Vec<_>>>()?;
+        Some(BlockOpener::new(env.operator, context, &epoch_keys, requests))
+    }
+
     fn prepare_block(
         &mut self,
         env: &Environment,
@@ -136,12 +152,7 @@ impl Unsealer {
         context: &BlockContext,
         requests: &[&SignedRequest],
     ) {
-        let mut epochs = BTreeSet::new();
-        epochs.extend(requests.iter().filter_map(|request| context.find_key_epoch(request)));
-        let epochs = epochs.into_iter().filter(|&epoch| is_sealing(env, epoch));
-        let epoch_keys = Vec::from_iter(epochs.map(|epoch| self.keys.find_master_keys(env, epoch)));
-        let Some(epoch_keys) = epoch_keys.into_iter().collect::<Option<Vec<_>>>() else { return };
-        let (opener, shares) = BlockOpener::new(env.operator, context, &epoch_keys, requests);
+        let Some((opener, shares)) = self.create_opener(env, context, requests) else { return };
         if self.prepared.len() == MAX_PREPARED_BLOCK_COUNT {
             self.prepared.pop_first();
         }
@@ -163,7 +174,7 @@ impl Unsealer {
     /// Answers with the request keys of the delivered blocks that memory holds, and repeats the released
     /// shares of the next ones.
     pub fn serve_verdicts(
-        &self,
+        &mut self,
         env: &mut Environment,
         health: &mut PeerHealth,
         chain: &CommittedChain,
@@ -185,9 +196,29 @@ impl Unsealer {
             env.send_message(peer, message);
         }
         let mut byte_count = request_count * SERVICE_BYTES_PER_KEY;
+        let peer_index = peer.index() - usize::from(peer > env.operator);
+        // A void form counts as an objection. If the tags are right and the plaintext is not, the third
+        // replica may have sent shares instead, and then only a second share decides.
+        if let Some((CertifiedBlock { certificate, requests, .. }, time)) =
+            chain.find_recent_block(first_height)
+            && !requests.iter().all(SignedRequest::is_readable)
+        {
+            let originals =
+                Vec::from_iter(requests.iter().cloned().map(SignedRequest::into_original));
+            let context = create_context(env, certificate, time);
+            byte_count += originals.iter().map(|request| request.as_bytes().len()).sum::<usize>();
+            if let Some((_, shares)) =
+                self.create_opener(env, &context, &Vec::from_iter(&originals))
+            {
+                env.send_message(
+                    peer,
+                    OrderingMessage::Shares(certificate.block(), shares[peer_index].clone()),
+                );
+            }
+        }
         let released = self.prepared.iter().filter(|(_, prepared)| prepared.is_released);
         for (&block, prepared) in released.filter(|_| request_count < MAX_SERVED_KEY_COUNT) {
-            let shares = &prepared.shares[peer.index() - usize::from(peer > env.operator)];
+            let shares = &prepared.shares[peer_index];
             if !shares.0.is_empty() {
                 byte_count += shares.0.len();
                 env.send_message(peer, OrderingMessage::Shares(block, shares.clone()));
