@@ -20,7 +20,8 @@ const PROTECTED_GAP: Duration = Duration::from_millis(3);
 const MAX_LATENCY: Duration = Duration::from_millis(250);
 
 fn create_config() -> SimulationConfig {
-    SimulationConfig::new(1)
+    // Some strategies need to read the orders. `sealing.rs` and the random scenarios seal.
+    SimulationConfig { is_sealed: false, ..SimulationConfig::new(1) }
 }
 
 /// Leaves leader reputation as the only defence against a slow leader.

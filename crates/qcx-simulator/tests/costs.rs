@@ -67,13 +67,14 @@ fn count_fsyncs(simulation: &Simulation) -> u64 {
     (0..OPERATOR_COUNT).map(|node| simulation.get_disk(node).get_sync_count()).sum()
 }
 
-fn measure_costs(load: Load) -> Result<Costs, Violation> {
+fn measure_costs(load: &Load, is_sealed: bool) -> Result<Costs, Violation> {
     // The simulator's default sizes rotate files far more often than a node does.
     let mut simulation = Simulation::start(
         SimulationConfig {
             client_count: CLIENT_COUNT,
             checkpoint_interval: 100_000,
             replica: ReplicaConfig::default(),
+            is_sealed,
             ..SimulationConfig::new(0)
         },
         None,
@@ -123,14 +124,22 @@ fn measure_costs(load: Load) -> Result<Costs, Violation> {
     Ok(costs)
 }
 
-fn check_costs(load: Load, limits: Costs) -> Result<(), Violation> {
-    let costs = measure_costs(load)?;
+/// Sealed orders have the same `limits`, except for `sealed_client_bytes`.
+fn check_costs(load: Load, limits: Costs, sealed_client_bytes: f64) -> Result<(), Violation> {
+    check_limits(measure_costs(&load, false)?, &limits);
+    check_limits(
+        measure_costs(&load, true)?,
+        &Costs { client_bytes: sealed_client_bytes, ..limits },
+    );
+    Ok(())
+}
+
+fn check_limits(costs: Costs, limits: &Costs) {
     println!("{costs:.3?}");
     for ((name, value), (_, limit)) in costs.list_values().into_iter().zip(limits.list_values()) {
         assert!(value <= limit, "{name} is {value:.3}, above its limit of {limit}");
         assert!(value >= limit / 2.0, "{name} is only {value:.3}; lower its limit of {limit}");
     }
-    Ok(())
 }
 
 #[test]
@@ -145,7 +154,7 @@ fn isolated_orders_stay_within_their_costs() -> Result<(), Violation> {
         allocations: 2600.0,
         median_latency_ms: 6.3,
     };
-    check_costs(load, limits)
+    check_costs(load, limits, 2890.0)
 }
 
 #[test]
@@ -160,7 +169,7 @@ fn steady_single_orders_stay_within_their_costs() -> Result<(), Violation> {
         allocations: 296.0,
         median_latency_ms: 7.3,
     };
-    check_costs(load, limits)
+    check_costs(load, limits, 2360.0)
 }
 
 #[test]
@@ -175,5 +184,5 @@ fn batched_orders_stay_within_their_costs() -> Result<(), Violation> {
         allocations: 17.2,
         median_latency_ms: 7.3,
     };
-    check_costs(load, limits)
+    check_costs(load, limits, 300.0)
 }

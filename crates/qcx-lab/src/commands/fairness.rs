@@ -72,7 +72,7 @@ fn parse_delays(text: &str) -> Result<OperatorDelays> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let mut config = SimulationConfig::new(arguments.seed);
+    let mut config = SimulationConfig { is_sealed: false, ..SimulationConfig::new(arguments.seed) };
     (config.network.min_delay, config.network.max_jitter) = (arguments.delay, arguments.jitter);
     (config.max_clock_skew, config.checkpoint_interval) = (arguments.clock_skew, 1_000_000);
     config.replica.history = Default::default();
