@@ -13,8 +13,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Two failures in a row are at least this far apart.
-const RESTART_INTERVAL: Duration = Duration::from_millis(500);
+/// The time between the starts of two attempts. It doubles after each that has cost the source a copy.
+const MIN_RESTART_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RESTART_INTERVAL: Duration = Duration::from_secs(8);
 /// Each holds an encoded state in both nodes.
 const MAX_DOWNLOADS_IN_FLIGHT: usize = 8;
 
@@ -36,12 +37,20 @@ pub struct Transfer {
     definition: Arc<GroupDefinition>,
     source: GroupId,
     attempt: Option<Attempt>,
-    next_attempt_at: Timestamp,
+    started_at: Timestamp,
+    restart_interval: Duration,
 }
 
 impl Transfer {
     pub fn new(context: ReplicaContext, definition: Arc<GroupDefinition>, source: GroupId) -> Self {
-        Self { context, definition, source, attempt: None, next_attempt_at: Timestamp::ZERO }
+        Self {
+            context,
+            definition,
+            source,
+            attempt: None,
+            started_at: Timestamp::ZERO,
+            restart_interval: MIN_RESTART_INTERVAL,
+        }
     }
 
     pub fn get_mirror(&self) -> Option<&Mirror> {
@@ -49,7 +58,7 @@ impl Transfer {
     }
 
     pub fn handle_disconnection(&mut self) {
-        (self.attempt, self.next_attempt_at) = (None, Timestamp::ZERO);
+        (self.attempt, self.restart_interval) = (None, MIN_RESTART_INTERVAL);
     }
 
     fn fail_attempt(&mut self, error: &FinalStateError) {
@@ -57,7 +66,10 @@ impl Transfer {
         match error {
             // The source may be an added group that has not started.
             FinalStateError::Refused(_) => tracing::debug!(%group, %source, %error, "no transfer"),
-            _ => tracing::warn!(%group, %source, %error, "copying the shards again"),
+            _ => {
+                tracing::warn!(%group, %source, %error, "copying the shards again");
+                self.restart_interval = MAX_RESTART_INTERVAL.min(2 * self.restart_interval);
+            }
         }
         self.attempt = None;
     }
@@ -147,13 +159,14 @@ impl Transfer {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Option<Timestamp> {
+        let next_attempt_at = self.started_at + self.restart_interval;
         if !link.is_connected {
             return None;
-        } else if self.attempt.is_none() && now < self.next_attempt_at {
-            return Some(self.next_attempt_at);
+        } else if self.attempt.is_none() && now < next_attempt_at {
+            return Some(next_attempt_at);
         }
         let attempt = self.attempt.get_or_insert_with(|| {
-            self.next_attempt_at = now + RESTART_INTERVAL;
+            self.started_at = now;
             let shards = Vec::from_iter(self.definition.iter_shards_of_source(self.source));
             Attempt {
                 stream_call: link.send_call(SourceRequest::StreamBlocks(shards.clone()), outbox),
