@@ -48,3 +48,10 @@ No function of qcx exceeded 0.4% in ordering, and no caller of `memmove` or the 
 
 The p99 is the round plus about 20 ms, in which a thread takes 16 groups through each of five hops. So 30 ms needs rounds of 10 ms, or 6,400 blocks/s.
 Rounds of 14 ms already saturate this machine. From the rows above, the blocks of 20 ms rounds cost about 8 cores, or 2.5 ms each, and rounds of 10 ms would need 16.
+
+The kept changes then ran on a slower host of that type, where one group had 7.0 / 13.0 and 54 µs. 64 groups had 38 / 85 and 44 / 100, at 86 and 81 µs.
+So the CPU ratio is 1.5 to 1.8, and **all three targets are missed**. Rounds of 20 ms are at the edge of saturation on these machines, and `pacing_interval_us = 3500` leaves more room.
+No quiet run with AVX-512 exists.
+
+`crash` refused 1.5% without the changes and 1.8% with them. Its execution hop took 160 to 210 ms on a saturated machine. Commit `3c6f41ba` made all rounds up to three times as long
+with the node's request rate. On the slower host, 10.2% and 3.4% were refused with it and 7.6% without, at 0.3 to 2.6% steal time and no lower CPU time, so it was reverted.

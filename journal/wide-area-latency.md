@@ -83,3 +83,14 @@ The seventh delay is the wait for a proposal. A leader needs its parent's digest
 **At 2 ms**, optimistic proposals gained 0.8 ms in the simulator, and nothing on real processes: 15.4 / 20.9 and 15.2 / 21.0, against 15.4 / 20.3 and 15.6 / 21.9, for 3 µs more per event.
 Rounds of 1.1 ms gained nothing either. The same machine has 7.1 / 14.0 without any delay, so the distance adds 6.3 to 7.9 ms to the p99, against a floor of 6.
 The target of 14 needs a local p99 of 7.
+
+The kept design, in the same kind of runs. The rows marked * are from a slower host, with 7.0 / 13.0 and 54 µs per event without any delay.
+
+| round trip | p50 | p99 | p99.9 | floor |
+| --- | --- | --- | --- | --- |
+| 2 ms | 15.4, 15.6, 17.6* | 20.3, 21.9, 24.9* | 23, 26, 28* | 6 |
+| 30 ms, 0.1% loss* | 117, 116 | 133, 130 | 157, 141 | 90 |
+| The same with a killed operator* | 121 | 192 | 217 | 90 |
+| 72 ms, 0.1% loss* | 264 | 299 | 368 | 216 |
+
+A third run at 30 ms had 34% steal time and a p99 of 233. With an operator dead, a receipt needs all three client connections, and the slowest 1% spend 62 ms in that hop. Nothing hedges them.

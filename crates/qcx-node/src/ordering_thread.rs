@@ -15,8 +15,6 @@ use std::time::Duration;
 
 /// A group is active for this long after it has received a request.
 const ACTIVITY_WINDOW: Duration = Duration::from_millis(20);
-/// The node's request rate is the mean over this time.
-const RATE_WINDOW: Duration = Duration::from_millis(100);
 /// The output of one stage waits at most this long for the stages that are polled after it.
 const MAX_OUTPUT_DELAY: Duration = Duration::from_micros(250);
 
@@ -43,7 +41,6 @@ struct ScheduledStage {
     /// The last values delivered to the stage.
     watermark: Timestamp,
     active_group_count: usize,
-    request_rate: usize,
     /// The largest `received_at` delivered to the stage.
     latest_received_at: Timestamp,
 }
@@ -63,10 +60,6 @@ struct OrderingThread<'a> {
     watermark: Timestamp,
     /// The latest `OrderingInput::WallClockOffset`.
     wall_clock_offset: ClockOffset,
-    /// When the current `RATE_WINDOW` began, and the node's request count at that time.
-    rate_window_start: (Timestamp, usize),
-    /// The latest `OrderingInput::NodeRequestRate`.
-    request_rate: usize,
 }
 
 pub(crate) fn run_ordering_thread(
@@ -87,8 +80,6 @@ pub(crate) fn run_ordering_thread(
         payload: Vec::new(),
         watermark: Timestamp::ZERO,
         wall_clock_offset: ClockOffset::ZERO,
-        rate_window_start: Default::default(),
-        request_rate: 0,
     };
     while !shared.lifecycle.is_stopped() {
         thread.follow_wall_clock();
@@ -106,7 +97,7 @@ pub(crate) fn run_ordering_thread(
 impl ScheduledStage {
     fn new(stage: OrderingStage) -> Self {
         let (deadline, watermark, active_group_count, latest_received_at) = Default::default();
-        Self { stage, deadline, watermark, active_group_count, request_rate: 0, latest_received_at }
+        Self { stage, deadline, watermark, active_group_count, latest_received_at }
     }
 
     fn handle_input(&mut self, input: OrderingInput, now: Timestamp, outbox: &mut Outbox) {
@@ -172,8 +163,6 @@ impl OrderingThread<'_> {
             OrderingCommand::Input(index, Delivery { input, permit: _permit }) => {
                 let stage = &mut self.stages[index];
                 if let OrderingInput::Admit(requests) = &input {
-                    let channel = &self.shared.channels[self.channel_index];
-                    channel.request_count.fetch_add(requests.len(), Relaxed);
                     let times = requests.iter().map(|request| request.received_at);
                     stage.latest_received_at = times.fold(stage.latest_received_at, Ord::max);
                 }
@@ -190,21 +179,9 @@ impl OrderingThread<'_> {
         self.shared.count_active_groups()
     }
 
-    fn update_request_rate(&mut self, now: Timestamp) {
-        let (started_at, previous_count) = self.rate_window_start;
-        if now >= started_at + RATE_WINDOW {
-            let channels = self.shared.channels.iter();
-            let count: usize = channels.map(|channel| channel.request_count.load(Relaxed)).sum();
-            self.request_rate =
-                ((count - previous_count) as f64 / (now - started_at).as_secs_f64()) as usize;
-            self.rate_window_start = (now, count);
-        }
-    }
-
     fn poll_stages(&mut self) -> Result<(), NodeError> {
         let started_at = self.shared.clock.now();
         let active_group_count = self.count_active_groups(started_at);
-        self.update_request_rate(started_at);
         let (mut now, mut flushed_at) = (started_at, started_at);
         let mut router = Router::new(self.shared, Lane::Bulk);
         for index in 0..self.stages.len() {
@@ -221,9 +198,6 @@ impl OrderingThread<'_> {
                     now,
                     outbox,
                 );
-            }
-            if std::mem::replace(&mut stage.request_rate, self.request_rate) != self.request_rate {
-                stage.handle_input(OrderingInput::NodeRequestRate(self.request_rate), now, outbox);
             }
             (stage.watermark, stage.active_group_count) = (self.watermark, active_group_count);
             stage.handle_input(OrderingInput::IntakeWatermark(self.watermark), now, outbox);

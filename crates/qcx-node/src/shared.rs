@@ -94,8 +94,6 @@ pub(crate) struct ChannelHandle {
     pub ordering: Arc<Mailbox<OrderingCommand>>,
     pub bulk: Arc<Mailbox<LinkCommand>>,
     pub active_group_count: AtomicUsize,
-    /// All that its groups have received from the frontends.
-    pub request_count: AtomicUsize,
 }
 
 pub(crate) struct ChannelInboxes {
@@ -162,7 +160,6 @@ impl Shared {
             ordering: inboxes.ordering.mailbox.clone(),
             bulk: inboxes.bulk.mailbox.clone(),
             active_group_count: AtomicUsize::new(0),
-            request_count: AtomicUsize::new(0),
         });
         Ok(inboxes)
     }

@@ -15,7 +15,7 @@ pub struct OrderingConfig {
     /// times the square root of the number of other ones.
     /// A single group is paced from 24,000 requests/s on, at 0.7 times this value.
     pub pacing_interval_us: u64,
-    /// The rounds are twice as long from 90,000 requests/s of the node on, three times from
+    /// The rounds of a single group are twice as long from 90,000 requests/s on, three times from
     /// 180,000, and so on up to this factor. A node with idle cores has a lower latency with 1.
     pub max_pacing_load_factor: u8,
     /// Minimum time between two verification batches that neither are full nor precede a vote.

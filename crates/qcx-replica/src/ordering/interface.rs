@@ -20,8 +20,6 @@ pub enum OrderingInput {
     IntakeWatermark(Timestamp),
     /// From the driver: how many groups of this node have recently received a request.
     ActiveGroupCount(usize),
-    /// The requests that all groups of the node have lately admitted per second.
-    NodeRequestRate(usize),
     /// From execution: the consensus time at which the shard left its source group.
     MoveTime(Timestamp),
     /// From execution: seal a segment, so that even an idle group commits a block.

@@ -27,8 +27,6 @@ pub(super) struct Pacing {
     channel: u16,
     interval: Option<Duration>,
     active_group_count: usize,
-    /// Of all groups of the node, per `LOAD_WINDOW`.
-    node_request_count: usize,
     window_end: Timestamp,
     window_request_count: usize,
     /// An exponential average of the finished windows' counts.
@@ -45,10 +43,6 @@ impl Pacing {
 
     pub fn set_active_group_count(&mut self, group_count: usize) {
         self.active_group_count = group_count;
-    }
-
-    pub fn set_node_request_rate(&mut self, requests_per_second: usize) {
-        self.node_request_count = (requests_per_second as f64 * LOAD_WINDOW.as_secs_f64()) as usize;
     }
 
     fn finish_window(&mut self, now: Timestamp) {
@@ -82,13 +76,10 @@ impl Pacing {
         if now < self.busy_until {
             self.finish_window(now);
         }
-        let compute_load_factor = |request_count: usize| {
-            (1 + request_count / REQUEST_COUNT_PER_LOAD_FACTOR).min(max_load_factor.max(1).into())
-                as f64
-        };
+        let load_factor = (1 + self.average_request_count / REQUEST_COUNT_PER_LOAD_FACTOR)
+            .min(max_load_factor.max(1).into());
         let group_factor = (self.active_group_count.next_power_of_two() as f64 - 1.0).sqrt();
-        let factor = (group_factor * compute_load_factor(self.node_request_count))
-            .max(FRAC_1_SQRT_2 * compute_load_factor(self.average_request_count));
+        let factor = group_factor.max(FRAC_1_SQRT_2 * load_factor as f64);
         self.interval = (self.active_group_count > 1 || now < self.busy_until)
             .then(|| base_interval.mul_f64(factor));
     }
@@ -184,16 +175,6 @@ mod tests {
         assert_eq!(list_load_factors(3, &rates), [1, 2, 2, 2, 3, 2, 2, 1]);
         assert_eq!(list_load_factors(3, &[1_000_000; 3]), [3; 3]);
         assert_eq!(list_load_factors(1, &[1_000_000; 3]), [1; 3]);
-    }
-
-    #[test]
-    fn request_rate_of_the_node_lengthens_the_rounds_of_several_groups() {
-        let mut pacing = create_pacing(0, 2, 0);
-        for (rate, expected) in [(80_000, 100), (100_000, 200), (900_000, 300)] {
-            pacing.set_node_request_rate(rate);
-            pacing.update_interval(Duration::from_nanos(100), 3, Timestamp::ZERO);
-            assert_eq!(pacing.interval(), Some(Duration::from_nanos(expected)));
-        }
     }
 
     #[test]

@@ -591,7 +591,6 @@ impl Stage for Ordering {
             OrderingInput::RequestSegment => {
                 self.logs.request_watermark(now + self.logs.clock_offset())
             }
-            OrderingInput::NodeRequestRate(rate) => env.pacing.set_node_request_rate(rate),
             OrderingInput::ActiveGroupCount(group_count) => {
                 env.pacing.set_active_group_count(group_count)
             }
