@@ -15,8 +15,7 @@ use crate::shard_move::{Exports, SourceInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::verification::{
-    MAX_JOB_DURATION, Verdicts, VerifiedBlock, compute_batch_size, split_into_batches,
-    verify_requests,
+    Verdicts, VerifiedBlock, compute_batch_size, split_into_batches, verify_requests,
 };
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
@@ -30,6 +29,9 @@ use std::time::Duration;
 
 /// How often a header that waits for jobs checks whether their shards have begun to lag.
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(8);
+
+/// A committed block waits for its overdue verdicts, so about this many threads compute them.
+const LATE_JOB_COUNT: u32 = 4;
 
 /// A failure that stops the replica.
 #[derive(Debug, thiserror::Error)]
@@ -339,10 +341,12 @@ impl Execution {
             self.certifier.confirm_signatures(block.height, &block.certified.requests)
         });
         let ReplicaContext { cluster_id, group, .. } = self.context;
-        let max_batch_size = compute_batch_size(MAX_JOB_DURATION, self.config.verification_time);
+        let verification_time = self.config.verification_time;
         for (height, requests) in overdue {
+            let job_duration = verification_time * requests.len() as u32 / LATE_JOB_COUNT;
+            let max_batch_size = compute_batch_size(job_duration, verification_time);
             for batch in split_into_batches(&requests, max_batch_size).map(<[_]>::to_vec) {
-                let job = Job::new(move || {
+                let job = Job::new_urgent(move |_| {
                     let verdicts = verify_requests(&cluster_id, &batch);
                     ReplicaInput::Execution(ExecutionInput::LateVerdicts(height, verdicts))
                 });
