@@ -96,17 +96,19 @@ fn measure_blocks(
     let mut eviction_buffer = vec![0; EVICTION_BYTES];
     let measure_block = |batch: &CertifiedBatch| {
         let (block, time) = (to_verified_block(batch), batch.certificate.header.time);
-        let (jobs, routing) = measure(|| {
+        let (mut jobs, routing) = measure(|| {
             state.push_block(block, committees, time, false);
             state.take_jobs(MIN_EVENTS_PER_JOB, |_| false)
         });
-        let durations = Vec::from_iter(jobs.into_iter().map(|job| {
+        let mut durations = Vec::new();
+        while let Some(job) = jobs.pop() {
             evict_caches(std::hint::black_box(&mut eviction_buffer));
             let (result, duration) =
                 measure(|| job.run(|_| unreachable!("one block is no backlog")));
             state.apply_result(result);
-            duration
-        }));
+            jobs.extend(state.take_jobs(MIN_EVENTS_PER_JOB, |_| false));
+            durations.push(duration);
+        }
         let (header, assembly) =
             measure(|| state.take_batch().expect("every job has finished").header);
         let longest_job = durations.iter().max().copied().unwrap_or_default();

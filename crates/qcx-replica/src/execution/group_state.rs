@@ -27,6 +27,8 @@ use std::time::Duration;
 
 /// More jobs than threads let the others make up for a thread that starts late.
 const MAX_JOBS_PER_BLOCK: usize = 24;
+/// The job of such a batch returns its engine before hashing, because a burst's next block is near.
+const MIN_LARGE_BATCH_EVENTS: usize = 512;
 const MIN_REPORTED_SHARD_DELAY: Duration = Duration::from_millis(20);
 /// The job size of `execute_block`.
 const OFFLINE_EVENTS_PER_JOB: usize = 256;
@@ -139,9 +141,9 @@ impl GroupState {
         self.lanes[index].skip_idle_blocks(blocks.map(Arc::as_ref));
     }
 
-    /// Returns jobs for all shards that can advance: first those of the shards with a backlog, and
-    /// then lowest block first. A shard for which `has_reader` holds stays within one block of the
-    /// header, so that it can be read at each.
+    /// Returns jobs for all shards that can advance: first those of the shards with a backlog or a large
+    /// batch, and then lowest block first. A shard for which `has_reader` holds stays within one block
+    /// of the header, so that it can be read at each.
     pub fn take_jobs(
         &mut self,
         min_events_per_job: usize,
@@ -167,7 +169,7 @@ impl GroupState {
             // Small batches of shards that keep up with the header are faster in a shared job.
             let has_backlog = (event_count >= min_events_per_job || block.height <= height)
                 && later_blocks.peek().is_some();
-            if has_backlog || !lane.is_hashed() {
+            if has_backlog || event_count >= MIN_LARGE_BATCH_EVENTS || !lane.is_hashed() {
                 tasks.push(lane.take_match_task(block, later_blocks));
             } else {
                 runnable.push((block_index, Reverse(event_count), index));
@@ -326,9 +328,13 @@ impl GroupState {
         time: Timestamp,
     ) -> ExecutedBatch {
         self.push_block(block, committees, time, false);
-        let jobs = self.take_jobs(OFFLINE_EVENTS_PER_JOB, |_| false).into_par_iter();
-        let results = jobs.map(|job| job.run(|_| unreachable!("one block is no backlog")));
-        results.collect::<Vec<_>>().into_iter().for_each(|result| self.apply_result(result));
+        while let jobs = self.take_jobs(OFFLINE_EVENTS_PER_JOB, |_| false)
+            && !jobs.is_empty()
+        {
+            let run_job = |job: ShardJob| job.run(|_| unreachable!("one block is no backlog"));
+            let results: Vec<_> = jobs.into_par_iter().map(run_job).collect();
+            results.into_iter().for_each(|result| self.apply_result(result));
+        }
         self.take_batch().expect("every shard has executed the block")
     }
 

@@ -1,7 +1,7 @@
 //! The work that lanes hand to any thread. No result depends on how it is divided into jobs.
 //!
-//! Usually one job matches and hashes one block in several shards. A shard with a backlog uses two
-//! threads instead: one job matches block after block, and other jobs hash what it reports.
+//! Usually one job matches and hashes one block in several shards. A shard with a backlog or a large
+//! batch uses two threads instead: one job matches block after block, and others hash what it reports.
 
 use super::matched_block::{MatchedBatch, MatchedBlock, match_parts};
 use super::routing::{LaneIndex, RoutedBlock};

@@ -237,3 +237,20 @@ fn backlog_is_matched_in_one_job_and_a_later_block_does_not_delay_an_earlier_one
     state.apply_result(last_result);
     assert!(state.find_latest_engine(ShardId(0)).is_some());
 }
+
+#[test]
+fn large_batch_returns_its_engine_before_it_is_hashed() {
+    let venue = create_venue(4);
+    let blocks = generate_blocks(&venue);
+    let (_, expected) = execute_serially(&venue, &blocks[..2]);
+    let (mut state, _) = execute_serially(&venue, &blocks[..1]);
+    let verified = VerifiedBlock::from_verdicts(blocks[1].certified.clone(), Vec::new());
+    state.push_block(verified, std::slice::from_ref(&venue.committee), blocks[1].time, false);
+    for job in state.take_jobs(1, |_| false) {
+        state.apply_result(job.run(|_| unreachable!()));
+    }
+    assert!(state.find_latest_engine(ShardId(0)).is_some() && state.take_batch().is_none());
+    let [hash_job] = state.take_jobs(1, |_| false).try_into().ok().unwrap();
+    state.apply_result(hash_job.run(|_| unreachable!()));
+    assert_eq!(state.take_batch().unwrap().header, expected[1].header);
+}
