@@ -109,6 +109,7 @@ impl Unsealer {
         }
     }
 
+    /// Also merges a block without sealed requests, which takes that work out of its commit.
     fn prepare_from_pool(
         &mut self,
         env: &Environment,
@@ -117,12 +118,12 @@ impl Unsealer {
         tree: &BlockTree,
         block: BlockId,
     ) {
-        if env.committees().latest().is_sealing()
-            && !self.prepared.contains_key(&block)
+        if !self.prepared.contains_key(&block)
             && let Some(qc) = tree.get_certificate(block)
             && let Some(path) = tree.find_path(block)
             && path.len() <= MAX_LOOKAHEAD_BLOCK_COUNT
             && let Some(preview) = chain.preview_blocks(tree, &path)
+            && env.committees().latest().is_sealing()
             && let Some(requests) =
                 preview.keys().iter().map(|key| store.get_request(key)).collect::<Option<Vec<_>>>()
         {
