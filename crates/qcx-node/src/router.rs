@@ -187,6 +187,7 @@ impl<'a> Router<'a> {
                 }
             }
             ReplicaInput::History(HistoryInput::Append(_)) if is_paced() => 20_000,
+            ReplicaInput::History(HistoryInput::Free(_)) => 100_000,
             _ => return Timestamp::ZERO,
         };
         self.shared.clock.now() + Duration::from_micros(max_delay_us)

@@ -71,7 +71,7 @@ pub(crate) fn run_frontend_thread(
         request_batch: RequestBatch::default(),
         read_schedule: ReadSchedule::new(read_interval),
     };
-    let (mut next_eviction_at, mut has_paused) = (Timestamp::ZERO, false);
+    let mut next_eviction_at = Timestamp::ZERO;
     let progress = &shared.intake.read_progress[usize::from(index)];
     if shared.config.network.kernel_timestamps {
         progress.enable_tracking(inbox.poller.registry().try_clone()?);
@@ -81,7 +81,6 @@ pub(crate) fn run_frontend_thread(
         let read_delay = thread.read_schedule.next_read_at() - shared.clock.now();
         if !read_delay.is_zero() {
             inbox.wait_for_items(read_delay);
-            has_paused = true;
             continue;
         }
         let now = shared.clock.now();
@@ -89,10 +88,7 @@ pub(crate) fn run_frontend_thread(
             next_eviction_at = now + EVICTION_INTERVAL;
             thread.clients.evict_clients(now);
         }
-        // After a pause, events are almost always pending, so a wait for them would only cost a system call.
-        let deadline =
-            if std::mem::take(&mut has_paused) { Timestamp::ZERO } else { next_eviction_at };
-        let polled_at = thread.wait_for_events(&mut inbox, deadline)?;
+        let polled_at = thread.wait_for_events(&mut inbox, next_eviction_at)?;
         // Results leave before new requests are read, so they wait for no signature verification,
         // and writing them does not hold back the intake watermark.
         thread.send_results(&mut inbox)?;
@@ -134,7 +130,7 @@ impl<'a> FrontendThread<'a> {
         let mut polled_at = Timestamp::ZERO;
         if self.shared.config.network.kernel_timestamps {
             let progress = &self.shared.intake.read_progress[usize::from(self.index)];
-            progress.set_idle(deadline != Timestamp::ZERO);
+            progress.set_idle(!has_work);
             Router::new(self.shared, Lane::Consensus).finish_intake_batch(self.index.into());
             inbox.wait_and_notify(deadline, || {
                 progress.set_idle(false);
