@@ -14,15 +14,13 @@ use qcx_replica::history::HistoryInput;
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{ConnectionId, Effect, PeerMessage, ReplicaInput};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 /// Header signatures wait this long to share a packet with a vote.
 const MAX_HEADER_DELAY: Duration = Duration::from_millis(2);
 /// The same for attestations. It exceeds a log write, but a committed block may already wait for them.
 const MAX_ATTESTATION_DELAY: Duration = Duration::from_micros(700);
-
-/// From this many active groups on, a commit takes much longer than a verification.
-const MIN_SLOW_ROUND_GROUP_COUNT: usize = 8;
 
 /// A stage's input. One from a peer counts against that peer's quota until it has been handled.
 pub(crate) struct Delivery<T> {
@@ -122,6 +120,9 @@ impl<'a> Router<'a> {
         let (handle, wake_list) = (self.shared.get_group(group), &mut self.wake_list);
         match input {
             ReplicaInput::Ordering(input) => {
+                if let OrderingInput::Executed { height, .. } = input {
+                    handle.executed_height.store(height, SeqCst);
+                }
                 let command =
                     OrderingCommand::Input(handle.index_in_channel, Delivery { input, permit });
                 self.shared.channels[handle.channel_index]
@@ -136,15 +137,19 @@ impl<'a> Router<'a> {
             ReplicaInput::Verification(input) => {
                 handle.verification.push(Delivery { input, permit }, wake_list)
             }
-            // They precede their block. Otherwise its deadline, which is short for a small block, applies.
+            // Only a committed block needs them. One that the check misses is pushed after them.
             ReplicaInput::Execution(
                 input @ (ExecutionInput::Peer(_, ExecutionMessage::Attestations(_))
                 | ExecutionInput::Verdicts(_)),
-            ) if self.shared.count_active_groups() >= MIN_SLOW_ROUND_GROUP_COUNT => {
-                handle.execution.push_deferred(Delivery { input, permit })
+            ) => {
+                handle.execution.push_deferred(Delivery { input, permit });
+                if handle.committed_height.load(SeqCst) > handle.executed_height.load(SeqCst) {
+                    handle.execution.notify(wake_list);
+                }
             }
             ReplicaInput::Execution(input) => {
                 if let ExecutionInput::Execute(block) = &input {
+                    handle.committed_height.store(block.height, SeqCst);
                     handle
                         .committed_batch_age
                         .observe((self.shared.clock.now() - block.time).as_secs_f64());

@@ -27,8 +27,8 @@ use qcx_transport::Clock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Instant;
 
 /// An index into `Shared::groups`.
@@ -73,6 +73,9 @@ pub(crate) struct GroupHandle {
     pub history: Arc<Mailbox<Delivery<HistoryInput>>>,
     pub lookups: Arc<Mailbox<Delivery<LookupInput>>>,
     pub checkpoints: Arc<Mailbox<Delivery<CheckpointInput>>>,
+    /// The latest heights that ordering and execution have sent each other.
+    pub committed_height: AtomicU64,
+    pub executed_height: AtomicU64,
     pub reports: GroupReports,
     pub timeline: Arc<Timeline>,
     pub committed_batch_age: Histogram,
@@ -188,6 +191,8 @@ impl Shared {
             history: Mailbox::new(register_stage("history")),
             lookups: Mailbox::new(register_stage("lookup")),
             checkpoints: Mailbox::new(register_stage("checkpoint")),
+            committed_height: AtomicU64::new(0),
+            executed_height: AtomicU64::new(0),
             reports: GroupReports::default(),
             timeline: Timeline::new(self.clock, self.identity.groups.len()),
             committed_batch_age: self.metrics.register_batch_age("ordering", group.0.into()),
