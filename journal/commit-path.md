@@ -16,3 +16,20 @@ about 1 ms at p50 and nothing at p99. The order vote's fsync delays the next vot
 
 Order votes are unsigned, because the next QC still gives a transferable proof. The review found that one
 still counted after its sender had lost its disk.
+
+## Work around the two log writes
+
+A trace showed that the third vote left late. Its replica first added it to the two that it held, and verified those. The third order vote likewise left after its replica had merged and committed the block.
+Those are the two messages for which the other replicas wait.
+
+An own vote now forms its QC in the next poll, and the ordering thread writes to its sockets directly after a sync. No rule changes: the same vote is counted, one step later.
+Every block is also merged while its order vote is synced, as a sealed one already was.
+
+By [the method of these changes](remaining-latency.md#method), on the Zen 3:
+
+| change | gain |
+| --- | --- |
+| Votes leave first | 0.09 ms of a block's 6.0 on `peak`, in one traced pair, and none in another pair. We had expected 0.3: the fourth replica's vote usually hid the late one. |
+| The merge during the sync | The commit hop of `retail` fell from 1.3 to 0.9 ms, in one pair. |
+| Neither the logs' tip signatures nor the proposal's are verified (a bound; not kept) | 0.3 ms of the p50 and 0.7 µs per event on `peak`, and no change of the p99. Both would [change who is blamed](light-load-latency.md#considered-and-not-built), for half of that on the Xeon. |
+| An idle group's empty block after 8 ms instead of 2 (not kept) | Not timed. With fewer views, the view timeout recovered too slowly from a period of long round trips, which a simulator test noticed. |

@@ -64,6 +64,9 @@ verification jobs in the workers' queue.
 - The feed indexes are state, and they depend on the encoded sizes, because a leaf has at most 64 KiB. Grouping therefore uses an upper
   bound for the records of trading, and computes exact sizes only when the bounds exceed a leaf.
 
+A batch of 512 events or more later took the same two steps without a backlog. Otherwise, a burst's second block waits for the hashing of its first.
+In two pairs of runs of `listing`, by [the method of that change](remaining-latency.md#method), the p99 fell from 43 to 34 ms and from 39 to 36.
+
 ### Pages
 
 A write used to read a directory, its reference count, a page pointer and the page's reference count. A table entry now says whether its page

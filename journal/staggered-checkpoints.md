@@ -49,3 +49,8 @@ which is 2.4 times the first. Under light load the log's pages dominate, and no 
 
 We took the mispredicted loop over each integer's bytes for most of the encoding time, and wrote the orders' integers without a loop (`0b63b457`).
 That was a guess. In `engine_benchmark`, `perf` gave the two encoders' functions about 620 samples each, so it was reverted.
+
+## The last snapshot was dropped
+
+A change of timing made the test with a power loss fail. In 7 of 20 further seeds, the idle group had no height that all four replicas had stored. The queue kept only the snapshot with the highest rank,
+so a replica that was still writing its replay's checkpoint dropped the successor, and no later one came. The queue now also keeps the newest. The test requires equal newest heights, in three seeds with a power loss.

@@ -68,6 +68,37 @@ That change alone, in three alternating runs of `retail` at 150,000 events/s wit
 
 So our first guess was right for this processor, although the counters of another had refuted it.
 
+## Verdicts before the commit
+
+The large batches cost more latency than we had seen. In `listing` on the Xeon, the first replica had executed a block 3.1 ms after its commit, and the third after 5.0. A trace showed four waits:
+
+- A round's requests were verified only after its seal, in jobs of up to 640 signatures, which is 5 ms on a busy machine.
+- An attestation that missed the order vote's packet waited up to 2 ms for another.
+- A waiting block looked for attestations every 250 µs.
+- A block often held a few requests that a verifier had read just after its own seal. A replica verified some after the commit in 6% of the blocks on the Zen 3, and in a third on the loaded Xeon.
+
+Now a batch takes about a third of a round, and starts as soon as it is full. That replaces the 80th percentile. The remainder starts with the seal, and the requests that follow it with the vote.
+An attestation waits at most 700 µs, and wakes execution if a committed block is unexecuted. Overdue requests are verified in up to four jobs, before later batches.
+
+Execution hop in ms, for the fastest 99% and the slowest 1%, by [the method of these changes](remaining-latency.md#method). Both builds had jobs of 192 events, and each cell is one run.
+
+| | before | after | p50, before and after | CPU in µs per event |
+| --- | --- | --- | --- | --- |
+| `peak`, all signatures with AVX2 | 2.2, 5.2 | 1.4, 2.8 | 7.5, 6.7 | 48.1, 48.4 |
+| `listing` | 5.7, 19.3 | 3.7, 22.3 | 14.9, 12.1 | 59.6, 57.3 |
+| `retail` | 6.9, 9.2 | 3.9, 4.8 | 27.5, 22.4 | 71.4, 69.7 |
+| `timers` | 3.5, 10.6 | 2.6, 8.0 | 13.5, 12.2 | 47.7, 47.3 |
+
+The wait for verdicts is now 0.03 ms on `peak`, and 0.5 on `retail`. The smaller batches cost no CPU time here, but AVX2 gains little from large ones. With IFMA, the table above predicts up to a fifth more verification time on `retail`.
+
+| variant, on `peak` | result |
+| --- | --- |
+| No batch at the vote | The execution hop rose from 1.5 to 1.7 ms. |
+| No batch at the seal | 1.6 ms, and about 0.5 µs less. On the Xeon, the job would end only 0.25 ms before the commit. |
+| Attestations wait 300 µs | No gain against 2 ms. A log write takes longer, so they probably needed packets of their own. |
+| Every attestation wakes execution (`64510312`) | It adds two wake-ups per round to the ordering thread, and far more with many groups. |
+| A pair of verifiers for 4 ms instead of 34, so that all four share a burst | The p99 of `retail` was 45 ms against 53, and that of `timers` 47 against 46, in one run each. `peak` took 0.8 µs more. Not kept; separate machines may gain more. |
+
 ## Distance to the limit
 
 Two verifications per request are the least that tolerates one liar. With IFMA on an idle core, they cost 2 × 3.7 µs in batches of 1,024, and a batch of 640 costs about a tenth more.
