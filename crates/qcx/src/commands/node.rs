@@ -1,6 +1,6 @@
 use crate::context::Context;
 use crate::report::Report;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use std::path::PathBuf;
 
 /// Run one operator's node until SIGTERM or SIGINT
@@ -14,6 +14,8 @@ pub struct Arguments {
 }
 
 pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
+    // The TLS and HTTP libraries panic at such a time. Linux cannot step the clock to it later.
+    ensure!(std::time::UNIX_EPOCH.elapsed().is_ok(), "the wall clock is before 1970; correct it");
     qcx_node::run(qcx_node::load_config(&arguments.config_path)?)?;
     Ok(Report::default())
 }
