@@ -2,6 +2,7 @@
 
 use qcx_node::{GroupStatus, NodeStatus, ReplicaState};
 use qcx_protocol::{GroupId, OperatorId, QUORUM};
+use qcx_replica::ordering::ClockStatus;
 use serde::Serialize;
 use std::time::Duration;
 
@@ -246,7 +247,7 @@ fn diagnose_operator(
         is_peer && is_reachable && other > operator && is_silent
     });
     let unlinked_seat = unlinked_peer.map_or(0, |peer| peer.index());
-    let skew_ms = ordering.clock.find_excessive_skew(operator).filter(|_| is_reachable);
+    let skew_description = describe_clock_skew(&ordering.clock, operator).filter(|_| is_reachable);
     select_findings(Some(operator), [
         (group.equivocators.contains(&operator), Cause::Equivocation, "It has signed conflicting statements. Save the proof with `qcx evidence export`.".into()),
         (!is_reachable, Cause::Unreachable, "This node has no connection to it. It is down, or a firewall or topology.toml is wrong.".into()),
@@ -254,7 +255,40 @@ fn diagnose_operator(
         (is_disk_full, Cause::DiskFull, "Its disk is full, and two full disks make every node refuse orders. It must enlarge the volume.".into()),
         (is_voting && is_slow, Cause::Slow, format!("It is a slow leader, with views of {} ms. It should check its fsync time, CPU and network.", observed.leader_delay_us / 1000)),
         (unlinked_peer.is_some(), Cause::BrokenLink, format!("It has no connection to the operator of seat {unlinked_seat}. Both should check their firewall and topology.toml.")),
-        (skew_ms.is_some(), Cause::ClockSkew, format!("Its wall clock differs from the others' by {:+} ms.", skew_ms.unwrap_or(0))),
+        (skew_description.is_some(), Cause::ClockSkew, skew_description.unwrap_or_default()),
         (is_peer && is_voting && !observed.has_complete_history, Cause::HistoryIncomplete, "It votes, and is still copying or verifying history. Replace no other disk.".into()),
     ])
+}
+
+/// If two clocks differ from the median, no majority shows which ones are right.
+fn describe_clock_skew(clock: &ClockStatus, operator: OperatorId) -> Option<String> {
+    let skews_ms = OperatorId::ALL.map(|other| clock.find_excessive_skew(other));
+    let own_skew_ms = clock.skews_ms[operator.index()]?;
+    if skews_ms.iter().flatten().count() < 2 {
+        let skew_ms = skews_ms[operator.index()]?;
+        return Some(format!("Its wall clock differs from the others' by {skew_ms:+} ms."));
+    }
+    let differences_ms = clock.skews_ms.iter().flatten().map(|skew_ms| own_skew_ms - skew_ms);
+    Some(format!(
+        "No three wall clocks agree, and this one is {:+} ms from the farthest. Compare it with a time server.",
+        differences_ms.max_by_key(|difference_ms| difference_ms.abs())?
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_skewed_seats(skews_ms: [i64; 4]) -> Vec<usize> {
+        let clock = ClockStatus { skews_ms: skews_ms.map(Some), ..ClockStatus::default() };
+        let operators = OperatorId::ALL.into_iter();
+        let skewed = operators.filter(|&operator| describe_clock_skew(&clock, operator).is_some());
+        skewed.map(|operator| operator.index()).collect()
+    }
+
+    #[test]
+    fn two_clocks_against_two_are_all_reported() {
+        assert_eq!(list_skewed_seats([0, 0, 60_000, 60_000]), [0, 1, 2, 3]);
+        assert_eq!(list_skewed_seats([0, 0, -60_000, 0]), [2]);
+    }
 }
