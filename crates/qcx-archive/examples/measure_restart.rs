@@ -20,6 +20,7 @@ fn main() -> std::io::Result<()> {
             let location = StorageLocation::Directory(archive_directory.path().into());
             let archive = ObjectDirectory::open(&location, "group")?;
             let config = ArchiveConfig {
+                final_index_page_count: None,
                 location,
                 retained_local_bytes: 0,
                 upload_bytes_per_second: NonZeroU64::MAX,

@@ -24,6 +24,9 @@ pub struct ArchiveConfig {
     /// The limit for each group.
     #[serde(default = "get_default_upload_rate")]
     pub upload_bytes_per_second: NonZeroU64,
+    /// Replaces the size of a final index file. It is not a setting: a node copies that of its history.
+    #[serde(skip)]
+    pub final_index_page_count: Option<NonZeroU64>,
 }
 
 fn get_default_retained_bytes() -> u64 {
@@ -41,6 +44,8 @@ pub struct ArchivedDisk {
     cache: Arc<ReadCache>,
     /// `None` if the disk is only read.
     mover: Option<(CancellationToken, JoinHandle<()>)>,
+    /// Whether the catalog has all files from a listing of the archive.
+    is_fully_listed: bool,
     /// Archived files that reach this height are not listed.
     end_height: u64,
 }
@@ -81,6 +86,7 @@ impl ArchivedDisk {
             catalog,
             cache,
             mover: Some((cancellation, thread)),
+            is_fully_listed: false,
             end_height: u64::MAX,
         })
     }
@@ -89,13 +95,29 @@ impl ArchivedDisk {
     pub fn open_read_only(local: Arc<dyn Disk>, archive: ObjectDirectory) -> io::Result<Self> {
         let catalog = Arc::new(Catalog::read_markers(local.clone())?);
         catalog.load_files(&archive)?;
-        Ok(Self {
-            local,
-            catalog,
-            cache: Arc::new(ReadCache::new(archive, true)),
-            mover: None,
-            end_height: u64::MAX,
-        })
+        Ok(Self::create_read_only(local, catalog, archive, true))
+    }
+
+    /// Like `open_read_only`, but takes the names of a large archive from the node's own listings.
+    pub fn open_with_node_listings(
+        local: Arc<dyn Disk>,
+        archive: ObjectDirectory,
+    ) -> io::Result<Self> {
+        let catalog = Arc::new(Catalog::read_markers(local.clone())?);
+        if !catalog.verify_sample(&archive) {
+            return Self::open_read_only(local, archive);
+        }
+        Ok(Self::create_read_only(local, catalog, archive, false))
+    }
+
+    fn create_read_only(
+        local: Arc<dyn Disk>,
+        catalog: Arc<Catalog>,
+        archive: ObjectDirectory,
+        is_fully_listed: bool,
+    ) -> Self {
+        let cache = Arc::new(ReadCache::new(archive, true));
+        Self { local, catalog, cache, mover: None, is_fully_listed, end_height: u64::MAX }
     }
 
     /// Omits the archived files above the local history, which a restore has left out.
@@ -179,9 +201,8 @@ impl Disk for ArchivedDisk {
         self.catalog.remove_file(name)
     }
 
-    /// A read-only disk lists the whole archive instead.
     fn get_listings(&self) -> Vec<Listing> {
-        if self.mover.is_some() { self.catalog.get_listings() } else { Vec::new() }
+        if self.is_fully_listed { Vec::new() } else { self.catalog.get_listings() }
     }
 
     fn open_listing(&self, listing: &Listing) -> io::Result<Vec<FileName>> {

@@ -25,6 +25,8 @@ const FILES_PER_LISTING: usize = 512;
 
 type FileSizes = BTreeMap<String, u64>;
 
+const MAX_SAMPLE_SIZE: usize = 8;
+
 #[derive(Debug)]
 pub struct Catalog {
     local: Arc<dyn Disk>,
@@ -208,6 +210,26 @@ impl Catalog {
             }
         }
         self.local.open_writer(IMPORTED_MARKER).map(drop)
+    }
+
+    /// Returns whether the archive is large, and has its newest file and one of each of some listings
+    /// that span its heights. It is then the right volume, and need not be listed before it is used.
+    pub fn verify_sample(&self, archive: &ObjectDirectory) -> bool {
+        let retention_height = read_retention_height(&*self.local).unwrap_or(1);
+        let mut listings = self.get_listings();
+        listings.retain(|listing| listing.heights.start >= retention_height);
+        if listings.is_empty() || !is_archive_imported(&*self.local) {
+            return false;
+        }
+        let sample = listings.iter().step_by(listings.len().div_ceil(MAX_SAMPLE_SIZE));
+        let names = sample.map(|listing| Some(listing.read_entries(&*self.local).ok()?.pop()?.0));
+        (names.chain(self.get_last_name().map(Some)))
+            .all(|name| name.is_some_and(|name| archive.check_file_exists(&name).is_ok()))
+    }
+
+    /// Ends the wait for the first `verify_files`.
+    pub fn accept_markers(&self) {
+        self.segment_changes.lock().get_or_insert_default();
     }
 
     /// Removes the files that `archive` lacks, as after a move to another machine, and adds those that

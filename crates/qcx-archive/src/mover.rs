@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
+/// A listing takes at most about this fraction of the thread's time, since no upload runs meanwhile.
+const MIN_IDLE_RATIO: u32 = 200;
 
 pub struct Mover {
     pub local: Arc<dyn Disk>,
@@ -32,6 +34,9 @@ pub struct Mover {
 impl Mover {
     pub fn run_until_stopped(mut self) {
         let mut verify_at = Instant::now();
+        if self.catalog.verify_sample(&self.archive) {
+            self.catalog.accept_markers();
+        }
         for scan_index in 0.. {
             if self.catalog.has_returned_file(&self.archive, scan_index) {
                 verify_at = Instant::now();
@@ -57,11 +62,13 @@ impl Mover {
             self.set_mount_deadline();
         }
         if Instant::now() >= *due_at {
+            let started_at = Instant::now();
             if self.catalog.verify_files(&self.archive)? {
                 self.set_mount_deadline();
             }
             self.archive.remove_partial_uploads()?;
-            *due_at = Instant::now() + VERIFICATION_INTERVAL;
+            *due_at =
+                Instant::now() + VERIFICATION_INTERVAL.max(started_at.elapsed() * MIN_IDLE_RATIO);
         }
         Ok(())
     }
@@ -135,13 +142,20 @@ impl Mover {
         }
     }
 
+    fn is_permanent(&self, file: &FileName) -> bool {
+        match (file, self.config.final_index_page_count) {
+            (FileName::IndexRun { page_count, .. }, Some(count)) => *page_count >= count.get(),
+            _ => file.is_permanent(),
+        }
+    }
+
     /// Returns the files beyond `retained_local_bytes` that no restart replays, oldest first.
     fn select_files(&self) -> io::Result<Vec<(FileName, u64)>> {
         let checkpoint_heights = FileName::list_checkpoint_heights(&*self.local)?;
         let replay_height = checkpoint_heights.first().copied().unwrap_or(0);
         let (mut selected, mut newer_bytes) = (Vec::new(), 0);
         for file in FileName::list_files(&*self.local)?.iter().rev() {
-            let Some(end_height) = file.get_end_height().filter(|_| file.is_permanent()) else {
+            let Some(end_height) = file.get_end_height().filter(|_| self.is_permanent(file)) else {
                 continue;
             };
             let name = file.to_string();
@@ -183,7 +197,12 @@ mod tests {
             catalog: Arc::new(Catalog::read_markers(local.clone()).unwrap()),
             cache: Arc::new(ReadCache::new(archive.clone(), false)),
             archive,
-            config: ArchiveConfig { location, retained_local_bytes: 0, upload_bytes_per_second },
+            config: ArchiveConfig {
+                final_index_page_count: None,
+                location,
+                retained_local_bytes: 0,
+                upload_bytes_per_second,
+            },
             report_failure: Box::new(|| {}),
             damaged_names: BTreeSet::new(),
             mount_deadline: None,

@@ -47,6 +47,8 @@ impl NodeInfo {
 pub struct NodeCommand {
     pub executable: PathBuf,
     pub arguments: Vec<OsString>,
+    /// Added to the inherited variables.
+    pub environment: Vec<(String, String)>,
 }
 
 #[derive(Debug)]
@@ -66,7 +68,11 @@ impl Node {
         executable: &Path,
         mode: ProcessMode,
     ) -> Self {
-        let command = NodeCommand { executable: executable.into(), arguments: vec!["node".into()] };
+        let command = NodeCommand {
+            executable: executable.into(),
+            arguments: vec!["node".into()],
+            environment: Vec::new(),
+        };
         Self {
             info,
             command,
@@ -130,9 +136,9 @@ impl Node {
                 .open(&log_path)
                 .map_err(ClusterError::from_io("open", &log_path))
         };
-        let NodeCommand { executable, arguments } = &self.command;
+        let NodeCommand { executable, arguments, environment } = &self.command;
         let mut command = Command::new(executable);
-        command.args(arguments).arg("--config").arg(self.config_path());
+        command.envs(environment.clone()).args(arguments).arg("--config").arg(self.config_path());
         command.stdout(open_log()?).stderr(open_log()?);
         self.process.spawn(command, self.mode).map_err(ClusterError::from_io("start", executable))
     }

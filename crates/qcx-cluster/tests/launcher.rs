@@ -14,7 +14,8 @@ fn create_spec() -> ClusterSpec {
 fn create_cluster(directory: &Path, spec: &ClusterSpec, mode: ProcessMode) -> Cluster {
     let mut cluster = Cluster::create(directory, spec, "true".as_ref(), mode).unwrap();
     let arguments = vec!["-c".into(), "exec sleep 120".into()];
-    cluster.nodes[0].command = NodeCommand { executable: "sh".into(), arguments };
+    cluster.nodes[0].command =
+        NodeCommand { executable: "sh".into(), arguments, environment: Vec::new() };
     cluster
 }
 

@@ -276,6 +276,11 @@ fn resubmissions_return_their_original_receipts_from_the_archive() {
 }
 
 #[test]
+fn long_history_is_found_and_audited_through_listings_and_partitions() {
+    run_procedure("long-history --groups 1 --index-files 600 --no-liveness-check");
+}
+
+#[test]
 fn lost_disk_and_crash() {
     run_procedure("lost-disk-and-crash --groups 1 --no-liveness-check");
 }

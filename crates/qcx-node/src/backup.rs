@@ -27,6 +27,7 @@ use std::sync::Arc;
 pub fn create_backup(
     config: &NodeConfig,
     location: &StorageLocation,
+    reverified_bytes: u64,
 ) -> Result<Vec<(GroupId, CopySummary)>, NodeError> {
     let identity = NodeIdentity::load(config)?;
     let mut disks = BTreeMap::new();
@@ -54,7 +55,8 @@ pub fn create_backup(
         let epoch = read_chain_epoch(&disk, &recoveries)?;
         let log = logs.remove(&group).flatten().map(Into::into);
         let objects = open_objects(location, &identity, group)?;
-        let result = qcx_archive::create_backup(&*disk, log, epoch, &recoveries, &objects);
+        let result =
+            qcx_archive::create_backup(&*disk, log, epoch, &recoveries, &objects, reverified_bytes);
         Ok((group, result.map_err(describe_failure(group))?))
     };
     // One damaged group does not prevent the backup of the others.

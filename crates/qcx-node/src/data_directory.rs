@@ -327,7 +327,9 @@ fn open_replica(
     if let Some((archive, objects)) = config.archive.as_ref().zip(objects) {
         prepare_archive_import(&*disk, &objects, &recoveries)?;
         let report_failure = move || failure_count.inc();
-        disk = Arc::new(ArchivedDisk::start(disk, objects, archive.clone(), report_failure)?);
+        let final_index_page_count = config.replica.history.final_index_page_count;
+        let archive = qcx_archive::ArchiveConfig { final_index_page_count, ..archive.clone() };
+        disk = Arc::new(ArchivedDisk::start(disk, objects, archive, report_failure)?);
     }
     let mut replica_config = config.replica.clone();
     replica_config.execution.verification_time =

@@ -51,7 +51,7 @@ pub fn open_groups_read_only(config: &NodeConfig) -> Result<GroupDisks, NodeErro
         let archive = open_archive(config, &identity, group)?;
         check_stored_epochs(config, &identity, group, &*disk, archive.as_ref())?;
         if let Some(objects) = archive {
-            disk = Arc::new(ArchivedDisk::open_read_only(disk, objects)?);
+            disk = Arc::new(ArchivedDisk::open_with_node_listings(disk, objects)?);
         }
         check_last_batch_is_current(&disk, &load_recoveries(config, identity.cluster_id, group)?)
             .map_err(|cause| NodeError::Group { group, cause })?;

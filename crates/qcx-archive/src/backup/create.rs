@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 /// In a group's directory, from `disaster-recovery join` until the node's next start. No peer can
 /// repair the directory meanwhile, and its backup may be the only way to continue from its tip.
@@ -48,12 +49,14 @@ fn read_join_record(disk: &dyn Disk) -> Option<JoinRecord> {
 /// Backs up the checkpoints, history, index and committee files of `disk`. `saved_log` is the
 /// verified write-ahead log of a stopped node, which holds the blocks that history does not have yet.
 /// `epoch` is that of the last batch or recovery on `disk`. Two calls for one `location` must not overlap.
+/// Of the permanent files that the previous backup has, it verifies about `reverified_bytes`, in rotation.
 pub fn create_backup(
     disk: &dyn Disk,
     saved_log: Option<Bytes>,
     epoch: u64,
     recoveries: &Recoveries,
     location: &ObjectDirectory,
+    reverified_bytes: u64,
 ) -> io::Result<CopySummary> {
     let mut writer = BackupWriter {
         location,
@@ -65,7 +68,12 @@ pub fn create_backup(
             epoch,
             end_height: 1,
             files: BTreeMap::new(),
+            // File times come from a coarser clock.
+            start_time: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(1),
+            next_verified_name: String::new(),
         },
+        trusted_hashes: BTreeMap::new(),
+        previous_start_time: 0,
         intact_heights: RangeSet::new(),
         missing_heights: RangeSet::new(),
         summary: CopySummary::default(),
@@ -78,14 +86,16 @@ pub fn create_backup(
         ));
     }
     location.remove_partial_uploads()?;
+    let previous = generations.last().map(|&last| Manifest::read(location, last)).transpose()?;
+    if let Some(previous) = previous.as_ref().filter(|previous| previous.epoch <= epoch) {
+        writer.select_trusted_files(previous, reverified_bytes);
+    }
     writer.add_replica_files(disk)?;
     writer.check_completeness(disk)?;
     saved_log.map_or(Ok(()), |log| {
         writer.add_file(SAVED_WAL_FILE_NAME.into(), compute_hash(&log)?, &log)
     })?;
-    if let Some(&generation) = generations.last() {
-        writer.extend_previous(Manifest::read(location, generation)?, recoveries)?;
-    }
+    previous.map_or(Ok(()), |previous| writer.extend_previous(previous, recoveries))?;
     writer.manifest.write(location, generations.last().map_or(1, |last| last + 1))?;
     writer.remove_superseded(&generations, recoveries)?;
     Ok(writer.summary)
@@ -113,6 +123,9 @@ struct BackupWriter<'a> {
     /// The sizes of the objects that `location` had before this backup.
     objects: BTreeMap<String, u64>,
     manifest: Manifest,
+    /// By name: the previous backup's files whose objects this one does not read.
+    trusted_hashes: BTreeMap<String, String>,
+    previous_start_time: u64,
     /// Of the local segments.
     intact_heights: RangeSet<u64>,
     /// Neither local nor archived.
@@ -121,6 +134,45 @@ struct BackupWriter<'a> {
 }
 
 impl BackupWriter<'_> {
+    fn select_trusted_files(&mut self, previous: &Manifest, mut reverified_bytes: u64) {
+        if previous.start_time <= self.manifest.start_time {
+            self.previous_start_time = previous.start_time;
+        }
+        let first_name = &previous.next_verified_name;
+        let files = (previous.files.range::<String, _>(first_name..))
+            .chain(previous.files.range::<String, _>(..first_name));
+        for (name, hash) in files {
+            let is_permanent = FileName::parse(name).is_some_and(|file| file.is_permanent());
+            match self.objects.get(&format_object_name(name, hash)).filter(|_| is_permanent) {
+                Some(_) if reverified_bytes == 0 => {
+                    if self.trusted_hashes.is_empty() {
+                        self.manifest.next_verified_name = name.clone();
+                    }
+                    self.trusted_hashes.insert(name.clone(), hash.clone());
+                }
+                size => reverified_bytes = reverified_bytes.saturating_sub(*size.unwrap_or(&0)),
+            }
+        }
+    }
+
+    /// Returns false if the file must be read.
+    fn add_unchanged_file(&mut self, file: &FileName, reader: &dyn FileReader) -> io::Result<bool> {
+        let name = file.to_string();
+        let Some(hash) = self.trusted_hashes.get(&name) else { return Ok(false) };
+        if reader.get_change_time().is_none_or(|time| time >= self.previous_start_time)
+            || self.objects[&format_object_name(&name, hash)] != reader.get_size()?
+        {
+            self.trusted_hashes.remove(&name);
+            return Ok(false);
+        }
+        if let FileName::SealedSegment { heights } = file {
+            self.manifest.end_height = self.manifest.end_height.max(heights.end);
+            self.intact_heights.insert(heights.clone());
+        }
+        self.manifest.files.insert(name, hash.clone());
+        Ok(true)
+    }
+
     fn add_replica_files(&mut self, disk: &dyn Disk) -> io::Result<()> {
         // Each phase lists the disk again. So the history reaches at least the copied checkpoints, and
         // a segment that the node seals meanwhile is copied under one of its two names.
@@ -173,6 +225,9 @@ impl BackupWriter<'_> {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             result => result?,
         };
+        if self.add_unchanged_file(name, &*file)? {
+            return Ok(());
+        }
         let file = Arc::new(FilePrefix { size: file.get_size()?, file });
         // The hash precedes the verification, so that later damage fails the upload's check.
         let hash = compute_hash(&*file)?;
@@ -228,6 +283,9 @@ impl BackupWriter<'_> {
     fn has_intact_object(&self, name: &str, hash: &str) -> io::Result<bool> {
         let object_name = format_object_name(name, hash);
         let Some(&size) = self.objects.get(&object_name) else { return Ok(false) };
+        if self.trusted_hashes.get(name).is_some_and(|trusted| trusted == hash) {
+            return Ok(true);
+        }
         match compute_hash(&self.location.open_reader(&object_name, size)) {
             Err(error) if is_data_loss(&error) => Ok(false),
             actual => Ok(actual? == hash),

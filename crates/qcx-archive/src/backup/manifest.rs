@@ -22,6 +22,12 @@ pub struct Manifest {
     pub end_height: u64,
     /// The BLAKE3 hash of each file, by name.
     pub files: BTreeMap<String, String>,
+    /// The Unix time in seconds before the backup read its first file.
+    #[serde(default)]
+    pub start_time: u64,
+    /// The next backup verifies the unchanged files from this name on.
+    #[serde(default)]
+    pub next_verified_name: String,
 }
 
 pub fn compute_hash(file: &dyn FileReader) -> io::Result<String> {

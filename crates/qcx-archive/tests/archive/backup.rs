@@ -6,7 +6,7 @@ const OPEN_SEGMENT: &str = "00000000000011.open";
 const FIRST_SEGMENT: &str = "00000000000001-00000000000011.history";
 
 pub fn save_replica(source: &MemoryDisk, location: &ObjectDirectory) -> io::Result<CopySummary> {
-    create_backup(source, None, 0, &Recoveries::new(), location)
+    create_backup(source, None, 0, &Recoveries::new(), location, u64::MAX)
 }
 
 pub fn restore_backup(
@@ -158,7 +158,8 @@ fn restore_omits_the_chain_that_a_recovery_has_abandoned() {
     use qcx_storage::final_state::{read_final_state_file, write_final_state_file};
     let (abandoned, _directory, location) = create_saved_replica(1..36);
     write_final_state_file(&*abandoned, b"first").unwrap();
-    create_backup(&*abandoned, Some("log".into()), 0, &Recoveries::new(), &location).unwrap();
+    create_backup(&*abandoned, Some("log".into()), 0, &Recoveries::new(), &location, u64::MAX)
+        .unwrap();
     let recoveries = Recoveries::from([(4, 14)]);
     let restore_files = || {
         let (backup, disk) = (Backup::open(location.clone()).unwrap().unwrap(), MemoryDisk::new());
@@ -170,7 +171,7 @@ fn restore_omits_the_chain_that_a_recovery_has_abandoned() {
 
     let current = create_replica(1..18);
     write_final_state_file(&*current, b"later").unwrap();
-    create_backup(&*current, None, 4, &recoveries, &location).unwrap();
+    create_backup(&*current, None, 4, &recoveries, &location, u64::MAX).unwrap();
     let restored = restore_files();
     assert_eq!(restored.list_files().unwrap(), current.list_files().unwrap());
     assert_eq!(read_final_state_file(&restored).unwrap().unwrap(), b"later");
@@ -508,4 +509,30 @@ fn next_upload_removes_the_partial_files_of_an_interrupted_one() {
     let _disk = start_disk(&source, &archive_directory, 0);
     wait_until(|| count_local_segments(&source) == 2);
     assert!(!archive_path.exists());
+}
+
+#[test]
+fn repeated_backup_reads_the_changed_files_and_verifies_the_others_in_rotation() {
+    let (source_directory, directory) =
+        (store_by_name(&create_replica(1..41)), TempDir::new().unwrap());
+    let source_path = source_directory.path().join("group");
+    let source = qcx_storage::DirectoryDisk::open_unlocked(&source_path).unwrap();
+    let location = open_objects(&directory);
+    let save_files = |reverified_bytes| {
+        create_backup(&source, None, 0, &Recoveries::new(), &location, reverified_bytes)
+    };
+    let damage_file = |path: PathBuf| {
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[100] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    };
+    // A file counts as unchanged once it is two seconds older than the previous backup.
+    std::thread::sleep(Duration::from_secs(2));
+    save_files(0).unwrap();
+    damage_file(find_object(&directory, "00000000000011-"));
+    let copied_counts = [0, 1, 1, 1].map(|byte_count| save_files(byte_count).unwrap().file_count);
+    assert_eq!(copied_counts, [0, 0, 1, 0]);
+    assert_restored(&location, None, 1..41);
+    damage_file(source_path.join(FIRST_SEGMENT));
+    assert_error(save_files(0), "missing or corrupt");
 }

@@ -81,8 +81,12 @@ fn start_disk(
     retained_local_bytes: u64,
 ) -> Arc<ArchivedDisk> {
     let location = StorageLocation::Directory(directory.path().into());
-    let config =
-        ArchiveConfig { location, retained_local_bytes, upload_bytes_per_second: NonZeroU64::MAX };
+    let config = ArchiveConfig {
+        final_index_page_count: None,
+        location,
+        retained_local_bytes,
+        upload_bytes_per_second: NonZeroU64::MAX,
+    };
     Arc::new(ArchivedDisk::start(local.clone(), open_objects(directory), config, || {}).unwrap())
 }
 
@@ -177,6 +181,7 @@ fn failed_upload_is_reported_and_keeps_the_local_file() {
     std::fs::write(directory.path().join("group"), "not a directory").unwrap();
     let location = StorageLocation::Directory(directory.path().into());
     let config = ArchiveConfig {
+        final_index_page_count: None,
         location,
         retained_local_bytes: 0,
         upload_bytes_per_second: NonZeroU64::MAX,
@@ -201,6 +206,14 @@ fn listings_replace_old_markers_and_a_damaged_one_becomes_a_gap() {
     drop(history);
     for disk in [local, Arc::new(MemoryDisk::new())] {
         drop(start_archive(&disk, &directory, 0));
+        for (directory, is_node_archive) in [(&directory, true), (&TempDir::new().unwrap(), false)]
+        {
+            let disk = ArchivedDisk::open_with_node_listings(disk.clone(), open_objects(directory));
+            let disk = Arc::new(disk.unwrap());
+            assert_eq!(!disk.get_listings().is_empty(), is_node_archive);
+            let record = HistoryStore::open_read_only(disk).unwrap().read_record(600).unwrap();
+            assert_eq!(record.is_some(), is_node_archive);
+        }
         let history = start_archive(&disk, &directory, 0);
         assert!(disk.list_files().unwrap().len() < 100);
         assert_eq!(history.stored_heights().gaps(&(1..1101)).next(), None);
@@ -273,6 +286,7 @@ fn absent_archive_directory_is_an_outage_and_is_not_created() {
     for objects in [opened_before, open_objects(&directory)] {
         let location = StorageLocation::Directory(directory.path().into());
         let config = ArchiveConfig {
+            final_index_page_count: None,
             location,
             retained_local_bytes: 0,
             upload_bytes_per_second: NonZeroU64::MAX,
@@ -334,6 +348,7 @@ fn empty_mount_point_receives_no_upload() {
         write_replica(&local, 1..41);
         let location = StorageLocation::Directory(directory.path().into());
         let config = ArchiveConfig {
+            final_index_page_count: None,
             location,
             retained_local_bytes: 0,
             upload_bytes_per_second: NonZeroU64::MAX,
@@ -367,6 +382,7 @@ fn mount_point_that_is_empty_at_the_start_receives_no_upload() {
     local.open_writer("00000000000001-00000000000011.history.archived-4096").unwrap();
     let location = StorageLocation::Directory(directory.path().into());
     let config = ArchiveConfig {
+        final_index_page_count: None,
         location,
         retained_local_bytes: 0,
         upload_bytes_per_second: NonZeroU64::MAX,

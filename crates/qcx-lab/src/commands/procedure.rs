@@ -4,6 +4,7 @@ use super::chaos::MAX_WAIT_WITH_QUORUM_MS;
 use super::local_run::LocalRunOptions;
 use crate::report::Observations;
 use crate::testbed::Testbed;
+use crate::testbed::long_history::LongHistory;
 use crate::testbed::procedures::{Procedure, WARM_UP_EVENT_COUNT, audit_nodes};
 use crate::testbed::rolling_upgrade::RollingUpgrade;
 use anyhow::{Context, Result, ensure};
@@ -24,16 +25,18 @@ pub struct Arguments {
     /// For rolling-upgrade, a `qcx` that was built with `--features next-rules`
     #[arg(long, value_name = "FILE", required_if_eq("procedure", "rolling-upgrade"))]
     next_executable: Option<PathBuf>,
-    /// For lost-disk-and-crash, do not fail if an event waits over 2 s, as on a busy machine
+    /// For lost-disk-and-crash and long-history, check no time limit, as on a busy machine
     #[arg(long)]
     no_liveness_check: bool,
+    #[command(flatten)]
+    long_history: LongHistory,
     #[command(flatten)]
     common: LocalRunOptions,
 }
 
 /// The load runs for `WARM_UP_EVENT_COUNT` events before the procedure, and as many after it.
 pub fn run(
-    Arguments { procedure, next_executable, no_liveness_check, common }: Arguments,
+    Arguments { procedure, next_executable, no_liveness_check, mut long_history, common }: Arguments,
 ) -> Result<()> {
     ensure!(
         common.cluster.get_conditions()? == Default::default(),
@@ -52,6 +55,9 @@ pub fn run(
         next_executable.as_ref().map(|path| RollingUpgrade::new(&workload, path)).transpose()?;
     let mut testbed = Testbed::create(&common.cluster, &workload.listing, |_| false)?;
     procedure.configure_nodes(&testbed.cluster)?;
+    if procedure == Procedure::LongHistory {
+        long_history.configure_nodes(&testbed.cluster)?;
+    }
     // In add-cell, the clients follow the topology that the nodes serve.
     let topology_file =
         (procedure != Procedure::AddCell).then(|| testbed.cluster.directory.join("topology.toml"));
@@ -65,7 +71,12 @@ pub fn run(
         }
         if !std::mem::replace(&mut has_run, true) {
             let started_at = Instant::now();
-            let outcome = procedure.run_steps(&mut testbed.cluster, &workload, upgrade.as_ref());
+            let outcome = match procedure {
+                Procedure::LongHistory => long_history
+                    .run_steps(&mut testbed.cluster, &workload)
+                    .map(|()| qcx_reference::ClientLog::default()),
+                _ => procedure.run_steps(&mut testbed.cluster, &workload, upgrade.as_ref()),
+            };
             options.is_stop_requested.store(outcome.is_err(), Relaxed);
             eprintln!("{procedure:?} took {:.1?}", started_at.elapsed());
             return outcome.map(|log| procedure_log = log);
@@ -80,6 +91,8 @@ pub fn run(
     if !options.is_stop_requested.load(Relaxed) {
         failures.push("the load ended before the procedure; raise --seconds".to_owned());
     }
+    failures
+        .extend(long_history.print_measurements(&workload, &result).filter(|_| !no_liveness_check));
     let refused_count = result.count_samples(|sample| sample.is_refused);
     if refused_count > 0 && procedure != Procedure::TwoLostDisks {
         failures.push(format!("{refused_count} events were refused"));

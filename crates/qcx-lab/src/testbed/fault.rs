@@ -94,7 +94,11 @@ impl Testbed {
         let mut arguments =
             ["node", "--adversary", name, "--trigger-file"].map(Into::into).to_vec();
         arguments.push(self.cluster.directory.join(TRIGGER_FILE).into());
-        let command = NodeCommand { executable: std::env::current_exe()?, arguments };
+        let command = NodeCommand {
+            executable: std::env::current_exe()?,
+            arguments,
+            environment: Vec::new(),
+        };
         for node in self.cluster.iter_operator_nodes(operator) {
             node.command = command.clone();
         }

@@ -3,6 +3,7 @@
 mod add_cell;
 pub mod fault;
 mod host_counters;
+pub mod long_history;
 pub mod nemesis;
 pub mod procedures;
 pub mod raw_client;

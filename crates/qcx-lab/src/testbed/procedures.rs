@@ -40,6 +40,8 @@ pub enum Procedure {
     ReplaceOperators,
     /// Resubmit order IDs whose batches are only in the archive
     ResubmitFromArchive,
+    /// Archive many small files, and compare restarts, lookups and audits with those of the young venue
+    LongHistory,
     /// Wipe one operator, and kill another 10 s later, while the first still copies history
     LostDiskAndCrash,
     /// Wipe two operators at once, and resume with `qcx recover`
@@ -91,6 +93,7 @@ impl Procedure {
                 run_command(&cluster.nodes[0], "markets --cluster ../..")
             }
             Self::ResubmitFromArchive => resubmit_from_archive(cluster, workload),
+            Self::LongHistory => unreachable!("LongHistory::run_steps runs it"),
             Self::LostDiskAndCrash => crash_during_backfill(cluster),
             Self::TwoLostDisks => recover_two_lost_disks(cluster),
             Self::AddCell => return add_and_remove_cells(cluster, workload),
@@ -104,6 +107,7 @@ pub(super) fn run_command(node: &Node, arguments: &str) -> Result<()> {
     let output = Command::new(&node.command.executable)
         .args(arguments.split_whitespace())
         .envs([("QCX_CLUSTER", "."), ("QCX_TIMEOUT", "60s")])
+        .envs(node.command.environment.clone())
         .current_dir(&node.directory)
         .output()?;
     let error = String::from_utf8_lossy(&output.stderr);
@@ -203,7 +207,7 @@ pub fn audit_nodes(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn restart_nodes(cluster: &mut Cluster) -> Result<()> {
+pub(super) fn restart_nodes(cluster: &mut Cluster) -> Result<()> {
     for node in &mut cluster.nodes {
         node.restart()?;
         node.wait_until_ready(STEP_TIMEOUT)?;

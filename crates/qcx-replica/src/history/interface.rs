@@ -102,6 +102,8 @@ pub struct HistoryConfig {
     pub segment_bytes: u64,
     /// Index entries are written in runs of this many. An event has about two.
     pub memtable_entry_count: usize,
+    /// Replaces the size of a final index file, so that a test gets many of them.
+    pub final_index_page_count: Option<NonZeroU64>,
     /// Half limits the filters of the newest index files, and half the cached records of version 1.
     /// A node divides it among its groups.
     pub lookup_cache_bytes: usize,
@@ -117,6 +119,9 @@ pub struct HistoryConfig {
     /// From an append to its fsync. It is not a setting: a node scales it by its group count.
     #[serde(skip)]
     pub sync_delay_ms: u64,
+    /// Replaces `sync_delay_ms` while small batches keep arriving. It is not a setting.
+    #[serde(skip)]
+    pub max_sync_delay_ms: u64,
     /// Between two steps of the scrub. It is not a setting: a node sets it from its group count.
     /// The scrub never ends, so a stage in simulated time has none unless it sets this.
     #[serde(skip)]
@@ -134,6 +139,8 @@ impl Default for HistoryConfig {
             backfill_bytes_per_second: convert_mebibytes(48),
             min_stream_batch_count: 256,
             sync_delay_ms: 50,
+            max_sync_delay_ms: 500,
+            final_index_page_count: None,
             scrub_step_interval: None,
         }
     }

@@ -34,6 +34,7 @@ const REFUSING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer's `HistoryMessage::DiskFull` counts for this long. Orders are refused for as long after
 /// the peers have space again, so this must stay well below the 2 s in which an order commits.
 const DISK_REPORT_LIFETIME: Duration = Duration::from_millis(500);
+const MIN_SYNC_BYTES: u64 = 64 << 10;
 
 pub struct HistoryStage {
     context: ReplicaContext,
@@ -63,6 +64,8 @@ pub struct HistoryStage {
     followers: BTreeMap<FollowerId, FollowerServer>,
     index_maintenance: IndexMaintenance,
     sync_at: Option<Timestamp>,
+    /// The time and the `BatchStore::appended_bytes` when `sync_at` was set.
+    first_unsynced: (Timestamp, u64),
     space_check_at: Timestamp,
     /// By operator: until when its disk counts as full.
     peer_full_until: [Timestamp; OPERATOR_COUNT],
@@ -85,7 +88,8 @@ impl HistoryStage {
         let stored_height = store.records.get_last_height();
         Ok(Self {
             stored_epoch: read_stored_changes(&*disk)?.last().map_or(0, |last| last.change.epoch),
-            scrub: config.scrub_step_interval.map(Scrub::new),
+            scrub: (config.scrub_step_interval.map(|interval| Scrub::open(interval, &*disk)))
+                .transpose()?,
             backfill: Backfill::new(context.list_peers(), config.backfill_bytes_per_second),
             stream_copy: StreamCopy::new(context.clone(), &config),
             peer_server: PeerServer::new(context.group, &config),
@@ -106,6 +110,7 @@ impl HistoryStage {
             local_chain_requests: Vec::new(),
             replay_reader: ReplayReader::default(),
             sync_at: None,
+            first_unsynced: Default::default(),
             space_check_at: Timestamp::ZERO,
             peer_full_until: Default::default(),
             status: HistoryStatus::default(),
@@ -251,7 +256,18 @@ impl HistoryStage {
 
     fn schedule_sync(&mut self, height: Height, now: Timestamp) {
         self.certified_height = self.certified_height.max(height);
-        self.sync_at.get_or_insert(now + Duration::from_millis(self.config.sync_delay_ms));
+        let delay = Duration::from_millis(self.config.sync_delay_ms);
+        if self.sync_at.is_none() {
+            self.first_unsynced = (now, self.store.appended_bytes);
+        }
+        let (first_time, first_bytes) = self.first_unsynced;
+        // Each sync pads a page, so a trickle of small batches postpones it.
+        if self.store.appended_bytes - first_bytes < MIN_SYNC_BYTES {
+            let max_delay = Duration::from_millis(self.config.max_sync_delay_ms).max(delay);
+            self.sync_at = Some((now + delay).min(first_time + max_delay));
+        } else {
+            self.sync_at = Some(first_time + delay);
+        }
     }
 
     fn record_invalid_batch(&mut self, peer: OperatorId, height: Height, error: &BatchError) {
@@ -584,6 +600,10 @@ impl HistoryStage {
             self.request_backfill(now, outbox)?,
             self.report_status(now, outbox),
         ];
+        if let Some(scrub) = &mut self.scrub {
+            let has_gap = self.status.missing_batch_count > 0;
+            scrub.update_marker(has_gap, self.store.appended_bytes, &*self.disk, now)?;
+        }
         Ok(deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now)))
     }
 

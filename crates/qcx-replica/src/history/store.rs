@@ -139,7 +139,10 @@ impl BatchStore {
         let records = HistoryStore::open(disk.clone(), config.segment_bytes)?;
         let summary_bytes = config.lookup_cache_bytes / 2;
         let retention_height = qcx_storage::retention::read_retention_height(&*disk)?;
-        let index = HistoryIndex::open(disk, config.memtable_entry_count, summary_bytes)?;
+        let mut index = HistoryIndex::open(disk, config.memtable_entry_count, summary_bytes)?;
+        if let Some(page_count) = config.final_index_page_count {
+            index = index.with_final_run_page_count(page_count);
+        }
         let history = Arc::new(StoredHistory {
             records: records.catalog().clone(),
             index: index.create_reader(),

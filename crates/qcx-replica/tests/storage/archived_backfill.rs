@@ -125,3 +125,49 @@ fn scrub_is_pending_while_a_local_segment_is_unreadable() {
         assert_eq!(is_pending, Some(is_blocked));
     }
 }
+
+#[test]
+fn first_scrub_pass_reads_only_the_segments_that_changed_after_the_marker() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(qcx_storage::DirectoryDisk::open_unlocked(directory.path()).unwrap());
+    let mut store = qcx_storage::HistoryStore::open(disk.clone(), 1).unwrap();
+    for (height, batch) in (1..).zip(&Chain::new(5).batches) {
+        store.append_record(height, &encode_batch(batch)).unwrap();
+    }
+    store.sync_data().unwrap();
+    drop(store);
+    let find_file =
+        |suffix| disk.list_files().unwrap().into_iter().find(|name| name.ends_with(suffix));
+    // Returns the number of missing batches after `tick_count` ticks.
+    let run_stage = |tick_count: u32| {
+        let scrub_step_interval = Some(TICK);
+        let config = HistoryConfig {
+            scrub_step_interval,
+            memtable_entry_count: 1,
+            min_free_bytes: 0,
+            ..Default::default()
+        };
+        let stage = HistoryStage::open(CONTEXTS[0].clone(), config, disk.clone()).unwrap();
+        let mut effects = Driver::start_at(stage, qcx_protocol::Timestamp(1 << 62))
+            .advance_time(tick_count * TICK)
+            .into_iter()
+            .rev();
+        let status = effects.find_map(|effect| match effect {
+            Effect::Report(_, qcx_replica::stage::StageReport::History(status)) => Some(status),
+            _ => None,
+        });
+        assert!(!status.as_ref().unwrap().is_first_scrub_pending);
+        status.unwrap().missing_batch_count
+    };
+    assert_eq!(run_stage(5000), 0);
+    // The driver's clock is far ahead of the file system's, so this is like damage by the device.
+    let path = directory.path().join(find_file(".history").unwrap());
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    assert_eq!(run_stage(5000), 0);
+    assert_eq!(run_stage(70_000), 1);
+    assert_eq!(find_file(".verified"), None);
+    disk.open_writer("1.verified").unwrap();
+    assert_eq!(run_stage(5000), 1);
+}

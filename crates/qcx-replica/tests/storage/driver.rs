@@ -19,7 +19,10 @@ pub struct Driver<S> {
 
 impl<S: Stage<Input: 'static>> Driver<S> {
     pub fn new(stage: S) -> Self {
-        let now = Timestamp(1 << 60);
+        Self::start_at(stage, Timestamp(1 << 60))
+    }
+
+    pub fn start_at(stage: S, now: Timestamp) -> Self {
         Self { stage, now, deadline: Some(now), outbox: Vec::new(), jobs: Vec::new() }
     }
 

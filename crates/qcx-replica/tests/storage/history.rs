@@ -1055,3 +1055,18 @@ fn backfill_waits_for_unanswered_heights_above_a_gap() {
     assert!(unanswered_count > 0);
     assert_eq!(qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap(), []);
 }
+
+#[test]
+fn trickle_of_small_batches_is_synced_twice_a_second() {
+    let config = HistoryConfig { min_free_bytes: 0, ..HistoryConfig::default() };
+    let stage = HistoryStage::open(CONTEXTS[0].clone(), config, Arc::new(MemoryDisk::new()));
+    let mut history = Driver::new(HistoryStages::new(stage.unwrap()));
+    let mut sync_count = 0;
+    for batch in &Chain::new(30).batches {
+        history.send_input(HistoryInput::Append(Box::new(batch.clone())));
+        sync_count += find_stored_height(&history.advance_time(40 * TICK)).iter().count();
+    }
+    // The first poll syncs too.
+    assert_eq!(sync_count, 3);
+    assert_eq!(find_stored_height(&history.advance_time(10 * TICK)), Some(30));
+}

@@ -160,6 +160,10 @@ impl FileReader for OpenFile {
         Ok(bytes)
     }
 
+    fn get_change_time(&self) -> Option<u64> {
+        std::os::unix::fs::MetadataExt::ctime(&self.file.metadata().ok()?).try_into().ok()
+    }
+
     fn disable_readahead(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random)?)
     }

@@ -88,6 +88,11 @@ pub trait FileReader: Send + Sync {
     /// Fails with `UnexpectedEof` if the range exceeds the file.
     fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>>;
 
+    /// The Unix time in seconds of the last write, rename or copy, which no program can set back.
+    fn get_change_time(&self) -> Option<u64> {
+        None
+    }
+
     /// Makes each read transfer only its own range from the device.
     fn disable_readahead(&self) -> io::Result<()> {
         Ok(())

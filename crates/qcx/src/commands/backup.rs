@@ -9,14 +9,19 @@ use std::path::PathBuf;
 
 /// Copy a node's checkpoints and history to a directory or an S3 bucket
 ///
-/// The node may be running. Every file and its copy are verified, and only those that LOCATION lacks
-/// are copied. A failed backup leaves the previous one unchanged. Keys, configuration and archived
+/// The node may be running. Only the files that LOCATION lacks are copied. They and their copies are
+/// verified, and so is 1 GiB of each group's older files, in rotation. A failed backup leaves the previous one unchanged. Keys, configuration and archived
 /// history are not included.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     target: BackupTarget,
+    /// Verify every file and its copy, however old
+    #[arg(long = "verify-all")]
+    is_verifying_all: bool,
 }
+
+const REVERIFIED_BYTES: u64 = 1 << 30;
 
 #[derive(clap::Args)]
 pub struct BackupTarget {
@@ -34,9 +39,10 @@ pub fn describe_summaries(summaries: Vec<(GroupId, CopySummary)>) -> Report {
     Report::from_rows("groups", &["group", "copied_files", "copied_bytes"], rows.collect())
 }
 
-pub fn run(_: &Context, Arguments { target }: Arguments) -> Result<Report> {
+pub fn run(_: &Context, Arguments { target, is_verifying_all }: Arguments) -> Result<Report> {
     let config = NodeConfig::load(&target.config_path)?;
-    let summaries = qcx_node::maintenance::create_backup(&config, &target.location)?;
+    let byte_count = if is_verifying_all { u64::MAX } else { REVERIFIED_BYTES };
+    let summaries = qcx_node::maintenance::create_backup(&config, &target.location, byte_count)?;
     for (group, summary) in summaries.iter().filter(|(_, summary)| summary.missing_batch_count > 0)
     {
         print_notice(format_args!(
