@@ -11,10 +11,21 @@ The behaviour is in [matching.md](../docs/matching.md#stops-and-brackets). These
 - **A triggered order takes a sequence number of its own.** A fill is identified by its taker's
   sequence number, and one event can trigger many takers. The sequence number therefore no longer
   counts events.
-- **The cascade is metered like a large sweep.** It continues in later blocks when the block's
-  budget is spent, which bounds the execution time of a block.
+- **The cascade is metered like a large sweep.** It completes before the next event, and its shard
+  [lags](../docs/execution.md#lagging-shards). The nominal time of a triggered stop with one fill is
+  2.25 µs. The engine benchmark's cascade of 100,000 took 202 to 231 ms in three runs at load 150.
 - **A stop reserves its funds when it is placed.** A stop that could fail for lack of funds at the
   moment it is needed protects nobody. A stop-market buy has no limit, so it reserves 10% above its
   stop price.
 - **Fingerprints of other orders are unchanged,** because the stop fields are not encoded when
   they are absent.
+
+## Cost for other orders
+
+The engine benchmark, in ns per event, before price protection and after fee tiers. Each pair of runs
+was concurrent, on a machine at load 150. The `peak` profile was not compared.
+
+| accounts | before | after |
+| --- | --- | --- |
+| Zipf | 2,007, 2,037 | 2,041, 2,055 |
+| uniform | 1,996, 2,198 | 2,175, 2,238 |

@@ -99,6 +99,42 @@ fn rules_version_5_adds_up_batches_that_are_each_within_the_tolerance() {
 }
 
 #[test]
+fn stop_cascade_delays_only_its_own_shard() {
+    const TRIGGER_HEIGHT: Height = 42;
+    let venue = create_venue(5);
+    let sign_actions = |shard, account, first_number, actions: Vec<Action>| {
+        let request = create_request(shard, account, first_number, actions);
+        venue.sign_request(request, &derive_account_key(account))
+    };
+    let sell = create_order(0, Side::Sell, 90);
+    let stop = Action::new_placement(sell, Some((Price(90), None)), None);
+    let bid = event::Order { quantity: Quantity(10_001), ..create_order(0, Side::Buy, 90) };
+    let registrations = [(0, 1), (0, 2), (0, 3), (1, 1)]
+        .map(|(shard, account)| venue.sign_registration(shard, account));
+    let mut blocks = vec![create_block(1, registrations.into())];
+    for height in 2..70 {
+        let buy = |shard| vec![Action::Place(create_order(shard, Side::Buy, 1))];
+        let mut requests = Vec::from(
+            [(0, 3), (1, 1)]
+                .map(|(shard, account)| sign_actions(shard, account, height, buy(shard))),
+        );
+        if height < TRIGGER_HEIGHT {
+            requests.push(sign_actions(0, 1, 250 * height, vec![stop.clone(); 250]));
+        } else if height == TRIGGER_HEIGHT {
+            requests.push(sign_actions(0, 2, 1, vec![Action::Place(bid)]));
+            requests.push(sign_actions(0, 3, 1_000, vec![Action::Place(sell)]));
+        }
+        blocks.push(create_block(height, requests));
+    }
+    let (_, batches) = execute_serially(&venue, &blocks);
+    assert!(batches[1..].iter().all(|batch| has_results(batch, 1)));
+    let delayed = batches[1..].iter().filter(|batch| !has_results(batch, 0));
+    // The 10,000 stops take just over 22.5 ms, and a header is at most 8 ms before a batch's end.
+    let delayed_heights = Vec::from_iter(delayed.map(|batch| batch.header.height));
+    assert_eq!(delayed_heights, Vec::from_iter(TRIGGER_HEIGHT..TRIGGER_HEIGHT + 15));
+}
+
+#[test]
 fn header_does_not_wait_for_the_job_of_a_lagging_shard() {
     let venue = create_venue(4);
     let blocks = generate_blocks(&venue);
