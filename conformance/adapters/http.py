@@ -51,6 +51,13 @@ def create_parameters(request: Request) -> Json:
     return identity | parameters.get(request.kind, {}) | create_target_parameters(request)
 
 
+def create_call(request: Request) -> Json:
+    call: Json = {"method": f"{request.kind}_order", "params": create_parameters(request)}
+    if request.target:
+        call["order"] = f"client:{request.target}"
+    return call
+
+
 def parse_answer(body: Json) -> Answer:
     if error := body.get("error"):
         if error["code"] == "rejected":
@@ -99,10 +106,15 @@ class HttpAdapter(Adapter):
             "read": ("GET", target),
         }[request.kind]
         options: Json = {"json" if method == "POST" else "params": create_parameters(request)}
+        # The attempts of one request can use both forms.
+        if request.kind in ("place", "replace", "cancel") and self._random.random() < 0.25:
+            method, path, options = "POST", "batch", {"json": {"calls": [create_call(request)]}}
         url = self._get_url(path, addresses)
         try:
             async with self._session.request(method, url, **options) as response:
-                return parse_answer(await response.json())
+                body = await response.json()
+                [body] = body.get("results", [body])
+                return parse_answer(body.get("result", body))
         except CONNECTION_ERRORS as error:
             return Answer(Status.DISCONNECTED, message=repr(error))
 
@@ -127,7 +139,8 @@ class RestAdapter(HttpAdapter):
     async def _list_fills(self, start_time: str) -> list[Json]:
         """Returns no fill unless it has read all pages."""
         fills: list[Json] = []
-        parameters = {"start_time": start_time}
+        sort = self._random.choice(["ascending", "descending"])
+        parameters = {"start_time": start_time, "sort": sort}
         with suppress(*CONNECTION_ERRORS):
             while True:
                 async with self._session.get(self._get_url("fills"), params=parameters) as response:
@@ -188,12 +201,6 @@ class WebSocketAdapter(HttpAdapter):
             return await self._send_over_http(request, addresses)
         if self._socket is None or self._socket.closed:
             return Answer(Status.UNAVAILABLE, message="the WebSocket is not connected")
-        call: Json = {
-            "id": next(self._call_ids),
-            "method": f"{request.kind}_order",
-            "params": create_parameters(request),
-        }
-        if request.target:
-            call["order"] = f"client:{request.target}"
+        call = create_call(request) | {"id": next(self._call_ids)}
         send = self._socket.send_json(call)
         return await self._calls.wait_for_answer(call["id"], send, GATEWAY_TIMEOUT_S)
