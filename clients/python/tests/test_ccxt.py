@@ -1,0 +1,179 @@
+"""The CCXT classes against a real gateway and venue."""
+
+import asyncio
+import json
+import re
+import subprocess
+
+import ccxt
+import ccxt.pro
+import pytest
+from local_cluster import EXECUTABLE
+
+from qcx.ccxt import register_exchange
+
+register_exchange()
+
+
+class Gateway:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.directory = cluster.directory / "gateway"
+        cluster.run_command("gateway init --account 1 --account 2")
+        self.config_path = self.directory / "gateway.toml"
+        self.set_port(0)
+
+    def set_port(self, port):
+        config = re.sub(r'127\.0\.0\.1:\d+"', '127.0.0.1:0"', self.config_path.read_text())
+        self.config_path.write_text(config.replace("127.0.0.1:0", f"127.0.0.1:{port}", 1))
+
+    def start_process(self):
+        command = [EXECUTABLE, "gateway", "--json", "--cluster", self.cluster.directory]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE)
+        self.address = json.loads(self.process.stdout.readline())["http_address"]
+        self.set_port(self.address.split(":")[1])
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.communicate()
+
+    def create_config(self, account_id):
+        token = (self.directory / f"account-{account_id}.token").read_text().strip()
+        return {"apiKey": token, "urls": {"api": f"http://{self.address}"}}
+
+
+@pytest.fixture
+def gateway(cluster):
+    """SOL-USD is in another shard than BTC-USD, so the buyer's orders there need funding."""
+    for deposit in ["10 BTC -a 1", "100 SOL -a 1", "10000 USD --pair BTC-USD -a 2"]:
+        cluster.run_command(f"deposit {deposit}")
+    gateway = Gateway(cluster)
+    gateway.start_process()
+    yield gateway
+    gateway.kill_process()
+
+
+def select_fields(row, keys):
+    return [row[key] for key in keys.split()]
+
+
+def test_funded_orders_fills_and_market_data(cluster, gateway):
+    cluster.run_command("admin set-rules SOL-USD --maker-fee-ppm 1000 --taker-fee-ppm 2000")
+    cluster.run_command("admin set-fee-tier -a 1 --maker-rebate-ppm 500 --taker-fee-ppm 1000")
+    seller, buyer = (ccxt.qcx(gateway.create_config(account_id)) for account_id in (1, 2))
+    start_time = seller.fetch_time()
+    assert select_fields(seller.fetch_trading_fee("SOL/USD"), "maker taker") == [-0.0005, 0.001]
+
+    asks = [
+        {"symbol": "SOL/USD", "type": "limit", "side": "sell", "amount": amount, "price": price}
+        for amount, price in [(1, 100), (2, 101), (1000, 102)]
+    ]
+    first, second, third = seller.create_orders(asks)
+    assert [order["status"] for order in (first, second, third)] == ["open", "open", "rejected"]
+    assert buyer.fetch_order_book("SOL/USD")["asks"] == [[100, 1], [101, 2]]
+
+    for _ in range(2):
+        order = buyer.createOrder("SOL/USD", "market", "buy", 2, None, {"clientOrderId": "a/b?"})
+        assert select_fields(order, "status filled cost average") == ["closed", 2, 201, 100.5]
+    assert buyer.fetch_order("client:a/b?")["fee"] == {"cost": 0.402, "currency": "USD"}
+    assert buyer.fetch_balance()["total"] == {"SOL": 2, "USD": 9798.598}
+    assert select_fields(seller.fetch_balance()["SOL"], "free used total") == [97, 1, 98]
+
+    [fill] = seller.fetch_my_trades("SOL/USD", start_time, 1)
+    assert select_fields(fill, "order price takerOrMaker") == [first["id"], 100, "maker"]
+    assert fill["fee"]["cost"] == -0.05
+    assert [trade["price"] for trade in seller.fetch_my_trades(limit=1)] == [101]
+    assert [trade["price"] for trade in buyer.fetch_trades("SOL/USD")] == [100, 101]
+    assert buyer.fetch_ohlcv("SOL/USD", "1m", start_time - 60_000)[0][1:] == [100, 101, 100, 101, 2]
+    assert select_fields(buyer.fetch_ticker("SOL/USD"), "last ask baseVolume") == [101, 101, 2]
+    assert list(buyer.fetch_tickers(["BTC/USD"])) == ["BTC/USD"]
+
+    edited = seller.edit_order(second["id"], "SOL/USD", "limit", "sell", 3, 110)
+    stop = seller.create_order("SOL/USD", "market", "sell", 1, None, {"triggerPrice": 90})
+    assert select_fields(stop, "status type triggerPrice") == ["open", "market", 90]
+    assert {order["id"] for order in seller.fetch_open_orders()} == {edited["id"], stop["id"]}
+    assert buyer.create_market_buy_order_with_cost("SOL/USD", 110.22)["filled"] == 1
+    assert select_fields(seller.cancel_order(edited["id"]), "status remaining") == ["canceled", 2]
+    seller.cancel_all_orders()
+    statuses = [order["status"] for order in seller.fetch_closed_orders(since=start_time)]
+    assert statuses == ["rejected", "closed", "canceled", "canceled", "canceled"]
+
+
+def test_errors_have_ccxt_types(gateway):
+    seller, buyer = (ccxt.qcx(gateway.create_config(account_id)) for account_id in (1, 2))
+    ask = seller.create_limit_sell_order("BTC/USD", 1, 100, {"clientOrderId": "ask"})
+    for error_type, amount, params in [
+        (ccxt.InsufficientFunds, 1000, {}),
+        (ccxt.OrderImmediatelyFillable, 1, {"postOnly": True}),
+        (ccxt.OrderNotFillable, 2, {"timeInForce": "FOK"}),
+        (ccxt.BadRequest, 1, {"trailingPercent": 1}),
+    ]:
+        with pytest.raises(error_type):
+            buyer.create_limit_buy_order("BTC/USD", amount, 100, params)
+    with pytest.raises(ccxt.DuplicateOrderId):
+        seller.create_limit_sell_order("BTC/USD", 2, 100, {"clientOrderId": "ask"})
+    seller.cancel_order(ask["id"])
+    for method in (seller.cancel_order, buyer.fetch_order):
+        with pytest.raises(ccxt.OrderNotFound):
+            method(ask["id"], "BTC/USD")
+    with pytest.raises(ccxt.AuthenticationError):
+        ccxt.qcx(gateway.create_config(1) | {"apiKey": "invalid"}).fetch_balance()
+
+
+def test_order_whose_response_is_lost_executes_once(gateway):
+    seller = ccxt.qcx(gateway.create_config(1))
+    seller.load_markets()
+    send_request = seller.fetch
+
+    def lose_response(*arguments):
+        seller.fetch = send_request
+        send_request(*arguments)
+        raise ccxt.RequestTimeout
+
+    seller.fetch = lose_response
+    order = seller.create_limit_sell_order("BTC/USD", 1, 100)
+    assert [row["id"] for row in seller.fetch_open_orders()] == [order["id"]]
+
+
+async def watch_until(watch_method, is_expected):
+    async with asyncio.timeout(60):
+        while not is_expected(result := await watch_method()):
+            pass
+    return result
+
+
+async def test_streams_and_fills_across_a_gateway_restart(cluster, gateway):
+    async with ccxt.pro.qcx(gateway.create_config(1)) as seller:
+        await seller.load_markets()
+        watches = [
+            seller.watch_orders(),
+            seller.watch_my_trades("BTC/USD"),
+            seller.watch_trades("BTC/USD"),
+        ]
+        orders, fills, trades = map(asyncio.create_task, watches)
+        # A connection answers these after the earlier subscriptions have started.
+        assert (await seller.watch_order_book("BTC/USD"))["asks"] == []
+        assert (await seller.watch_balance())["BTC"]["free"] == 10
+
+        ask = await seller.create_limit_sell_order("BTC/USD", 3, 100)
+        assert [order["id"] for order in await orders] == [ask["id"]]
+        await asyncio.to_thread(cluster.run_command, "order buy 1 BTC-USD -p 100 -a 2")
+        [[fill], [trade]] = await fills, await trades
+        assert [fill["id"], fill["side"], trade["side"]] == [trade["id"], "sell", "buy"]
+        assert [order["filled"] for order in await seller.watch_orders()] == [1]
+        await watch_until(
+            lambda: seller.watch_order_book("BTC/USD"), lambda book: book["asks"] == [[100, 2]]
+        )
+        await watch_until(lambda: seller.watch_ticker("BTC/USD"), lambda row: row["last"] == 100)
+        await watch_until(seller.watch_balance, lambda balance: balance["BTC"]["total"] == 9)
+        assert (await seller.watch_ohlcv("BTC/USD"))[-1][1:] == [100, 100, 100, 100, 1]
+        with pytest.raises(ccxt.BadRequest):
+            await seller.watch_ohlcv("BTC/USD", "7m")
+
+        fills = asyncio.create_task(seller.watch_my_trades("BTC/USD"))
+        await asyncio.to_thread(gateway.kill_process)
+        with pytest.raises(ccxt.NetworkError):
+            await fills
+        cluster.run_command("order buy 2 BTC-USD -p 100 -a 2")
+        gateway.start_process()
+        assert [fill["amount"] for fill in await seller.watch_my_trades("BTC/USD")] == [2]
