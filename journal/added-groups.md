@@ -47,6 +47,18 @@ The first version fetched, decoded and hashed each state after the freeze, as de
 
 The mirror replaced the download instead of adding to it: a replica that starts after the move copies a frozen engine, and has no block to execute. The state root omits keys, used numbers, waiting requests and
 controls, so a mirror's other state rests on determinism, as a replica's does, and on the operator's own source node, as the download did. A test compares the two snapshots byte for byte.
+The first version took about 1 s to decode and hash 21 shards of the `peak` profile, on a busy machine.
+
+The rest of the pause is a fixed number of network delays. The longest wait for a receipt in the simulator, with sealed requests, over 6 seeds at 200 orders/s:
+
+| one-way delay | without a move | with a move |
+| --- | --- | --- |
+| 0.1 ms | 5.4 ms | 17.0 ms |
+| 1 ms | 15.8 ms | 23.4 ms |
+| 15 ms | 109 ms | 123 ms |
+| 36 ms | 256 ms | 290 ms |
+
+A client keeps its connection to a node that only gains a group, and paces its logins at a waiting group, so that following the topology delays no request.
 
 ## Fair order across the move
 
