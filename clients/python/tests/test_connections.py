@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from signal import SIGKILL
+from signal import SIGHUP, SIGKILL
 
 import pytest
 from proxy import Proxy
@@ -134,6 +134,28 @@ async def test_set_topology_moves_a_pending_call_to_new_addresses(cluster, proxy
             client.set_topology(qcx.Topology({}))
         client.set_topology(qcx.Topology.from_file(cluster.directory / "topology.toml"))
         assert await read == qcx.Depth((), ())
+
+
+async def test_client_follows_the_topology_that_the_nodes_serve(cluster, proxy):
+    path = cluster.directory / "topology.toml"
+    async with await create_proxied_client(cluster, proxy) as client:
+        await client.get_depth(PAIR)
+        path.write_text(f"version = 1\n{path.read_text()}")
+        cluster.signal_nodes(SIGHUP, 0, 1, 2, 3)
+        proxy_disconnections = proxy.disconnection_count
+        async with asyncio.timeout(60):
+            while proxy.disconnection_count == proxy_disconnections:
+                await asyncio.sleep(0.05)
+        proxy.close()
+        assert await client.get_depth(PAIR) == qcx.Depth((), ())
+
+
+async def test_added_groups_of_a_topology_file_are_validated(cluster, client, tmp_path):
+    path = tmp_path / "added.toml"
+    text = (cluster.directory / "topology.toml").read_text()
+    path.write_text(f"version = 1\n{text}[[added_groups]]\ngroup = 20000\nshards = [99]\n")
+    with pytest.raises(ValueError, match="added group 20000 has shard 99"):
+        client.set_topology(qcx.Topology.from_file(path))
 
 
 async def test_connection_failures_are_logged_and_named_in_errors(cluster, caplog):
