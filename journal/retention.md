@@ -13,7 +13,7 @@ from its peers and failed `/ready` until then. [The guide](../docs/storage.md#re
 | a time instead of a height | Rejected. Files, gaps and backups are named by height. `qcx prune --height-at` converts. |
 
 A node applies the lower of the approved height and that of its older checkpoint, because a restart replays from there. So a
-mistaken approval cannot remove a batch that a node needs to run. The node deletes nothing itself: an approval alone loses no data.
+mistaken approval cannot remove a batch that a node needs to run. The node deletes nothing itself, but a replaced disk does not fetch the released batches.
 
 ## What an old ID gets
 
@@ -26,5 +26,8 @@ bound, and IDs that carry a time, which changes the API. Instead, a gateway that
 
 ## Limits
 
+- Peers serve no retained checkpoint, so a replaced disk cannot replay from the retention height. A model-run test replaced all four disks, after which nobody could audit that
+  range; the audit and the export also began later without saying so. The export now begins at the retention height, the audit warns, and the guide says to copy those files. The fix is a download
+  of them, which is a known issue.
 - A group whose shards have all moved away cannot receive a further approval.
 - The simulator does not prune. The tests use real processes: `crates/qcx/tests/cli/retention.rs`, and `pruning.test.js` for the gateway.

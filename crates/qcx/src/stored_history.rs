@@ -45,7 +45,7 @@ impl From<PathBuf> for SourceArguments {
 
 #[derive(clap::Args)]
 pub struct RangeArguments {
-    /// Start at this UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z [default: genesis, or the first checkpoint that pruning has left]
+    /// Start at this UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z [default: the retention height, or genesis]
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time, group = "start")]
     start_time: Option<Timestamp>,
     /// End before this UTC date or time [default: the last stored batch]
@@ -162,10 +162,7 @@ impl StoredHistory {
         );
         let first_height = match range.start_time {
             Some(time) => history.find_height_before(time)? + 1,
-            None => match range.first_height {
-                Some(height) => height.max(1),
-                None => history.find_first_replay_height()? + 1,
-            },
+            None => range.first_height.unwrap_or(history.retention_height()).max(1),
         };
         Ok(first_height.min(last_height + 1)..=last_height)
     }

@@ -261,6 +261,7 @@ impl Submission {
         match account.get_outcome(*shard, event.action.authorizer(), id).await {
             Ok(Some(_)) => Ok(()),
             Ok(None) => Err(Failure::new(failure.kind, format!("not sent, because {failure}"))),
+            Err(error) if error.is_pruned() => Err(describe_pruned_outcome(id)),
             Err(_) => Err(Failure {
                 kind: FailureKind::UnknownOutcome,
                 message: format!(
@@ -356,7 +357,9 @@ impl Submission {
             }
         });
         Ok(self.send_event().wait().map_err(|failure| match failure.kind {
-            FailureKind::UnknownOutcome => self.create_unknown_outcome(failure),
+            FailureKind::UnknownOutcome if failure.id.is_none() => {
+                self.create_unknown_outcome(failure)
+            }
             _ => failure,
         })?)
     }
@@ -373,6 +376,7 @@ impl Submission {
                     format!("the outcome is unknown: no receipt arrived in time{refusal}"),
                 );
             }
+            _ if error.is_pruned() => return describe_pruned_outcome(self.event.number),
             _ if error.is_outcome_unknown() => {
                 return Failure::new(FailureKind::UnknownOutcome, error);
             }
@@ -393,6 +397,14 @@ impl Submission {
         );
         Failure { kind: FailureKind::UnknownOutcome, message, id: Some(id) }
     }
+}
+
+fn describe_pruned_outcome(id: OrderNumber) -> Failure {
+    let message = format!(
+        "ID {id} never executes again, and the history with its outcome is pruned. A repetition \
+         gets this answer too, until an operator brings that history back"
+    );
+    Failure { kind: FailureKind::UnknownOutcome, message, id: Some(id) }
 }
 
 pub fn describe_receipt(session: &Session, execution: &Execution) -> Report {

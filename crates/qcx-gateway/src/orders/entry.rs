@@ -56,9 +56,11 @@ impl ShardFeed {
         self.index_change.notify_waiters();
     }
 
-    pub fn set_pruned_index(&self, index: u64) {
-        self.pruned_index.store(index, SeqCst);
+    /// Returns whether `index` is new.
+    pub fn set_pruned_index(&self, index: u64) -> bool {
+        let previous_index = self.pruned_index.swap(index, SeqCst);
         self.index_change.notify_waiters();
+        previous_index != index
     }
 
     /// Without the whole feed, the gateway cannot tell a new client order ID from an old one.

@@ -115,8 +115,12 @@ impl OrderEntry {
                     }
                 }
                 Err(GatewayError::Client(ClientError::PrunedUpdate(index))) => {
-                    tracing::error!(%account, %shard, index, "the account feed is pruned");
-                    feed.set_pruned_index(index);
+                    if feed.set_pruned_index(index) {
+                        tracing::error!(%account, %shard, index, "the account feed is pruned");
+                    }
+                    // Each refused call would otherwise start another round of lookups.
+                    tokio::time::sleep(SUBSCRIBE_RETRY_INTERVAL).await;
+                    continue;
                 }
                 Err(GatewayError::Client(ClientError::ReadTimeout(_))) => continue,
                 Err(GatewayError::Client(error)) => {

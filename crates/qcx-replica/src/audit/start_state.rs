@@ -13,11 +13,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 impl CertifiedHistory<'_> {
-    /// Returns the lowest height from which a replay needs no batch below the retention height.
-    pub fn find_first_replay_height(&self) -> Result<Height, AuditError> {
+    /// Returns the last height below the retention height from which a replay is still possible, or
+    /// else the first one from there on.
+    pub fn find_first_replay_height(&mut self) -> Result<Height, AuditError> {
         let mut min_height = self.retention_height();
         if min_height == 1 {
             return Ok(0);
+        }
+        let earlier_height =
+            self.find_checkpoint(0..=min_height - 1)?.map_or(0, |(height, _)| height);
+        match self.read_batch(earlier_height.max(1)) {
+            Err(AuditError::PrunedBatch { .. }) => {}
+            result => return result.map(|_| earlier_height),
         }
         let retained =
             FileName::list_files(&*self.disk)?.into_iter().filter_map(|name| match name {

@@ -204,6 +204,14 @@ impl CheckpointStage {
         self.published.publish_checkpoint(&self.context, manifest, file)?;
         self.committed_height = height;
         self.approved_retention_height = execution.find_retention_height();
+        if self.approved_retention_height > 1 {
+            tracing::warn!(
+                height,
+                retention_height = self.approved_retention_height,
+                "batches below this height can be audited only from a *.retained file; if this \
+                 disk and its archive have none, copy a peer's before another disk is replaced"
+            );
+        }
         // The peers may have pruned what lies above this replica's older checkpoint.
         self.report_retention_height(height, outbox);
         self.status.installed_count += 1;

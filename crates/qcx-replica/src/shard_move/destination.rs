@@ -256,7 +256,7 @@ impl DestinationExecution {
                     error => error.to_string(),
                 };
                 outbox.push(Effect::Halt(format!(
-                    "cannot load the final states of group {group}: {cause}. Copy the file {} from \
+                    "cannot load the final states of group {group}: {cause}. Copy {} and any *.recovered from \
                      that group's directory at a source into this follower's",
                     qcx_storage::names::FileName::FinalState
                 )));

@@ -71,7 +71,16 @@ fn audit_group<'a>(
     let max_height = match (arguments.is_from_checkpoint, arguments.range.has_start()) {
         (true, _) => last_height,
         (false, true) => first_height - 1,
-        (false, false) => history.find_first_replay_height()?.min(last_height),
+        (false, false) => {
+            let height = history.find_first_replay_height()?.min(last_height);
+            if height >= first_height {
+                print_notice(format_args!(
+                    "warning: the heights {first_height} to {height} of group {group} are not audited, because this node has no state from before them. \
+                     Another operator's *.retained files, copied into the group's directory, extend the audit"
+                ));
+            }
+            height
+        }
     };
     let mut audit = Audit::start(&mut history, max_height)?;
     let bar = create_progress_bar(last_height);

@@ -1,11 +1,11 @@
 use super::orders::describe_open_order;
 use crate::arguments::AccountArguments;
 use crate::context::Context;
-use crate::report::Report;
+use crate::report::{Report, print_notice};
 use crate::session::Session;
 use crate::submission::describe_receipt;
 use anyhow::{Result, ensure};
-use qcx_client::{Account, Execution};
+use qcx_client::{Account, ClientError, Execution};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::query::OrderStatus;
 use qcx_protocol::{OrderNumber, ShardId};
@@ -31,6 +31,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let (status, execution) = fetch_status(session, &account, shard, Authorizer::Account, id)?;
     ensure!(
         execution.is_some()
+            || matches!(status, OrderStatus::Open(_))
             || fetch_status(session, &account, shard, Authorizer::AccountManagement, id)?
                 .1
                 .is_none(),
@@ -76,6 +77,12 @@ fn fetch_status(
 ) -> Result<(OrderStatus, Option<Execution>)> {
     match session.read_shard(shard, || account.get_event_status(shard, authorizer, id))?.value {
         status @ (OrderStatus::Unused | OrderStatus::BelowFloor) => Ok((status, None)),
-        status => Ok((status, session.fetch_outcome(account, shard, authorizer, id)?)),
+        status => match session.fetch_outcome(account, shard, authorizer, id) {
+            Err(error) if error.downcast_ref().is_some_and(ClientError::is_pruned) => {
+                print_notice(format_args!("warning: the original outcome of ID {id} is pruned"));
+                Ok((status, None))
+            }
+            result => Ok((status, result?)),
+        },
     }
 }

@@ -107,6 +107,7 @@ fn convert_check_error(error: ClientError, transfer: &Transfer, may_be_repeated:
             FailureKind::Unavailable,
             format!("cannot read shard {destination} or shard {source}: {cause}"),
         ),
+        _ if error.is_pruned() => Failure::new(FailureKind::UnknownOutcome, error),
         _ if error.is_outcome_unknown() => Failure::new(
             FailureKind::Unavailable,
             format!("shard {source} did not answer the lookup of the transfer's ID"),

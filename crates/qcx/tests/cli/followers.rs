@@ -278,7 +278,11 @@ fn follower_of_an_added_group_starts_from_a_copy_of_its_final_states() {
     authorize_follower(&workspace, "follower.key");
     follower.override_config(&"groups = [20000]".parse().unwrap()).unwrap();
     let config = format!("--config {}", follower.config_path().display());
-    workspace.assert_error(&format!("node {config}"), 1, "Copy the file 00000000000000.state");
+    workspace.assert_error(
+        &format!("node {config}"),
+        1,
+        "Copy 00000000000000.state and any *.recovered",
+    );
 
     let get_path = |node: &Node| node.data_directory().join("group-20000/00000000000000.state");
     std::fs::copy(get_path(&cluster.nodes[4]), get_path(&follower)).unwrap();

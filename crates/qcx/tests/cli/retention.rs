@@ -53,6 +53,7 @@ fn pruned_id_gets_pruned_and_never_executes_again() {
     workspace.assert_error("admin prune-history 7 --below-height 1", 1, "no shard is in group 7");
     approve_retention_height(&workspace, &mut cluster);
     let config = format!("--config {}", cluster.nodes[0].config_path().display());
+    workspace.assert_result(&format!("audit {config}"), json!({"groups": [{"start_height": 0}]}));
     workspace.run_command(&format!("backup backups {config}"));
     workspace.assert_error(&format!("prune --move-to archive {config}"), 1, "the node's archive");
     std::fs::create_dir(workspace.get_path("cold")).unwrap();
@@ -66,10 +67,11 @@ fn pruned_id_gets_pruned_and_never_executes_again() {
     restart_nodes(&mut cluster.nodes);
     let balances = workspace.run_command("balance -a 1")["balances"].take();
     assert!(balances.is_array());
-    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned");
+    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
     assert_eq!(workspace.run_command("balance -a 1")["balances"], balances);
     place_orders(&workspace, 20..21, true);
     place_orders(&workspace, 21..22, false);
+    workspace.assert_result("status 1 BTC-USD -a 1", json!({"state": "open"}));
     workspace.assert_error("watch changes BTC-USD --from 1", 1, "pruned");
 
     for command in ["audit", "backup backups", "backup other", "doctor"] {
@@ -99,7 +101,7 @@ fn replaced_disk_and_restored_backup_need_no_pruned_batch() {
     }
     cluster.nodes[3].kill().unwrap();
     place_orders(&workspace, 20..21, true);
-    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned");
+    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
 }
 
 #[test]
@@ -109,7 +111,7 @@ fn files_that_return_from_cold_storage_are_served_again() {
     std::fs::create_dir(workspace.get_path("cold")).unwrap();
     run_on_nodes(&workspace, &cluster.nodes, "prune --move-to cold");
     restart_nodes(&mut cluster.nodes);
-    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned");
+    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
     let mut copy = std::process::Command::new("cp");
     copy.arg("-r").args([workspace.get_path("cold/."), workspace.get_path("archive")]);
     assert!(copy.status().unwrap().success());
@@ -118,4 +120,56 @@ fn files_that_return_from_cold_storage_are_served_again() {
     restart_nodes(&mut cluster.nodes[..1]);
     place_orders(&workspace, 1..2, true);
     run_on_nodes(&workspace, &cluster.nodes[..1], "audit --from-height 1");
+}
+
+/// Returns the retention height, and the `--config` option of node 0 after its disk is replaced.
+fn replace_disk_after_approval(workspace: &Workspace, cluster: &mut Cluster) -> (u64, String) {
+    let retention = "replica.checkpoints.retention_interval_ms = 1".parse().unwrap();
+    cluster.nodes[1].override_config(&retention).unwrap();
+    let height = approve_retention_height(workspace, cluster);
+    (0..10).for_each(|_| drop(workspace.run_command("deposit 1 BTC -a 3")));
+    let node = &mut cluster.nodes[0];
+    node.wipe().unwrap();
+    std::fs::create_dir(workspace.get_path("new-archive")).unwrap();
+    let archive = format!("archive.location = {:?}", workspace.get_path("new-archive"));
+    node.override_config(&archive.parse().unwrap()).unwrap();
+    node.start().and_then(|()| node.wait_until_ready(TIMEOUT)).unwrap();
+    (height, format!("--config {}", node.config_path().display()))
+}
+
+fn get_audit_start_height(workspace: &Workspace, config: &str) -> u64 {
+    workspace.run_command(&format!("audit {config}"))["groups"][0]["start_height"].as_u64().unwrap()
+}
+
+#[test]
+fn replaced_disk_exports_from_the_retention_height_and_audits_from_a_copied_checkpoint() {
+    let (workspace, mut cluster) = start_cluster();
+    let (height, config) = replace_disk_after_approval(&workspace, &mut cluster);
+    let expected = json!({"groups": [{"first_height": height}]});
+    workspace.assert_result(&format!("export orders -o reports {config}"), expected);
+    let output = workspace.create_command(&format!("audit {config}")).output().unwrap();
+    let notice = String::from_utf8(output.stderr).unwrap();
+    assert!(notice.contains(&format!("the heights {height} to")), "{notice}");
+
+    let initial_height = get_audit_start_height(&workspace, &config);
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    let archive = workspace.get_path(&format!("archive/{cluster_id}/operator-1/group-0"));
+    for entry in archive.read_dir().unwrap().map(Result::unwrap) {
+        if entry.path().extension().is_some_and(|extension| extension == "retained") {
+            let directory = cluster.nodes[0].data_directory().join("group-0");
+            std::fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
+        }
+    }
+    assert!(get_audit_start_height(&workspace, &config) < initial_height);
+}
+
+#[test]
+#[should_panic(expected = "the audit omits retained batches")]
+fn known_issue_replaced_disk_has_no_state_at_the_retention_height() {
+    let (workspace, mut cluster) = start_cluster();
+    let (height, config) = replace_disk_after_approval(&workspace, &mut cluster);
+    assert!(
+        get_audit_start_height(&workspace, &config) < height,
+        "the audit omits retained batches"
+    );
 }
