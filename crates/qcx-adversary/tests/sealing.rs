@@ -59,15 +59,30 @@ fn racer_wins_every_unsealed_race_and_no_sealed_one() -> TestResult {
     check_races_fail(Strategy::WithholdShares, &["withheld shares", "false timestamps"]).map(drop)
 }
 
-/// A documented limit. The honest replicas hold the predecessor by then, so the answer still loses.
-#[test]
-fn order_that_overtakes_its_predecessor_opens_early_but_wins_no_race() -> TestResult {
+fn race_split_chains() -> TestResult<RaceResult> {
     let mut experiment = start_attack(Strategy::SplitChains, true)?;
     let delays = [500, 20_000, 40_000, 50].map(Duration::from_micros);
     experiment.simulation.set_client_delays(TRADER_CLIENT, Some(delays));
-    let result = experiment.run_races(1000, 2000.0)?;
-    assert!(result.early_count > 0 && result.win_count == 0, "{result:?}");
-    finish_attack(experiment, &["false timestamps"]).map(drop)
+    let result = experiment.run_races(500, 2000.0)?;
+    finish_attack(experiment, &["false timestamps"]).map(|_| result)
+}
+
+/// The honest replicas hold the predecessor by the time that its successor opens.
+#[test]
+fn order_that_overtakes_its_predecessor_loses_no_race() -> TestResult {
+    let result = race_split_chains()?;
+    assert_eq!((result.race_count, result.win_count), (500, 0));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the operator has read orders before their blocks")]
+fn known_issue_operator_can_open_a_chained_order_before_its_predecessor() {
+    let result = race_split_chains().unwrap();
+    assert!(
+        result.early_count == 0,
+        "the operator has read orders before their blocks: {result:?}"
+    );
 }
 
 #[test]

@@ -16,7 +16,7 @@ pub(crate) const MANIFEST_FILE: &str = "cluster.toml";
 const AUTHORITY_KEY_COUNT: usize = 3;
 pub(crate) const AUTHORITY_THRESHOLD: u8 = 2;
 /// Whether a new venue seals its orders. See journal/sealing-in-clients.md.
-pub const IS_SEALED_BY_DEFAULT: bool = false;
+pub const IS_SEALED_BY_DEFAULT: bool = true;
 
 /// What `Cluster::create` writes.
 #[derive(Clone, Debug)]

@@ -60,7 +60,7 @@ pub struct Arguments {
 
 #[derive(Default, PartialEq, clap::Args)]
 pub struct SealingArguments {
-    /// Seal orders, so that no operator can read one before its position is final
+    /// Seal orders, so that no operator can read one before its position is final [default]
     #[arg(long = "sealed", conflicts_with = "is_unsealed")]
     is_sealed: bool,
     /// Let each operator read every order as it arrives
