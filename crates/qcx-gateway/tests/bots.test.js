@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
@@ -115,6 +116,14 @@ test("a drop copy has the orders of every interface", async (context) => {
   venue.runCommand(`cancel 2 BTC-USD -a ${SELLER} --id 3`);
   await session.assertAnswers("150=F|31=100", "150=4|37=0-1", "150=0|37=0-2", "150=4|37=0-2");
   await session.assertExchange("D", "11=order|55=BTC-USD|54=2|40=2|38=1|44=100", "150=8|37=NONE");
+
+  venue.runCommand(`order sell 1 BTC-USD -p 102 -a ${SELLER} --id 4`);
+  await session.assertAnswers("150=0|37=0-4");
+  await venue.gateway.sendSignal("SIGKILL");
+  venue.runCommand(`order buy 1 BTC-USD -p 102 -a ${BUYER}`);
+  await venue.startGateway();
+  const resumed = Object.assign(new FixClient(venue), { optionalTags: [11] });
+  await resumed.assertLogon(`34=${session.nextSequence}`, "35=A", "150=F|37=0-4|31=102");
 });
 
 test("cancel on disconnect", async (context) => {
@@ -142,4 +151,20 @@ test("cancel on disconnect", async (context) => {
   await openSession("shutdown", "|8013=Y");
   await venue.gateway.sendSignal("SIGTERM");
   await waitUntil(() => countOrders() === 0);
+});
+
+test("cancel on disconnect completes after an outage that exceeds the timeout", async (context) => {
+  const REQUEST_TIMEOUT_MS = 3000;
+  const venue = await Venue.start(context, (config) =>
+    config.replace(/(?<=request_timeout_ms = )\d+/, REQUEST_TIMEOUT_MS),
+  );
+  venue.runCommand(`order sell 1 BTC-USD -p 100 -a ${SELLER}`);
+  const session = new FixClient(venue);
+  await session.assertLogon("141=Y|8013=Y", "35=A");
+  await venue.killNodes(0, 1, 2, 3);
+  session.socket.destroy();
+  // An attempt ends at most 4 s after the request timeout.
+  await sleep(REQUEST_TIMEOUT_MS + 5000);
+  venue.runCommand("cluster up");
+  await waitUntil(() => venue.runCommand(`orders -a ${SELLER}`).open_orders.length === 0);
 });
