@@ -86,6 +86,8 @@ It reaches the next index only if a later read still shows the shortfall and the
 The double count went with the same check: after the read, a round asks for the outcome of every claim, and starts again if any has one. With indexes, a repetition on the same client would have counted as a second order and caused a
 second debit, so claims are counted by order ID. A gateway used to send an order whose funding had timed out, if the call had microseconds left. Such a call now expires.
 
+A model-run test then found that every market buy of a burst was priced at the best asks, so the last ones ran out of funds. A round now prices them, each behind the lots of the unanswered ones before it.
+
 Taking the first shards that answer would avoid the 500 ms, but two gateways would then choose different sources, and move the funds twice.
 
 ## Completion after a gateway's start

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { openConsole } from "./browser.js";
 import { stallShard, startCluster } from "./cells.js";
 import { FixClient } from "./fix_client.js";
-import { BUYER, FREE_PORTS, Venue, assertIncludes, createOrder } from "./harness.js";
+import { BUYER, FREE_PORTS, SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
 import { waitForAnswers } from "./proxy.js";
 
 const PAIR = "SOL-USD";
@@ -185,4 +185,21 @@ test("concurrent orders and their repetitions move exactly what they need", asyn
   assertIncludes(await first.sendRequest(BUYER, "GET", `balances?pair=${PAIR}`), {
     balances: [{ available: "0", reserved: "5000" }],
   });
+});
+
+test("each market buy of a burst is priced behind the earlier ones", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  for (let index = 0; index < 10; index++)
+    await venue.placeOrder(`${index}`, "sell", `${100 + 10 * index}`, "1", { pair: PAIR });
+  const stream = await venue.openStream(BUYER);
+  const ids = Array.from({ length: 10 }, (_, index) =>
+    stream.sendCall("place_order", createBid(`${index}`, { type: "market", price: undefined })),
+  );
+  const answers = await waitForAnswers(stream, ids);
+  stream.socket.close();
+  assert.deepEqual(
+    answers.map(({ result }) => result?.order.status),
+    Array(10).fill("filled"),
+  );
 });

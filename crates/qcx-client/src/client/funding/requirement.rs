@@ -4,6 +4,9 @@ use crate::{Account, ClientError, Pair};
 use qcx_protocol::event::{Action, Side};
 use qcx_protocol::market_data::DepthLevel;
 use qcx_protocol::{AssetId, ShardId};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::OnceLock;
 
 const MAX_PRICED_LEVELS: u32 = 1000;
 /// The book can move before a market buy executes.
@@ -13,9 +16,39 @@ const MARKET_BUY_MARGIN_PPM: u32 = 10_000;
 pub(super) struct Requirement {
     pub asset: AssetId,
     pub asset_name: String,
-    pub amount: u128,
-    /// Whether less than `amount` is of use, as it is to a market buy.
-    pub is_divisible: bool,
+    /// A market buy gets it from `price_market_buys`.
+    amount: OnceLock<u128>,
+    market_buy: Option<MarketBuy>,
+}
+
+struct MarketBuy {
+    pair: Pair,
+    lot_count: u128,
+    /// The fee and the margin.
+    rate_ppm: u32,
+}
+
+impl Requirement {
+    pub fn get_amount(&self) -> u128 {
+        *self.amount.get().expect("a batch is priced before its amounts are used")
+    }
+
+    /// Whether less than the amount is of use, as it is to a market buy.
+    pub fn is_divisible(&self) -> bool {
+        self.market_buy.is_some()
+    }
+}
+
+impl MarketBuy {
+    /// Earlier orders take at most `earlier_lot_count` lots of `asks` first.
+    fn compute_cost(&self, asks: &[DepthLevel], earlier_lot_count: u128) -> u128 {
+        let depth = asks.iter().map(|level| level.lot_count).fold(0, u128::saturating_add);
+        let end = depth.min(earlier_lot_count + self.lot_count);
+        let value =
+            sum_ask_values(asks, end) - sum_ask_values(asks, end.saturating_sub(self.lot_count));
+        let tick_lot_value = self.pair.tick_lot_value().unwrap_or_default().0;
+        add_rate(tick_lot_value.saturating_mul(value), self.rate_ppm)
+    }
 }
 
 fn add_rate(amount: u128, rate_ppm: u32) -> u128 {
@@ -52,20 +85,21 @@ impl Account {
         let tick_lot_value = market.tick_lot_value().unwrap_or_default().0;
         let stop_order = action.get_stop_order().filter(|_| operands.target.is_none());
         let funded_action = stop_order.map(|stop| Action::Place(stop.to_funded_order()));
-        let (side, amount, is_divisible) = match *funded_action.as_ref().unwrap_or(action) {
-            Action::BuyWithQuote { amount, .. } => (Side::Buy, amount.0, false),
+        let mut market_buy = None;
+        let (side, fixed_amount) = match *funded_action.as_ref().unwrap_or(action) {
+            Action::BuyWithQuote { amount, .. } => (Side::Buy, Some(amount.0)),
             Action::Place(order) => match (order.side, order.price, u128::from(order.quantity.0)) {
                 (Side::Sell, _, lot_count) => {
-                    (Side::Sell, market.lot_size.0.saturating_mul(lot_count), false)
+                    (Side::Sell, Some(market.lot_size.0.saturating_mul(lot_count)))
                 }
                 (Side::Buy, Some(price), lot_count) => {
                     let notional = tick_lot_value.saturating_mul(u128::from(price.0) * lot_count);
-                    (Side::Buy, add_rate(notional, maker_fee_ppm.max(taker_fee_ppm)), false)
+                    (Side::Buy, Some(add_rate(notional, maker_fee_ppm.max(taker_fee_ppm))))
                 }
                 (Side::Buy, None, lot_count) => {
-                    let asks = self.client.get_depth(pair, MAX_PRICED_LEVELS).await?.value.asks;
-                    let notional = tick_lot_value.saturating_mul(sum_ask_values(&asks, lot_count));
-                    (Side::Buy, add_rate(notional, taker_fee_ppm + MARKET_BUY_MARGIN_PPM), true)
+                    let rate_ppm = taker_fee_ppm + MARKET_BUY_MARGIN_PPM;
+                    market_buy = Some(MarketBuy { pair: pair.clone(), lot_count, rate_ppm });
+                    (Side::Buy, None)
                 }
             },
             _ => return Ok(None),
@@ -74,6 +108,28 @@ impl Account {
             Side::Buy => (market.quote, quote_name.clone()),
             Side::Sell => (market.base, base_name.clone()),
         };
-        Ok(Some(Requirement { asset, asset_name, amount, is_divisible }))
+        let amount = fixed_amount.map(OnceLock::from).unwrap_or_default();
+        Ok(Some(Requirement { asset, asset_name, amount, market_buy }))
+    }
+
+    /// Prices each market buy once, behind the earlier ones of its pair. `requirements` are in call
+    /// order, and include each order of the shard that may not have executed before this call.
+    pub(super) async fn price_market_buys(
+        &self,
+        requirements: Vec<&Requirement>,
+    ) -> Result<(), ClientError> {
+        let (mut lot_counts, mut books) = (BTreeMap::new(), BTreeMap::new());
+        for Requirement { amount, market_buy, .. } in requirements {
+            let Some(buy @ MarketBuy { pair, .. }) = market_buy else { continue };
+            let earlier_lot_count = lot_counts.entry(pair.pair).or_insert(0);
+            if amount.get().is_none() {
+                if let Entry::Vacant(entry) = books.entry(pair.pair) {
+                    entry.insert(self.client.get_depth(pair, MAX_PRICED_LEVELS).await?.value.asks);
+                }
+                amount.get_or_init(|| buy.compute_cost(&books[&pair.pair], *earlier_lot_count));
+            }
+            *earlier_lot_count += buy.lot_count;
+        }
+        Ok(())
     }
 }

@@ -38,7 +38,7 @@ impl<'a> ClaimedAmounts<'a> {
     /// Fails, and changes nothing, if the amount of the order's shard would exceed `limit`.
     fn add_order(&mut self, order: &'a PricedOrder, limit: u128) -> bool {
         let id = (order.shard, order.identity.get_id());
-        let amount = self.get_amount(order.shard).saturating_add(order.requirement.amount);
+        let amount = self.get_amount(order.shard).saturating_add(order.requirement.get_amount());
         if amount <= limit && self.order_ids.insert(id) {
             self.amounts.insert(order.shard, amount);
         }
@@ -73,19 +73,32 @@ impl<'a> Funding<'a> {
             let claimants = claims.list_orders();
             let funds = self.account.read_funds(*shard, Vec::new()).await?.value;
             let available = get_available(&funds, requirement.asset);
-            let (batch, mut claimed) =
-                (position.list_batch(claims), ClaimedAmounts::new(&claimants));
+            let batch = self.list_priced_batch(position, &claimants).await?;
+            let mut claimed = ClaimedAmounts::new(&claimants);
             let covered = batch.iter().take_while(|order| claimed.add_order(order, available));
             covered.for_each(PricedOrder::claim_escrow);
             if !self.first_order.is_ready() {
                 let snapshot = self.read_reachable_shards().await?;
-                let batch = position.list_batch(claims);
+                let batch = self.list_priced_batch(position, &claimants).await?;
                 if !self.remove_executed_orders(&snapshot, &claimants, &batch).await? {
                     self.move_shortfall(snapshot, &claimants, &batch).await?;
                 }
             }
         }
         Ok(())
+    }
+
+    async fn list_priced_batch(
+        &self,
+        position: &FundingPosition,
+        claimants: &[Arc<PricedOrder>],
+    ) -> Result<Vec<Arc<PricedOrder>>, ClientError> {
+        let batch = position.list_batch(&self.first_order.claims);
+        let orders = claimants.iter().filter(|order| order.shard == position.shard).chain(&batch);
+        self.account
+            .price_market_buys(Vec::from_iter(orders.map(|order| &order.requirement)))
+            .await?;
+        Ok(batch)
     }
 
     /// A shard that is slow, or that denies the read, is no source. Only the destination must answer.
@@ -186,16 +199,16 @@ impl<'a> Funding<'a> {
             // A market buy that lacks funds takes all the rest, so its successors wait for it.
             _ = batch
                 .iter()
-                .all(|order| claimed.add_order(order, limit) || !order.requirement.is_divisible);
+                .all(|order| claimed.add_order(order, limit) || !order.requirement.is_divisible());
             claimed.get_amount(destination)
         } else if is_snapshot_partial && !self.awaits_slow_shards {
             self.awaits_slow_shards = true;
             return Ok(());
-        } else if !requirement.is_divisible {
+        } else if !requirement.is_divisible() {
             // The shard rejects these orders.
             let unpaid = batch[..unpaid_count].iter();
             unpaid
-                .take_while(|order| !order.requirement.is_divisible)
+                .take_while(|order| !order.requirement.is_divisible())
                 .for_each(|order| order.mark_ready());
             return Ok(());
         } else if limit == expected_amount && uncredited_debits.is_empty() {
