@@ -35,6 +35,16 @@ A superseded entry says in its first line what replaced it.
 - [Longer rounds under a high request rate](round-length.md)
 - [Larger verification batches, and cached keys](verification-batches.md)
 - [Requests in shared buffers, and tables with cursors](request-buffers.md)
+- [Requests that only some replicas hold, on a slow network](attached-requests.md)
+- [Reading the clients around each seal](reads-around-the-seal.md)
+- [Ordering's wake-ups, eight groups and a round trip of 2 ms](ordering-wake-ups.md)
+
+## Sealed orders
+
+- [Attacks on the sealing design](sealing-attacks.md)
+- [Sealing in the replica](sealing-in-the-replica.md)
+- [Sealing in the SDK](sealing-in-clients.md)
+- [Review of sealing in the replica](review-of-sealing.md)
 
 ## Execution and matching
 
@@ -54,6 +64,10 @@ A superseded entry says in its first line what replaced it.
 - [Rolling upgrades](rolling-upgrades.md)
 - [A hot shard on two threads, and a cheaper engine](hot-shard.md)
 - [One balance: accounts enter shards by proof, and orders fund themselves](one-balance.md)
+- [Price protection](price-protection.md)
+- [Stops and brackets](stops.md)
+- [Fee tiers and maker rebates](fee-tiers.md)
+- [A depth index instead of scan limits](depth-index.md)
 
 ## Admission and isolation
 
@@ -63,6 +77,7 @@ A superseded entry says in its first line what replaced it.
 - [The cost of a request from the socket to ordering](request-intake.md)
 - [Review of message costs](message-cost-review.md)
 - [One overload controller that admits bursts](overload-controller.md)
+- [Flow control for replies, and shares by address](reply-flow-control.md)
 
 ## Nodes, groups and scaling
 
@@ -76,6 +91,9 @@ A superseded entry says in its first line what replaced it.
 - [Running on separate machines](separate-machines.md)
 - [Scaling of release 0.1.0](scaling-of-0.1.0.md)
 - [One state per replica decides readiness, and what a node admits](replica-states.md)
+- [Moving sets of shards with one plan](added-groups.md)
+- [One consensus instance per shard](fixed-cost-of-a-block.md)
+- [A million accounts](many-accounts.md)
 
 ## Storage and recovery
 
@@ -99,6 +117,10 @@ A superseded entry says in its first line what replaced it.
 - [A replaced disk votes from a checkpoint](voting-from-a-checkpoint.md)
 - [Index partitions bound the reads of an old lookup](index-partitions.md)
 - [Diagnosis from one node, and a package that never restarts](diagnosis-and-packaging.md)
+- [Followers](followers.md)
+- [Retention](retention.md)
+- [The cost of a long history](cost-of-a-long-history.md)
+- [The latency that checkpoints add](checkpoint-latency.md)
 
 ## Committee changes
 
@@ -121,6 +143,9 @@ A superseded entry says in its first line what replaced it.
 - [Thousands of clients](many-clients.md)
 - [Shard 0 registers accounts, and a deposit names its owner](account-registry.md)
 - [A pair's name selects the shard that decides it](pair-name-shards.md)
+- [Signing a burst on several threads](parallel-signing.md)
+- [When a denial is final](denied-requests.md)
+- [Resubmissions of events in flight](resubmissions.md)
 
 ## Gateway
 
@@ -156,6 +181,7 @@ A superseded entry says in its first line what replaced it.
 - [A latency budget in every report](latency-budget.md)
 - [Where the time goes after the first structural changes](remaining-latency.md)
 - [The load generator's share of the machine](load-generator-cost.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Tests and reviews
 
@@ -173,3 +199,6 @@ A superseded entry says in its first line what replaced it.
 - [A review of recovery, the request format and the replaced tests](review-of-recovery-and-formats.md)
 - [Record checks after the redesigns](record-checks-after-the-redesigns.md)
 - [Review of the speed and funding changes](review-of-the-speed-and-funding-changes.md)
+- [Reports, gateway data and controls in the conformance suite](go-live-conformance.md)
+- [A review of refunds, fences, view timeouts and the depth index](review-of-refunds-and-fences.md)
+- [Slow recoveries, a deadlock and three checks](slow-recoveries.md)

@@ -88,6 +88,9 @@ second debit, so claims are counted by order ID. A gateway used to send an order
 
 A model-run test then found that every market buy of a burst was priced at the best asks, so the last ones ran out of funds. A round now prices them, each behind the lots of the unanswered ones before it.
 
+The same test sent ten orders to two gateways at once. 8 of 20 accounts had an order rejected, and 9 moved too much. Each gateway batches other orders under another debit ID, and both count the same credit.
+The surplus came with the batches; the rejection needs only two clients, in either design. No client can end it alone. The shard must skip a funded order that lacks escrow instead of rejecting it, which is the first option above. That is open.
+
 Taking the first shards that answer would avoid the 500 ms, but two gateways would then choose different sources, and move the funds twice.
 
 ## Completion after a gateway's start

@@ -212,3 +212,27 @@ fn later_order_waits_for_a_slow_funding_and_another_cancellation_passes_it() {
     // The funded order has executed first, and spent the escrow of the cancelled one.
     assert_eq!(wait_for_outcome(later_call), Outcome::Rejected(RejectReason::InsufficientEscrow));
 }
+
+#[test]
+#[should_panic(expected = "the order ended as Rejected(InsufficientEscrow)")]
+fn known_issue_funded_orders_of_two_clients_count_on_the_same_funds() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    let other_client = connect_client(&fixture.cluster);
+    let other_trader = other_client.open_account(fixture.taker.id(), get_api_key());
+    assert_placed(trader.submit_funded_event(SHARD, create_buy(&fixture, 1, "100")).wait());
+    let mut order = Box::pin(trader.submit_funded_event(SHARD, create_buy(&fixture, 2, "100")));
+    let mut advance_order = || {
+        assert!(futures_util::FutureExt::now_or_never(&mut order).is_none());
+        std::thread::sleep(Duration::from_secs(1));
+    };
+    while get_available_usd(&other_trader, SHARD) == Amount::ZERO {
+        advance_order();
+    }
+    // This client now has the credit too, so the next step is the read that releases the order.
+    get_available_usd(&trader, SHARD);
+    advance_order();
+    get_available_usd(&trader, SHARD);
+    other_trader.submit_funded_event(SHARD, create_buy(&fixture, 3, "100")).wait().unwrap();
+    assert_placed(order.wait());
+}
