@@ -1,8 +1,10 @@
 """Writes protocol.json from the schema in docs/protocol.md. Needs `pip install blake3 pynacl`."""
 
 import copy
+import functools
 import hashlib
 import json
+import operator
 import random
 import re
 from pathlib import Path
@@ -221,6 +223,43 @@ def sign_statement(name, kind, statement):
     return derive_key(name).sign(build_signed_bytes(kind, statement)).signature
 
 
+def seal_request(parts):
+    """Returns the vector of `parts`, sealed with key checks for group 0 and epoch 200."""
+    subkeys = [compute_hash("subkey", bytes([seat])) for seat in range(4)]
+    salt, block_count = bytes(range(16)), 4
+    unsealed, header_size = encode_request(parts), 43 + len(encode_varint(parts[0]["account"]))
+
+    def pad_bytes(data, multiple):
+        return data + b"\x80" + bytes(-(len(data) + 1) % multiple)
+
+    def compute_tags(digest):
+        tags = (compute_hash("qcx/1/seal-tag", key + bytes(16) + digest) for key in partial_keys)
+        return b"".join(tag[:16] for tag in tags)
+
+    content = salt + bytes([len(parts) - 1]) + unsealed[header_size:]
+    commitment = compute_hash("qcx/1/seal-commitment", pad_bytes(content, 64))
+    partial_keys = [
+        compute_hash("qcx/1/seal-partial-key", subkey + commitment)[:16] for subkey in subkeys
+    ]
+    request_key = bytes(
+        functools.reduce(operator.xor, column) for column in zip(*partial_keys, strict=True)
+    )
+    keystream = b"".join(
+        compute_hash(
+            "qcx/1/seal-keystream", request_key + index.to_bytes(16, "little") + commitment
+        )
+        for index in range(block_count)
+    )
+    ciphertext = bytes(map(operator.xor, pad_bytes(content, len(keystream)), keystream))
+    event_count = sum(len(part["events"]) for part in parts)
+    signed = bytes([1 | 8 | 32, 0]) + unsealed[2:header_size] + bytes([0, event_count - 1])
+    signed += b"".join(map(encode_varint, [0, 200, block_count]))
+    signed += compute_tags(bytes(32)) + commitment
+    body = sign_statement("trader", "Request", signed) + signed + b"\0" + ciphertext
+    request = body + compute_tags(compute_hash("qcx/1/seal-body", pad_bytes(body, 64)))
+    return {"subkeys": [subkey.hex() for subkey in subkeys], "bytes": request.hex()}
+
+
 def sign_with_small_order_point(name, kind, statement):
     """Returns a signature whose R has order 2, so that only the cofactored equation holds."""
     key = derive_key(name)
@@ -397,6 +436,7 @@ def create_vectors():
             "digest": compute_hash("qcx/1/request", request_bytes).hex(),
             "frame": (len(payload).to_bytes(4, "little") + payload).hex(),
         },
+        "sealed_request": seal_request(parts),
         "legacy_request": {"request": request, "bytes": legacy_bytes.hex()},
     } | create_receipt_vectors()
 

@@ -133,6 +133,25 @@ fn request_has_the_documented_bytes_digest_and_frame() {
 }
 
 #[test]
+fn sealed_request_matches() {
+    let (vector, unsealed) = (&VECTORS["sealed_request"], &VECTORS["signed_request"]);
+    let parameters = sealing::SealParameters {
+        group: GroupId(0),
+        epoch: 200,
+        subkeys: &parse_value(&vector["subkeys"]),
+        salt: std::array::from_fn(|index| index as u8),
+        routing_shard: ShardId(0),
+        is_declared: false,
+        has_key_checks: true,
+        min_padded_bytes: 100,
+    };
+    let (parts, cluster_id) =
+        (parse_value::<Vec<_>>(&unsealed["parts"]), parse_value(&VECTORS["cluster_id"]));
+    let sealed = SignedRequest::seal_parts(&parts, &cluster_id, &parse_key(unsealed), &parameters);
+    assert_eq!(sealed.unwrap().as_bytes(), parse_hex(&vector["bytes"]));
+}
+
+#[test]
 fn request_of_format_1_decodes_and_verifies() {
     let (vector, cluster_id) = (&VECTORS["legacy_request"], parse_value(&VECTORS["cluster_id"]));
     let signed = SignedRequest::from_bytes(&parse_hex(&vector["bytes"])).unwrap();
