@@ -16,7 +16,8 @@ def to_text(value: Any, wire_type: Any = None) -> Any:
     if isinstance(value, bytes):
         return list(value) if wire_type is bytes else value.hex()
     if isinstance(value, tuple):
-        return [to_text(element) for element in value]
+        element_type = bytes if get_args(wire_type) == (bytes, ...) else None
+        return [to_text(element, element_type) for element in value]
     if isinstance(value, Decimal):
         return f"{value:f}"
     if isinstance(value, StrEnum):
