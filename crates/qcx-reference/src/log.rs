@@ -27,7 +27,10 @@ pub fn is_recorded_as(sent: &Event, executed: &Event, bot: Option<u8>) -> bool {
     match sent.envelope.bot {
         Some(_) => bot == sent.envelope.bot && sent.executes_as(executed),
         None => {
-            sent == executed && (bot.is_none() || sent.action.authorizer() != Authorizer::Account)
+            // The SDK adds a stream position, which the record omits.
+            let is_streamed = sent.envelope.stream.is_some() && sent.executes_as(executed);
+            (sent == executed || is_streamed)
+                && (bot.is_none() || sent.action.authorizer() != Authorizer::Account)
         }
     }
 }
@@ -210,5 +213,23 @@ impl ClientLog {
             target.reads.chunks.extend(source.reads.chunks);
             target.delayed_events.extend(source.delayed_events);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::event::Action;
+    use qcx_protocol::stream::StreamPosition;
+
+    #[test]
+    fn record_of_a_streamed_event_has_its_action_without_the_position() {
+        let [executed, other] = [0, 1].map(|pair| {
+            Event::new(OrderNumber(1), Action::CancelAll { pair: qcx_protocol::PairId(pair) })
+        });
+        let mut sent = executed.clone();
+        sent.envelope.stream = Some(StreamPosition { stream: 1, index: 1, after: None });
+        assert!(is_recorded_as(&sent, &executed, None));
+        assert!(!is_recorded_as(&sent, &other, None));
     }
 }

@@ -22,6 +22,12 @@ pub const LIVENESS_LIMIT: Duration = Duration::from_secs(2);
 /// Limits the waits for which no time is promised. It covers several of the SDK's retries.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Whether the event needs a later rules version than the genesis has.
+fn may_be_unsupported(record: &SubmissionRecord, config: &SimulationConfig) -> bool {
+    let min_rules = record.event.action.get_min_rules_version();
+    min_rules.map(|rules| rules.to_number()) > Some(config.genesis_format_version)
+}
+
 impl Simulation {
     fn list_running_honest_nodes(&self, group: GroupId) -> Vec<NodeIndex> {
         let nodes = (0..self.nodes.len()).filter(|&node| {
@@ -97,7 +103,9 @@ impl Simulation {
             let pending: Vec<_> =
                 client.submissions.iter().filter(|record| record.result.is_none()).collect();
             if !client.pending_reads.is_empty()
-                || pending.iter().any(|record| !record.may_be_unauthorized)
+                || !pending.iter().all(|record| {
+                    record.may_be_unauthorized || may_be_unsupported(record, &self.config)
+                })
             {
                 return Duration::ZERO;
             }
@@ -310,10 +318,8 @@ impl Simulation {
                 );
                 let is_denied =
                     is_unauthorized || failure == Some(&SubmissionFailure::OutcomeInaccessible);
-                let min_rules = record.event.action.get_min_rules_version();
                 // After a retry, the SDK cannot exclude that a copy executed under later rules.
-                let is_unsupported = min_rules.map(|rules| rules.to_number())
-                    > Some(self.config.genesis_format_version)
+                let is_unsupported = may_be_unsupported(record, &self.config)
                     && (is_timeout
                         || failure
                             == Some(&SubmissionFailure::TagRefused(SkipCause::UnsupportedEvent)));

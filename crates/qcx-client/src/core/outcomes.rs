@@ -144,7 +144,7 @@ impl ClientCore {
             // Only that submission's own record shows whether it is a duplicate.
             if !is_outcome_lookup
                 && let Some(SentSubmission { submission, first_sent_at, sent_at, .. }) =
-                    self.submissions.take_used(&self.context, id)
+                    self.submissions.take_used(&self.context, id, Some(&event.action))
             {
                 self.recent_outcomes.record_update(id.space, submission.key, certified);
                 let mut execution =
@@ -218,7 +218,7 @@ impl ClientCore {
             && let Some(digest) =
                 self.submissions.find_standalone_tag(EventId { space, number }, event_tag)
             && let Some(sent) =
-                self.submissions.take_denied(&self.context, EventId { space, number }, digest)
+                self.submissions.take_denied(&self.context, EventId { space, number }, None, digest)
         {
             let result = Err(SubmissionFailure::TagRecorded { feed_index });
             self.context.complete_submission(shard, sent.submission.id, result);
@@ -261,7 +261,8 @@ impl ClientCore {
                         | SkipCause::StaleTagCount
                         | SkipCause::PredecessorSkipped
                 );
-                match self.submissions.take_denied(&self.context, id, *request) {
+                match self.submissions.take_denied(&self.context, id, Some(&event.action), *request)
+                {
                     Some(sent) if sent.was_retried && !is_permanent => {
                         self.start_expiry_check(id, sent, DetachCause::TagRefused(*cause));
                     }
@@ -277,7 +278,8 @@ impl ClientCore {
                 }
             }
             SkipCause::Unauthorized => {
-                match self.submissions.take_denied(&self.context, id, *request) {
+                match self.submissions.take_denied(&self.context, id, Some(&event.action), *request)
+                {
                     Some(sent) if sent.was_retried => {
                         self.start_expiry_check(id, sent, DetachCause::Unauthorized);
                     }
@@ -301,7 +303,7 @@ impl ClientCore {
 
     /// `epoch` is that of the certificate that shows the use, if there is one.
     fn on_number_used(&mut self, id: EventId, cause: DetachCause, epoch: Option<Epoch>) {
-        let Some(sent) = self.submissions.take_used(&self.context, id) else { return };
+        let Some(sent) = self.submissions.take_used(&self.context, id, None) else { return };
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
         let timeout_at = deadline + self.context.config.expiry_check_timeout;
         let key = sent.submission.key;

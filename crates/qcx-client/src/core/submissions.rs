@@ -10,7 +10,7 @@ use super::shrink_table;
 use super::signing::{Draft, DraftClass, SigningJob, count_joinable_drafts};
 use super::types::*;
 use foldhash::HashMap;
-use qcx_protocol::event::Authorizer;
+use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::tag::Tag;
 use qcx_protocol::*;
@@ -252,8 +252,13 @@ impl Submissions {
     }
 
     /// Removes the oldest sent submission of a number that is used.
-    pub fn take_used(&mut self, context: &Context, event: EventId) -> Option<SentSubmission> {
-        self.take_submission(context, event, None)
+    pub fn take_used(
+        &mut self,
+        context: &Context,
+        event: EventId,
+        action: Option<&Action>,
+    ) -> Option<SentSubmission> {
+        self.take_submission(context, event, action, None)
     }
 
     /// Returns the digest of the sent request in which `event` records only `tag`.
@@ -266,10 +271,11 @@ impl Submissions {
         &mut self,
         context: &Context,
         event: EventId,
+        action: Option<&Action>,
         digest: Digest,
     ) -> Option<SentSubmission> {
         self.activate_digest_index(context.now);
-        let sent = self.take_submission(context, event, Some(digest))?;
+        let sent = self.take_submission(context, event, action, Some(digest))?;
         self.update_pipeline(event.space, |pipeline, _| {
             pipeline.schedule_successor_retries(context.now, &sent.submission)
         });
@@ -280,10 +286,11 @@ impl Submissions {
         &mut self,
         context: &Context,
         event: EventId,
+        action: Option<&Action>,
         digest: Option<Digest>,
     ) -> Option<SentSubmission> {
         let sent = self.update_pipeline(event.space, |pipeline, digests| {
-            pipeline.take_submission(event, digest, digests)
+            pipeline.take_submission(event, action, digest, digests)
         })??;
         if sent.was_throttled {
             self.get_retry_budget(context, event.space).record_success();

@@ -235,3 +235,14 @@ fn unsupported_event_fails_with_its_cause_and_does_not_delay_its_successor() {
     assert_eq!(venue.get_failure(unsupported), expected);
     assert_eq!(venue.get_execution(successor).event().number, OrderNumber(2));
 }
+
+#[test]
+fn order_that_shares_its_number_and_request_with_a_skipped_event_gets_its_execution() {
+    let mut venue = Venue::new();
+    let later_event = Event::new(OrderNumber(1), qcx_protocol::testing::create_echo_action(5));
+    let [unsupported, order] = [later_event, create_buy(1)].map(|event| venue.submit_event(event));
+    venue.run_milliseconds(100);
+    assert_eq!(venue.get_execution(order).event(), &create_buy(1));
+    let expected = SubmissionFailure::TagRefused(SkipCause::UnsupportedEvent);
+    assert_eq!(venue.get_failure(unsupported), expected);
+}

@@ -371,9 +371,11 @@ impl Pipeline {
     }
 
     /// Removes the oldest sent submission of `event`, from the request `digest` if one is given.
+    /// If that request has the number twice, `action`, from the shard's record, selects the event.
     pub fn take_submission(
         &mut self,
         event: EventId,
+        action: Option<&Action>,
         digest: Option<Digest>,
         digests: &mut DigestIndex,
     ) -> Option<SentSubmission> {
@@ -381,7 +383,12 @@ impl Pipeline {
             Some(digest) => digests.find_serial(digest, event.space)?,
             None => self.requests.find_number(event.number)?,
         };
-        let index = self.requests[serial].find_submission(event.number)?;
+        let request = &self.requests[serial];
+        let is_recorded = |sent: &Submission| {
+            sent.event.number == event.number && Some(&sent.event.action) == action
+        };
+        let index = (request.submissions.iter().position(is_recorded))
+            .or_else(|| request.find_submission(event.number))?;
         (self.retry_count, self.timeout_count) = (0, 0);
         Some(self.remove_submission(serial, index, digests))
     }
