@@ -58,6 +58,21 @@ The rest of the pause is a fixed number of network delays. The longest wait for 
 | 15 ms | 109 ms | 123 ms |
 | 36 ms | 256 ms | 290 ms |
 
+With real processes: `qcx-lab procedure add-cell --profile peak --groups 1 --sealed --rate 60000`, three runs of each commit, with all 12 nodes and the load generator on one 32-core AMD EPYC machine.
+A run includes both moves of 2,000,000 resting orders, a killed operator and a rolling restart. Other changes also lie between the two commits.
+
+| | download after the freeze (ea02f19a) | mirror and copies (4d18f3d4) |
+| --- | --- | --- |
+| longest wait | 1,329, 769, 745 ms | 335, 294, 405 ms |
+| longest wait after the first 2 s | 1,329, 769, 745 ms | 202, 233, 231 ms |
+| p99 | 1,114, 587, 603 ms | 184, 180, 166 ms |
+| p50 | 10, 9, 9 ms | 17, 20, 18 ms |
+| overtakes beyond 2 ms | 81,320, 45,882, 43,838 | 0, 23, 0 |
+| largest gap of an overtake | 1,184, 655, 623 ms | 1.5, 4.2, 1.3 ms |
+
+**The target of 250 ms is missed.** The longest waits are now in the first 2 s, while eight nodes start and copy their shards on the same machine, and the generator itself lags by up to 211 ms.
+Separate machines were not measured. The cause of the higher median was not isolated; the mirrors execute each block a second time on the same cores.
+
 A client keeps its connection to a node that only gains a group, and paces its logins at a waiting group, so that following the topology delays no request.
 
 ## Fair order across the move
