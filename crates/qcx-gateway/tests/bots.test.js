@@ -55,6 +55,7 @@ test("REST and WebSocket requests of bots", async (context) => {
   await context.test("without a pair, all pairs are cancelled once for each ID", async () => {
     await placeInBothShards("first");
     assertIncludes(await send("DELETE", "orders?deadline=2100-01-01T00:00:00Z"), INVALID_REQUEST);
+    assertIncludes(await send("DELETE", "orders", { pair: "BTC-USD" }), INVALID_REQUEST);
     assertIncludes(await send("DELETE", "orders?client_order_id=all"), { cancelled_count: 2 });
     await placeInBothShards("second");
     assertIncludes(await send("DELETE", "orders?client_order_id=all"), { cancelled_count: 2 });
@@ -167,4 +168,22 @@ test("cancel on disconnect completes after an outage that exceeds the timeout", 
   await sleep(REQUEST_TIMEOUT_MS + 5000);
   venue.runCommand("cluster up");
   await waitUntil(() => venue.runCommand(`orders -a ${SELLER}`).open_orders.length === 0);
+});
+
+test("cancel on disconnect reaches a halted pair when it resumes, and no later order", async (context) => {
+  const venue = await Venue.start(context);
+  const listPairs = () =>
+    venue.runCommand(`orders -a ${SELLER}`).open_orders.map(({ pair }) => pair);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  for (const pair of ["BTC-USD", "SOL-USD"])
+    venue.runCommand(`order sell 1 ${pair} -p 100 -a ${SELLER}`);
+  const session = new FixClient(venue);
+  await session.assertLogon("141=Y|8013=Y", "35=A");
+  venue.runCommand("admin set-rules BTC-USD --status halted");
+  session.socket.destroy();
+  await waitUntil(() => listPairs().length === 1);
+  venue.runCommand(`order sell 1 SOL-USD -p 100 -a ${SELLER}`);
+  venue.runCommand("admin set-rules BTC-USD --status open");
+  await waitUntil(() => !listPairs().includes("BTC-USD"));
+  assert.deepEqual(listPairs(), ["SOL-USD"]);
 });

@@ -79,3 +79,13 @@ test("price protection", async (context) => {
     assert.equal(stream.listMessages("depth").length, 2);
   });
 });
+
+test("the listed band follows the time in a shard without events", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand("admin set-protection BTC-USD --band-percent 10 --band-window 4s");
+  for (const price of ["100", "110"]) await venue.placeOrder(`ask-${price}`, "sell", price, "1");
+  await venue.placeOrder("sweep", "buy", "110", "2");
+  const readBand = async () =>
+    (await venue.sendRequest(SELLER, "GET", "markets?pair=BTC-USD")).markets[0].dynamic_band;
+  await waitUntil(async () => `${await readBand()}` === "99,121");
+});

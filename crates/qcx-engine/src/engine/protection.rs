@@ -4,6 +4,7 @@ use super::{ActionResult, ShardEngine, reject_if};
 use crate::market::MarketIndex;
 use crate::matching::Taker;
 use crate::protection::ProtectionState;
+use qcx_protocol::Timestamp;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::{Order, Side, TimeInForce};
 use qcx_protocol::outcome::{Outcome, RejectReason};
@@ -42,9 +43,13 @@ impl ShardEngine {
         }
     }
 
-    pub(super) fn describe_protection(&self, market: MarketIndex) -> PairProtection {
+    pub(super) fn describe_protection(
+        &self,
+        market: MarketIndex,
+        time: Timestamp,
+    ) -> PairProtection {
         let state = self.get_protection(market);
-        let mean = state.compute_mean(self.time).filter(|_| state.protection.band_ppm > 0);
+        let mean = state.compute_mean(time).filter(|_| state.protection.band_ppm > 0);
         let band = mean.map(|(mean, _)| state.compute_band(mean));
         PairProtection { protection: state.protection, band }
     }

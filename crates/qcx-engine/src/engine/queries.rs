@@ -11,7 +11,9 @@ use qcx_protocol::message::FeedReader;
 use qcx_protocol::pair_name::ReservedName;
 use qcx_protocol::query::*;
 use qcx_protocol::stop::DetailedOrder;
-use qcx_protocol::{AccountId, Amount, OrderNumber, Price, PublicKey, Quantity, Sequence};
+use qcx_protocol::{
+    AccountId, Amount, OrderNumber, Price, PublicKey, Quantity, Sequence, Timestamp,
+};
 
 fn limit_row_count(max_count: u32) -> usize {
     max_count.min(MAX_QUERY_ROWS) as usize
@@ -54,8 +56,18 @@ impl ShardEngine {
         is_approver || self.can_read(account, key)
     }
 
-    /// The caller has checked that the client holds the key that an account query names.
+    /// Answers at the time of the shard's latest event.
     pub fn answer_query(&self, query: &Query) -> Result<QueryResult, QueryError> {
+        self.answer_query_at(query, self.time)
+    }
+
+    /// The caller has checked that the client holds the key that an account query names. A dynamic
+    /// band moves with the consensus `time` even if the shard has no event.
+    pub fn answer_query_at(
+        &self,
+        query: &Query,
+        time: Timestamp,
+    ) -> Result<QueryResult, QueryError> {
         let find_market = |pair| self.markets.find_pair(pair).ok_or(QueryError::UnknownPair);
         match *query {
             Query::Depth { pair, max_levels } => {
@@ -69,7 +81,7 @@ impl ShardEngine {
                 }))
             }
             Query::Markets => Ok(QueryResult::Markets(self.get_markets())),
-            Query::Catalog => Ok(QueryResult::Catalog(self.get_catalog())),
+            Query::Catalog => Ok(QueryResult::Catalog(self.get_catalog(time.max(self.time)))),
             Query::Controls => Ok(QueryResult::ShardControls(self.get_controls())),
             Query::FeedIndexes(ref readers) => {
                 let get_index = |&FeedReader { account, ref key }| {
@@ -140,14 +152,14 @@ impl ShardEngine {
         ShardMarkets { assets: assets.collect(), listings }
     }
 
-    fn get_catalog(&self) -> ShardCatalog {
+    fn get_catalog(&self, time: Timestamp) -> ShardCatalog {
         let reserved_names = (self.reserved_names.iter())
             .map(|(name, &shard)| ReservedName { name: name.clone(), shard });
         let markets = self.markets.list_indexes();
         ShardCatalog {
             markets: self.get_markets(),
             reserved_names: reserved_names.collect(),
-            protections: markets.map(|market| self.describe_protection(market)).collect(),
+            protections: markets.map(|market| self.describe_protection(market, time)).collect(),
             feed_index: self.market_feed_index,
         }
     }

@@ -9,6 +9,7 @@ use crate::orders::{Completion, OrderReference, OrderState, Request, check_order
 use crate::services::Services;
 use crate::values::{OrderId, ReceiptId, Time, iter_shards};
 use axum::body::Bytes;
+use axum::extract::rejection::BytesRejection;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::try_join_all;
 use qcx_protocol::controls::AccountControls;
@@ -74,7 +75,14 @@ pub async fn cancel_all_orders(
     services: SharedServices,
     Authenticated(principal): Authenticated,
     Query(query): Query<CancelAllOrders>,
+    body: Result<Bytes, BytesRejection>,
 ) -> ApiResult<Response> {
+    // A `pair` in an ignored body would widen the cancellation to all pairs.
+    if !body.is_ok_and(|body| matches!(body.trim_ascii(), b"" | b"{}")) {
+        return Err(to_invalid_request(
+            "DELETE /orders takes no body; pass pair and client_order_id in the query",
+        ));
+    }
     Ok(match query.into_cancellation()? {
         MassCancellation::OnePair(request) => {
             execute_request(&services, &principal, *request).await?.into_response()

@@ -134,7 +134,7 @@ pub(super) enum Activation {
 }
 
 pub struct OrderEntry {
-    pub(super) sdk: Client,
+    pub sdk: Client,
     pub(super) accounts: AccountTable,
     pub(super) activations: mpsc::UnboundedSender<Activation>,
     /// By shard.

@@ -301,7 +301,7 @@ impl ReadQueue {
                 caller.refuse_call(RefusalCause::UnknownShard, outbox);
                 continue;
             };
-            let (sequence, result) = (engine.sequence(), engine.answer_query(&read.query));
+            let (sequence, result) = (engine.sequence(), engine.answer_query_at(&read.query, time));
             let answer = Box::new(ReadAnswer { epoch, read, height, time, sequence, result });
             let encoding = codec::encode(&answer);
             self.unsigned_byte_count += encoding.len();
