@@ -235,6 +235,8 @@ fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> SimulationConfig {
     };
     config.network.is_reordering = rng.random_bool(0.3);
     config.replica.ordering.min_compact_entry_count = [0, 0, 128][(config.seed % 3) as usize];
+    config.replica.ordering.min_unsealing_job_requests =
+        [1, 2, 256][(config.seed / 7 % 3) as usize];
     config.replica.ordering.order_votes = !config.seed.is_multiple_of(5);
     config.replica.history.segment_bytes = choose_value(rng, &[32 << 10, 128 << 10, 1 << 20]);
     config.replica.history.min_stream_batch_count = [4, 16, 256, 4][(config.seed % 4) as usize];

@@ -27,6 +27,8 @@ pub struct OrderingConfig {
     pub relay_delay_us: u64,
     /// Whether to commit a block without waiting for its child; see journal/commit-path.md.
     pub order_votes: bool,
+    /// A sealed block with this many requests is hashed by a job, whose two wake-ups a smaller one saves.
+    pub min_unsealing_job_requests: usize,
     /// From this round trip between operators on, a leader proposes before its parent has a QC. That
     /// doubles the block rate; see journal/wide-area-latency.md.
     pub min_optimistic_round_trip_us: u64,
@@ -78,6 +80,7 @@ impl Default for OrderingConfig {
             min_compact_entry_count: 128,
             relay_delay_us: 1000,
             order_votes: true,
+            min_unsealing_job_requests: 256,
             min_optimistic_round_trip_us: 3000,
             min_hedged_round_trip_us: 8000,
             min_view_timeout_ms: 5,

@@ -30,6 +30,8 @@ pub enum OrderingInput {
     WallClockOffset(ClockOffset),
     /// From verification: fetched requests, each with whether its signature is valid.
     Verified(Vec<(RelayedRequest, bool)>),
+    /// From this stage's jobs.
+    Unsealing(Box<super::UnsealingResult>),
     Peer(OperatorId, OrderingMessage),
     /// From the driver: the connection to a peer opened or closed. Only a hint.
     PeerLink {

@@ -55,4 +55,4 @@ pub use hedging::HedgedMessage;
 pub use interface::*;
 pub use message::{HealthFlags, Heartbeat, LatestStatements, OrderingMessage, Proposal};
 pub use stage::Ordering;
-pub use unsealing::VerdictProof;
+pub use unsealing::{UnsealingResult, VerdictProof};

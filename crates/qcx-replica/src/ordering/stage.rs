@@ -595,6 +595,7 @@ impl Stage for Ordering {
                 env.pacing.set_active_group_count(group_count)
             }
             OrderingInput::Verified(requests) => self.apply_verdicts(requests),
+            OrderingInput::Unsealing(result) => self.unsealer.apply_result(env, *result),
             OrderingInput::Peer(sender, message) => self.receive_peer_message(sender, message),
             OrderingInput::PeerLink { peer, is_connected: true } => self.send_heartbeats(&[peer]),
             OrderingInput::PeerLink { peer, is_connected: false } => {
@@ -644,7 +645,9 @@ impl Stage for Ordering {
         }
         self.commit_blocks();
         self.unsealer.poll(&mut self.env, &mut self.chain, &self.store, self.consensus.tree());
-        self.poll_chain_sync();
+        if !self.unsealer.is_running(self.consensus.tree().root()) {
+            self.poll_chain_sync();
+        }
         self.poll_recovery();
         if self.consensus.is_voting() {
             self.poll_voting();

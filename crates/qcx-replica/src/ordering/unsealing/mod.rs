@@ -5,9 +5,11 @@
 //! very block, or once the block is committed.
 
 mod key_handover;
+mod prepared_block;
 mod reports;
 mod verdict_proof;
 
+pub use prepared_block::UnsealingResult;
 pub use verdict_proof::VerdictProof;
 
 use super::committed_chain::CommittedChain;
@@ -19,10 +21,13 @@ use super::{CertifiedBlock, OrderingMessage};
 use crate::ReplicaContext;
 use crate::execution::MAX_HEADERS_PER_MESSAGE;
 use key_handover::{KeyHandover, is_sealing};
+use prepared_block::PreparedBlock;
 use qcx_consensus::{BlockId, BlockTree, QuorumCertificate, View};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::sealing::{BlockContext, BlockOpener, BlockShares, PairKey, RequestKeys};
-use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::sealing::{
+    BlockContext, BlockOpener, BlockShares, MasterKeys, PairKey, RequestKeys,
+};
+use qcx_protocol::{Epoch, Height, OperatorId, SignedRequest, Timestamp};
 use reports::Reports;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,17 +40,6 @@ const MAX_PREPARED_BLOCK_COUNT: usize = 2 * MAX_LOOKAHEAD_BLOCK_COUNT;
 const MAX_SERVED_KEY_COUNT: usize = 8192;
 /// Reading a request's key costs about as much as sending this many bytes.
 const SERVICE_BYTES_PER_KEY: usize = 64;
-
-/// In the order of the peers. Each is empty if the block has no sealed request.
-type PeerShares = [BlockShares; OPERATOR_COUNT - 1];
-
-struct PreparedBlock {
-    opener: BlockOpener,
-    shares: PeerShares,
-    is_released: bool,
-    /// Whether no peer has reported anything since the verdict rule last found the block incomplete.
-    is_waiting: bool,
-}
 
 pub(super) struct Unsealer {
     keys: KeyHandover,
@@ -112,7 +106,7 @@ impl Unsealer {
     /// Also merges a block without sealed requests, which takes that work out of its commit.
     fn prepare_from_pool(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
         chain: &mut CommittedChain,
         store: &RequestStore,
         tree: &BlockTree,
@@ -127,49 +121,51 @@ impl Unsealer {
             && let Some(requests) =
                 preview.keys().iter().map(|key| store.get_request(key)).collect::<Option<Vec<_>>>()
         {
-            self.prepare_block(env, block, &create_context(env, qc, preview.horizon()), &requests);
+            self.prepare_block(env, (block, create_context(env, qc, preview.horizon())), &requests);
         }
     }
 
-    /// Returns `None` if it lacks master keys.
-    fn create_opener(
+    /// Returns the master keys that `requests` need, unless one is missing.
+    fn find_epoch_keys(
         &mut self,
         env: &Environment,
         context: &BlockContext,
         requests: &[&SignedRequest],
-    ) -> Option<(BlockOpener, PeerShares)> {
+    ) -> Option<Vec<MasterKeys>> {
         let mut epochs = BTreeSet::new();
         epochs.extend(requests.iter().filter_map(|request| context.find_key_epoch(request)));
         let epochs = epochs.into_iter().filter(|&epoch| is_sealing(env, epoch));
         let epoch_keys = Vec::from_iter(epochs.map(|epoch| self.keys.find_master_keys(env, epoch)));
-        let epoch_keys = epoch_keys.into_iter().collect::<Option<Vec<_>>>()?;
-        Some(BlockOpener::new(env.operator, context, &epoch_keys, requests))
+        epoch_keys.into_iter().collect()
     }
 
     fn prepare_block(
         &mut self,
-        env: &Environment,
-        block: BlockId,
-        context: &BlockContext,
+        env: &mut Environment,
+        (block, context): (BlockId, BlockContext),
         requests: &[&SignedRequest],
     ) {
-        let Some((opener, shares)) = self.create_opener(env, context, requests) else { return };
+        let Some(epoch_keys) = self.find_epoch_keys(env, &context, requests) else { return };
         if self.prepared.len() == MAX_PREPARED_BLOCK_COUNT {
             self.prepared.pop_first();
         }
-        let prepared = PreparedBlock { opener, shares, is_released: false, is_waiting: false };
-        self.prepared.insert(block, prepared);
+        self.prepared
+            .insert(block, PreparedBlock::new(env, (block, context), epoch_keys, requests));
     }
 
     fn release_shares(&mut self, env: &mut Environment, block: BlockId) {
-        if let Some(prepared) = self.prepared.get_mut(&block)
-            && !std::mem::replace(&mut prepared.is_released, true)
-            && !prepared.shares[0].0.is_empty()
-        {
-            for (peer, shares) in env.operator.peers().into_iter().zip(&prepared.shares) {
-                env.send_hedged_message(peer, OrderingMessage::Shares(block, shares.clone()));
-            }
+        self.prepared.get_mut(&block).into_iter().for_each(|prepared| prepared.release_shares(env));
+    }
+
+    pub fn apply_result(&mut self, env: &mut Environment, result: UnsealingResult) {
+        if let Some(prepared) = self.prepared.get_mut(&result.block) {
+            prepared.apply_result(env, result);
         }
+    }
+
+    /// Whether `block` waits for a job of this replica, which no fetch can speed up.
+    pub fn is_running(&self, block: BlockId) -> bool {
+        self.prepared.get(&block).is_some_and(PreparedBlock::is_running)
     }
 
     /// Answers with the request keys of the delivered blocks that memory holds, and repeats the released
@@ -208,21 +204,19 @@ impl Unsealer {
                 Vec::from_iter(requests.iter().cloned().map(SignedRequest::into_original));
             let context = create_context(env, certificate, time);
             byte_count += originals.iter().map(|request| request.as_bytes().len()).sum::<usize>();
-            if let Some((_, shares)) =
-                self.create_opener(env, &context, &Vec::from_iter(&originals))
-            {
-                env.send_message(
-                    peer,
-                    OrderingMessage::Shares(certificate.block(), shares[peer_index].clone()),
-                );
+            let originals = Vec::from_iter(&originals);
+            if let Some(epoch_keys) = self.find_epoch_keys(env, &context, &originals) {
+                let (_, shares) = BlockOpener::new(env.operator, &context, &epoch_keys, &originals);
+                let shares = shares[peer_index].clone();
+                env.send_message(peer, OrderingMessage::Shares(certificate.block(), shares));
             }
         }
-        let released = self.prepared.iter().filter(|(_, prepared)| prepared.is_released);
-        for (&block, prepared) in released.filter(|_| request_count < MAX_SERVED_KEY_COUNT) {
-            let shares = &prepared.shares[peer_index];
-            if !shares.0.is_empty() {
-                byte_count += shares.0.len();
-                env.send_message(peer, OrderingMessage::Shares(block, shares.clone()));
+        for (&block, prepared) in
+            self.prepared.iter().filter(|_| request_count < MAX_SERVED_KEY_COUNT)
+        {
+            if let Some(shares) = prepared.get_released_shares() {
+                byte_count += shares[peer_index].0.len();
+                env.send_message(peer, OrderingMessage::Shares(block, shares[peer_index].clone()));
             }
         }
         health[peer].charge_service(byte_count, env.now);
@@ -287,18 +281,21 @@ impl Unsealer {
         requests: &mut Vec<SignedRequest>,
     ) -> bool {
         let block = qc.block();
-        if self.prepared.get(&block).is_some_and(|prepared| prepared.is_waiting) {
+        if self.prepared.get(&block).is_some_and(|it| it.is_waiting || it.is_running()) {
+            self.release_shares(env, block);
             return false;
         }
+        let context = (block, create_context(env, qc, time));
         let is_open = requests.iter().all(|request| request.seal_state().is_none())
             || self.adopt_verdicts(env, (height, block), requests)
             || {
                 for request in requests.iter_mut().filter(|request| request.has_seal_verdict()) {
                     *request = request.clone().into_original();
                 }
-                (self.reports.apply_request_keys(block, requests)
-                    && self.adopt_verdicts(env, (height, block), requests))
-                    || self.try_decrypt(env, block, &create_context(env, qc, time), requests)
+                // Each peer's request keys cost a decryption of the block, so the shares come first.
+                (self.prepared.contains_key(&block) && self.try_decrypt(env, context, requests))
+                    || (!self.is_running(block)
+                        && self.try_request_keys(env, height, context, requests))
             };
         if is_open {
             self.forget_blocks(block.view);
@@ -319,28 +316,36 @@ impl Unsealer {
             || self.reports.adopt_verdicts(env.operator, block, requests)
     }
 
+    fn try_request_keys(
+        &mut self,
+        env: &mut Environment,
+        height: Height,
+        context @ (block, _): (BlockId, BlockContext),
+        requests: &mut Vec<SignedRequest>,
+    ) -> bool {
+        if self.reports.apply_request_keys(block, requests) {
+            self.adopt_verdicts(env, (height, block), requests)
+                || self.try_decrypt(env, context, requests)
+        } else {
+            !self.prepared.contains_key(&block) && self.try_decrypt(env, context, requests)
+        }
+    }
+
     /// `requests` are as their clients sent them.
     fn try_decrypt(
         &mut self,
         env: &mut Environment,
-        block: BlockId,
-        context: &BlockContext,
-        requests: &mut [SignedRequest],
+        context @ (block, _): (BlockId, BlockContext),
+        requests: &mut Vec<SignedRequest>,
     ) -> bool {
         if !self.prepared.contains_key(&block) {
-            self.prepare_block(env, block, context, &Vec::from_iter(&*requests));
+            self.prepare_block(env, context, &Vec::from_iter(&*requests));
         }
         self.release_shares(env, block);
-        let Some(prepared) = self.prepared.get_mut(&block) else { return false };
         let reports = env.operator.peers().map(|peer| self.reports.get_report(peer, block));
-        let is_decided = prepared.opener.decide_verdicts(requests, &reports);
-        prepared.is_waiting = !is_decided;
-        if is_decided {
-            prepared.opener.open_requests(requests);
-            let has_served_key = reports.iter().any(|report| !report.requests.is_empty());
-            RarePath::BlockOpenedWithServedKeys.record_if(has_served_key);
-        }
-        is_decided
+        self.prepared
+            .get_mut(&block)
+            .is_some_and(|prepared| prepared.try_open(env, &reports, requests))
     }
 
     /// Drops all that concerns the blocks up to `view`, which execution has or no longer needs.
