@@ -1,0 +1,60 @@
+# What sealing costs
+
+The limit was 15% against `qcx-lab bench --unsealed`. Node CPU per event is well within it. Latency is
+within it for `peak`, and was not for `retail` and `crash` when it was measured. Bytes double.
+
+## Whole cluster
+
+One quiet 32-core Zen 3 machine without AVX-512, commit 27d2a658, 8 s, 500,000 resting orders, three
+alternating runs of each. Ranges are over the runs; each cell is unsealed → sealed.
+
+| | `peak` | `retail` at 125,000/s | `crash` |
+|---|---|---|---|
+| Node CPU, µs/event | 51.8–52.6 → 53.3–53.8 | 145–146 → 146–149 | 62.8–63.4 → 60.4–63.2 |
+| p50, ms | 6.5–6.8 → 6.95–7.05 | 14.1–15.2 → 17.1–22.1 | |
+| p99, ms | 12.7–13.2 → 12.7–14.2 | 38.8–51.7 → 50.6–58.4 | 612–683 → 810, 1,090, unbounded |
+| Refused events | | | 0 → 0.16–1.06% |
+| Client bytes sent/event | 144 → 268 | 574 → 1,161 | 218 → 440 |
+| Disk bytes/event | 139 → 157 | 383 → 485 | 190 → 270 |
+| Ordering thread, cores | 0.61 → 0.71 | 0.54 → 0.68 | 0.55 → 0.72 |
+
+All of the added work was on the ordering thread, which saturated during the burst of `crash`: the mean
+time until a proposal rose from 9–15 ms to 94–187 ms.
+
+## Jobs for large blocks
+
+Since that measurement, a block with at least `min_unsealing_job_requests` (256) requests has its shares
+computed, and is decrypted, by worker jobs (`ordering/unsealing/prepared_block.rs`). The verdict rule stays
+on the ordering thread. Smaller blocks stay inline, because a job costs two wake-ups on the commit path.
+The threshold is an estimate: 256 requests are about 0.1 ms of hashing per step.
+
+A replica also tries its shares before the request keys that peers served, and fetches nothing while its own
+job runs. Before, late shares could cause up to three more decryptions of the block.
+
+**The table predates both changes.** Repeat `retail` and `crash` on a quiet machine before quoting a gain.
+
+## Per request
+
+`examples/measure_sealing.rs` on a loaded Intel machine with AVX-512, minimum of 200 rounds, in ns. A request
+with one event has 131 bytes signed and 276 sealed; one with eight has 264 and 500.
+
+| Step | 1 event | 8 events | Before SIMD padding (1 / 8) |
+|---|---|---|---|
+| Parse and hash a signed request | 250 | 275 | |
+| Parse and hash a sealed request | 296 | 416 | 303 / 784 |
+| Compute the shares | 370 | 405 | 428 / 761 |
+| Decide the verdict | 38 | | |
+| Decrypt | 363 | 651 | 420 / 693 |
+| Parse an opened request (catch-up, audit) | 800–880 | 1,300–1,380 | |
+
+The scalar compression of each input's last block dominated, so the hashed inputs are padded to size classes
+that run wholly in SIMD lanes. A client needs 11.0–11.1 µs to sign and seal one event, and 10.1–10.9 µs to
+sign it.
+
+## Messages and syncs
+
+The simulator's `costs` test runs in both modes: sealing adds no message delay and no fsync. A replica that
+fetches requests over a saturated link needs about 1.5 times the bandwidth: the test of a queue that exceeds
+the links passes sealed at 150 kB/s and fails at 100 and 120 kB/s.
+
+Not measured: verifying signatures in the background while a request is sealed (issue 40's alternative).
