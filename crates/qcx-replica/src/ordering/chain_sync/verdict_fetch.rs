@@ -9,6 +9,8 @@ use qcx_protocol::{Height, OPERATOR_COUNT, Timestamp};
 use std::time::Duration;
 
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// A probe that spans a pause or a clock jump inflates the round trip, and `fetch_at` would keep that value.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct VerdictFetch {
@@ -51,7 +53,7 @@ impl VerdictFetch {
     /// Returns whether to fetch the chain from `height`, which is that of the block.
     pub fn poll(&mut self, env: &mut Environment, health: &mut PeerHealth, height: Height) -> bool {
         // Shares follow a commit without order votes, and request keys may follow a fetched block.
-        let min_delay = GAP_TOLERANCE + health.get_round_trip(env);
+        let min_delay = GAP_TOLERANCE + health.get_round_trip(env).min(MAX_ROUND_TRIP);
         if std::mem::replace(&mut self.height, height) != height {
             (self.noticed_at, self.fetch_at) = (env.now, env.now + min_delay);
         }
