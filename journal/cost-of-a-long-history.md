@@ -42,6 +42,7 @@ The targets were: no stored block for a read, under 100 MB an hour at 100 events
 | 100 events/s in one group, a sync after 50 ms | 514 MB | 17 KB |
 | the same, with postponed syncs | 440 MB | 17 KB |
 | 1,000 events/s in two groups, with checkpoints | 2.2 GB | 6.7 KB |
+| `peak` at 100,000 events/s, 15 s, with checkpoints | 79 GB | 429 B, or 3.1 times the 137 B of history and index |
 
 Each sync pads a page, so the history stage now postpones it for up to 500 ms while small batches keep arriving. That saved 14%. The rest is blocks: about one per event, of 1 KB each, mostly certificates.
 100 MB an hour are 278 bytes per event, which needs several events per block, and so latency, or a record format that omits the certificates which a later header implies.

@@ -43,6 +43,8 @@ Authorization is in `followers.toml`, not in the topology: operators copy that f
 
 **Not built.** Live account feeds stay with the voters, because they share the login that brings a client its receipts.
 
+**Measured once,** in a release build on an overloaded machine: in `qcx-lab procedure replace-operators` at 40,000 events/s, the follower was ready 7.1 s after its first start and 1.9 s after a crash. Its delay behind the voters was not measured.
+
 ## The continuous export
 
 Kafka and PostgreSQL sinks would each need a client library and credentials. Files named by their heights load into either with existing tools. The range is saved before its files are published, so a crash repeats a file exactly instead of overlapping it.

@@ -26,8 +26,8 @@ bound, and IDs that carry a time, which changes the API. Instead, a gateway that
 
 ## Limits
 
-- Peers serve no retained checkpoint, so a replaced disk cannot replay from the retention height. A model-run test replaced all four disks, after which nobody could audit that
-  range; the audit and the export also began later without saying so. The export now begins at the retention height, the audit warns, and the guide says to copy those files. The fix is a download
-  of them, which is a known issue.
+- Peers serve no retained checkpoint. A model-run test replaced all four disks in turn, after which nobody could audit the retained batches, and the audit did not say so.
+  A download needs new messages and a bound on what one faulty peer can send. Instead, a replica without such a file counts as incomplete until its operator has copied one, and each
+  replica retains one after an approval, so that there is one to copy. It cannot tell whether it got the earliest, and a backup does not hold the marker.
 - A group whose shards have all moved away cannot receive a further approval.
 - The simulator does not prune. The tests use real processes: `crates/qcx/tests/cli/retention.rs`, and `pruning.test.js` for the gateway.

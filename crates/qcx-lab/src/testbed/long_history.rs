@@ -7,6 +7,7 @@ use qcx_client::Wait;
 use qcx_cluster::{Cluster, Node};
 use qcx_protocol::Timestamp;
 use qcx_replica::history::HistoryConfig;
+use qcx_storage::names::FileName;
 use qcx_workload::Workload;
 use qcx_workload::driver::LoadResult;
 use std::fs;
@@ -67,9 +68,14 @@ fn read_resident_kib(node: &mut Node) -> Result<u64> {
     Ok(line.context("no VmRSS")?.trim_end_matches("kB").trim().parse()?)
 }
 
-fn count_local_segments(node: &Node) -> Result<usize> {
+fn count_unarchived_files(node: &Node) -> Result<usize> {
     let entries = node.data_directory().join("group-0").read_dir()?.flatten();
-    Ok(entries.filter(|entry| entry.file_name().to_string_lossy().ends_with(".history")).count())
+    let files = entries.filter_map(|entry| FileName::parse(entry.file_name().to_str()?));
+    Ok(files
+        .filter(|file| {
+            file.get_end_height().is_some() && !matches!(file, FileName::Checkpoint { .. })
+        })
+        .count())
 }
 
 fn set_file_sizes(cluster: &mut Cluster, segment_bytes: u64, entry_count: usize) -> Result<()> {
@@ -186,8 +192,8 @@ impl LongHistory {
         let HistoryConfig { segment_bytes, memtable_entry_count, .. } = HistoryConfig::default();
         set_file_sizes(cluster, segment_bytes, memtable_entry_count)?;
         for node in &cluster.nodes {
-            while let count @ 2.. = count_local_segments(node)? {
-                wait_until(node, "archiving", || Ok(count_local_segments(node)? < count))?;
+            while let count @ 3.. = count_unarchived_files(node)? {
+                wait_until(node, "archiving", || Ok(count_unarchived_files(node)? != count))?;
             }
         }
         self.set_bucket_delay(cluster, true);

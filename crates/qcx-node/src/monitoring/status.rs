@@ -191,7 +191,10 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         ReplicaState::AwaitingShard
     } else if !is_serving {
         ReplicaState::NotReady
-    } else if history.missing_batch_count > 0 || execution.is_final_state_missing {
+    } else if history.missing_batch_count > 0
+        || execution.is_final_state_missing
+        || history.is_audit_base_missing
+    {
         ReplicaState::Backfilling
     } else if voter_count < QUORUM && !is_follower {
         ReplicaState::NoQuorum

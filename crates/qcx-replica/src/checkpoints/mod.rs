@@ -1,5 +1,6 @@
 //! Writes snapshots, certifies their roots, serves them to peers and downloads them from peers.
 
+mod audit_base;
 mod discovery;
 mod download;
 mod interface;
@@ -10,6 +11,7 @@ mod snapshot_queue;
 mod stage;
 mod writer;
 
+pub use audit_base::{AUDIT_BASE_REMEDY, read_audit_base_marker};
 pub use interface::*;
 pub use manifest::{CheckpointStatement, Manifest, SignedManifest};
 pub(crate) use published::read_checkpoint;

@@ -1,5 +1,6 @@
 //! Decides when a checkpoint is written, published, served and installed.
 
+use super::audit_base::AuditBase;
 use super::discovery::Discovery;
 use super::download::Download;
 use super::published::PublishedCheckpoints;
@@ -40,6 +41,7 @@ pub struct CheckpointStage {
     next_retention_height: Height,
     /// Of the latest `HistoryInput::SetRetentionHeight`.
     retention_height: Height,
+    audit_base: AuditBase,
     /// The highest height that this replica is known to have reached without a download.
     committed_height: Height,
     /// `OrderingConfig::lost_peer`, until the replica votes.
@@ -68,6 +70,7 @@ impl CheckpointStage {
         let (published, snapshot) = PublishedCheckpoints::open(&context, &config, disk.clone())?;
         let stage = Self {
             peer_server: CheckpointServer::new(context.group, config.serve_bytes_per_second),
+            audit_base: AuditBase::open(disk.clone())?,
             context,
             disk,
             min_free_bytes: config.min_free_bytes,
@@ -155,6 +158,12 @@ impl CheckpointStage {
         // A restart does not replay the batches below its checkpoint. If all replicas lost power
         // before their history held those batches, no replica could supply them again.
         if writer.is_complete() && writer.manifest.height <= self.stored_height {
+            if let [_, older] = self.published.offers()
+                && let height = older.manifest.height
+                && self.audit_base.is_needed(height, self.approved_retention_height)?
+            {
+                self.published.store.retain_checkpoint(height)?;
+            }
             self.published.publish_checkpoint(&self.context, writer.manifest, writer.file)?;
             self.approved_retention_height = self.next_retention_height;
             self.status.written_count += 1;
@@ -201,16 +210,13 @@ impl CheckpointStage {
             || manifest.decode_snapshot(&self.context.genesis, chunks.clone()),
         );
         let Snapshot { ordering, execution } = write_result.and(snapshot)?;
+        self.approved_retention_height = execution.find_retention_height();
+        self.audit_base.record_download(height, self.approved_retention_height)?;
         self.published.publish_checkpoint(&self.context, manifest, file)?;
         self.committed_height = height;
-        self.approved_retention_height = execution.find_retention_height();
-        if self.approved_retention_height > 1 {
-            tracing::warn!(
-                height,
-                retention_height = self.approved_retention_height,
-                "batches below this height can be audited only from a *.retained file; if this \
-                 disk and its archive have none, copy a peer's before another disk is replaced"
-            );
+        if self.audit_base.is_missing() {
+            let input = ReplicaInput::History(HistoryInput::SetAuditBaseMissing(true));
+            outbox.push(Effect::Deliver(self.context.group, input));
         }
         // The peers may have pruned what lies above this replica's older checkpoint.
         self.report_retention_height(height, outbox);
@@ -233,6 +239,21 @@ impl CheckpointStage {
             let input = ReplicaInput::History(HistoryInput::SetRetentionHeight(height));
             outbox.push(Effect::Deliver(self.context.group, input));
         }
+    }
+
+    fn check_audit_base(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> io::Result<Option<Timestamp>> {
+        let was_missing = self.audit_base.is_missing();
+        let deadline =
+            self.audit_base.check_files(&self.context, self.approved_retention_height, now)?;
+        if was_missing && !self.audit_base.is_missing() {
+            let input = ReplicaInput::History(HistoryInput::SetAuditBaseMissing(false));
+            outbox.push(Effect::Deliver(self.context.group, input));
+        }
+        Ok(deadline)
     }
 
     fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
@@ -281,6 +302,7 @@ impl CheckpointStage {
         let deadlines = [
             self.continue_download(now, outbox)?,
             self.write_snapshot(now)?,
+            self.check_audit_base(now, outbox)?,
             self.serve_peers(now, outbox),
             self.report_status(now, outbox),
         ];

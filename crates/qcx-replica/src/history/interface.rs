@@ -38,6 +38,8 @@ pub enum HistoryInput {
     Installed(Box<Header>),
     /// From checkpoints: the batches below this height need not be kept. A lower one is ignored.
     SetRetentionHeight(Height),
+    /// From checkpoints: see `HistoryStatus::is_audit_base_missing`.
+    SetAuditBaseMissing(bool),
     /// From ordering, in a rejoin. The answer is `OrderingInput::Backfilled` for at least `height`.
     /// It does not wait for the answers of `lost_peer`, which is `OrderingConfig::lost_peer`.
     AwaitBackfill {
@@ -173,6 +175,9 @@ pub struct HistoryStatus {
     /// Some local batches have not been read since the start or a failed read, so they may be damaged.
     #[serde(default)]
     pub is_first_scrub_pending: bool,
+    /// No state precedes the downloaded checkpoint, and the batches from genesis are not kept.
+    #[serde(default)]
+    pub is_audit_base_missing: bool,
     /// The index lacks stored batches, so lookups cannot find them yet.
     #[serde(default)]
     pub is_reindexing: bool,

@@ -86,6 +86,7 @@ impl HistoryStage {
         config.memtable_entry_count -= config.memtable_entry_count / 16 * context.operator.index();
         let store = BatchStore::open(disk.clone(), &config)?;
         let stored_height = store.records.get_last_height();
+        let is_audit_base_missing = crate::checkpoints::read_audit_base_marker(&*disk)?.is_some();
         Ok(Self {
             stored_epoch: read_stored_changes(&*disk)?.last().map_or(0, |last| last.change.epoch),
             scrub: (config.scrub_step_interval.map(|interval| Scrub::open(interval, &*disk)))
@@ -113,7 +114,7 @@ impl HistoryStage {
             first_unsynced: Default::default(),
             space_check_at: Timestamp::ZERO,
             peer_full_until: Default::default(),
-            status: HistoryStatus::default(),
+            status: HistoryStatus { is_audit_base_missing, ..HistoryStatus::default() },
             reporter: StatusReporter::default(),
             has_started: false,
             is_postponed: false,
@@ -186,6 +187,9 @@ impl HistoryStage {
                     qcx_storage::retention::write_retention_height(&*self.disk, height)?;
                     self.store.set_retention_height(height)?;
                 }
+            }
+            HistoryInput::SetAuditBaseMissing(is_missing) => {
+                self.status.is_audit_base_missing = is_missing;
             }
             HistoryInput::AwaitBackfill { height, lost_peer } => {
                 (self.awaited_height, self.lost_peer) = (height, lost_peer);
@@ -407,6 +411,7 @@ impl HistoryStage {
     fn report_doubt(&mut self, outbox: &mut Outbox) {
         let is_in_doubt = self.status.missing_batch_count > 0
             || self.status.is_archive_unverified
+            || self.status.is_audit_base_missing
             || self.status.is_first_scrub_pending;
         if std::mem::replace(&mut self.is_in_doubt, is_in_doubt) != is_in_doubt {
             let input = ReplicaInput::Ordering(OrderingInput::SetHistoryInDoubt(is_in_doubt));

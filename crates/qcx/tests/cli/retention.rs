@@ -17,9 +17,10 @@ fn restart_nodes(nodes: &mut [Node]) {
     nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
 }
 
-fn has_local_segment(node: &Node) -> bool {
+fn has_archived_all(node: &Node) -> bool {
     let mut entries = node.data_directory().join("group-0").read_dir().unwrap();
-    entries.any(|entry| entry.unwrap().file_name().to_string_lossy().ends_with(".history"))
+    !entries.any(|entry| entry.unwrap().file_name().to_string_lossy().ends_with(".history"))
+        && crate::storage::has_archived_file(&node.data_directory(), "retained")
 }
 
 /// Places the orders 1 to 19 below the returned height, and the order 20 above it.
@@ -39,7 +40,7 @@ fn approve_retention_height(workspace: &Workspace, cluster: &mut Cluster) -> u64
     let get_height =
         |node| wait_for_status(node, Value::is_object)["history"]["retention_height"].take();
     // The archive's last file is never pruned, so it must be the one above the height.
-    while cluster.nodes.iter().any(|node| get_height(node) != height || has_local_segment(node)) {
+    while cluster.nodes.iter().any(|node| get_height(node) != height || !has_archived_all(node)) {
         assert!(Instant::now() < deadline, "no node has the retention height after {TIMEOUT:?}");
         workspace.run_command("deposit 1 BTC -a 3");
     }
@@ -122,54 +123,72 @@ fn files_that_return_from_cold_storage_are_served_again() {
     run_on_nodes(&workspace, &cluster.nodes[..1], "audit --from-height 1");
 }
 
-/// Returns the retention height, and the `--config` option of node 0 after its disk is replaced.
-fn replace_disk_after_approval(workspace: &Workspace, cluster: &mut Cluster) -> (u64, String) {
-    let retention = "replica.checkpoints.retention_interval_ms = 1".parse().unwrap();
-    cluster.nodes[1].override_config(&retention).unwrap();
-    let height = approve_retention_height(workspace, cluster);
-    (0..10).for_each(|_| drop(workspace.run_command("deposit 1 BTC -a 3")));
+/// Replaces the disk and the archive of node 0, which then votes but is not ready.
+fn replace_disk_and_archive(workspace: &Workspace, cluster: &mut Cluster) -> String {
+    // A chain this short could otherwise be replayed from genesis.
+    run_on_nodes(workspace, &cluster.nodes, "prune --delete");
+    restart_nodes(&mut cluster.nodes);
     let node = &mut cluster.nodes[0];
     node.wipe().unwrap();
     std::fs::create_dir(workspace.get_path("new-archive")).unwrap();
     let archive = format!("archive.location = {:?}", workspace.get_path("new-archive"));
     node.override_config(&archive.parse().unwrap()).unwrap();
-    node.start().and_then(|()| node.wait_until_ready(TIMEOUT)).unwrap();
-    (height, format!("--config {}", node.config_path().display()))
-}
-
-fn get_audit_start_height(workspace: &Workspace, config: &str) -> u64 {
-    workspace.run_command(&format!("audit {config}"))["groups"][0]["start_height"].as_u64().unwrap()
+    for _ in 0..2 {
+        node.stop().and_then(|()| node.start()).unwrap();
+        wait_for_status(node, |status| {
+            status["is_serving"] == true
+                && status["history"]["is_audit_base_missing"] == true
+                && status["history"]["missing_batch_count"] == 0
+        });
+        assert!(!node.is_ready());
+    }
+    format!("--config {}", node.config_path().display())
 }
 
 #[test]
-fn replaced_disk_exports_from_the_retention_height_and_audits_from_a_copied_checkpoint() {
+fn replaced_disk_is_incomplete_until_it_has_a_verified_retained_checkpoint() {
     let (workspace, mut cluster) = start_cluster();
-    let (height, config) = replace_disk_after_approval(&workspace, &mut cluster);
+    let height = approve_retention_height(&workspace, &mut cluster);
+    let config = replace_disk_and_archive(&workspace, &mut cluster);
+    let diagnosis = workspace.run_expecting(&format!("doctor {config}"), 6).to_string();
+    assert!(diagnosis.contains("copy all *.retained files"), "{diagnosis}");
+    wait_for_status(&cluster.nodes[1], |status| {
+        let operator = &status["ordering"]["operators"][0];
+        operator["is_responsive"] == true && operator["has_complete_history"] == false
+    });
     let expected = json!({"groups": [{"first_height": height}]});
     workspace.assert_result(&format!("export orders -o reports {config}"), expected);
     let output = workspace.create_command(&format!("audit {config}")).output().unwrap();
     let notice = String::from_utf8(output.stderr).unwrap();
     assert!(notice.contains(&format!("the heights {height} to")), "{notice}");
 
-    let initial_height = get_audit_start_height(&workspace, &config);
     let cluster_id = cluster.genesis.compute_cluster_id();
     let archive = workspace.get_path(&format!("archive/{cluster_id}/operator-1/group-0"));
-    for entry in archive.read_dir().unwrap().map(Result::unwrap) {
-        if entry.path().extension().is_some_and(|extension| extension == "retained") {
-            let directory = cluster.nodes[0].data_directory().join("group-0");
-            std::fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
-        }
-    }
-    assert!(get_audit_start_height(&workspace, &config) < initial_height);
+    let mut names = archive.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+    let name = names.find(|name| name.to_string_lossy().ends_with(".retained")).unwrap();
+    let mut bytes = std::fs::read(archive.join(&name)).unwrap();
+    let node = &mut cluster.nodes[0];
+    let path = node.data_directory().join("group-0").join(&name);
+    bytes[100] ^= 1;
+    std::fs::write(&path, &bytes).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(!node.is_ready());
+    bytes[100] ^= 1;
+    std::fs::write(&path, &bytes).unwrap();
+    node.wait_until_ready(TIMEOUT).unwrap();
+    let base_height: u64 = name.to_string_lossy()[..14].parse().unwrap();
+    let expected = json!({"groups": [{"start_height": base_height}]});
+    workspace.assert_result(&format!("audit {config}"), expected);
 }
 
 #[test]
-#[should_panic(expected = "the audit omits retained batches")]
-fn known_issue_replaced_disk_has_no_state_at_the_retention_height() {
+fn operator_accepts_the_loss_of_the_audit_base_by_deleting_the_marker() {
     let (workspace, mut cluster) = start_cluster();
-    let (height, config) = replace_disk_after_approval(&workspace, &mut cluster);
-    assert!(
-        get_audit_start_height(&workspace, &config) < height,
-        "the audit omits retained batches"
-    );
+    approve_retention_height(&workspace, &mut cluster);
+    replace_disk_and_archive(&workspace, &mut cluster);
+    let directory = cluster.nodes[0].data_directory().join("group-0");
+    let mut paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let marker = paths.find(|path| path.to_string_lossy().ends_with(".audit-base-missing"));
+    std::fs::remove_file(marker.unwrap()).unwrap();
+    cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
 }
