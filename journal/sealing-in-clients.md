@@ -16,6 +16,9 @@ length-prefixed bytes of the TLS key. Keys that operators announce at run time w
 An existing venue learns its fourth change one machine at a time. A client that sealed as soon as it knew the change would stall on the other machines' groups, possibly for minutes.
 So it sends unsealed orders to a group while two of that group's connected nodes announce an earlier epoch. One of them is honest, and the venue did not seal before.
 
+A tester passed `--seal` before rules version 5 was active, and that irreversible change cut off every client of 0.3.0. No read returns a shard's rules version, but a node's `Welcome` says whether it still serves
+protocol 1, which is the actual condition. `qcx committee propose` now checks it.
+
 Checking a sealing key takes four pairings. `apply_change` runs for every receipt, so it relies on the signers, who check it, as does each node at its start.
 
 ## Subkeys
@@ -41,6 +44,11 @@ Powers of two would have hidden the count in part, at up to twice the bytes. The
 
 The salt is a keyed hash under a secret of the signing key, because the core has no source of randomness. Its input is the expiry, the local time, a counter and the client's seed.
 
+## Cost
+
+Each request of one event grows from about 135 to 280 bytes, and `peak` sends 275 bytes per event instead of 147. In alternating runs on a loaded machine, the generator's CPU time per event was 11.8 and 13.9 µs sealed against 12.9 and 12.1 on `peak`,
+and 38.3 against 37.1 on `retail`. [The cost of sealing](sealing-cost.md) has the measurements of a quiet one.
+
 ## The racer
 
 `Eavesdropper` does not use the replica's rule for opening a block. It combines each share with those at the same position, with recent ones of any block, and with zero, and tests each guess against every request that it holds.
@@ -49,4 +57,4 @@ Wins alone are a weak test, because a leak one message delay early rarely wins. 
 | races won, round trip 2 ms | sealed | unsealed |
 | --- | --- | --- |
 | simulator, 100,000 orders | 0 | 100,000 |
-| real processes, 10,000 orders, load average 110 on 32 cores | 0 | 6,862 |
+| real processes, 10,000 orders, load average 120 on 32 cores | 0 | 6,992 |

@@ -285,6 +285,18 @@ impl Client {
         .await
     }
 
+    /// See `ClientCore::requires_protocol`.
+    pub async fn requires_protocol(
+        &self,
+        shard: ShardId,
+        version: u32,
+    ) -> Result<bool, ClientError> {
+        self.call_worker(move |Worker { driver, core_index, .. }, reply| {
+            send_reply(reply, driver.core(*core_index).requires_protocol(shard, version));
+        })
+        .await
+    }
+
     /// See `ClientCore::announce_move`.
     pub async fn announce_move(&self, key: SecretKey, group: GroupId) -> Result<(), ClientError> {
         self.call_worker(move |Worker { driver, core_index, .. }, reply| {

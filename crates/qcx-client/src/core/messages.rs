@@ -72,6 +72,7 @@ impl ClientCore {
                 committee_changes,
             } => match self.check_welcome(protocol_version, cluster_id, committee_changes) {
                 Ok(()) => {
+                    self.min_protocol_versions.insert(node, protocol_version);
                     self.context.sessions.send_hello(node);
                     if !self.context.sessions.defer_session(now, node, challenge, time) {
                         self.open_session(node, challenge, time);

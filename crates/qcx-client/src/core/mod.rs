@@ -102,6 +102,8 @@ pub struct ClientCore {
     bot_checks: BTreeMap<UpdateId, bot_checks::BotCheck>,
     /// Empty between calls; kept for its capacity.
     leaf_buffer: Vec<VerifiedLeaf>,
+    /// From each node's latest `Welcome`.
+    min_protocol_versions: BTreeMap<NodeIndex, u32>,
     next_submission_id: u64,
     next_tick_at: Timestamp,
     next_ping_at: Timestamp,
@@ -160,6 +162,7 @@ impl ClientCore {
             update_lookups: Default::default(),
             bot_checks: BTreeMap::new(),
             leaf_buffer: Vec::new(),
+            min_protocol_versions: BTreeMap::new(),
             next_submission_id: 0,
             next_tick_at: Timestamp::ZERO,
             next_ping_at: Timestamp::ZERO,
@@ -606,6 +609,15 @@ impl ClientCore {
     /// What `node` has reported on its current connection, one round trip after its `Welcome`.
     pub fn get_node_versions(&self, node: NodeIndex) -> Option<NodeVersions> {
         self.context.sessions.get_versions(node)
+    }
+
+    /// Whether two of the shard's nodes, and so an honest one, served only `version` and later
+    /// protocols when they connected.
+    pub fn requires_protocol(&self, shard: ShardId, version: u32) -> Result<bool, InputError> {
+        self.context.sessions.check_shard(shard)?;
+        let nodes = self.context.sessions.get_nodes(shard).into_iter().flatten();
+        let nodes = nodes.filter(|node| self.min_protocol_versions.get(node) >= Some(&version));
+        Ok(nodes.count() >= WEAK_QUORUM)
     }
 
     pub fn list_connected_operators(&self, shard: ShardId) -> OperatorSet {

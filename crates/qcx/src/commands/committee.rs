@@ -3,10 +3,14 @@ use crate::context::Context;
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_json};
 use crate::report::{Report, join_values};
+use crate::session::Session;
 use anyhow::{Context as _, Result, ensure};
+use qcx_client::Wait;
 use qcx_node::NodeStatus;
 use qcx_operations::signing_record::{Signer, SigningRound};
 use qcx_protocol::committee::{CertifiedCommitteeChange, CommitteeChange, OperatorSignature};
+use qcx_protocol::message::get_min_protocol_version;
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{Committee, CommitteeChain, Digest, OperatorId, QUORUM};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -46,8 +50,8 @@ enum Command {
         descriptor_path: PathBuf,
         /// Give the seat its first sealing key. Orders are sealed once all four seats have one
         ///
-        /// Clients and receipt verifiers of release 0.3.0 cannot read such a change. Once any seat has
-        /// a sealing key, every successor gets one.
+        /// Programs of release 0.3.0 cannot read such a change, so rules version 5 must be active. Once
+        /// any seat has a sealing key, every successor gets one.
         #[arg(long = "seal")]
         starts_sealing: bool,
     },
@@ -163,8 +167,11 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
         Command::Show => Ok(describe_committee(chain.latest())),
         Command::Propose { path, seat, descriptor_path, starts_sealing } => {
             ensure!(!path.exists(), "{} already exists", path.display());
-            let has_sealing_key = starts_sealing
-                || chain.latest().operators.iter().any(|member| member.sealing_key.is_some());
+            let has_begun = chain.latest().operators.iter().any(|it| it.sealing_key.is_some());
+            if starts_sealing && !has_begun {
+                check_clients_read_sealing_keys(context)?;
+            }
+            let has_sealing_key = starts_sealing || has_begun;
             let OperatorDescriptor { operator, .. } =
                 OperatorDescriptor::load(&descriptor_path, has_sealing_key)?;
             let proposal = Proposal {
@@ -198,6 +205,24 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
             submit_change(context, chain, &paths, &status_addresses)
         }
     }
+}
+
+/// A client of protocol 1 cannot decode a change that has a sealing key, and no change can be undone.
+fn check_clients_read_sealing_keys(context: &Context) -> Result<()> {
+    let version = get_min_protocol_version(RulesVersion::V5);
+    if get_min_protocol_version(context.load_genesis()?.get_initial_rules()) >= version {
+        return Ok(());
+    }
+    let session = Session::open(context)?;
+    for shard in session.list_shards() {
+        session.connect_shard(shard)?;
+        ensure!(
+            session.client.requires_protocol(shard, version).wait()?,
+            "the nodes of shard {shard} still serve clients of release 0.3.0, which cannot read a \
+             sealing key; upgrade those clients and run `qcx admin activate-rules` before --seal"
+        );
+    }
+    Ok(())
 }
 
 fn describe_committee(committee @ Committee { epoch, operators, .. }: &Committee) -> Report {

@@ -22,8 +22,14 @@ fn place_orders(workspace: &Workspace) {
 
 #[test]
 fn existing_venue_seals_after_four_rotations_and_cannot_stop() {
-    let mut workspace = Workspace::start_custom_cluster(|spec| spec.is_sealed = false);
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.is_sealed, spec.genesis_format_version) = (false, 4);
+    });
     workspace.run_command("deposit 2 BTC -a 1");
+    workspace.run_command("operator --name early --node localhost:1 -o early");
+    let command = "committee propose early.json --seat 0 --operator early/operator.toml --seal";
+    workspace.assert_error(command, 1, "still serve clients of release 0.3.0");
+    workspace.run_command("admin activate-rules");
     let mut keys = [0, 1, 2, 3].map(format_genesis_key);
     for (seat, option) in ["--seal", "", "", ""].into_iter().enumerate() {
         place_orders(&workspace);
