@@ -28,7 +28,7 @@ Subkeys are kept for each key and *set of nodes*, not for each key alone. The fi
 They are requested with the login, so a key that has read or subscribed pays nothing. Otherwise its first order waits one round trip. After a committee change, a key goes on sealing for the previous
 epoch while it fetches the new subkeys, so no order waits and idle keys cost nothing.
 
-With only two honest answers and a liar, two sets of subkeys are possible. An exhaustive test shows that there are never more.
+With only two honest answers and a false one, two sets of subkeys are possible. An exhaustive test shows that there are never more.
 
 | option | result |
 | --- | --- |

@@ -23,13 +23,13 @@ pub struct Adversary {
     is_active: Arc<AtomicBool>,
     action_counts: Arc<Mutex<BTreeMap<&'static str, u64>>>,
     decryptions: Option<Sender<Decryption>>,
-    handed_requests: Arc<Mutex<Vec<SignedRequest>>>,
+    forwarded_requests: Arc<Mutex<Vec<SignedRequest>>>,
 }
 
 impl Adversary {
     pub fn new(strategy: Strategy) -> Self {
-        let (is_active, action_counts, decryptions, handed_requests) = Default::default();
-        Self { strategy, is_active, action_counts, decryptions, handed_requests }
+        let (is_active, action_counts, decryptions, forwarded_requests) = Default::default();
+        Self { strategy, is_active, action_counts, decryptions, forwarded_requests }
     }
 
     /// Makes the replicas that it wraps from now on report each event that they can read.
@@ -39,12 +39,12 @@ impl Adversary {
         receiver
     }
 
-    pub(crate) fn hand_request(&self, request: SignedRequest) {
-        self.handed_requests.lock().expect("a push does not panic").push(request);
+    pub(crate) fn forward_request(&self, request: SignedRequest) {
+        self.forwarded_requests.lock().expect("a push does not panic").push(request);
     }
 
-    pub(crate) fn take_handed_requests(&self) -> Vec<SignedRequest> {
-        std::mem::take(&mut self.handed_requests.lock().expect("a push does not panic"))
+    pub(crate) fn take_forwarded_requests(&self) -> Vec<SignedRequest> {
+        std::mem::take(&mut self.forwarded_requests.lock().expect("a push does not panic"))
     }
 
     pub fn strategy(&self) -> Strategy {

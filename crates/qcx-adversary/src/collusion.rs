@@ -105,7 +105,7 @@ impl ColludingClient {
             }
             Strategy::ClientOtherGroup => {
                 let defect = Some(SealDefect::OtherGroup);
-                self.adversary.hand_request(simulation.seal_order(COLLUDING_CLIENT, 0, defect));
+                self.adversary.forward_request(simulation.seal_order(COLLUDING_CLIENT, 0, defect));
                 "requests for another group"
             }
             _ => return,

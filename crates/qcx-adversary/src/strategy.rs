@@ -228,7 +228,7 @@ impl Strategy {
             Self::DelayUntilExpiry => box_all![DelayUntilExpiry::default()],
             Self::FalseSubkeys => box_all![SealCopies::Repaired(None)],
             Self::ClientFalseKeys => box_all![FalseShares::FalseKeys(Default::default())],
-            Self::ClientOtherGroup => box_all![HandedRequests],
+            Self::ClientOtherGroup => box_all![ForwardedRequests],
             _ => Vec::new(),
         }
     }

@@ -19,7 +19,7 @@ pub use flood::MessageFlood;
 pub use injection::Injection;
 pub use omission::{Censorship, OmittedLogs};
 pub use partial_delivery::{PartialDelivery, Withheld};
-pub use sealing::{DelayUntilExpiry, FalseShares, HandedRequests, SealCopies};
+pub use sealing::{DelayUntilExpiry, FalseShares, ForwardedRequests, SealCopies};
 pub use slow_leader::SlowLeader;
 pub use stage::{Attack, AttackContext, AttackStage};
 pub use tail_fork::TailFork;

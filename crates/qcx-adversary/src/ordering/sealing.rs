@@ -153,12 +153,12 @@ impl Attack for DelayUntilExpiry {
     }
 }
 
-/// Logs what the colluding client hands over, which the operator's own frontend would refuse.
-pub struct HandedRequests;
+/// Logs what the colluding client forwards, which the operator's own frontend would refuse.
+pub struct ForwardedRequests;
 
-impl Attack for HandedRequests {
+impl Attack for ForwardedRequests {
     fn create_input(&mut self, context: &mut AttackContext) -> Option<OrderingInput> {
-        let requests = context.take_handed_requests();
+        let requests = context.take_forwarded_requests();
         (!requests.is_empty()).then_some(OrderingInput::Admit(requests))
     }
 }

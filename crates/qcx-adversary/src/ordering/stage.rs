@@ -51,8 +51,8 @@ impl AttackContext {
         self.adversary.count_action(action);
     }
 
-    pub fn take_handed_requests(&self) -> Vec<AdmittedRequest> {
-        let requests = self.adversary.take_handed_requests().into_iter();
+    pub fn take_forwarded_requests(&self) -> Vec<AdmittedRequest> {
+        let requests = self.adversary.take_forwarded_requests().into_iter();
         requests
             .map(|request| AdmittedRequest {
                 request,

@@ -218,7 +218,7 @@ impl Sealing {
         }
         let mut completed_scopes: SmallVec<[_; 1]> = smallvec![];
         for (&scope, fetch) in self.fetches.range_mut((key, 0)..=(key, u32::MAX)) {
-            // A second answer for one epoch could only be a lie, and would cause retries without end.
+            // A second answer for one epoch could only be false, and would cause retries without end.
             if self.node_sets[scope.1 as usize][operator.index()] != Some(node)
                 || fetch.answers.list_operators(epoch).contains(operator)
             {

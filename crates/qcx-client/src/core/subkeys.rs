@@ -96,24 +96,30 @@ mod tests {
     fn one_operator_can_neither_confirm_a_false_set_nor_hide_the_true_one() {
         let subkeys = OperatorId::ALL.map(|seat| create_subkey(seat, false));
         let true_set = SubkeySet { epoch: 0, subkeys };
-        for (liar, case) in
+        for (byzantine, case) in
             OperatorId::ALL.into_iter().flat_map(|seat| (0..256).map(move |case| (seat, case)))
         {
             let has_bit =
                 |offset: usize, seat: OperatorId| case >> (offset + seat.index()) & 1 == 1;
             let mut answers = Answers::default();
             for operator in OperatorId::ALL.into_iter().filter(|&seat| has_bit(0, seat)) {
-                let create = |seat| create_subkey(seat, operator == liar && has_bit(4, seat));
+                let create = |seat| create_subkey(seat, operator == byzantine && has_bit(4, seat));
                 answers.insert(operator, (0, operator.peers().map(create)));
             }
-            let honest_count = liar.peers().into_iter().filter(|&seat| has_bit(0, seat)).count();
+            let honest_count =
+                byzantine.peers().into_iter().filter(|&seat| has_bit(0, seat)).count();
             let (confirmed, candidates) =
                 (answers.find_confirmed_set(0), answers.list_candidates(0));
-            assert!(confirmed.map_or(honest_count < 3, |set| set == true_set), "{liar} {case}");
-            assert!(honest_count < 2 || candidates.contains(&true_set), "{liar} {case}");
-            assert!(candidates.len() <= 2, "{liar} {case}");
             assert!(
-                candidates.iter().all(|set| set.subkeys[liar.index()] == subkeys[liar.index()])
+                confirmed.map_or(honest_count < 3, |set| set == true_set),
+                "{byzantine} {case}"
+            );
+            assert!(honest_count < 2 || candidates.contains(&true_set), "{byzantine} {case}");
+            assert!(candidates.len() <= 2, "{byzantine} {case}");
+            assert!(
+                candidates
+                    .iter()
+                    .all(|set| set.subkeys[byzantine.index()] == subkeys[byzantine.index()])
             );
         }
     }

@@ -9,11 +9,11 @@ fn start_sealed_venue() -> Venue {
     Venue::with_sealing(ClientConfig::default(), true)
 }
 
-/// Makes `liar` answer with a false subkey for `seat`.
-fn falsify_subkey(venue: &mut Venue, liar: NodeIndex, seat: NodeIndex) {
-    venue.replicas[liar].set_filter(move |mut message| {
+/// Makes `byzantine` answer with a false subkey for `seat`.
+fn falsify_subkey(venue: &mut Venue, byzantine: NodeIndex, seat: NodeIndex) {
+    venue.replicas[byzantine].set_filter(move |mut message| {
         if let NodeMessage::Subkeys { subkeys, .. } = &mut message {
-            subkeys[seat - usize::from(seat > liar)] = Subkey([9; 32]);
+            subkeys[seat - usize::from(seat > byzantine)] = Subkey([9; 32]);
         }
         Some(message)
     });
@@ -63,7 +63,7 @@ fn only_the_first_order_waits_a_round_trip_whatever_one_operator_answers() {
 }
 
 #[test]
-fn two_honest_operators_suffice_beside_a_liar() {
+fn two_honest_operators_suffice_beside_a_byzantine_one() {
     for seat in 1..OPERATOR_COUNT {
         let mut venue = start_sealed_venue();
         falsify_subkey(&mut venue, 0, seat);

@@ -56,13 +56,13 @@ fn seal_order(harness: &FrontendHarness, number: u64) -> SignedRequest {
 fn subkeys_go_only_to_the_connection_for_which_their_key_has_signed() {
     let mut harness = create_sealed_harness();
     let key = derive_account_key(VICTIM);
-    let (owner, stranger) = (harness.log_in_accounts([VICTIM]), harness.log_in_accounts([2]));
+    let (owner, other_client) = (harness.log_in_accounts([VICTIM]), harness.log_in_accounts([2]));
     // Operator 3 gives the victim this challenge as its own, and relays the login.
     let (relay, challenge) = harness.open_connection();
     let statement = LoginStatement { operator: OperatorId::ALL[3], challenge };
     let signature = key.sign(&harness.venue.committee.cluster_id, &statement);
     harness.send_message(relay, ClientMessage::Login { key: key.public_key(), signature });
-    for connection in [owner, stranger, relay] {
+    for connection in [owner, other_client, relay] {
         harness.send_message(connection, ClientMessage::GetSubkeys { key: key.public_key() });
     }
     let recipients = harness.poll_effects().into_iter().filter_map(|effect| match effect {
