@@ -1,6 +1,6 @@
 # Review of sealing in the replica
 
-The reviewer wrote the keys and the SDK's side, and none of the request forms, the verdict rule or the ordering stage's part. The review read that code at three stages, and wrote the model check and the adversaries against it.
+The reviewer wrote the keys and the SDK's side, and none of the request forms, the verdict rule or the ordering stage's part. The review read that code at four stages, and wrote the model check and the adversaries against it.
 
 ## Found and fixed
 
@@ -25,7 +25,7 @@ Seven planted bugs in the rule, in eligibility and in the key checks each fail t
 
 ## Checked without a finding
 
-- Shares leave only after a durable order vote for that very block, or after its commit.
+- Shares leave only after a durable order vote for that very block, or after its commit. A worker job that finishes early sends nothing until then.
 - Eligibility uses the QC's epoch and the horizon after the block. One block cannot have QCs of two epochs, because an honest replica votes once in a view.
 - A pair key goes only to the seat that it belongs to, and only for an epoch after which that seat has changed.
 - An opened or void form from a client is refused, and one from a peer's fetch or a recovered log returns to its sealed form before it enters the pool.
