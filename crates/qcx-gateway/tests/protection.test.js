@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { openConsole } from "./browser.js";
 import { FixClient } from "./fix_client.js";
 import { SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
@@ -85,7 +86,8 @@ test("the listed band follows the time in a shard without events", async (contex
   venue.runCommand("admin set-protection BTC-USD --band-percent 10 --band-window 4s");
   for (const price of ["100", "110"]) await venue.placeOrder(`ask-${price}`, "sell", price, "1");
   await venue.placeOrder("sweep", "buy", "110", "2");
-  const readBand = async () =>
-    (await venue.sendRequest(SELLER, "GET", "markets?pair=BTC-USD")).markets[0].dynamic_band;
-  await waitUntil(async () => `${await readBand()}` === "99,121");
+  await sleep(4500);
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "markets?pair=BTC-USD"), {
+    markets: [{ dynamic_band: ["99", "121"] }],
+  });
 });

@@ -207,6 +207,17 @@ impl Simulation {
         }
     }
 
+    /// A sealed request can name any shard of its group instead of its own.
+    fn list_possible_shards(&self, request: &qcx_protocol::SignedRequest) -> Vec<ShardId> {
+        let named = Vec::from_iter(request.iter_part_summaries().map(|part| part.shard));
+        if request.get_seal().is_none_or(|seal| seal.is_shard_declared) {
+            return named;
+        }
+        let get_group = |shard| self.genesis().get_group(shard);
+        let shards = (0..self.config.shard_count).map(ShardId);
+        shards.filter(|&shard| get_group(shard) == get_group(named[0])).collect()
+    }
+
     pub(crate) fn flush_client(&mut self, client: usize) {
         if self.clients[client].has_crashed {
             return;
@@ -220,9 +231,10 @@ impl Simulation {
                     if let ClientMessage::Submit(request)
                     | ClientMessage::SubmitCopy { request, .. } = &message
                     {
+                        let shards = self.list_possible_shards(request);
                         let max_expiries = &mut self.clients[client].max_expiries;
-                        for part in request.iter_part_summaries() {
-                            let max_expiry = max_expiries.entry(part.shard).or_default();
+                        for shard in shards {
+                            let max_expiry = max_expiries.entry(shard).or_default();
                             *max_expiry = request.expires_at.max(*max_expiry);
                         }
                     }
