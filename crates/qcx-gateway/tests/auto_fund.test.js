@@ -203,3 +203,15 @@ test("each market buy of a burst is priced behind the earlier ones", async (cont
     Array(10).fill("filled"),
   );
 });
+
+test("nothing moves to a shard in which the account is frozen", async (context) => {
+  const venue = await Venue.start(context);
+  await venue.sendRequest(BUYER, "POST", "orders", createBid("1"));
+  venue.runCommand(`account freeze --shard 1 -a ${BUYER}`);
+  // The freeze has cancelled the first order.
+  const answer = await venue.sendRequest(BUYER, "POST", "orders", createBid("2", { price: "200" }));
+  assertIncludes(answer, { error: { reason: "account_frozen" } });
+  assertIncludes(await venue.sendRequest(BUYER, "GET", `balances?pair=${PAIR}`), {
+    balances: [{ available: "100" }],
+  });
+});

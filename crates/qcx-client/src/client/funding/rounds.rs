@@ -233,11 +233,17 @@ impl<'a> Funding<'a> {
         completions.into_iter().chain([moves]).collect()
     }
 
-    /// Moves nothing if the account has another owner in a source.
+    /// Moves nothing if the account is frozen in the destination, or has another owner in a source.
     async fn execute_moves(&mut self, transfers: Vec<Transfer>) -> Result<(), ClientError> {
         let (account, order) = (self.account, &self.first_order.identity);
         let checks = join_all(transfers.iter().map(|transfer| account.check_destination(transfer)));
-        for (transfer, result) in transfers.iter().zip(checks.await) {
+        let (checks, controls) = join(checks, account.get_controls(self.first_order.shard)).await;
+        // The shard rejects the order, and the funds could not leave it.
+        if controls?.value.is_frozen {
+            self.first_order.mark_ready();
+            return Ok(());
+        }
+        for (transfer, result) in transfers.iter().zip(checks) {
             if let Err(ClientError::DifferentOwner(_)) = result {
                 self.debit_counts.insert(transfer.source, MAX_DEBIT_COUNT);
                 return Ok(());
