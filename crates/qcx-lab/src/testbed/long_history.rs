@@ -71,11 +71,7 @@ fn read_resident_kib(node: &mut Node) -> Result<u64> {
 fn count_unarchived_files(node: &Node) -> Result<usize> {
     let entries = node.data_directory().join("group-0").read_dir()?.flatten();
     let files = entries.filter_map(|entry| FileName::parse(entry.file_name().to_str()?));
-    Ok(files
-        .filter(|file| {
-            file.get_end_height().is_some() && !matches!(file, FileName::Checkpoint { .. })
-        })
-        .count())
+    Ok(files.filter(|file| file.get_end_height().is_some()).count())
 }
 
 fn set_file_sizes(cluster: &mut Cluster, segment_bytes: u64, entry_count: usize) -> Result<()> {
@@ -86,7 +82,11 @@ fn set_file_sizes(cluster: &mut Cluster, segment_bytes: u64, entry_count: usize)
         .nodes
         .iter()
         .try_for_each(|node| anyhow::Ok(node.override_config(&settings.parse()?)?))?;
-    restart_nodes(cluster)
+    // With small files, a busy machine can index too slowly for a node to become ready.
+    cluster.nodes.iter_mut().try_for_each(|node| {
+        node.restart()?;
+        wait_until(node, "serving", || Ok(is_serving(node)))
+    })
 }
 
 /// Repeats rows that are spread over the first `row_count` timed ones, one at a time.
@@ -191,7 +191,8 @@ impl LongHistory {
         let timed_rows = workload.rows.iter().filter(|row| (0..elapsed_us).contains(&row.time_us));
         let HistoryConfig { segment_bytes, memtable_entry_count, .. } = HistoryConfig::default();
         set_file_sizes(cluster, segment_bytes, memtable_entry_count)?;
-        for node in &cluster.nodes {
+        for node in &mut cluster.nodes {
+            node.wait_until_ready(STEP_TIMEOUT)?;
             while let count @ 3.. = count_unarchived_files(node)? {
                 wait_until(node, "archiving", || Ok(count_unarchived_files(node)? != count))?;
             }

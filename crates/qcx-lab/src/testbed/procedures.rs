@@ -207,7 +207,7 @@ pub fn audit_nodes(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn restart_nodes(cluster: &mut Cluster) -> Result<()> {
+fn restart_nodes(cluster: &mut Cluster) -> Result<()> {
     for node in &mut cluster.nodes {
         node.restart()?;
         node.wait_until_ready(STEP_TIMEOUT)?;

@@ -27,7 +27,7 @@ pub struct CertifiedHistory<'a> {
     pub(super) committees: CommitteeChain,
     /// Opened before `store`, because a running node removes them within seconds.
     pub(super) recent_checkpoints: BTreeMap<Height, CheckpointReader>,
-    store: HistoryStore,
+    pub(super) store: HistoryStore,
     retention_height: Height,
 }
 
@@ -60,6 +60,7 @@ impl<'a> CertifiedHistory<'a> {
 
     /// Finds the batches that the node has stored since the last call.
     pub fn refresh_batches(&mut self) -> Result<(), AuditError> {
+        self.retention_height = qcx_storage::retention::read_retention_height(&*self.disk)?;
         self.recent_checkpoints = open_recent_checkpoints(&*self.disk)?;
         self.store.refresh_records()?;
         self.load_committees()

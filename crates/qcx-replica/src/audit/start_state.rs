@@ -22,7 +22,9 @@ impl CertifiedHistory<'_> {
         }
         let earlier_height =
             self.find_checkpoint(0..=min_height - 1)?.map_or(0, |(height, _)| height);
-        match self.read_batch(earlier_height.max(1)) {
+        let earlier_heights = earlier_height.max(1)..min_height;
+        match self.read_batch(earlier_heights.start) {
+            Ok(_) if self.store.stored_heights().gaps(&earlier_heights).next().is_some() => {}
             Err(AuditError::PrunedBatch { .. }) => {}
             result => return result.map(|_| earlier_height),
         }

@@ -192,3 +192,36 @@ fn operator_accepts_the_loss_of_the_audit_base_by_deleting_the_marker() {
     std::fs::remove_file(marker.unwrap()).unwrap();
     cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
 }
+
+#[test]
+fn audit_starts_above_a_gap_below_the_retention_height() {
+    let (workspace, mut cluster) = start_cluster();
+    let height = approve_retention_height(&workspace, &mut cluster);
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    let archive = workspace.get_path(&format!("archive/{cluster_id}/operator-0/group-0"));
+    let mut paths = Vec::from_iter(archive.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+    paths.retain(|path| path.to_string_lossy().ends_with(".history"));
+    paths.sort();
+    std::fs::remove_file(&paths[1]).unwrap();
+    restart_nodes(&mut cluster.nodes[..1]);
+    let report = run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
+    assert!(report["groups"][0]["start_height"].as_u64() >= Some(height));
+}
+
+#[test]
+#[should_panic(expected = "no node has adopted the retention height")]
+fn known_issue_full_disks_adopt_no_retention_height() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    let full_disk = format!("replica.history.min_free_bytes = {}", i64::MAX).parse().unwrap();
+    cluster.stop().unwrap();
+    cluster.nodes.iter().try_for_each(|node| node.override_config(&full_disk)).unwrap();
+    cluster.start().unwrap();
+    workspace.run_command("admin prune-history 0 --below-height 2");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let summary = run_on_nodes(&workspace, &cluster.nodes, "prune");
+    assert_eq!(
+        summary["groups"][0]["retention_height"], 2,
+        "no node has adopted the retention height"
+    );
+}
