@@ -96,7 +96,7 @@ The wait for verdicts is now 0.03 ms on `peak`, and 0.5 on `retail`. The smaller
 | No batch at the vote | The execution hop rose from 1.5 to 1.7 ms. |
 | No batch at the seal | 1.6 ms, and about 0.5 µs less. On the Xeon, the job would end only 0.25 ms before the commit. |
 | Attestations wait 300 µs | No gain against 2 ms. A log write takes longer, so they probably needed packets of their own. |
-| Every attestation wakes execution (`64510312`) | It adds two wake-ups per round to the ordering thread, and far more with many groups. |
+| Every attestation wakes execution (`64510312`) | 2% more CPU time within one run on the saturated Xeon, and far more wake-ups with many groups. |
 | A pair of verifiers for 4 ms instead of 34, so that all four share a burst | The p99 of `retail` was 45 ms against 53, and that of `timers` 47 against 46, in one run each. `peak` took 0.8 µs more. Not kept; separate machines may gain more. |
 
 ## Distance to the limit
