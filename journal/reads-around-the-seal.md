@@ -33,3 +33,6 @@ Against the former reads, three alternating pairs had 11.2 to 11.4 µs against 1
 
 **We had expected 0.3 ms, and this machine shows at most 0.1.** Its segments need 0.3 ms to reach the leader, and the leader 0.3 ms for its signatures, so most of the former wait was hidden behind those.
 The Xeon is twice as fast at both. The gain there is not measured.
+
+**The cost is less accurate timestamps.** In three runs of `peak` each, the largest gap between an order and one that overtook it was 0.68 to 0.76 ms with 0.3.0, and 0.82 to 1.03 ms now. It was 1.1 to 1.5 ms with one operator killed,
+and 1.8 ms in one run with twelve workers. No overtake exceeded the limit of 2 ms. A `network.client_read_interval_us` of 300 restores the former spacing.

@@ -84,6 +84,17 @@ All together, before and after:
 
 The median fell by a tenth. **The p99 of `peak` did not move beyond its noise, and its CPU time rose by 4%.**
 
+The product itself, at `4d18f3d4` with 2,000,000 resting orders and every signature verified, alternated with 0.3.0 on the same kind of machine. Each ran `peak` for 6 s with its own generator and three new seeds, without sealing.
+Steal time was at most 0.1%, nothing was refused, and no answer was wrong.
+
+| | p50 in ms | p99 in ms | longest wait | CPU in µs per event |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 8.8, 8.8, 9.6 | 16.1, 17.0, 17.3 | 30, 23, 22 | 50.4, 49.6, 50.8 |
+| `4d18f3d4` | 6.1, 6.1, 6.3 | 12.2, 11.6, 12.0 | 19, 18, 17 | 50.0, 49.4, 50.3 |
+| with `--fault kill` and 500,000 resting orders | 6.1, 6.4, 6.3 | 12.1, 13.1, 13.7 | 19, 19, 25 | 39, 41, 40 |
+
+So without AVX-512, the p99 is 0.71 times that of 0.3.0, against a target of 0.6. The CPU time is equal, against a target of 0.7.
+
 ### What gained nothing
 
 | attempt, on `peak` unless stated | result |
@@ -91,6 +102,7 @@ The median fell by a tenth. **The p99 of `peak` did not move beyond its noise, a
 | The program's code in huge pages | 5.25 against 5.23 cores within one run. On the loaded Xeon, 1% less. |
 | Rounds of 1.4 or 1.1 ms | A p50 of 6.6 and 6.5 ms against 6.4, for 2 and 3 µs more. The proposal waits for the previous view instead. |
 | No longer rounds on `listing`; at most twice as long on `retail` | A p99 of 28 against 34 ms, and then of 36 against 34; 54 against 53. Each took 3 to 4 µs more. |
+| Twelve workers instead of seven, in the three runs of the product | A p50 of 6.6, 7.0 and 6.8 ms, and a p99 of 11.4, 13.4 and 12.5. |
 | Three frontends | A p99 of 11.3 against 13.0 ms, which is within the noise, for 2.5 µs more. |
 | History synced every 250 ms instead of 50; no checkpoint at all | The p99 of a log write stayed at 1.0 to 1.1 ms, and that of an order at 11.6 to 12.1. Without checkpoints, 1.2 µs less. |
 | History frees blocks without a wake-up (kept) | 10% of its thread, which is 0.4% of a node. |
@@ -101,7 +113,7 @@ The median fell by a tenth. **The p99 of `peak` did not move beyond its noise, a
   5 to 7 ns per line after a sleep of 100 µs, and 29 to 91 ns after one of 300 to 1,000 µs, on the same virtual CPU. We infer that the host gives the core away. So every step of a round starts with cold caches, and no function of a profile has over 6%, apart from curve arithmetic.
   By our estimate, 0.7 times the CPU needs rounds of about 4 ms, and 0.6 times the p99 needs shorter ones than today's.
 - **The p99 of `peak` is that of its bursts**, in which a view outlasts the round. Its loop holds two log writes on a shared disk, and six verifications in sequence. With the log on a tmpfs, the p50 fell by 1.1 ms and the p99 was still 11.5.
-  The slow blocks then queue for the seven workers, which also verify.
+  The slow blocks then queue for the seven workers, which also verify, but more workers gain nothing on this shared machine.
 - **`timers`, `retail` and `crash` wait for a CPU.** A burst of `timers` has about 10,000 requests. At an estimated 55 µs each, and with the events' own costs, the nodes alone need 25 ms of all 32 vCPUs, which is the whole target.
 - **At 1,000 events/s**, the proposal hop on the Zen 3 is 0.5 ms until the last segment reaches the leader, and 0.4 ms there, for three verifications and a signature with cold caches. The slowest events also wait for the preceding view. On the Xeon, the hop takes 0.3 ms.
 - **Executing during the order vote** would hide up to 0.7 ms on the Xeon. It is not built. A block with a QC can still be abandoned, and the engine cannot roll back. With all four votes, only a partition abandons it, so a restart could serve as the rollback.
