@@ -28,13 +28,11 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     let (id, shard) = (arguments.id, session.resolve_market(&arguments.pair)?.shard);
     let account = arguments.account.open_account(session)?;
-    let (status, execution) = fetch_status(session, &account, shard, Authorizer::Account, id)?;
+    let (status, execution, has_outcome) =
+        fetch_status(session, &account, shard, Authorizer::Account, id)?;
     ensure!(
-        execution.is_some()
-            || matches!(status, OrderStatus::Open(_))
-            || fetch_status(session, &account, shard, Authorizer::AccountManagement, id)?
-                .1
-                .is_none(),
+        has_outcome
+            || !fetch_status(session, &account, shard, Authorizer::AccountManagement, id)?.2,
         "ID {id} is ambiguous: no order has used it, but a withdrawal, transfer or key change has; \
          repeat that command with --id {id} to get its outcome"
     );
@@ -68,21 +66,25 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     Ok(report.merge(". Its original outcome:\n", Report::new(text, json!({"outcome": json}))))
 }
 
+/// The last value says whether the ID has an outcome, which may be pruned.
 fn fetch_status(
     session: &Session,
     account: &Account,
     shard: ShardId,
     authorizer: Authorizer,
     id: OrderNumber,
-) -> Result<(OrderStatus, Option<Execution>)> {
+) -> Result<(OrderStatus, Option<Execution>, bool)> {
     match session.read_shard(shard, || account.get_event_status(shard, authorizer, id))?.value {
-        status @ (OrderStatus::Unused | OrderStatus::BelowFloor) => Ok((status, None)),
+        status @ (OrderStatus::Unused | OrderStatus::BelowFloor) => Ok((status, None, false)),
         status => match session.fetch_outcome(account, shard, authorizer, id) {
             Err(error) if error.downcast_ref().is_some_and(ClientError::is_pruned) => {
                 print_notice(format_args!("warning: the original outcome of ID {id} is pruned"));
-                Ok((status, None))
+                Ok((status, None, true))
             }
-            result => Ok((status, result?)),
+            result => result.map(|execution| {
+                let has_outcome = execution.is_some();
+                (status, execution, has_outcome)
+            }),
         },
     }
 }

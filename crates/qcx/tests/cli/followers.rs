@@ -290,3 +290,27 @@ fn follower_of_an_added_group_starts_from_a_copy_of_its_final_states() {
     wait_for_height(&follower, &deposit_coin(&workspace));
     workspace.assert_result(&format!("audit {config}"), json!({"groups": [{"event_count": 2}]}));
 }
+
+#[test]
+#[should_panic(expected = "the follower was not asked")]
+fn known_issue_outcome_that_only_a_follower_keeps_is_pruned_after_a_move() {
+    let (workspace, mut cluster) = start_cluster();
+    let follower = start_follower(&workspace, &mut cluster, "sources = [0, 1, 2]");
+    crate::retention::approve_retention_height(&workspace, &mut cluster);
+    run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
+    crate::retention::restart_nodes(&mut cluster.nodes);
+    let key = qcx_config::KeyFile::load(&workspace.get_path("follower.key")).unwrap();
+    cluster.topology.followers.push(FollowerAddress {
+        groups: follower.info.groups.clone(),
+        client_address: follower.info.client_address.to_string(),
+        tls_key: key.public_key(),
+    });
+    crate::shard_move::start_cell(&workspace, &mut cluster, &[0]);
+    workspace.run_command("admin move-shards");
+    deposit_coin(&workspace);
+    let order = "order sell 0.01 BTC-USD -p 100 -a 1 --id 1";
+    let output = workspace.create_command(order).output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(!error.contains("is pruned"), "the follower was not asked: {error}");
+    assert!(output.status.success(), "{error}");
+}

@@ -12,7 +12,7 @@ use std::time::Instant;
 const OLD_ORDER: &str = "order sell 0.01 BTC-USD -p 100 -a 1 --id 1";
 const UNKNOWN_OUTCOME_CODE: i32 = 4;
 
-fn restart_nodes(nodes: &mut [Node]) {
+pub fn restart_nodes(nodes: &mut [Node]) {
     nodes.iter_mut().for_each(|node| node.restart().unwrap());
     nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
 }
@@ -24,7 +24,7 @@ fn has_archived_all(node: &Node) -> bool {
 }
 
 /// Places the orders 1 to 19 below the returned height, and the order 20 above it.
-fn approve_retention_height(workspace: &Workspace, cluster: &mut Cluster) -> u64 {
+pub fn approve_retention_height(workspace: &Workspace, cluster: &mut Cluster) -> u64 {
     place_orders(workspace, 1..2, false);
     archive_first_segments(workspace, cluster);
     // Each restart seals a segment.
@@ -52,6 +52,7 @@ fn pruned_id_gets_pruned_and_never_executes_again() {
     let (workspace, mut cluster) = start_cluster();
     workspace.assert_error("admin prune-history 0 --below-height 99999", 1, "exceeds");
     workspace.assert_error("admin prune-history 7 --below-height 1", 1, "no shard is in group 7");
+    workspace.run_command("withdraw 0.1 BTC --to bc1q -a 1 --id 50");
     approve_retention_height(&workspace, &mut cluster);
     let config = format!("--config {}", cluster.nodes[0].config_path().display());
     workspace.assert_result(&format!("audit {config}"), json!({"groups": [{"start_height": 0}]}));
@@ -73,6 +74,7 @@ fn pruned_id_gets_pruned_and_never_executes_again() {
     place_orders(&workspace, 20..21, true);
     place_orders(&workspace, 21..22, false);
     workspace.assert_result("status 1 BTC-USD -a 1", json!({"state": "open"}));
+    workspace.assert_error("status 50 BTC-USD -a 1", 1, "ambiguous");
     workspace.assert_error("watch changes BTC-USD --from 1", 1, "pruned");
 
     for command in ["audit", "backup backups", "backup other", "doctor"] {
