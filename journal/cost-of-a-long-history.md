@@ -29,7 +29,8 @@ It is one run on 32 vCPUs with a load average above 100, which explains the youn
 | repeated backup | 39 ms | 99 ms |
 | audit from a checkpoint | 123 ms | 211 ms |
 
-Lookups meet their limit of 500 ms. The restart is 25% slower, against a target of 20%. **A year's 40,000 files were not reached:** runs with 5,000, 8,000 and 12,000 did not finish. Each small file costs several
+Lookups meet their limit of 500 ms. The restart is 25% slower, against a target of 20%. A later run, with the dev build and at least 1,100 files, missed it by more: 648 against 288 ms, and 296 against 156 MiB, with lookups up to 94 ms. The cause was not examined.
+**A year's 40,000 files were not reached:** runs with 5,000, 8,000 and 12,000 did not finish. Each small file costs several
 fsyncs and four requests, and on the overloaded machine the nodes and the server fell behind. Only [the test of the index alone](index-partitions.md) has that many. An unused ID needs no search, because [the state answers it](retention.md#what-an-old-id-gets).
 
 ## Write volume
