@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 
 const createPlacement = (...terms) => ({ method: "place_order", params: createOrder(...terms) });
 const INVALID_REQUEST = { error: { code: "invalid_request" } };
@@ -187,3 +188,27 @@ test("cancel on disconnect reaches a halted pair when it resumes, and no later o
   await waitUntil(() => !listPairs().includes("BTC-USD"));
   assert.deepEqual(listPairs(), ["SOL-USD"]);
 });
+
+testKnownIssue(
+  "a replace behind the trigger does not arm the stop again",
+  /the stop waits again/,
+  async (context) => {
+    const venue = await Venue.start(context);
+    venue.runCommand(`deposit 1000 USD --pair BTC-USD -a ${SELLER}`);
+    for (const command of [
+      "deposit 1 BTC",
+      "order buy 1 BTC-USD -p 90",
+      "order sell 1 BTC-USD -p 100",
+    ])
+      venue.runCommand(`${command} -a ${BUYER}`);
+    await venue.placeOrder("stop", "sell", "105", "1", { type: "stop_limit", stop_price: "90" });
+    const params = { client_order_id: "replacement", pair: "BTC-USD", price: "104", quantity: "1" };
+    const calls = [
+      createPlacement("trigger", "sell", "90", "1"),
+      createPlacement("rebound", "buy", "100", "1"),
+      { method: "replace_order", order: "client:stop", params },
+    ];
+    const { results } = await venue.sendRequest(SELLER, "POST", "batch", { calls });
+    assert.equal(results[2].result?.order.stop_price ?? null, null, "the stop waits again");
+  },
+);
