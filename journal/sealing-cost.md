@@ -57,14 +57,4 @@ The simulator's `costs` test runs in both modes: sealing adds no message delay a
 fetches requests over a saturated link needs about 1.5 times the bandwidth: the test of a queue that exceeds
 the links passes sealed at 150 kB/s and fails at 100 and 120 kB/s.
 
-When the quorum needs a replica that was partitioned for 1 s, the longest wait of an order is:
-
-| Link, kB/s | 300 | 320 | 360 | 450 |
-|---|---|---|---|---|
-| Unsealed, s | 1.22 | 1.16 | 1.09 | 0.87 |
-| Sealed, s | 2.09 | 1.49 | 1.41 | 1.10 |
-
-At 300 kB/s the sealed wait exceeds the 2 s liveness limit, so the sealed test uses 320 kB/s. It passed at
-300 kB/s when it was written; the commit that changed this was not identified.
-
 Not measured: verifying signatures in the background while a request is sealed (issue 40's alternative).

@@ -9,8 +9,6 @@ use std::sync::{Arc, Mutex};
 const LAGGING_NODE: NodeIndex = 3;
 /// The load below fills about half of each link between nodes.
 const BYTES_PER_SECOND: u32 = 300_000;
-/// At `BYTES_PER_SECOND`, a sealed order waits 2.09 s; see journal/sealing-cost.md.
-const SEALED_BYTES_PER_SECOND: u32 = 320_000;
 const SEND_INTERVAL: Duration = Duration::from_millis(4);
 
 /// The links are sized for unsealed requests, which have half the bytes.
@@ -47,7 +45,7 @@ fn measure_fault_during_lag(
     is_sealed: bool,
 ) -> Result<Duration, Violation> {
     let network = NetworkConditions {
-        bytes_per_second: Some(if is_sealed { SEALED_BYTES_PER_SECOND } else { BYTES_PER_SECOND }),
+        bytes_per_second: Some(BYTES_PER_SECOND),
         ..NetworkConditions::with_delay(Duration::from_micros(1500))
     };
     let config = create_config(network, is_sealed);
