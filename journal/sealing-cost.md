@@ -57,4 +57,10 @@ The simulator's `costs` test runs in both modes: sealing adds no message delay a
 fetches requests over a saturated link needs about 1.5 times the bandwidth: the test of a queue that exceeds
 the links passes sealed at 150 kB/s and fails at 100 and 120 kB/s.
 
+When the quorum needs a replica that was partitioned for 1 s, an order waits up to 1.22 s unsealed and 1.87 s
+sealed on links of 300 kB/s. **The margin to the 2 s limit is thin:** 280, 290, 310, 320 and 360 kB/s give
+2.01, 1.92, 2.10, 1.49 and 1.41 s. The chain reply with its headers and verdict proof takes 1.2 s. The wait
+was 2.09 s while the replica fetched the next large block twice from its leader, once as a proposal and once
+as a repair, and the leader's shares queued behind both copies. It now omits that repair fetch.
+
 Not measured: verifying signatures in the background while a request is sealed (issue 40's alternative).
