@@ -1,6 +1,6 @@
 # Where the time goes after the first structural changes
 
-[Performance](../docs/performance.md#against-030) has the runs: `706f2dc9` for `peak`, 1,000 events/s, `listing` and `crash`, and `2ba4ab2c` for the others, each against 0.3.0 on a Zen 3 without AVX-512.
+[Another entry](where-the-time-goes.md#706f2dc9-without-avx-512) has the runs: `706f2dc9` for `peak`, 1,000 events/s, `listing` and `crash`, and `2ba4ab2c` for the others, each against 0.3.0 on a Zen 3 without AVX-512.
 This is the [latency budget](latency-budget.md) of the second run of each, in mean ms.
 
 | hop | 1,000/s | `peak` | `peak`, slowest 1% | `listing`, slowest 1% | `crash`, slowest 1% |

@@ -63,3 +63,53 @@ The hosts withheld up to a third of the CPU time, the tunnel competed for the re
 
 Three further runs are void, so the question is open above that rate and for `retail`. They started at fixed times, and the load machines fell behind that schedule. Two ended in their set-up.
 The checker rejected the third, whose books evidently still held the preload of the run before it.
+
+## After sealing, parallel signing and earlier verdicts
+
+[Performance](../docs/performance.md#against-030) has three alternating runs of `f5d7d0b3` on the same machine. These are the hops of its first seed, sealed, when the host was at its slower speed. The nodes' and threads' rows were not measured again.
+
+| | `retail` | `crash` | `crash`, unsealed |
+| --- | --- | --- | --- |
+| **p50, p99** | **35, 87** | **6.6, 297** | **6.4, 626** |
+| submit and sign | 3.3, 18.7 | 15.7, 94 | 40, 438 |
+| seal the log segment, now with the signing | 6.6, 21.0 | 10.2, 41 | 10.4, 25 |
+| propose | 4.6, 6.1 | 3.4, 7.6 | 3.9, 10.7 |
+| vote | 4.2, 6.9 | 4.4, 11.9 | 3.6, 8.1 |
+| order vote | 3.4, 4.5 | 3.3, 7.5 | 2.8, 5.6 |
+| commit, with the decryption | 6.2, 11.5 | 10.3, 31 | 2.0, 3.3 |
+| execute | 4.4, 7.0 | 11.4, 47 | 35, 101 |
+| receipt | 4.9, 19.9 | 11.7, 79 | 16, 62 |
+| the generator's cores | 7.9 | 4.8 | 4.6 |
+
+**`retail` is probably slower than before.** Its p99 was 36 and 39 ms in the two runs without steal time above, and is now 73 to 85 unsealed. Those runs did not alternate, and the host's speed varies, so alternating runs must settle it.
+The candidates are the signing threads, which add a tenth to the generator's CPU time, and the smaller verification batches. Neither has been switched off in a run.
+
+**What stands in the way.** `peak` is at three to four times the limit in the median, and still waits for rounds, whose fixed cost is half of its CPU time. On `retail`, the nodes and the generator need 27 of 32 vCPUs.
+In `crash`, the slowest events still wait longest in the generator and the SDK, although their signing is parallel.
+
+By the medians, sealing costs 6% of the p99 on `peak` and 12% on `retail`, and at most 4% of the CPU time. `crash` varies too much to compare. That is within the 15% that the default requires, but the ranges overlap, and [the runs without AVX-512](sealing-cost.md) missed it before decryption moved to the workers.
+
+## `706f2dc9` without AVX-512
+
+These runs are from a Zen 3 **without AVX-512**. They lasted 6 or 8 s. The two versions alternated, each with its own SDK and generator, and each cell lists its runs in order.
+A refused event counts as infinite latency.
+
+| profile | version | p50 | p99 | CPU | steal % |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | 0.3.0 | 18.7, 9.4, 10.0 | 36.5, 19.2, 20.3 | 50, 50, 52 | 12.5, 0.1, 0.3 |
+| | unreleased | 8.6, 7.6, 7.9 | 18.2, 16.0, 16.1 | 51, 49, 50 | 0.8, 0.1, 0.1 |
+| `peak --fault kill` | 0.3.0 | 11.2, 10.7, 11.6 | 21.3, 25.0, 23.9 | 44, 43, 44 | 0.8, 0.1, 0.8 |
+| | unreleased | 8.2, 8.0, 8.6 | 17.1, 15.8, 17.2 | 41, 39, 42 | 0.1, 0, 0.1 |
+| `peak --rate 1000` | 0.3.0 | 5.9, 4.7, 4.8 | 10.8, 9.2, 9.1 | | 0 |
+| | unreleased | 3.6, 3.5, 3.6 | 8.1, 7.4, 8.1 | | 0 |
+| `timers` | 0.3.0 | 32, 32, 34 | 85, 76, 81 | 66, 67, 65 | 1.3, 0.2, 4.3 |
+| | unreleased | 19, 19, 20 | 58, 60, 64 | 60, 60, 62 | 0.1, 0.1, 0.5 |
+| `listing` | 0.3.0 | 134, 83, 134 | 0.8, 1.2, 2.2% refused | 75, 80, 80 | 6.3, 0.2, 0.1 |
+| | unreleased | 18, 16, 20 | 135, 108, 171 | 70, 70, 72 | 0.2, 0.1, 0.3 |
+| `crash` | 0.3.0 | 74, 88, 62 | 4.9, 4.3, 5.8% refused | 63, 66, 64 | 5.3, 0.3, 0.1 |
+| | unreleased | 12, 10, 12 | 532, 523, 594 | 61, 60, 63 | 0.6, 0, 0.1 |
+| `retail` | 0.3.0 | 845, 871, 1,652 | 16, 1.5, 23% refused | 131, 110, 133 | 0.3, 0.1, 0.1 |
+| | unreleased | 245, 280, 318 | 596, 951, 687 | 99, 101, 100 | 0.2, 0.9, 2.0 |
+
+The unreleased version refused nothing. `retail` still saturates this machine, so a longer run may be refused. [The journal](remaining-latency.md) has the time of each hop.
+
