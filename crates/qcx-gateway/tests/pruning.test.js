@@ -19,8 +19,9 @@ async function startPrunedVenue(context) {
   const runPrune = (index, step = "") =>
     venue.runCommand(`prune --config qcx-local/nodes/node-${index}/node.toml${step}`).groups[0];
   deposit();
-  // A restart seals the segment.
-  await restartNodes(venue);
+  // A restart seals the segment. After SIGKILL it could be empty, because its sync is delayed.
+  venue.runCommand("cluster down");
+  venue.runCommand("cluster up");
   const height = deposit();
   venue.runCommand(`admin prune-history 0 --below-height ${height}`);
   await waitUntil(
