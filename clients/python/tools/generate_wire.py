@@ -1,4 +1,4 @@
-"""Generates src/qcx/wire.py from the schema in docs/protocol.md. Needs no other package."""
+"""Generates src/qcx/wire.py from qcx-protocol/schema.txt. Needs no other package."""
 
 import argparse
 import difflib
@@ -6,10 +6,10 @@ import re
 import sys
 from pathlib import Path
 
-PROTOCOL_PAGE = Path(__file__).resolve().parents[3] / "docs/protocol.md"
+SCHEMA_FILE = Path(__file__).resolve().parents[3] / "crates/qcx-protocol/schema.txt"
 WIRE_MODULE = Path(__file__).resolve().parents[1] / "src/qcx/wire.py"
 MAX_LINE_LENGTH = 100
-PREAMBLE = '''"""The protocol's types. Generated from docs/protocol.md by tools/generate_wire.py.
+PREAMBLE = '''"""The protocol's types. Generated from schema.txt by tools/generate_wire.py.
 
 An enum with content is a union of one class per variant, in the order of the variant indexes.
 In an open enum, the classes after the one with the tag "unrecognized" have a length prefix.
@@ -95,8 +95,7 @@ def format_enum(name: str, body: str) -> list[str]:
 
 
 def generate_module() -> str:
-    page = PROTOCOL_PAGE.read_text(encoding="utf-8")
-    schema = page.split("## Schema")[1].split("```text")[1].split("```")[0]
+    schema = SCHEMA_FILE.read_text(encoding="utf-8")
     aliases, definitions = [], []
     for item in re.split(r"\n+(?=type |struct |enum )", schema.strip()):
         kind, name, body = item.split(maxsplit=2)
@@ -117,7 +116,7 @@ def main() -> None:
         WIRE_MODULE.write_text(expected, encoding="utf-8")
     elif (actual := WIRE_MODULE.read_text(encoding="utf-8")) != expected:
         lines = (actual.splitlines(keepends=True), expected.splitlines(keepends=True))
-        sys.stderr.writelines(difflib.unified_diff(*lines, "wire.py", "docs/protocol.md"))
+        sys.stderr.writelines(difflib.unified_diff(*lines, "wire.py", "schema.txt"))
         sys.exit("wire.py is outdated; run: python3 clients/python/tools/generate_wire.py")
 
 

@@ -238,7 +238,7 @@ test("more connections than the open file limit leave descriptors free", async (
 
 test("the OpenAPI document lists every reject reason of the protocol", () => {
   const readFile = (name) => fs.readFileSync(`${import.meta.dirname}/${name}`, "utf8");
-  const [, variants] = readFile("../../../docs/protocol.md").match(
+  const [, variants] = readFile("../../qcx-protocol/schema.txt").match(
     /enum RejectReason\n((?: .*\n)+)/,
   );
   const { RejectReason } = JSON.parse(readFile("../static/openapi.json")).components.schemas;

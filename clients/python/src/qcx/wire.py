@@ -1,4 +1,4 @@
-"""The protocol's types. Generated from docs/protocol.md by tools/generate_wire.py.
+"""The protocol's types. Generated from schema.txt by tools/generate_wire.py.
 
 An enum with content is a union of one class per variant, in the order of the variant indexes.
 In an open enum, the classes after the one with the tag "unrecognized" have a length prefix.

@@ -1,4 +1,4 @@
-"""Writes protocol.json from the schema in docs/protocol.md. Needs `pip install blake3 pynacl`."""
+"""Writes protocol.json from qcx-protocol/schema.txt. Needs `pip install blake3 pynacl`."""
 
 import copy
 import functools
@@ -32,8 +32,7 @@ rng = random.Random(1)
 
 def parse_schema():
     """Maps names to types. A type is a name or expression, a field dict or a variant list."""
-    page = (DIRECTORY.parents[3] / "docs/protocol.md").read_text()
-    text = page.split("```text")[1].split("```")[0]
+    text = (DIRECTORY.parents[1] / "schema.txt").read_text()
     schema = {}
     for kind, name, body in re.findall(r"^(\w+) (\w+)(.*?)(?=^\w|\Z)", text, re.M | re.S):
         if kind == "enum":
