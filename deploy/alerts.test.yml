@@ -44,7 +44,7 @@ tests:
   - name: a disk alerts before it is full, but not once the archive keeps up
     interval: 1m
     input_series:
-      # These disks fill faster than at the peak load of docs/operations.md#install.
+      # These disks fill faster than at the peak load of docs/performance.md.
       - {series: 'qcx_disk_headroom_bytes{instance="filling"}', values: 240e9-2.4e9x99}
       - {series: 'qcx_disk_headroom_bytes{instance="archiving"}', values: 240e9-2.4e9x7 223e9+0x91}
       - {series: 'qcx_disk_headroom_bytes{instance="idle"}', values: 3e9+0x99}

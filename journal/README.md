@@ -90,7 +90,7 @@ A superseded entry says in its first line what replaced it.
 - [Removing pinning, idle polling and the heap reserve](unpinned-threads.md)
 - [The heap reserve returns](page-faults.md)
 - [Running on separate machines](separate-machines.md)
-- [Scaling of release 0.1.0](scaling-of-0.1.0.md)
+- Scaling of the releases [0.1.0](scaling-of-0.1.0.md) and [0.2.0](scaling-of-0.2.0.md)
 - [One state per replica decides readiness, and what a node admits](replica-states.md)
 - [Moving sets of shards with one plan](added-groups.md)
 - [One consensus instance per shard](fixed-cost-of-a-block.md)

@@ -35,3 +35,9 @@ archive once, in 5 s for 300,000 files.
 
 Backup and restore were run once against moto's S3 server, and gave identical files. The archive uses the
 same upload and read code, but has been run only against a directory.
+
+## The archive's limits
+
+Archived files are read through a cache of 64 MiB per group, and consecutive reads fetch up to 8 MiB ahead. History above the older checkpoint, and index files that are not final, stay local.
+A node lists the archive at each start, after a read finds no file, and every hour, or less often if a listing takes over 18 s. A listing holds all names in memory while it runs.
+A restart reads the name of every local file, at about 8 µs each: one per segment without an archive, and otherwise one per index partition, or about 25,000 after a year at peak.

@@ -88,3 +88,19 @@ coarse to show either gain: its p99 bound stayed at 2.5 ms on `peak`.
 A record of `peak` had 44 KB: 22 of leaves, 17 of requests, and 2 each for the key table and the arrival logs with their keys. With the
 index, we computed about 112 B per event. Short runs report more, because they count a second checkpoint file: about 200 B in 7 s, and 141 B
 in 18 s. So the format stays. On an overloaded `retail`, keys of requests that other blocks sequence were 19% of a record.
+
+## Figures of the resulting stores
+
+On a 32-vCPU AMD Zen 5 guest with a virtio disk, oversubscribed by other jobs. Run the examples with
+`cargo run --release -p CRATE --example NAME`.
+
+| figure | value | method |
+| --- | --- | --- |
+| durable write of 50 KB to the log, p50 | 0.65 and 3.9 ms | `qcx-storage`, `measure_storage`, 2 runs |
+| index size | 12 B per key, and about two keys per event | the same |
+| growth of the data directory per event, including a second checkpoint | 141 B in 18 s of `peak`; 363 B in 7 s of `retail` | `qcx-lab bench`, single runs |
+| CPU time of history per event and node | 0.7 µs on `peak`; 1.1 µs on `retail` | the same |
+| CPU time of the lookup threads per resubmission on `retail` | 47 µs | the same |
+| opening the stores with 100, 10,000 and 300,000 archived segments (a month at peak) | 1, 2 and 8 ms | `qcx-archive`, `measure_restart`, 3 runs each |
+| `qcx audit` of 5,500,000 events of `peak` and its setup | 3.7 to 3.8 s; 1.1 s with `--from-checkpoint` | otherwise idle machine, cached history, 3 runs |
+| `qcx audit --follow` at 250,000 events/s | under 0.4 s behind at each line, on 2.2 cores and 0.85 GiB | one run of 8 s with one group, beside four nodes and the load |

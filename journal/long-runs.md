@@ -5,7 +5,7 @@
 ## Release 0.1.0
 
 All runs are of `beddb13`, built without LTO. Unless stated, real processes ran on one of the 8-vCPU machines of
-[scaling.md](../docs/scaling.md#method-and-limits), which also has a lost site and a lost server at peak load.
+[the scaling of 0.2.0](scaling-of-0.2.0.md#method-and-limits), which also has a lost site and a lost server at peak load.
 
 | run | result |
 | --- | --- |

@@ -51,7 +51,7 @@ One run each, unless several are listed.
 Under that overload, over 98% of the cancels and over 97% of the events of accounts below 100/s had a receipt within 1 s, and about 22,000
 events overtook one that was sent over 2 ms earlier. A run without `--threads 24` had a goodput of 880,000/s, but its generator lagged
 by up to 4.6 s, so only 71% of its cancels were timely.
-[Restart times](../docs/storage.md#restart-time) are measured separately.
+[Restart times](restart-time.md#restart-times-up-to-030) are measured separately.
 
 The `--ordered` replay of an hour of Nasdaq AAPL orders (LOBSTER's sample) gave exactly the venue's 3,932
 fills at commit `98038e4`.

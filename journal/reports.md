@@ -42,3 +42,13 @@ because a null would make a sum silently wrong.
 
 On the history above, PyArrow read the last row group of each table. In DuckDB, each of the 442,176 balances equalled the sum of its operations and trades, and
 the 88,332 trades equalled the count in the clients' receipts.
+
+## The export's speed
+
+These are all four tables for 5,500,000 events of the `peak` profile, including its setup. Parquet ran three times and CSV twice, on an idle
+32-vCPU AMD Zen 5 guest, with history in the page cache.
+
+| format | seconds | CPU seconds | size |
+| --- | --- | --- | --- |
+| Parquet | 3.5 to 3.9 | 27 | 123 MB |
+| CSV | 2.5 | 26 | 830 MB |

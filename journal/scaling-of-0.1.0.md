@@ -1,6 +1,6 @@
 # Scaling of release 0.1.0
 
-These were the manual's figures. [docs/scaling.md](../docs/scaling.md) has the current ones. Latencies are in ms, with one value per run.
+These were the manual's figures. [Those of 0.2.0](scaling-of-0.2.0.md) followed. Latencies are in ms, with one value per run.
 Runs last 60 s unless stated. A run *holds* if every event is certified and none is refused.
 
 ## Scale out

@@ -1,6 +1,6 @@
 # Running on separate machines
 
-[docs/scaling.md](../docs/scaling.md) has the hardware and the current figures. The experiments here
+[The scaling of 0.2.0](scaling-of-0.2.0.md) has the hardware and the resulting figures. The experiments here
 are single runs of 8 to 15 s at one signature per event, unless stated. Identical runs on four sets of
 machines gave a p99 of 77, 157, 159 and 257 ms, so only large differences mean anything.
 

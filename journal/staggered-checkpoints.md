@@ -54,3 +54,16 @@ That was a guess. In `engine_benchmark`, `perf` gave the two encoders' functions
 
 A change of timing made the test with a power loss fail. In 7 of 20 further seeds, the idle group had no height that all four replicas had stored. The queue kept only the snapshot with the highest rank,
 so a replica that was still writing its replay's checkpoint dropped the successor, and no later one came. The queue now also keeps the newest. The test requires equal newest heights, in three seeds with a power loss.
+
+## The resulting schedule
+
+An event and a request each cost 1, and a block costs 50. The table is for the default `checkpoint_interval` of 100,000. The costs scale with it, and so do the times if it is smaller.
+
+| cost of 3 s | checkpoints |
+| --- | --- |
+| below 100,000 | after each 100,000 or 200,000, and at most one in each 6 s |
+| below 250,000 | every 6 s |
+| below 500,000 | every 3 s |
+| more | Every 3 s, and staggered: the operators take theirs 750 ms apart, so that no receipt waits for one. |
+
+Each epoch also begins with a checkpoint, and 8,000 blocks count as 3 s.

@@ -1,7 +1,7 @@
 # Venue controls
 
 Halting 400 pairs took 1,600 commands and 33 s, and onboarding 1,000 accounts took 9,000 commands. No key could be
-replaced, no deposit corrected and no pair closed. [The manual](../docs/controls.md) has the result and its timing.
+replaced, no deposit corrected and no pair closed. [The manual](../docs/controls.md) has the result.
 Only the chosen option of each section was built.
 
 ## One round of approvals
@@ -58,3 +58,24 @@ difference beyond noise. These are median times of a block of 250 events:
 | 4 | saturated | 0.77 ms | 1.1 ms | 1.0 ms | 1.1 ms |
 
 Memory rose from 278 to 281 bytes per resting order. The simulator passed 600 further seeds with 80 control operations each.
+
+## Proposals during an outage
+
+A proposal's time is the consensus time that the proposer reads, and `qcx approve` refuses one in the future. If no shard answers, a full halt or a freeze counts as proposed when it executes,
+and a registration or a cancel-only halt takes the proposer's clock. Any key can sign such a proposal, and `qcx submit` counts only the current approvers.
+
+A registration counts as a change of the owner key. From rules version 4, one without a time, as from `qcx load`, supersedes every `set-owner-key` that lacks the condition `existing_account`.
+The command adds that condition if any shard answers that it has the account, and otherwise needs an answer from every shard.
+It also registers the new key in the shards that lack the account, so that an unused registration cannot restore the old one. `qcx submit` sends those events last, starting with shard 0, and not at all if the replacement is superseded elsewhere.
+
+## Timing
+
+These are wall-clock times of whole commands on a local cluster with 400 pairs in 64 shards: the optimized dev build, on an otherwise idle
+32-vCPU Zen 5 guest. An onboarded account has one registration and two deposits.
+
+| command | runs | 1 group | 64 groups |
+| --- | --- | --- | --- |
+| `submit` of a halt or resumption, during `qcx load` at 50,000 events/s | 6 | 28 to 36 ms | 88 to 139 ms |
+| second `approve` of 1,000 accounts | 3 | 0.15 to 0.21 s | 0.15 to 0.21 s |
+| `submit` of 1,000 accounts | 3 | 0.29 to 0.41 s | 0.38 to 0.48 s |
+| `submit` of 10,000 accounts | 1 | 3.3 s | not measured |

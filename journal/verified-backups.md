@@ -29,3 +29,14 @@ A recovery by 0.2.0 left no record. A restore refuses its backup if two segments
 abandoned chain, and its archive is not cleaned.
 
 An operator without `recoveries.toml` is not protected from its own earlier backups, nor from an archive that no `apply` has seen.
+
+## What a backup and a restore accept
+
+A group's backup fails if a batch is missing or corrupt, if the log, the final state or the newest committee file is damaged, if the node is behind the previous backup,
+or if the location holds a damaged manifest, an archive or a backup without a manifest. A write that a power loss has torn counts as damage until the node restarts.
+
+Two exceptions keep a damaged venue from having no backup at all. A gap up to the newest checkpoint, and below the last batch, is accepted with a warning once all three peers have repeatedly answered that they lack it too.
+Between `qcx disaster-recovery join` and the node's next start or restore, every such gap is, and so is a torn write above the last batch of a segment that `join` has read. The new backup keeps the previous one's segments for those heights.
+
+The backup of a stopped node holds a copy of its write-ahead log, which only a disaster recovery reads. A restore omits a damaged index file or checkpoint. Above a gap, it takes archived batches only from a retained checkpoint on.
+`--below-height H` restores exactly the batches below `H`, or fails and names a height that works. Until a restore succeeds, the marker `restore.incomplete` makes every other command refuse the directory.

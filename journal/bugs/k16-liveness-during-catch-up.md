@@ -6,8 +6,8 @@ A receipt needs three replicas that have executed the order, and so hold the sta
 
 | case | measurement |
 | --- | --- |
-| All four lose power at peak | The third node [serves after 1.4, 1.9 and 2.3 s](../../docs/storage.md#restart-time), before any order is sent. |
-| One fails while another lags | The catch-up takes [0.5 to 1 times the lag](../../docs/scaling.md#power-loss-at-one-operator). |
+| All four lose power at peak | The third node [serves after 1.4, 1.9 and 2.3 s](../restart-time.md#restart-times-up-to-030), before any order is sent. |
+| One fails while another lags | The catch-up takes [0.5 to 1 times the lag](../scaling-of-0.2.0.md#power-loss-at-one-operator). |
 | A shard moves | The new group must first receive and load the [final state](../shard-move.md). |
 
 [Earlier attempts](../restart-time.md) cut the restart from 16.5 s, and found that more frequent checkpoints still missed the bound.
