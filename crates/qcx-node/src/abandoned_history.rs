@@ -130,7 +130,7 @@ pub(crate) fn check_recoveries_are_recorded(
         "{source} may hold abandoned batches, because this file does not say whether the key changes of \
          epochs {} to {} were a disaster recovery. Copy the file from another operator. If none lists them, \
          append this for ordinary rotations:\n[[rotations]]\nsigning_key = \"{}\"\nFor a recovery of cluster {}, \
-         see \"After a disaster recovery\" in docs/storage.md",
+         see \"A recovery by 0.2.0\" in CHANGELOG.md",
         first.epoch, last.epoch, middle.operator.signing_key, identity.cluster_id
     );
     Err(qcx_config::ConfigError::new_invalid(&get_recovery_path(&config.genesis_file), cause)

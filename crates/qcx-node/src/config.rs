@@ -124,6 +124,8 @@ pub struct NetworkConfig {
     pub max_client_count: usize,
     /// Applies to each IPv4 address and each IPv6 /64 prefix.
     pub max_clients_per_address: usize,
+    /// A connection without a complete handshake is closed after this time. Beyond 16,384
+    /// handshakes or the free descriptors, the address with the most loses its oldest.
     pub client_handshake_timeout_ms: u64,
     /// A client that sends nothing for this long, not even a ping, is disconnected.
     pub client_idle_timeout_ms: u64,
@@ -139,7 +141,7 @@ pub struct NetworkConfig {
     pub max_total_client_unsent_bytes: usize,
     /// A peer connection that receives nothing for this long, heartbeats included, is replaced.
     pub peer_timeout_ms: u64,
-    /// A peer connection with this much unsent data is replaced.
+    /// A peer connection with this much unsent data, for each group that it carries, is replaced.
     pub max_peer_unsent_bytes: usize,
 }
 

@@ -67,7 +67,7 @@ fn check_history(
         let refuse = |remedy: String| {
             let cause = io::Error::other(format!(
                 "release 0.2.0 made a disaster recovery below height {}. {remedy}. See \"A recovery \
-                 by 0.2.0\" in docs/storage.md",
+                 by 0.2.0\" in CHANGELOG.md",
                 header.height + 1
             ));
             Err(NodeError::Group { group, cause })

@@ -315,7 +315,7 @@ fn node_without_the_recovery_record_refuses_an_abandoned_directory_backup_or_arc
     run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
 }
 
-/// Writes the entry of docs/storage.md for a first recovery by all four operators.
+/// Writes the entry of CHANGELOG.md for a first recovery by all four operators.
 fn write_recovery_record(workspace: &Workspace, cluster: &Cluster, height: u64) {
     let record = format!(
         "[[recoveries]]\ncluster_id = \"{}\"\nepoch = 4\nsurviving_heights = [{{ group = 0, height = {height} }}]",

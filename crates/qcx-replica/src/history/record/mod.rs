@@ -1,7 +1,12 @@
-//! The stored form of a certified batch. `docs/storage.md` specifies it.
+//! The stored form of a certified batch.
 //!
 //! A record's parts are the summary, the buckets of the key table, the groups of leaves and the
 //! block. A lookup reads one of each of the first three, whatever the size of the batch.
+//!
+//! A bucket has three bytes per key: the low 24 bits of its index hash, of which the lowest
+//! ⌈log₂ `group_count`⌉ are replaced by its group. A key's bucket is the hash's high 32 bits ×
+//! `bucket_count` / 2³². A group has one leaf, or up to 16 with at most 4 KiB in all. All parts but
+//! the buckets are in postcard encoding.
 
 mod block;
 mod key_table;
