@@ -36,6 +36,7 @@ So it halts at three changes after its last batch, and reads `committee.toml` on
 
 A follower signs nothing, so it cannot answer a read or prove an absence. It is outside the client's tables of sessions and quorums, and gets only the first attempt of a lookup and the market subscriptions.
 It answers pings only while it is current. That one signal covers a paused process, a dead link and a lagging follower, and needed no new message.
+Clients switch within 1.5 s. A follower that answers pings but withholds updates delays them until the client's next poll of that feed at the voters.
 
 A login names an operator and a challenge, so a follower could have relayed a voter's challenge and logged in there as its client. The login to a follower signs a hash of the challenge and the follower's key instead.
 
