@@ -197,12 +197,16 @@ fn chaos_run_violates_no_invariant() {
 }
 
 #[test]
-fn records_of_separate_generators_are_checked_together() {
+fn records_of_separate_generators_are_checked_together_for_each_group() {
     let lab = Lab::new();
     let workload = "--profile small --rate 500 --seconds 1 --seed 4 --resting-orders 500";
     lab.write_file("markets.csv", &lab.run_command(&format!("markets {workload}")));
     let listing = Listing::read(&lab.directory.path().join("markets.csv")).unwrap();
-    let spec = ClusterSpec::new(listing.assets, listing.markets);
+    let spec = ClusterSpec {
+        group_count: 2,
+        cell_count: 2,
+        ..ClusterSpec::new(listing.assets, listing.markets)
+    };
     let (directory, executable) =
         (lab.directory.path().join("venue"), find_qcx_executable().unwrap());
     let mut cluster =
@@ -210,21 +214,33 @@ fn records_of_separate_generators_are_checked_together() {
     cluster.start().unwrap();
 
     let start_at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
-    let send_share = |index: u32| {
+    let send_share = |group: u16, index: u32| {
         lab.run_command(&format!(
             "load {workload} --genesis venue/genesis.toml --topology venue/topology.toml \
              --custodian-key venue/keys/custodian-0.key --custodian-key venue/keys/custodian-1.key \
-             --clients 2 --share-index {index} --share-count 2 --start-at {start_at} \
-             --record record-{index}"
+             --clients 2 --threads 2 --group {group} --share-index {index} --share-count 2 \
+             --start-at {start_at} --record record-{group}-{index}"
         ))
     };
     std::thread::scope(|scope| {
-        scope.spawn(|| send_share(0));
-        send_share(1);
+        for (group, index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            scope.spawn(move || send_share(group, index));
+        }
     });
-    lab.run_checked("check record-0 record-1");
-    let stderr = String::from_utf8(lab.try_command("check record-1").stderr).unwrap();
-    assert!(stderr.contains("expected each index below 2 once"), "{stderr}");
+    let event_counts = [0, 1].map(|group| {
+        let report = lab.run_checked(&format!("check record-{group}-0 record-{group}-1"));
+        report["events_certified"].as_u64().unwrap()
+    });
+    assert!(event_counts.iter().all(|&count| count > 0), "{event_counts:?}");
+    assert!(event_counts.iter().sum::<u64>().abs_diff(500) < 50, "{event_counts:?}");
+    for (records, expected) in [
+        ("record-0-1", "expected each index below 2 once"),
+        ("record-0-0 record-1-1", "another genesis, workload, group or share count"),
+    ] {
+        let stderr = lab.try_command(&format!("check {records}")).stderr;
+        let stderr = String::from_utf8(stderr).unwrap();
+        assert!(stderr.contains(expected), "{stderr}");
+    }
 }
 
 /// The command also fails if an event is refused, or if the audit of any node fails.

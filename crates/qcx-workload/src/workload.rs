@@ -163,6 +163,17 @@ impl Workload {
         Ok(Self { listing: Listing::from_genesis(genesis), ..self })
     }
 
+    /// Keeps the markets, deposits and rows of the selected shards.
+    pub fn retain_shards(&mut self, is_selected: impl Fn(ShardId) -> bool) {
+        self.listing.markets.retain(|market| is_selected(market.shard));
+        let pairs =
+            foldhash::HashSet::from_iter(self.listing.markets.iter().map(|market| market.pair));
+        self.deposits.retain(|deposit| is_selected(deposit.shard));
+        self.rows.retain(|row| pairs.contains(&row.pair));
+        self.rows.shrink_to_fit();
+        self.update_expected_loads();
+    }
+
     /// Sets `Listing::expected_loads` to each market's number of timed rows.
     pub fn update_expected_loads(&mut self) {
         let mut row_counts = foldhash::HashMap::<PairId, u64>::default();

@@ -35,19 +35,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let record = read_record(path)?;
         ensure!(
             record.identity == identity,
-            "{} has another genesis, workload or share count",
+            "{} has another genesis, workload, group or share count",
             path.display()
         );
         indexes.push(record.share_index);
         result.merge(record.result);
     }
-    let RunIdentity { genesis, source, share_count } = &identity;
+    let RunIdentity { genesis, source, share_count, .. } = &identity;
     indexes.sort();
     ensure!(
         indexes.iter().copied().eq(0..share_count.get()),
         "the records have the share indexes {indexes:?}; expected each index below {share_count} once"
     );
-    let workload = source.load_workload()?.map_to_genesis(genesis)?;
+    let workload = identity.load_workload()?;
     let run = Run {
         source,
         workload: &workload,

@@ -4,6 +4,7 @@ use crate::options::{DriverOptions, WorkloadOptions, print_finished_phase};
 use anyhow::{Context, Result, ensure};
 use qcx_config::KeyFile;
 use qcx_protocol::*;
+use qcx_workload::Workload;
 use qcx_workload::driver::*;
 use serde::{Deserialize, Serialize};
 use std::io::Write;
@@ -23,6 +24,10 @@ pub struct Arguments {
     /// A custodian's key file. Repeat it up to the threshold, in the same order on all machines
     #[arg(long = "custodian-key", value_name = "FILE", required = true)]
     custodian_keys: Vec<PathBuf>,
+    /// Send only this group's part of the workload. Its shares are numbered and checked apart from
+    /// other groups', so that the records of a large venue need not fit one machine's memory
+    #[arg(long, value_name = "N")]
+    group: Option<u16>,
     /// This machine's index among the load generators, from 0
     #[arg(long, value_name = "N", default_value_t = 0)]
     share_index: usize,
@@ -47,7 +52,19 @@ pub struct RunIdentity {
     #[serde(with = "nested_genesis")]
     pub genesis: Genesis,
     pub source: WorkloadOptions,
+    pub group: Option<GroupId>,
     pub share_count: NonZeroUsize,
+}
+
+impl RunIdentity {
+    pub fn load_workload(&self) -> Result<Workload> {
+        let mut workload = self.source.load_workload()?.map_to_genesis(&self.genesis)?;
+        if let Some(group) = self.group {
+            workload.retain_shards(|shard| self.genesis.get_group(shard) == Some(group));
+            ensure!(!workload.rows.is_empty(), "--group {group} has no event of the workload");
+        }
+        Ok(workload)
+    }
 }
 
 /// The encoding of a genesis ends before absent fields, so it needs a length prefix in a struct.
@@ -90,13 +107,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         // The seed is unused, and its random default differs between the machines.
         source.seed = 0;
     }
-    let workload = source.load_workload()?.map_to_genesis(&genesis)?;
+    let identity =
+        RunIdentity { genesis, source, group: arguments.group.map(GroupId), share_count };
+    let workload = identity.load_workload()?;
 
     let start_at = Timestamp::ZERO + Duration::from_secs(arguments.start_at);
     let share = Some(LoadShare { index: share_index, count: share_count, start_at });
-    let options = LoadOptions { share, ..arguments.driver.to_load_options(&source) };
+    let options = LoadOptions { share, ..arguments.driver.to_load_options(&identity.source) };
     let target = LoadTarget {
-        genesis: &genesis,
+        genesis: &identity.genesis,
         topology: &topology,
         committee_changes: &[],
         custodian_keys: &custodian_keys,
@@ -104,7 +123,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let result = run_load(&workload, &target, &options, print_finished_phase)?;
     let (rate, latency) = (result.compute_events_per_second(), result.summarize_latency());
     println!("share {share_index}, unchecked: {rate:.0} events/s, {latency}");
-    let record =
-        ShareRecord { identity: RunIdentity { genesis, source, share_count }, share_index, result };
+    let record = ShareRecord { identity, share_index, result };
     file.write_all(&codec::encode(&record)).with_context(describe_failure)
 }

@@ -5,7 +5,7 @@ use crate::{Deposit, Workload};
 use foldhash::HashMap;
 use qcx_protocol::*;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 /// The part of a workload that one thread sends.
@@ -133,16 +133,20 @@ fn distribute_plans(mut plans: Vec<AccountPlan>, part_count: usize) -> Vec<Vec<A
     parts.into_iter().map(merge_accounts).collect()
 }
 
-/// If the share count is a multiple of the cell count, each share trades in one cell. It then sends
-/// its packets to 4 nodes, whatever the size of the venue.
+/// If the share count is a multiple of the number of cells that `accounts` use, each share trades
+/// in one cell. It then sends its packets to 4 nodes, whatever the size of the venue.
 fn select_share(
     mut accounts: Vec<AccountPlan>,
     target: &LoadTarget,
     share: LoadShare,
 ) -> Vec<AccountPlan> {
     let (mut index, mut count) = (share.index, share.count.get());
-    let cells: Vec<_> =
-        target.topology.nodes.iter().filter(|node| node.operator.index() == 0).collect();
+    let shards = accounts.iter().flat_map(|plan| plan.deposits.keys());
+    let groups = BTreeSet::from_iter(shards.filter_map(|&shard| target.genesis.get_group(shard)));
+    let cells: Vec<_> = (target.topology.nodes.iter())
+        .filter(|node| node.operator.index() == 0)
+        .filter(|node| node.groups.iter().any(|group| groups.contains(group)))
+        .collect();
     if count.is_multiple_of(cells.len()) {
         let find_cell = |shard: ShardId| {
             let group = target.genesis.get_group(shard)?;
