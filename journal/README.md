@@ -139,6 +139,7 @@ A superseded entry says in its first line what replaced it.
 - [Command line: retries, approvals and local processes](command-line.md)
 - [A Python client that shares no code with the SDK](python-client.md) (superseded)
 - [The Python package binds the Rust client](python-binding.md)
+- [Where each fact of the traders' manual belongs](traders-manual.md)
 - [Workload reader](workload-reader.md)
 - [Compact results](compact-results.md)
 - [Thousands of clients](many-clients.md)

@@ -28,3 +28,19 @@ wrong guess: allocation is prominent in the profile, but smaller blocks left sen
 Sending and receiving together cost about 5.6 µs at one event per signature and 2.5 µs at four, on
 this busy machine. The target is missed in both cases. Signing is still the largest part: 69% and 56%.
 [Reused pipelines](load-generator-cost.md) and [one proof per message](compact-results.md) came later.
+
+## The cost before release 0.4.0
+
+CPU time per event in `ClientCore`, without TLS and sockets, for 64 clients that share a
+`VerificationCache` and batches of 1,024 events. Ranges cover three runs of
+`cargo run --release -p qcx-client --example event_cost` on a 32-vCPU AMD Zen 5 virtual machine at a
+load average of 29.
+
+| events per signature | signing | rest of sending | receiving and verifying |
+| --- | --- | --- | --- |
+| 1 | 12.7 µs | 2.4 to 2.5 µs | 3.1 to 3.2 µs |
+| 4 | 3.2 µs | 0.8 to 0.9 µs | 1.6 to 1.8 µs |
+
+Without a shared cache, each client also verifies three signatures per batch that concerns it. A cache holds
+the latest 32,768 headers, in about 16 MB. Every client that has a key receives and verifies all of that key's results, so
+use a key in as few clients as possible.

@@ -43,3 +43,26 @@ polled as a last resort.
 A timer per event would leave millions of stale heap entries at 1,000,000 events/s. The core scans
 what is in flight every 20 ms instead, which is only a few milliseconds of traffic when healthy.
 Deadlines therefore fire up to 20 ms late, but `expires_at` is exact.
+
+## The limits of retries
+
+The SDK signs a request again only if refusals leave it with fewer than two nodes, it
+was skipped or expired, or the client had fewer than three connections. A retry includes the request's
+successors that have used half of their lifetime. Retries back off
+exponentially with jitter, and later chained events stay queued until one succeeds. Requests that
+were refused as overloaded also share a budget for each client and group: 50 retries per second, and
+two more for each that succeeds. An account's waiting requests are merged under one signature.
+Cancellations need no budget. Such a refusal also halves the account's window of requests in flight, which
+then grows by half in each round trip.
+
+While the nodes answer `Unavailable` or `DiskFull`, the backoff stops at 100 ms for each 1,000 requests in flight.
+Without a connection, the SDK signs nothing, and new events stay queued. It sends its backlog once, when the third connection opens, or after 400 ms
+with fewer connections. After its first resubmission, a client keeps its latest 1,024 records, and takes a resubmitted number's outcome from them.
+It asks two nodes for the outcome of any other single resubmission, so a silent node
+delays nothing. For the next 100 ms, and while other lookups are pending, it asks the second node after 20 to 40 ms.
+With more than 128 pending lookups it asks one, and avoids a node that has timed out.
+
+An event's retries stop
+together with those of an earlier event of its chain, if that one's timeout ends up to 2 s (and a third of the timeout)
+sooner. After an outage, the rest of the backlog thus has time to execute. If a whole chain times out repeatedly, the queued events with under 1 s left
+are not sent, except the newest.

@@ -64,3 +64,20 @@ touched before. A node should touch its heap at start and not return it to the k
 - The reference matcher disagreed on the order in which a dead-man switch cancels, and on the rejection
   reason for revoking the owner key, listing a pair with an unknown asset, and an expired order that
   also overflows. No fill or balance differed. The engine adopted the reference's results.
+
+## The engine benchmark before release 0.4.0
+
+The example `engine_benchmark` of `qcx-engine` counts the CPU time of the engine alone on one thread, including leaves and the state root: 2,000,000
+resting orders, 64 shards, 400 pairs, 30,000 accounts in 7 shards each, 250 events a block. These are
+three seeds on a 32-vCPU Zen 5 guest that other work kept saturated (load average 170).
+
+| Measure | Result |
+| --- | --- |
+| Event, Zipf accounts | 4.4 to 4.5 µs |
+| Event, uniform accounts | 5.0 to 5.4 µs |
+| Event, first 50,000 after a snapshot | 6.3 to 8.5 µs |
+| Order with 20,000 fills | 20 to 24 ms |
+| `cancel_all` of 100,000 orders | 36 to 63 ms |
+| Cascade of 100,000 stops, one seed | 202 to 231 ms |
+| Memory per resting order, with accounts and the generator | 284 B |
+| Snapshot (75 MiB): create, encode, decode, restore | 0.6 to 1.0 ms, 0.4 s, 1.0 s, 1.2 to 1.3 s |

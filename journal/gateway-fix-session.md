@@ -47,3 +47,21 @@ BodyLength, CheckSum, times and the wording of Text, and allowed additional fiel
 | `21_RepeatingGroupSpecifierWithValueOfZero` | It expects the echo of a SecurityDefinition. The gateway does not support that type and sends a BusinessMessageReject. |
 
 Speed was not measured.
+
+## Answers to faulty input
+
+| input | answer |
+| --- | --- |
+| An empty, repeated, misplaced, malformed or unsupported field, or a body above 4,096 bytes | Reject. The sequence number is used. The body of a Logout or a rejection is not checked. |
+| Another application message of FIX 4.4 | BusinessMessageReject with reason 3. |
+| Third-party routing in a request, such as OnBehalfOfCompID | Reject. |
+| A wrong BodyLength or CheckSum | None. The next message reveals the gap, and the gateway sends a ResendRequest. |
+| A wrong CompID, or a SendingTime more than 120 s from the gateway's clock | Reject and Logout. Above a gap, only the Logout. |
+| A MsgSeqNum that is too low, without PossDupFlag | Logout with the expected number. A ResendRequest, or a SequenceReset without GapFillFlag, is processed instead. |
+| A Logout during a resend | Logout, after the resend. |
+| A Logout after a gap | Logout. The gateway requests the missing messages after the next Logon. |
+| A Logon with a wrong time, sequence number or other field | Logout that names the cause. |
+| A Logon with unknown CompIDs or a wrong password, or for a client that is already connected | The connection closes, and the gateway logs the cause. An engine would count a Logout in place of an unread report. |
+
+A gateway that has no session of the client refuses a Logon whose MsgSeqNum is not 1. A restart skips up to 10,000 outbound numbers.
+A long resend delays new reports and the gateway's own ResendRequest, but no request that precedes a gap.

@@ -7,7 +7,7 @@ Partly superseded by [replicated order IDs](replicated-order-ids.md), which need
 The target is less than 1 ms added at p99 at 20,000 events/s. In the first `qcx-lab gateway` run, FIX
 delivered 2,200 events/s and REST 17,700. The first runs shared a 32-vCPU machine with other jobs, at load
 averages of 12 to 62. The SDK's own p99 ranged from 6 to 948 ms, so each run has a concurrent SDK probe.
-The target is still missed; [gateway.md](../docs/gateway.md) has the current figures.
+The target is still missed; [performance.md](../docs/performance.md) has the current figures.
 
 ## Options
 
@@ -61,3 +61,46 @@ three windows of 3 s:
 - Without the fsync, one handoff between threads still took 3 ms at p99, and a request has four. These
   machines cannot resolve 1 ms. One thread for the sockets and `ClientCore` would avoid the handoffs, but
   one runtime thread carried only 14,600 FIX events/s.
+
+## The interfaces of releases 0.2.0 and 0.3.0
+
+The table is of release 0.3.0, whose gateway added 0.9 to 2.4 ms to the median. There, the gateway and the SDK baseline each had one batch in flight.
+The pipelined versions have not been measured on a quiet machine. One thread signs and verifies for all accounts of a gateway, which limits its throughput.
+
+| interface | p50 at 20,000/s, ms | p99, ms | probe's p50, ms | probe's p99, ms |
+| --- | --- | --- | --- | --- |
+| SDK | 8.0 to 8.3 | 12, 12, 13 | 7.7 to 8.0 | 11, 12, 12 |
+| WebSocket | 9.8 to 10.7 | 15, 15, 17 | 8.3 to 8.8 | 12, 13, 13 |
+| FIX | 10.6 to 11.0 | 18, 19, 18 | 8.5 to 8.7 | 14, 13, 13 |
+| REST | 9.5 to 9.7 | 14, 15, 14 | 8.5 to 8.8 | 12, 13, 13 |
+| [Python](../docs/python.md), 8 processes, release 0.2.0 | 5.4 to 5.5 | 32, 9.1, 11 | 3.2 to 3.4 | 5.3, 6.0, 5.5 |
+
+Each cell covers three runs of 2 s with the default configuration. The probe is an SDK client that sends 500 events/s during
+the same run, so the difference from it is what the interface adds. Eight accounts send limit orders and 45% cancellations to one pair.
+Latency runs from an event's scheduled time to its certified answer, and each run checks that the shard
+executed exactly as many events as were sent. The four nodes, the gateway and the clients shared one 32-vCPU AMD EPYC virtual machine
+and its disk. Measure on your own hardware:
+
+```sh
+cargo build --release -p qcx -p qcx-lab && pip install ./clients/python
+target/release/qcx-lab gateway --interfaces sdk,websocket,fix,rest,python --seconds 10  # latency
+target/release/qcx-lab gateway --interfaces sdk,websocket,fix,rest,python --rate 0      # throughput
+```
+
+The SDK and Python allocate their own numbers, so neither waits for a receipt. `--rtt-ms` adds a round trip between the nodes and from them to the gateway
+and the SDK, and `--shards` spreads the events over several shards. With `--race-ms 5`, a maker replaces its quote through each interface while it has other orders
+in flight, and an SDK taker sends an order at the old price 5 ms later; the command counts the stale fills.
+
+These commands start local nodes. For separate machines, put their addresses into the `topology.toml`
+and `node.toml` files of a `qcx cluster up` directory, start the nodes there, and pass it as `--cluster`.
+
+With release 0.2.0, 10,000 clients, 400 pairs and 64 shards, through REST:
+
+| operation | result |
+| --- | --- |
+| From a start with an empty disk to the first order's answer | 1.5 s |
+| The first order of all 10,000 accounts, 2,000 at a time | a further 4.3 s, and 750 MiB in total |
+| Idle afterwards | 0.06 cores, and only the health check's one read per shard and second |
+| A page of 100 or 10,000 out of 100,000 closed orders | 10 or 77 ms; 150 ms if a filter matches none |
+| 400 tickers | 3 ms; 1.3 s the first time |
+| One order at a time, without and with 7,000 anonymous requests/s | p99 of 6.3 to 6.7 ms, and of 5.1 to 6.5 ms |

@@ -36,7 +36,7 @@ The first log kept 4,096 messages of any size. With 400 busy pairs that is gigab
 
 ## Measurements
 
-[Market data](../docs/market-data.md#speed) has the figures and the method. The previous gateway could not run that benchmark, because its shared rate limit refused the subscriptions. The shared encoding, the threads and the batches landed together and were not measured separately.
+[The last section](#subscribers-of-one-gateway) has the figures and the method. The previous gateway could not run that benchmark, because its shared rate limit refused the subscriptions. The shared encoding, the threads and the batches landed together and were not measured separately.
 With 730 updates/s and 1,000 subscribers, a message costs 5.8 µs, against 11.4 µs with 360 updates/s: the four threads are busy in both cases, and the batches absorb the difference.
 
 A wrong guess was that a sampled topic needs no more than shared encoding. Its 10,000 subscribers were all written in one burst of 10,000 × 19 µs / 4 threads,
@@ -51,3 +51,24 @@ On a development machine with 43% steal time, the same build delivered only 60% 
 
 50,000 subscribers at 100 ms are 500,000 deliveries/s, or 9.5 cores at the measured cost, on loopback. That was not run, for lack of file descriptors.
 Changes of rules are in no feed, so the `markets` channel depends on the [health probes](passive-health-probes.md).
+
+## Subscribers of one gateway
+
+| anonymous subscribers of `depth` | messages/s | age on arrival, p50 / p99, ms | age at replacement, p99, ms | gateway cores |
+| --- | --- | --- | --- | --- |
+| 1,000, every update, 4 books with 360 updates/s each | 357,000 to 366,000 | 5.1 / 7.3 to 8.4 | 15 to 16 | 4.1 to 4.2 |
+| 1,000, every update, 1 book with 730 updates/s | 721,000 to 750,000 | 5.6 / 8.6 to 8.9 | 10 | 4.3 |
+| 10,000, 20 levels every 100 ms, 4 books | 100,000 | 28 / 47 to 57 | 147 to 155 | 1.9 to 2.0 |
+
+The age counts from the `time` of a message, so it includes the commit. At replacement, when the next message arrives, a subscriber's book is oldest.
+Each row covers three runs of 4 s. The gateway had the default threads and 8 vCPUs of an AMD EPYC virtual machine, and the nodes and subscribers had the other 24.
+The last row is of a build that sampled for all subscribers of a book at once; the gateway now [staggers them](market-data-fan-out.md#measurements).
+The subscribers used loopback without TLS, and checked that no update is missing. The machine's limit of 20,000 open files allowed no run with 50,000.
+
+```sh
+target/release/qcx-lab gateway --subscribers 1000 --shards 4 --rate 2000
+target/release/qcx-lab gateway --subscribers 1000 --rate 4000
+target/release/qcx-lab gateway --subscribers 10000 --shards 4 --rate 2000 --levels 20 --interval-ms 100
+```
+
+A token's subscriptions run on the threads that serve orders and get one of them at a time, so serve large audiences through the public listener.

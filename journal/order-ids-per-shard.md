@@ -78,3 +78,14 @@ Shard 0 lacks the IDs that earlier releases used elsewhere, so each new cache re
 ## Tests
 
 `order_ids`, `debit_ids`, `shard_stall`, `mass_cancel`, `refusals` and `deadline` in `crates/qcx-gateway/tests`.
+
+## What each refusal covers
+
+| answer | when it comes | what never executes |
+| --- | --- | --- |
+| `invalid_request`, `unauthenticated`, `forbidden`, `unknown_pair` | after one read | this attempt |
+| `not_executed`, `overloaded`, and a conflict with another shard's ID | at the request's timeout | this attempt, and each that any gateway had read before it |
+| `unknown_order` for a `client:` target without `pair`, or before rules version 5 | once each of the account's shards has a *fence*, a tag that ends the earlier attempts; else at the timeout | the same |
+| `deadline_exceeded` | 1 s after the deadline | each attempt with this or an earlier deadline, if the gateways' clocks agree within 1 s |
+| A conflict within the request's shard | at once | any attempt |
+| Any other `unknown_order` | as a certified outcome: the shard rejects an empty event with the request's ID, and checks there that a `client:` target is still unused | any attempt |

@@ -5,7 +5,7 @@ This was `docs/performance.md` before commit `2c83028`. [The current figures](..
 Four nodes and the load generator share one 32-vCPU virtual machine and one virtual disk. Settings are the
 defaults, except that the benchmark gives each node its own `threads.cpus`. Each run is `qcx-lab bench` with
 the options shown; [benchmark.md](../docs/benchmark.md) has the method. No run had a wrong answer. Latencies are
-in ms. [scaling.md](../docs/scaling.md) covers separate machines, and [gateway.md](../docs/gateway.md#speed) the other interfaces.
+in ms. [scaling.md](../docs/scaling.md) covers separate machines, and [the gateway's latency](gateway-latency.md) the other interfaces.
 
 All runs are of commit `beddb13`, on a Zen 5 EPYC with AVX-512 IFMA unless marked Zen 3 (AVX2 only).
 *Steal* is the CPU time, in seconds, that the host withheld during a whole run. The host's other load changes latency by a factor of two.

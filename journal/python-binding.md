@@ -47,3 +47,7 @@ codec stays on each event's path. Conversions between names, decimals, ticks and
 
 `qcx verify` prints a warning for a receipt whose signers are retired. A function that returns an update
 has no place for a warning that a payment script would notice, so `verify_receipt` raises by default.
+
+## Freqtrade
+
+Freqtrade 2026.9 with CCXT 4.6.1 has bought and sold with limit orders on a local venue, with its funds in another shard than the pair. That was one manual run.

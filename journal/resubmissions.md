@@ -43,3 +43,8 @@ Two conditions were missing from the first version. The resubmission must have t
 And the duplicate record must have the update's epoch, because a disaster recovery can replace an outcome.
 
 On `retail` at 60,000 events/s, one node received 6,000 lookups instead of 10,800, in one saturated run each. At the full rate, the same 1,024 records cover less of the run.
+
+## When `is_resubmission` is false
+
+Equal events under one number are one order, so a repetition can show `false` if it was in flight together with the original, or followed it
+within 500 ms and needed a retry. So can an event without a bot that races a bot's otherwise equal one; `Account::get_bot` tells whose it was.

@@ -1,10 +1,32 @@
-//! The incremental state root. `docs/matching.md` defines the hashed bytes.
+//! The incremental state root.
 //!
 //! An engine only copies its changed records into `StateChanges`. Its `StateTree` is a separate
 //! value, so one thread can hash a batch while another executes the next one.
 //!
 //! A batch changes few records of each shard, so `StateChanges` hashes one tree level of all shards
 //! at a time, which fills the SIMD lanes.
+//!
+//! # Hashed bytes
+//!
+//! Every hash is keyed BLAKE3 with the label shown. Integers are little-endian, and each value is
+//! padded with zeros to its size.
+//!
+//! - An order record has 64 bytes: number, sequence, price, open quantity, and expiry or 0 (`u64`
+//!   each); index of the funding balance, and maker fee or negated rebate (32 bits each); listing
+//!   index (`u16`); side, bot or 0, and 1 for a stop or 2 for a bracket (`u8` each). A vacant slot
+//!   is zero. A new order takes the most recently vacated slot, or else a new one.
+//! - A balance record has 64 bytes: available and reserved (`u128` each); account (`u64`); asset
+//!   (`u32`); 1 for an account or 0 for accrued fees (`u8`). Balances are in creation order.
+//! - `qcx/1/state-leaf` hashes two consecutive records.
+//! - `qcx/1/state-node` hashes four consecutive hashes of the level below, until one remains.
+//! - `qcx/1/state-markets` hashes the encoded assets that were listed after genesis, and the
+//!   listings with their rules.
+//! - `qcx/1/state-root` hashes 128 bytes: order root and balance root (zero if empty), and markets
+//!   hash; sequence (`u64`); order slot count and balance count (`u32` each); shard (`u16`); rules
+//!   version minus 1, 1 after a move, and venue status (`u8` each).
+//!
+//! Checkpoints cover the remaining state, such as keys, price protection, fee tiers, the terms of
+//! stops, used numbers, transfers, feed positions and waiting requests.
 
 use crate::ShardEngine;
 use crate::collections::{ChunkedVec, PagedVec, PrefetchQueue};

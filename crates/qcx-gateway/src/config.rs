@@ -79,7 +79,7 @@ pub struct ClientSection {
     /// The client's FIX session reports all orders of the account. It requires `read_only`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drop_copy: bool,
-    /// Permits withdrawals and transfers.
+    /// Permits withdrawals.
     #[serde(default)]
     pub can_withdraw: bool,
     /// The client's dead-man switch then cancels only the orders of clients with this number.

@@ -1,4 +1,4 @@
-//! The `qcx` command. `docs/cli.md` is its manual.
+//! The `qcx` command. `docs/cli.md` is its quick start.
 
 mod arguments;
 mod bulk_submission;

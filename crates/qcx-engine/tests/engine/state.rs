@@ -22,7 +22,7 @@ fn compute_tree_root(records: &[Vec<u8>]) -> Vec<u8> {
     level.remove(0)
 }
 
-/// Computes the root from the definition in `docs/matching.md`, without the engine's tree code,
+/// Computes the root from the definition in `state_root.rs`, without the engine's tree code,
 /// while the order tree grows from 1 to 5 levels.
 #[test]
 fn incremental_root_matches_its_documented_definition() {

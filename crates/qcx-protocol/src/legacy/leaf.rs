@@ -10,7 +10,7 @@ use crate::*;
 use serde::{Deserialize, Serialize, Serializer};
 use std::borrow::Cow;
 
-/// The `Leaf` of the schema in `docs/protocol.md`.
+/// The `Leaf` of `schema.txt`.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EncodedLeaf<'a> {

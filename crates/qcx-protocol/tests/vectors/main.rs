@@ -1,5 +1,5 @@
-//! Checks the implementation against vectors that `generate.py` derives from `docs/protocol.md`.
-//! After a change to a wire type, update the schema on that page and run the script.
+//! Checks the implementation against vectors that `generate.py` derives from `schema.txt`.
+//! After a change to a wire type, update that file and run the script.
 
 use qcx_protocol::{
     committee::*, condition::*, controls::*, entry::*, event::*, funds::*, genesis::*, header::*,
@@ -37,7 +37,7 @@ fn check_encodings<T: Serialize + DeserializeOwned + std::fmt::Debug>(name: &str
         assert_eq!(json!(value), example["value"], "{name}");
     }
     if let Some(variant_count) = count_variants::<T>() {
-        assert_eq!(examples.len(), variant_count, "docs/protocol.md omits a variant of {name}");
+        assert_eq!(examples.len(), variant_count, "schema.txt omits a variant of {name}");
     }
 }
 
@@ -59,7 +59,7 @@ fn every_action_and_envelope_field_encodes_as_documented() {
         assert_eq!(parse_value::<Event>(&text), event);
         action_count += usize::from(event.envelope.is_empty());
     }
-    assert_eq!(Some(action_count), count_variants::<Action>(), "docs/protocol.md omits an action");
+    assert_eq!(Some(action_count), count_variants::<Action>(), "schema.txt omits an action");
 }
 
 #[test]

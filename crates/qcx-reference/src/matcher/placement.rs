@@ -203,7 +203,14 @@ impl ReferenceShard {
             })
     }
 
-    /// Follows the steps under "Work limits" in `docs/matching.md`.
+    /// Counts the price levels and orders that the check of `taker` reads:
+    ///
+    /// 1. A `fok` order reads none if the opposite side has too few lots in total, or if it is a
+    ///    market buy whose escrow does not cover its quantity at the best price.
+    /// 2. Otherwise it reads the crossed levels until they hold its quantity. If they do, it reads
+    ///    the orders that matching would reach.
+    /// 3. An order above `MAX_FILLS_PER_ORDER` lots that is not yet rejected reads those orders to
+    ///    count its fills, if the shard has ever held more orders than that at once.
     fn compute_scan_length(&self, taker: &Taker, plan: &Plan) -> u64 {
         let Order { pair, side, quantity, time_in_force, .. } = taker.order;
         let mut length = 0;

@@ -46,7 +46,7 @@ pub struct Arguments {
     administrator_threshold: Option<u8>,
     /// Number of consensus groups, each of which can run on its own machines
     ///
-    /// Later, a shard can leave its group only for a group of its own. This number is
+    /// `qcx admin move-shards` can later move shards to added groups. This number is
     /// at most the number of shards. Each further group on one machine costs CPU time and latency.
     #[arg(long = "groups", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
