@@ -32,3 +32,14 @@ stall a group; [safety-review.md](safety-review.md) has the fix.
 A numbered incarnation lets a liar claim the largest number and disable its seat for a successor.
 An incarnation is a random label, and a new one always extends the committed tip. For the same reason
 a log's watermark may go down; only the horizon is monotonic.
+
+## The log clock and restarts
+
+**Timestamps come from each replica's log clock.** That clock follows wall time forward, as far as [two peers confirm it](../docs/operations.md#clocks), and never goes back. It also moves forward to the second
+highest of the peers' clocks, which one Byzantine operator cannot set. Clock skew between honest operators widens the overlap.
+After a restart with an earlier wall time, it also moves forward to the horizon, and to the fair time of each request that three committed logs hold,
+or to that request's expiry if it is earlier. A block that the replica voted for before the restart counts as committed here. All groups of a node follow its most advanced log clock.
+
+**Only committed entries survive a restart for certain.** A restarted replica continues its log from the highest certified block, and
+timestamps the requests of its write-ahead log again, in their order of arrival and before it admits new ones. That log holds a request
+after the next vote, or after at most 10 ms. [Guarantees](../docs/guarantees.md#limits) lists this and the rule's other limits.

@@ -205,3 +205,82 @@ in both directions. So we attribute it to the host. At this load, reputation gai
 
 Two rows of `2ea5777` were not repeated. `slow-leader` without the adaptive timer (`min_view_timeout_ms=1000`) gave no
 result within 50 s. `inflate-blocks` had a p99 of 28 ms with `relay_quota` and 27 without.
+
+## Overtakes and races in release 0.1.0
+
+### In the simulator
+
+The simulator charges no time for computation or bandwidth. Here, operators are
+0.5 ms apart, with up to 0.25 ms of jitter. A trader sends A, and a client that colludes with the Byzantine operator sends B.
+
+```sh
+qcx-lab fairness --adversary all --pairs 100000 --rate 10000 --gap-us 3000 --clock-skew-us 1000 \
+  --trader-delays-us 500,1000,1500,50 --colluding-client-delays-us 500,500,500,0
+```
+
+With this gap of 2 ms plus one round trip, B executed first in 0 of 100,000 pairs under each of the 39
+adversaries. The p99 latency was 8.6 ms without an adversary. It was highest under `client-conflicting-content`
+(16.1 ms), `frame-leader` (13.8 ms) and `frame-relay-quota` (13.6 ms, but 18.4 ms in a run of only 2 s). No request took over 22 ms,
+and no honest operator was excluded.
+
+[The journal](byzantine-defences.md#each-defence-off-on-real-processes) has the latencies of real processes at peak.
+
+![Overtake rate against the gap](overtakes.png)
+
+Each point is 4,000 pairs without clock skew, plotted by `tools/plot-overtakes.py`.
+
+A **racing** operator sends B as soon as it receives A, which it cannot read if A is [sealed](../docs/sealing.md). So the gap is the trader's delay to it. Here
+its paths to the honest operators are as fast as the trader's:
+
+| Trader to honest operators (ms) | To the racer (ms) | Wins with a true log | Wins with `reorder` |
+| --- | --- | --- | --- |
+| 0.5, 0.5, 0.5 | 0.5 | 0% | 0% |
+| 0.5, 0.5, 0.5 | 0.05 | 22% | 46% |
+| 0.5, 1, 1.5 | 0.05 | 29% | 89% |
+| 0.5, 1, 1.5 | 1.5 | 0% | 0% |
+
+So a trader whose orders are unsealed, or whose timing alone is informative, should not be much nearer to one operator than to the others.
+
+### On real processes
+
+`qcx-lab overtakes` starts a local cluster. It signs B only when the gap has passed since A's last socket
+write. Four nodes and both clients shared an 8-core AMD EPYC virtual machine. The default gap is 2 ms plus the median time in which a
+node answers a ping, over the same links as between operators. It was 2.13 to 2.50 ms on the six machines.
+
+```sh
+qcx-lab overtakes --adversary reorder --pairs 100000 --rate 2000
+```
+
+This command ran 48 times, and at least once with `honest` and with each of the 32 adversaries that need no colluding client.
+**B executed first in 1 of these 4,800,000 pairs**, under `flood`.
+
+| Gap (µs), 4,000 pairs each | 0 | 250 | 500 | 750 | 1,000 | 1,500 |
+| --- | --- | --- | --- | --- | --- | --- |
+| B first, `honest` | 487 | 12 | 0 | 0 | 0 | 0 |
+| B first, `reorder`, with 33% steal time | 1,222 | 146 | 13 | 1 | 0 | 0 |
+
+**The target of no overtake is missed when two honest nodes stall at once.** A saturated machine
+misses it too, as [the runs at peak](../docs/performance.md) show.
+
+A node limits the effect of its own stalls. If it reads a request more than 1 ms late, it uses the kernel's receive time
+(`network.kernel_timestamps`), and holds its watermark back until then. That time can still be late, because TCP merges queued packets and stops sending to a
+stalled reader. The Rust SDK therefore sends with Reno congestion control, which stops later than BBR. One late timestamp does no harm as long as the two
+prompt honest logs are committed, and [the horizon waits one block](../docs/fair-order.md#details) for a log that a leader omits.
+
+## The adversaries of each attack
+
+| Attempt | Why it fails | Adversaries |
+| --- | --- | --- |
+| Forge an order, outcome, read or checkpoint | An honest replica [verifies](../docs/threat-model.md#deferred-verification) each request before it executes. A receipt needs three signatures; a read or checkpoint needs two. | `forge`, `forge-*` |
+| Attest a forgery, or stall verification | A replica needs attestations from two peers. Without them, it verifies the request itself. | `forge-attestations`, `withhold-attestations`, `client-deferred-forgeries*` |
+| Hide a fill | The other three deliver it, and account feeds are numbered without gaps. | `withhold-receipts` |
+| Fork the chain or orphan a block | Quorums of votes, [order votes](../docs/consensus.md#voting-rules) and timeouts intersect in an honest replica, and votes are broadcast. | `equivocate`, `equivocate-split`, `fork-tail` |
+| Censor | The next honest leader commits the honest logs. | `censor`, `censor-cancels`, `stale-cut`, `omit-log` |
+| Read a [sealed](../docs/sealing.md) order early | It needs two honest shares, which leave only with order votes. An altered copy, or one for another group or past its expiry, gets at most one. | `withhold-shares`, `split-chains`, `copy-ciphertexts`, `delay-until-expiry`, `false-subkeys`, `client-other-group` |
+| Choose whether a sealed order executes | A verdict needs two peers, and a key must match the request's tag. | `false-shares`, `client-false-keys`, `client-wrong-tags` |
+| Overtake outside the window below | A request's fair time lies between honest timestamps. | `reorder`, `race` |
+| Stall as leader | Its view times out after three honest views' time, and [leader reputation](../docs/consensus.md#leader-reputation) skips it. | `slow-*`, `frame-relay` |
+| Make the next leader's view fail | A replica fetches a block that two peers voted for, and forwards a QC that a peer may lack. | `withhold-proposal`, `withhold-quorum`, `withhold-order-votes`, `frame-leader` |
+| Fill blocks | A peer's log is limited to twice the real requests plus 50,000 entries/s. Requests that only it holds have a [quota](../docs/threat-model.md#relay-quota). | `flood`, `inflate-blocks`, `fail-batches`, `drain-relay-quota` |
+| Put an honest replica over its relay quota | A replica relays only half of a [quota](../docs/threat-model.md#relay-quota) before the sender's log has committed. | `frame-relay-quota` |
+| Execute an ID twice, or reserve a position with `after` | The engine deduplicates, and queues a waiting request behind its predecessor. | `client-*` |

@@ -30,3 +30,19 @@ At peak on Zen 3:
 | that limit reached after two large replies (`947f307`, reverted) | 2 to 6% refused in three runs, with more steal time; the cause is unknown |
 
 [relayed-forgeries.md](relayed-forgeries.md) has the design that replaced these.
+
+## The rules that limit invalid signatures
+
+- Only requests from a logged-in key of a registered account are ordered before verification. An account may have 16 unverified requests at first,
+  and up to 2,048 as its valid requests and the venue's load grow.
+- After one invalid signature, that frontend thread verifies all of the account's requests first, until the node restarts.
+- A replica may vote for a fetched request before it has verified it. If the signature is invalid, the replica logs the request only
+  after a committed log holds it. So a forger cannot have an honest replica charged for its forgeries.
+- A restarted replica verifies its unsequenced requests before it logs them again.
+- A replica accepts one attestation from each peer for each executed request, plus a burst of 131,072.
+
+Most signatures of registered accounts are [verified after intake](../docs/threat-model.md#deferred-verification).
+The others are verified in batches across all groups, and a failed batch is bisected, so no valid request
+of another connection is lost. A connection's first 256 signatures go into small batches, apart from
+established connections. After one invalid signature it gets batches of its own, and after
+`max_invalid_signatures` (8) it is closed. An invalid login closes it at once.

@@ -72,3 +72,43 @@ Single 6 to 8 s runs on the same machine, at a steal of 2 to 8%. CPU is that of 
 On a quiet host, `peak --fault equivocate` with two seeds had a p99 of 9.4 to 12.0 ms with 0.1.0, at 50 to 51 µs per event. The new
 version had 13.3 to 15.9 ms, at 38 to 40 µs. Three frontends (15.8), jobs of 64 events (15.1, 15.9) and a pacing interval of 1 ms
 (14.3, 16.3) did not remove the difference. One quiet run without checkpoints had 12.1 ms, so the faster checkpoint is the next suspect.
+
+## The stage as built
+
+1. The replica verifies the signatures that [have no verdict yet](../docs/threat-model.md#deferred-verification).
+   Each shard's engine executes its parts of the validly signed requests in block order, and handles its due deadlines.
+2. The leaves of all shards, in shard order, form the tree under `outcomes_root`. The shards' state
+   roots, in shard order, are the leaf hashes of the tree under `state_root`.
+3. The replica signs the header, and the frontends send each connection its leaves with that signature.
+   Clients collect three signatures themselves, so they wait for none of the following steps.
+4. At most every 8 ms, or 96 ms on a node with 60 groups or more, the replica broadcasts its new signatures and verifies its peers' in one batch.
+5. A batch with three signatures goes to history, in height order, followed by its snapshot at a
+   checkpoint height.
+
+| situation | behaviour |
+| --- | --- |
+| A signature is missing for 100 ms. | The replica requests it every 100 ms. Peers answer from memory or history, at most once per 10 ms. |
+| A peer sends an invalid signature. | Its headers are ignored for 1 s, and `invalid_signature_counts` names it. |
+| Restart | Blocks that local history holds are executed again without verifying, signing or sending anything. The last header must then equal the stored one. |
+| Catch-up | Peers send the certificates with the blocks, so the replica verifies client signatures only in a block that has an invalid one. It sends clients no results and refuses reads as `Unavailable`. |
+| Two other operators signed a different header. | The replica sets `has_diverged` and stops the node. Neither the batch nor its snapshot is stored. Keep the data directory for analysis, check the hardware and the version, and restart with an empty data directory. |
+
+A read is answered from the first state that reaches its `min_height` and `min_time`, so replicas answer
+at the same height. A waiting `min_time` makes an idle group commit an empty block. Answers are signed 32
+at a time between blocks. While 128 KiB of answers await signing, further reads see a later state.
+Connections get equal shares of that work, so a small read does not wait for the large reads of others.
+The waiting reads of a closed connection are dropped.
+
+Shards share no state, so each one advances through the blocks by itself. The stage hands the shards that
+have work to the node's worker threads as jobs, and assembles a header when its results are complete. A busy
+shard gets a job of its own, and several quiet shards share one. A shard can be many blocks ahead of the
+latest header, except while a read waits for it. The results are identical for any number of threads.
+
+A shard that has several blocks queued, or 512 events in one, uses two threads. One job matches up to 32,768 events of consecutive blocks.
+Other jobs encode and hash each block's results, which needs the shard's state tree but not its engine.
+Workers take execution jobs before queued signature verifications.
+
+| setting | default | meaning |
+| --- | --- | --- |
+| `threads.worker_count` | `threads.core_count`, at least 2 | Threads that verify signatures and execute blocks, for all groups of the node. |
+| `replica.execution.min_events_per_thread` | 96 | A block is divided into jobs of at least this many events. |

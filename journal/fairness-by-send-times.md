@@ -28,7 +28,7 @@ Overtakes beyond 2 ms under `reorder`, in alternating runs. The last three rows 
 The product has the fifth row's design, but only for a read that is over 1 ms late. A prompt frontend then
 holds no watermark back and reads with one system call. Each sleep costs one more. A record gets the time of
 its last byte, or a client could reserve a position with a header. In
-[18 alternating pairs of runs](../docs/threat-model.md#on-real-processes) it had 56 overtakes against 334, and 4 runs with
+[18 alternating pairs of runs](byzantine-defences.md#on-real-processes) it had 56 overtakes against 334, and 4 runs with
 an overtake against 10. Its median latency was higher in 12 of the pairs.
 
 ## Tracing the remaining overtakes
@@ -64,7 +64,7 @@ At peak without a fault, p99 was 28, 26 and 26 ms with the wait, and 262, 27 and
 the machine's first run and was not traced. p50 was 11.6, 10.2 and 10.8 ms against 12.2, 9.8 and 10.5.
 
 Both clusters that we traced afterwards had **two** stalled honest nodes. In the table's, one had merged packets and the other's
-log was 4.5 ms late. In [seven overtakes under `censor`](../docs/threat-model.md#on-real-processes), two frontends had stalled for about 10 ms.
+log was 4.5 ms late. In [seven overtakes under `censor`](byzantine-defences.md#on-real-processes), two frontends had stalled for about 10 ms.
 Only one honest log then shows the gap, and no merge rule can tell it from a liar's.
 
 ## The client's congestion control
@@ -84,7 +84,7 @@ Overtakes in 40,000 pairs at a gap of 2 ms under `reorder`, on 4 cores with six 
 | Reno in the SDK (chosen), with the shorter view timeout | 250, 9, 41, 98, 50, 337, 19, 216, 2, 195 | 122 |
 
 Reno needs no privilege, unlike CUBIC on a BBR host. It halves the overtakes and does not remove them. We did not measure it on a lossy link.
-The [one overtake without busy loops](../docs/threat-model.md#on-real-processes) was not traced.
+The [one overtake without busy loops](byzantine-defences.md#on-real-processes) was not traced.
 
 ## Chaos runs
 

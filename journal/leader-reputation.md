@@ -47,3 +47,29 @@ Three changes came with it and were not measured separately:
   complaint follows after 30 ms more. The healthy simulated hour still excludes nobody.
 - Short stalls fill the budget slowly, so the nth consecutive one counts n times.
 - Fetch retries shared the view timeout. They keep the old one.
+
+## The rules and their constants
+
+A slow leader delays every order, even if its views never time out. So each replica measures every leader's delay, which is
+the duration of its view plus the age of the segments that it proposed.
+
+- Time beyond 1.5 times the other leaders' average or latest delay accumulates, and decays over 20 s. Consecutive views that take more than twice
+  that delay count up to 8 times as much.
+- When the total exceeds 75 ms, the replica publishes a **complaint** about that leader in its arrival log. The complaint lasts 5 s,
+  and each repeat doubles that, up to 320 s. For a while after a complaint, 25 ms is enough for the next one.
+- A replica also complains about a peer that is silent, lags, sends an invalid message or exceeds its
+  [relay quota](../docs/threat-model.md#relay-quota).
+
+An operator is skipped as leader while a certified block shows two complaints about it, so one faulty operator cannot exclude another
+by complaining. At most one operator is skipped. After a timeout, the next leader is chosen by plain round-robin.
+
+A view times out after three times the delay of the second slowest leader, but no sooner than 5 ms. Repeated timeouts raise that to as much as
+500 ms, so three failed views leave a quarter of the 2 s bound.
+A replica that timed out before its peers lengthens its next timeout to match theirs.
+
+On a slower network, that limit is three one-way delays, up to 4 s. It rises only if every probe to two peers has been that slow for over a second,
+so neither one operator nor one outage can raise it. The first faster replies lower it again. A network that slow also needs a larger
+`network.peer_timeout_ms`, and an order on it can take longer than 2 s.
+
+A view ends at once if its leader is disconnected, or has been silent since its last view timed out. It also ends if one peer
+has timed out without a vote while another is down.

@@ -78,7 +78,7 @@ write-ahead logs and history use, and tears no block. So only the simulator and 
 | Scaling: one operator fails | `57db2a6` to `656ace5`, without LTO |
 | Scaling: power loss at all four operators | `74acddb` and `656ace5` |
 | Scaling: all other runs | `ce7ef1d` |
-| [Threat model](../docs/threat-model.md#measurements): all adversaries, simulated and on real processes | about `5340d8a` |
+| [Threat model](byzantine-defences.md#overtakes-and-races-in-release-010): all adversaries, simulated and on real processes | about `5340d8a` |
 | Threat model: overtakes by gap on real processes | `2ea5777` |
 
 Of the 48 runs on real processes, `reorder` and `censor` had five each, `slow-leader`, `equivocate` and `forge` three each, and `race` two.

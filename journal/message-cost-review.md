@@ -3,7 +3,7 @@
 ## Problem
 
 [Work metering](work-metering.md) answered eight reported inputs. Listing every message from the code
-([the list](../docs/message-costs.md)), and writing a case for each doubtful row, found nine more costs that one client could raise
+([the list](message-costs.md)), and writing a case for each doubtful row, found nine more costs that one client could raise
 at will. In most of them a limit existed, but counted bytes or connections instead of the scarce resource.
 
 The figures in the next table are single runs at scale 1 on a machine with a load average near 80, so only their orders of magnitude count.

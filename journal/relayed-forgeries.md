@@ -68,3 +68,28 @@ Accounts that flood one replica can still put it in debt. Untried: peers report 
 
 The rows are not comparable with each other. With 128, p99 stayed at 17 to 25 ms during the flood, against 12 to 19 in the
 same seconds of a healthy run. The flooding thread shared the machine.
+
+## The relay quota and its constants
+
+A replica [fetches](../docs/fair-order.md#details) the requests that appear only in a peer's log. Without a limit, a Byzantine operator could use that
+to bypass [admission](../docs/admission.md). So each replica keeps a balance for each peer, counted in units of one event, or of 256 bytes for a large request.
+
+The balance grows by 20,000 units per second, plus a quarter of the events that the replica admits itself. A log entry declares
+its request's size, and the replica subtracts that size before it sends the fetch. The balance stays between −100,000 and 100,000 units.
+A negative balance is a **deficit**. The replica then stops fetching for that peer's log and complains about it, until 200 ms after the deficit has ended.
+A Byzantine operator can use its balance at each of the three honest replicas.
+
+- **Shared requests are free.** A request costs nothing once a second operator holds it or a committed log names it.
+- **Relaying cannot put an honest replica in deficit.** A replica logs only half a quota of fetched requests at once. It logs the rest after their
+  author's log has committed, or drops them after 2 s.
+- **Invalid signatures cost much more.** A peer's log may introduce 128 of them, plus 16 per second. One more gives the peer a deficit of
+  2,000,000 units, which lasts 100 s when idle and 24 s at peak load. Cheating accounts can cause that for an honest peer. So
+  this deficit stops the fetches for only 2 s, and then limits the balance to 256 units. Meanwhile the peer verifies its unshared requests and forwards
+  the valid ones, which are accepted until 256 of them are not known to be valid. The replica cancels it if a request, a read or a timer
+  waits for the horizon, and then allows that peer 2,048 invalid signatures.
+- **A leader has a burst allowance.** The fetches for a proposal may exceed the balance by 32,768 units, so that a client cannot make an honest leader's
+  view fail. A voter refuses a larger proposal, unless another peer is down or in deficit too.
+- **Progress comes first.** Only one operator is excluded at a time, and a dead or slow one takes precedence. The quota is
+  suspended if blocks commit but the horizon has stalled for 40 ms, or for four views if that is longer. So it does not apply during a second fault.
+- **Memory is bounded.** Admission and fetches pause while a replica holds 64 MiB of unsequenced requests. The requests of three honest
+  replicas then fit in the 256 MiB that catch-up can fetch as one block.

@@ -12,7 +12,7 @@ The behaviour is in [matching.md](../docs/matching.md#stops-and-brackets). These
   sequence number, and one event can trigger many takers. The sequence number therefore no longer
   counts events.
 - **The cascade is metered like a large sweep.** It completes before the next event, and its shard
-  [lags](../docs/execution.md#lagging-shards). The nominal time of a triggered stop with one fill is
+  [lags](../docs/architecture.md#lagging-shards). The nominal time of a triggered stop with one fill is
   2.25 µs. The engine benchmark's cascade of 100,000 took 202 to 231 ms in three runs at load 150.
 - **A stop reserves its funds when it is placed.** A stop that could fail for lack of funds at the
   moment it is needed protects nobody. A stop-market buy has no limit, so it reserves 10% above its

@@ -94,3 +94,20 @@ The kept design, in the same kind of runs. The rows marked * are from a slower h
 | 72 ms, 0.1% loss* | 264 | 299 | 368 | 216 |
 
 A third run at 30 ms had 34% steal time and a p99 of 233. With an operator dead, a receipt needs all three client connections, and the slowest 1% spend 62 ms in that hop. Nothing hedges them.
+
+## The rules and their constants
+
+An order needs six one-way delays: request, segment, proposal, vote, order vote and result. Each replica
+measures the round trip to its peers, and adapts as follows. The voting and commit rules stay the same.
+
+- From a round trip of 3 ms on, the next leader sends an **optimistic proposal** as soon as it has voted, without the
+  parent's QC. Voters hold it until they have that QC. An order then waits at most one delay for a proposal, instead of two.
+  If the parent's view fails, the next view is skipped.
+- From 8 ms on, segments, proposals and votes travel over both connections to a peer, because a lost packet
+  stalls one TCP connection for more than a round trip. At peak this adds about 25 Mbit/s to each link. It stops while
+  commits lag. A leader also proposes a request that it still lacks, if two peers have logged it and the
+  previous view has a QC. It proposes its own log only as far as its peers' logs reach.
+- In the same case, and always from 50 ms on, a replica **attaches** requests, so that its peers need no fetch: each one that it relays, and those of its proposal
+  that a voter's log does not show. The latter applies for 10 s after either of the two has lacked a request.
+
+With one faulty leader, an order takes up to ten one-way delays plus the view timeout. So the 2 s bound holds up to a one-way delay of 140 ms.

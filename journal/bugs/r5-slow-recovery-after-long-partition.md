@@ -10,7 +10,7 @@ After a partition of 58 s, the peers reconnected within 0.2 s, but one group's b
 Reopening the log without those entries also met the bound. It was dropped, because it gives the live requests new timestamps, and can fork the log.
 
 **Safety.** No rule for votes, locks or commits changes, and no signed segment does. A late seal is a network delay. The other entries keep their timestamps, so the watermarks still cover every request that has not expired.
-A removed request stays in the pool and the write-ahead log until the horizon passes it, so a block that names it can be served. It can lose its fair order, but it is one that replicas [already refuse to execute](../../docs/consensus-timing.md#after-a-stall).
+A removed request stays in the pool and the write-ahead log until the horizon passes it, so a block that names it can be served. It can lose its fair order, but it is one that replicas [already refuse to execute](../../docs/consensus.md#after-a-stall).
 In a partition, the peers' clocks are estimated from the replica's monotonic clock, so a step of its wall clock removes nothing. A clock that runs fast affects only its own log.
 Sealing resumes with the first message of a second peer, without which the replica could not form a quorum.
 

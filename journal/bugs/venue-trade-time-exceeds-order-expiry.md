@@ -2,7 +2,7 @@
 
 **Found** by a model-run test of the engine, and again in a model-run record of the clients, where the difference was 109 ms. **It is open.**
 
-**Cause.** Matching uses the block's time, at which the order was live. The results of a batch with much work [appear in a later header](../../docs/execution.md), up to 1 s after their block, and a receipt has only that header's time.
+**Cause.** Matching uses the block's time, at which the order was live. The results of a batch with much work [appear in a later header](../../docs/architecture.md), up to 1 s after their block, and a receipt has only that header's time.
 
 **Failed attempt.** With `MAX_LAG` set to 0, every result has its own block's time, and the fill in the test below precedes the expiry. But each header then waits for the group's slowest shard:
 `mass_cancel_delays_only_its_own_shard_and_only_under_rules_version_2` and `header_does_not_wait_for_the_job_of_a_lagging_shard` failed. One account could delay all other shards' receipts, so it was undone.

@@ -1,4 +1,4 @@
-//! How the venue served a load above its capacity. `docs/admission.md` defines each figure.
+//! How the venue served a load above its capacity. `journal/overload-controller.md` defines each figure.
 
 use super::RowIndex;
 use qcx_protocol::AccountId;

@@ -1,4 +1,4 @@
-//! The limits of a frontend. `docs/admission.md` gives the reasons for the defaults.
+//! The limits of a frontend. `docs/admission.md` describes them.
 
 use qcx_protocol::rate_limit::RateLimit;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Computes which blocks' results a header covers, by the rule in `docs/execution.md`.
+//! Computes which blocks' results a header covers, by the rule in `docs/architecture.md`.
 //!
 //! A lagging shard's leaves do not name their block. An engine supplies each block's metered work
 //! and leaf count; the reference matcher alone checks the leaves' content.

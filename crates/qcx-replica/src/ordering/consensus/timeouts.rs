@@ -7,7 +7,7 @@ use std::time::Duration;
 
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(200);
 /// Three views of this duration leave a quarter of the 2 s liveness bound; see
-/// `docs/consensus-timing.md`.
+/// `docs/consensus.md`.
 const MAX_TIMEOUT: Duration = Duration::from_millis(500);
 /// Bounds `get_max_timeout`, whatever the measured round trip.
 const MAX_SLOW_NETWORK_TIMEOUT: Duration = Duration::from_secs(4);

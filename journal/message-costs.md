@@ -1,7 +1,7 @@
 # Message costs
 
 This page lists every message that a node or a gateway accepts, with its worst cost and the limit that bounds it.
-The costs are counts taken from the code. The [isolation cases](benchmark.md#isolation-cases) measure the delays that
+The costs are counts taken from the code. The [isolation cases](../docs/benchmark.md#isolation-cases) measure the delays that
 the most expensive ones cause. A new message needs a row here.
 
 ## From a client to a node
@@ -15,7 +15,7 @@ Unsent output is limited to 128 MiB per connection and 1 GiB per node; above tha
 | message | worst time | worst memory | limit |
 | --- | --- | --- | --- |
 | A new connection | One TLS handshake, on threads that serve no orders | 64 KiB in the handshake, then 128 KiB of undecoded input | 16,384 handshakes of 10 s; 10,000 connections per address and 100,000 per node; 60 s idle |
-| `Submit` | Decoding and hashing 32 KiB. If admitted, its signatures and 256 [events](#events). | 32 KiB until it is certified. Requests share buffers, of which at least half belongs to admitted ones. | [Admission](admission.md): a rate per sender, and a limit on the backlog |
+| `Submit` | Decoding and hashing 32 KiB. If admitted, its signatures and 256 [events](#events). | 32 KiB until it is certified. Requests share buffers, of which at least half belongs to admitted ones. | [Admission](../docs/admission.md): a rate per sender, and a limit on the backlog |
 | `Login` | One signature | One index entry | The call turns; 1,000,000 logins per frontend. An invalid one closes the connection. |
 | `Ping`, `SetDelivery` | Constant | One reply, or none | The call turns |
 | `SubscribeMarket` | One pass over the shard's subscribers, then encrypting each update | An update of 4 KiB or more is stored once for all subscribers. | The call turns; 2 MiB of bulk writes per iteration, round-robin |
@@ -39,7 +39,7 @@ A connection's reads in a group wait while 256 KiB of their replies are unsent, 
 
 ### Events
 
-Time is in [work units](matching.md#work-limits). Each event costs 16, and its sender pays for the rest after execution.
+Time is in [work units](../docs/matching.md#work-limits). Each event costs 16, and its sender pays for the rest after execution.
 
 | event | worst time | worst memory | limit |
 | --- | --- | --- | --- |
@@ -51,7 +51,7 @@ Time is in [work units](matching.md#work-limits). Each event costs 16, and its s
 | `GrantKey`, `AuthorizeEntry`, `EnterShard` | A pass over the account's keys, and 1,024 per signature of an entry | The account in the entered shard, and 2 bytes in shard 0 | 64 keys; admission charges 20 events per signature. |
 | `TransferIn`, `ApprovedTransferIn`, `ReturnTransfer` | 512 per signature | The mark of a credited or returned transfer | Admission charges 20 events per signature. |
 | `Register`, `Deposit`, `CollectFees`, `ListAsset`, `ListPair`, `SetRules`, `ActivateRules`, `MoveShards` | 512 per approval | One account, balance or listing | A threshold of custodians or administrators |
-| The [venue controls](controls.md) | 512 per approval, and 8 per removed order | One setting or listing, and a record per order | A threshold of custodians or administrators |
+| The [venue controls](../docs/controls.md) | 512 per approval, and 8 per removed order | One setting or listing, and a record per order | A threshold of custodians or administrators |
 | `Tagged` | That of its event | 448 bytes | 131,072 recent tags per account and shard |
 | A request with `after` | That of its events | The request | 2 s; 4 MiB per account, or 4 KiB once the shard holds 16 MiB |
 | An event number | Constant | One range | 524,288 ranges per zone, and 1,048,576 future numbers |
@@ -73,7 +73,7 @@ to 8 MiB and 64 MiB for the two lanes, plus one message. Its unsent output is li
 | `Probe`, `ProbeReply` | Constant | One reply | |
 | `FetchSegments`, `FetchBlock`, `FetchRequests`, `FetchChain` | 8,192 lookups, and encoding the reply | A reply of 8 MiB of requests, or 2 MiB plus one block | 250 MB/s and 6,700 fetches/s per peer; 400 MiB/s from history |
 | `FetchProposal` | Encoding one block | One reply | Once per proposal |
-| `Requests` | 8,192 signatures, on the workers | 8,192 unverified requests per author | Only fetched requests are kept, within the [relay quota](threat-model.md#relay-quota) and for at most 120 s. |
+| `Requests` | 8,192 signatures, on the workers | 8,192 unverified requests per author | Only fetched requests are kept, within the [relay quota](../docs/threat-model.md#relay-quota) and for at most 120 s. |
 | `Chain` | Verifying 4,096 blocks | 16 MiB of early replies | Each block has the limits of a proposal. |
 | Execution: `Headers` | 1,024 headers | 1,024 early heights per peer | An invalid signature suspends the peer. |
 | Execution: `RequestHeaders` | 1,024 headers | One range per peer | One reply in 10 ms |
