@@ -76,7 +76,7 @@ A superseded entry says in its first line what replaced it.
 - [Work metering and isolation](work-metering.md) (partly superseded)
 - [One request for several shards](request-parts.md)
 - [The cost of a request from the socket to ordering](request-intake.md)
-- [Review of message costs](message-cost-review.md)
+- [Review of message costs](message-cost-review.md), and [the worst case of each message](message-costs.md)
 - [One overload controller that admits bursts](overload-controller.md)
 - [Flow control for replies, and shares by address](reply-flow-control.md)
 
@@ -190,6 +190,7 @@ A superseded entry says in its first line what replaced it.
 - [Simulator design](simulator-design.md)
 - [Bugs that the simulator found](simulator-findings.md)
 - [Fresh seeds and planted bugs before 0.2.0](checks-before-0.2.0.md)
+- [Checks before release 0.4.0](checks-before-0.4.0.md)
 - [One suite for all interfaces](conformance-suite.md)
 - [Safety review](safety-review.md)
 - [Long runs, and the commits behind published figures](long-runs.md)

@@ -279,3 +279,9 @@ A replica that lacks one request of a committed block fetches whole blocks, at 1
 
 With nodes confined to two cores that the tunnel also used, goodput at 1.6 to 2.3 times a capacity of about 220,000 events/s was only 140,000 to 204,000 in five runs. In the worst, 81% of
 the events of accounts below 100/s had a receipt within 1 s. Lookup threads took up to 0.7 cores there, but lowering their priority did not help. The cause was not found. Unconfined nodes do not show it.
+
+## The fifth series: 2,000,000 events/s
+
+**The question:** do four cells carry 2,000,000 events/s of `peak` at a p99 of 50 ms, and eight cells the same rate with one signature per event, and do they keep every answer when one operator or all four lose power?
+One 32-core machine saturates below 1,000,000 events/s with the generator on it, and one cell on separate machines [carried 750,000](where-the-time-goes.md#one-cell-on-separate-machines) with no saturated thread.
+The smallest set that answers it is 16 servers and 16 load machines, and 16 more servers for the second part.
