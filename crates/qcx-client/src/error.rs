@@ -3,7 +3,7 @@
 use crate::{InputError, ReadTimeout, SubmissionFailure};
 use qcx_protocol::amount::AmountError;
 use qcx_protocol::genesis::GenesisError;
-use qcx_protocol::outcome::RejectReason;
+use qcx_protocol::outcome::{RejectReason, SkipCause};
 use qcx_protocol::query::QueryError;
 use qcx_protocol::{OrderNumber, ShardId};
 use std::collections::BTreeMap;
@@ -49,6 +49,8 @@ pub enum ClientError {
          repeat it with the same number"
     )]
     FundingIncomplete { number: OrderNumber, cause: Box<ClientError> },
+    #[error("the shards that answer cannot pay for the order, and shard {0} does not answer")]
+    UnreadFunds(ShardId),
     #[error("shard {shard} rejected the change of the account's keys: {reason}")]
     KeysRejected { shard: ShardId, reason: RejectReason },
     /// Has the cause for each shard.
@@ -95,6 +97,12 @@ impl ClientError {
             self,
             Self::PrunedUpdate(_) | Self::Submission { failure: SubmissionFailure::Pruned, .. }
         )
+    }
+
+    /// Whether the shard has skipped the event because of its `FundsGuard`.
+    pub fn is_guard_skip(&self) -> bool {
+        use SubmissionFailure::TagRefused;
+        matches!(self, Self::Submission { failure: TagRefused(SkipCause::FundsChanged), .. })
     }
 
     /// Whether the event may have executed. If so, resubmit it under the same number.

@@ -215,3 +215,45 @@ test("nothing moves to a shard in which the account is frozen", async (context) 
     balances: [{ available: "100" }],
   });
 });
+
+test("bursts on two gateways keep their order and move exactly what they need", async (context) => {
+  const venue = await Venue.start(context);
+  const gateways = [venue, await venue.addGateway(context)];
+  const sendBurst = async (gateway, name) => {
+    const stream = await gateway.openStream(BUYER);
+    const ids = Array.from({ length: 20 }, (_, index) => [
+      stream.sendCall("place_order", createBid(`${name}-${index}`, { quantity: "2" })),
+      stream.sendCall("place_order", createBid(`shared-${index}`)),
+      stream.sendCall(
+        "replace_order",
+        { client_order_id: `${name}-${index}-new`, pair: PAIR, price: "200", quantity: "1" },
+        `client:${name}-${index}`,
+      ),
+    ]);
+    const answers = await waitForAnswers(stream, ids.flat());
+    stream.socket.close();
+    return answers;
+  };
+  const answers = (await Promise.all(gateways.map(sendBurst))).flat();
+  assert.deepEqual(
+    answers.filter(({ error }) => error),
+    [],
+  );
+  assertIncludes(await venue.sendRequest(BUYER, "GET", `balances?pair=${PAIR}`), {
+    balances: [{ available: "0", reserved: "10000" }],
+  });
+});
+
+test("an order whose only source is stalled is not rejected", async (context) => {
+  const venue = startCluster(context);
+  venue.runCommand(`deposit 1000 USD --shard 0 -a ${BUYER}`);
+  venue.runCommand(`gateway init -a ${BUYER} ${FREE_PORTS}`);
+  await venue.startGateway();
+  const sendBid = (id) => venue.sendRequest(BUYER, "POST", "orders", createBid(id));
+  assertIncludes(await sendBid("entry"), { order: { status: "open" } });
+  await stallShard(venue, 0, async () => {
+    const { error } = await sendBid("stalled");
+    assert.match(`${error.code}: ${error.message}`, /^not_executed: .*shard 0 does not answer/);
+  });
+  assertIncludes(await sendBid("stalled"), { order: { status: "open" } });
+});

@@ -5,7 +5,6 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
-import { testKnownIssue } from "./known_issues.js";
 
 const createPlacement = (...terms) => ({ method: "place_order", params: createOrder(...terms) });
 const INVALID_REQUEST = { error: { code: "invalid_request" } };
@@ -189,26 +188,29 @@ test("cancel on disconnect reaches a halted pair when it resumes, and no later o
   assert.deepEqual(listPairs(), ["SOL-USD"]);
 });
 
-testKnownIssue(
-  "a replace behind the trigger does not arm the stop again",
-  /the stop waits again/,
-  async (context) => {
-    const venue = await Venue.start(context);
-    venue.runCommand(`deposit 1000 USD --pair BTC-USD -a ${SELLER}`);
-    for (const command of [
-      "deposit 1 BTC",
-      "order buy 1 BTC-USD -p 90",
-      "order sell 1 BTC-USD -p 100",
-    ])
-      venue.runCommand(`${command} -a ${BUYER}`);
-    await venue.placeOrder("stop", "sell", "105", "1", { type: "stop_limit", stop_price: "90" });
-    const params = { client_order_id: "replacement", pair: "BTC-USD", price: "104", quantity: "1" };
-    const calls = [
-      createPlacement("trigger", "sell", "90", "1"),
-      createPlacement("rebound", "buy", "100", "1"),
-      { method: "replace_order", order: "client:stop", params },
-    ];
-    const { results } = await venue.sendRequest(SELLER, "POST", "batch", { calls });
-    assert.equal(results[2].result?.order.stop_price ?? null, null, "the stop waits again");
-  },
-);
+test("a replace behind the trigger does not arm the stop again", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 1000 USD --pair BTC-USD -a ${SELLER}`);
+  for (const command of [
+    "deposit 1 BTC",
+    "order buy 1 BTC-USD -p 90",
+    "order sell 1 BTC-USD -p 100",
+  ])
+    venue.runCommand(`${command} -a ${BUYER}`);
+  await venue.placeOrder("stop", "sell", "105", "1", { type: "stop_limit", stop_price: "90" });
+  const params = { client_order_id: "replacement", pair: "BTC-USD", price: "104", quantity: "1" };
+  const calls = [
+    createPlacement("trigger", "sell", "90", "1"),
+    createPlacement("rebound", "buy", "100", "1"),
+    { method: "replace_order", order: "client:stop", params },
+  ];
+  const { results } = await venue.sendRequest(SELLER, "POST", "batch", { calls });
+  assertIncludes(results[2], { error: { reason: "target_without_stop" } });
+  const triggered = await venue.sendRequest(SELLER, "GET", "orders/client:stop");
+  assertIncludes(triggered, { status: "open", price: "105" });
+  assert.ok(triggered.triggered_at);
+  const session = new FixClient(venue);
+  await session.assertLogon("141=Y", "35=A");
+  const amendment = "11=fix|41=stop|55=BTC-USD|54=2|38=1|40=4|44=104|99=90";
+  await session.assertExchange("G", amendment, "35=9|11=fix|434=2");
+});

@@ -54,6 +54,8 @@ pub enum Capability {
     NominalQueue,
     /// An account has the grants of `crate::entry` and the recent transfers of `crate::funds`.
     Grants,
+    /// An event can have a `FundsGuard`.
+    FundsGuards,
     /// A pair has the mode and the band of `crate::protection`, and the market feed its status.
     PriceProtection,
     /// A shard moves with `Action::MoveShards`, and no longer with `Action::MoveShard`.
@@ -90,6 +92,7 @@ impl Capability {
             | Self::Streams
             | Self::NominalQueue
             | Self::Grants
+            | Self::FundsGuards
             | Self::PriceProtection
             | Self::MovePlans
             | Self::Retention
@@ -171,6 +174,7 @@ impl Event {
         fields.extension.is_none()
             && (rules.has_capability(Capability::Streams)
                 || (fields.stream.is_none() && fields.absent_tag_id.is_none()))
+            && (fields.guard.is_none() || rules.has_capability(Capability::FundsGuards))
             && self.action.get_min_rules_version().is_some_and(|version| version <= rules.max(V2))
     }
 }

@@ -234,7 +234,7 @@ pub enum Action {
     Unrecognized(UnrecognizedVariant),
 }
 
-impl_open_enum!(Action, first_prefixed_index: 40, reserved_indexes: FIELD_INDEXES);
+impl_open_enum!(Action, first_prefixed_index: 41, reserved_indexes: FIELD_INDEXES);
 
 /// The batches of `group` below `end_height`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! An account's balances in one shard, together with the transfers that relate them to the others.
 
+use crate::event::Action;
 use crate::query::Balance;
 use crate::{Amount, AssetId, OrderNumber, Sequence, ShardId};
 use serde::{Deserialize, Serialize};
@@ -50,4 +51,31 @@ pub struct ShardFunds {
     pub transfers: RecentTransfers,
     /// Whether this shard has credited each transfer of the query.
     pub credited_flags: Vec<bool>,
+}
+
+/// What the sender of an event has read about the account's funds. If that no longer holds, the
+/// shard skips the event as `SkipCause::FundsChanged`, and the sender reads again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FundsGuard {
+    /// Skips a new order that lacks escrow, unless `other_funds` cannot cover its shortfall either.
+    Order {
+        /// The order needs at least this escrow. A market buy has no requirement of its own.
+        min_escrow: Amount,
+        /// The most that the account can move to the shard, or `None` if that is unknown.
+        other_funds: Option<Amount>,
+    },
+    /// Skips a `TransferOut` if a `RecentDebit` with its destination and asset follows `sequence`.
+    Debit { sequence: Sequence },
+}
+
+impl FundsGuard {
+    pub fn applies_to(self, action: &Action) -> bool {
+        match action {
+            Action::Place(_) | Action::BuyWithQuote { .. } => matches!(self, Self::Order { .. }),
+            Action::PlaceStop(stop) => stop.target.is_none() && matches!(self, Self::Order { .. }),
+            Action::TransferOut { .. } => matches!(self, Self::Debit { .. }),
+            _ => false,
+        }
+    }
 }

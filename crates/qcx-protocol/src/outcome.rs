@@ -217,7 +217,7 @@ pub enum SkipCause {
     DuplicateTag,
     #[error("the shard no longer has all tags after known_tag_count; read the account's feed")]
     StaleTagCount,
-    #[error("the tag's size, its known_tag_count or its action is invalid")]
+    #[error("the tag's size, its known_tag_count, or the action of a tag or a guard is invalid")]
     InvalidTag,
     #[error(
         "tags and client order IDs need rules version 2, which the venue's administrators have not activated in this shard"
@@ -233,6 +233,8 @@ pub enum SkipCause {
     MalformedPayload,
     #[error("the event does not have the class that its request declares")]
     WrongClass,
+    #[error("the account's funds have changed since the sender read them")]
+    FundsChanged,
     #[error("skip cause {0} of a later release")]
     #[serde(skip)]
     Unrecognized(u32),
@@ -243,8 +245,8 @@ impl_open_unit_enum!(SkipCause);
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`
 /// precedes `Overflow`, and `UnsupportedAction`, `PairDelisted` and `AccountFrozen` precede
 /// `UnknownPair`, `MarketHalted` and `CancelOnly` respectively. `LimitOnlyMode` and `PostOnlyMode`
-/// follow `CancelOnly`, `OutsideDynamicBand` follows `InsufficientEscrow`, and `InvalidTakeProfit`
-/// and `WouldTrigger` precede that.
+/// follow `CancelOnly`, `TargetWithoutStop` follows `UnknownTarget`, `OutsideDynamicBand` follows
+/// `InsufficientEscrow`, and `InvalidTakeProfit` and `WouldTrigger` precede that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum RejectReason {
@@ -356,6 +358,10 @@ pub enum RejectReason {
     WouldTrigger,
     #[error("take_profit_price must be above the stop_price of a sell, and below that of a buy")]
     InvalidTakeProfit,
+    #[error(
+        "a stop order can replace only a waiting stop order; the target is triggered or has no stop"
+    )]
+    TargetWithoutStop,
     #[error("rejection reason {0} of a later release")]
     #[serde(skip)]
     Unrecognized(u32),

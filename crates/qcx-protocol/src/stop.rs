@@ -44,7 +44,7 @@ impl StopOrder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StopPlacement {
     pub stop_order: StopOrder,
-    /// The open order that it replaces atomically.
+    /// The waiting stop order that it replaces atomically. A triggered order never waits again.
     pub target: Option<ReplaceTarget>,
 }
 

@@ -119,10 +119,10 @@ impl SenderArguments {
         let mut submission = self.create_submission(session, market.shard, action)?;
         let receipt_file =
             self.event.receipt_path.as_deref().map(create_receipt_file).transpose()?;
-        if self.is_auto_funded {
-            submission.fund_order(session)?;
-        }
-        let execution = submission.wait_for_execution(session)?;
+        let execution = match self.is_auto_funded {
+            true => submission.execute_funded_order(session)?,
+            false => submission.wait_for_execution(session)?,
+        };
         let executed = &execution.event().action;
         let mut actions = list_actions(Some(executed)).into_iter().map(T::into);
         if let Some(action) = actions.find(|action| is_same_command(executed, &action.action)) {
@@ -245,12 +245,12 @@ impl Submission {
         self.report_execution(session, &self.wait_for_execution(session)?, receipt_file)
     }
 
-    fn fund_order(&self, session: &Session) -> Result<()> {
+    fn execute_funded_order(&self, session: &Session) -> Result<Execution> {
         session.connect_shard(self.shard)?;
         let id = self.event.number;
         print_notice(format_args!("If this command is interrupted, repeat it with --id {id}"));
-        let result = self.account.fund_event(self.shard, &self.event).wait();
-        Ok(result.map(drop).map_err(|error| self.create_unknown_outcome(error))?)
+        let result = self.account.submit_funded_event(self.shard, self.event.clone()).wait();
+        Ok(result.map_err(|error| self.add_repetition_advice(self.convert_error(&error)))?)
     }
 
     /// Returns `failure`, which keeps a new event from being sent. An executed one may be sent
@@ -356,12 +356,16 @@ impl Submission {
                 print_notice(format_args!("Waiting for the receipt of ID {id}"));
             }
         });
-        Ok(self.send_event().wait().map_err(|failure| match failure.kind {
+        Ok(self.send_event().wait().map_err(|failure| self.add_repetition_advice(failure))?)
+    }
+
+    fn add_repetition_advice(&self, failure: Failure) -> Failure {
+        match failure.kind {
             FailureKind::UnknownOutcome if failure.id.is_none() => {
                 self.create_unknown_outcome(failure)
             }
             _ => failure,
-        })?)
+        }
     }
 
     fn convert_error(&self, error: &ClientError) -> Failure {

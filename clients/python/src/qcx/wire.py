@@ -834,6 +834,13 @@ class ActionUnlessTagged:
 
 
 @dataclass(frozen=True, slots=True)
+class ActionGuarded:
+    tag: ClassVar[str] = "guarded"
+    guard: FundsGuard
+    action: Action
+
+
+@dataclass(frozen=True, slots=True)
 class ActionUnrecognized:
     tag: ClassVar[str] = "unrecognized"
     index: U32
@@ -929,6 +936,7 @@ Action: TypeAlias = (
     | ActionExtended
     | ActionStreamed
     | ActionUnlessTagged
+    | ActionGuarded
     | ActionUnrecognized
     | ActionGrantKey
     | ActionAuthorizeEntry
@@ -939,6 +947,22 @@ Action: TypeAlias = (
     | ActionPlaceStop
     | ActionSetFeeTier
 )
+
+
+@dataclass(frozen=True, slots=True)
+class FundsGuardOrder:
+    tag: ClassVar[str] = "order"
+    min_escrow: Amount
+    other_funds: Amount | None
+
+
+@dataclass(frozen=True, slots=True)
+class FundsGuardDebit:
+    tag: ClassVar[str] = "debit"
+    sequence: U64
+
+
+FundsGuard: TypeAlias = FundsGuardOrder | FundsGuardDebit
 
 
 @dataclass(frozen=True, slots=True)
@@ -1548,6 +1572,7 @@ class SkipCause(OpenEnum):
     UNSUPPORTED_EVENT = "unsupported_event"
     MALFORMED_PAYLOAD = "malformed_payload"
     WRONG_CLASS = "wrong_class"
+    FUNDS_CHANGED = "funds_changed"
 
 
 class RejectReason(OpenEnum):
@@ -1601,6 +1626,7 @@ class RejectReason(OpenEnum):
     OUTSIDE_DYNAMIC_BAND = "outside_dynamic_band"
     WOULD_TRIGGER = "would_trigger"
     INVALID_TAKE_PROFIT = "invalid_take_profit"
+    TARGET_WITHOUT_STOP = "target_without_stop"
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,18 +3,20 @@
 use super::{Account, PendingEvent};
 use crate::core::HoldState;
 use crate::{ClientError, Execution, SubmissionId};
+use futures_channel::oneshot;
 use qcx_protocol::ShardId;
 use qcx_protocol::event::Event;
+use qcx_protocol::funds::FundsGuard;
 use std::sync::{Arc, OnceLock};
 
-/// Dropping it cancels the event.
+/// Dropping it cancels the event, unless that is in flight.
 pub(super) struct HeldEvent<'a> {
     account: &'a Account,
     shard: ShardId,
     event: Event,
     /// Set by the client's thread.
     id: Arc<OnceLock<SubmissionId>>,
-    /// `None` without chaining, and after the release.
+    /// `None` without chaining, and after the final release.
     pending: Option<PendingEvent>,
 }
 
@@ -51,6 +53,25 @@ impl<'a> HeldEvent<'a> {
                 pending.await
             }
             None => self.account.submit_event(self.shard, self.event.clone()).await,
+        }
+    }
+
+    /// Returns `None` if the shard has skipped the event, which is then held again.
+    pub async fn send_guarded_event(
+        &mut self,
+        guard: FundsGuard,
+    ) -> Option<Result<Execution, ClientError>> {
+        if self.pending.is_none() {
+            let event = self.event.clone().with_guard(guard);
+            let result = self.account.submit_event(self.shard, event).await;
+            return (!result.as_ref().is_err_and(ClientError::is_guard_skip)).then_some(result);
+        }
+        let (sender, skip) = oneshot::channel();
+        self.set_state(HoldState::Guarded(guard, sender));
+        // The channel closes when the event leaves its pipeline.
+        match skip.await {
+            Ok(()) => None,
+            Err(oneshot::Canceled) => Some(self.pending.take()?.await),
         }
     }
 

@@ -16,7 +16,7 @@ mod worker;
 
 pub use account::{Account, PendingEvent};
 pub use feed_source::FeedCursor;
-pub use funding::{DebitResult, FundedOrder, FundingClaim, FundingPosition};
+pub use funding::{FundedOrder, FundingClaim, FundingPosition};
 pub use pair_feed::PairFeed;
 pub use subscription::{AccountFeed, BookFeed, MarketFeed};
 pub use totals::TotalBalance;

@@ -305,6 +305,7 @@ impl ClientCore {
             options,
             send_deadline,
             is_held: false,
+            skip_sender: None,
             queued_at: Timestamp::ZERO,
             was_expired_early: false,
             approved,

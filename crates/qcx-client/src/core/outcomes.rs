@@ -234,7 +234,10 @@ impl ClientCore {
     ) {
         let Record::Skipped { event, cause, request } = record else { return };
         let id = identify_event(update, event);
+        let time = header.map_or(Timestamp::ZERO, |header| header.time);
         match cause {
+            SkipCause::FundsChanged | SkipCause::PredecessorSkipped
+                if self.submissions.hold_skipped_event(&self.context, id, *request, time) => {}
             // This holds for the number forever, whichever request it was reported for.
             SkipCause::Duplicate => match header {
                 Some(header) => self.on_number_used(id, DetachCause::Duplicate, Some(header.epoch)),
@@ -254,6 +257,7 @@ impl ClientCore {
             | SkipCause::UnsupportedEvent
             | SkipCause::MalformedPayload
             | SkipCause::WrongClass
+            | SkipCause::FundsChanged
             | SkipCause::Unrecognized(_) => {
                 let is_permanent = matches!(
                     cause,
@@ -284,7 +288,6 @@ impl ClientCore {
                         self.start_expiry_check(id, sent, DetachCause::Unauthorized);
                     }
                     Some(sent) => {
-                        let time = header.map_or(Timestamp::ZERO, |header| header.time);
                         let (denial, approved) =
                             (SubmissionFailure::Unauthorized, sent.submission.approved.as_deref());
                         let result =

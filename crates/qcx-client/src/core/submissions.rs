@@ -282,6 +282,22 @@ impl Submissions {
         Some(sent)
     }
 
+    /// See `Pipeline::hold_skipped_event`. Returns whether request `digest` has `event` with a guard.
+    pub fn hold_skipped_event(
+        &mut self,
+        context: &Context,
+        event: EventId,
+        digest: Digest,
+        time: Timestamp,
+    ) -> bool {
+        self.activate_digest_index(context.now);
+        let result = self.update_pipeline(event.space, |pipeline, digests| {
+            let serial = digests.find_serial(digest, event.space)?;
+            pipeline.hold_skipped_event(serial, event.number, time, digests)
+        });
+        result.flatten().is_some()
+    }
+
     fn take_submission(
         &mut self,
         context: &Context,

@@ -1,8 +1,10 @@
-//! Each account's recent transfers, from which a client finds the amounts in transit.
+//! Each account's recent transfers, from which a client finds the amounts in transit, and the
+//! guards of the events that it derives from them.
 
 use super::ShardEngine;
 use crate::account::AccountIndex;
 use qcx_protocol::capability::Capability;
+use qcx_protocol::event::{Action, Event, Order, Side};
 use qcx_protocol::funds::*;
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
 use qcx_protocol::{AccountId, AssetId};
@@ -46,14 +48,55 @@ impl ShardEngine {
         }
     }
 
+    /// The account of `event` exists, and any guard applies to its action.
+    pub(super) fn violates_guard(&self, id: AccountId, event: &Event) -> bool {
+        match (event.envelope.guard, &event.action) {
+            (Some(FundsGuard::Order { min_escrow, other_funds }), action) => {
+                self.compute_required_escrow(action).is_some_and(|(asset, required)| {
+                    let available = self.ledger.get_available(Some(id), asset);
+                    let shortfall = required.max(min_escrow.0).saturating_sub(available);
+                    shortfall > 0 && other_funds.is_none_or(|amount| shortfall <= amount.0)
+                })
+            }
+            (
+                Some(FundsGuard::Debit { sequence }),
+                &Action::TransferOut { destination, asset, .. },
+            ) => self.get_recent_transfers(id).is_some_and(|transfers| {
+                let mut later = transfers.debits.iter().filter(|debit| debit.sequence > sequence);
+                later.any(|debit| (debit.destination, debit.asset) == (destination, asset))
+            }),
+            _ => false,
+        }
+    }
+
+    /// Returns `None` for an order of an unknown pair, or whose escrow overflows.
+    fn compute_required_escrow(&self, action: &Action) -> Option<(AssetId, u128)> {
+        let market = self.markets.find_pair(action.get_operands()?.pair)?;
+        let (units, rules) = (self.markets.get_units(market), self.markets.get_rules(market));
+        let Order { side, price, quantity, .. } = match *action {
+            Action::Place(order) => order,
+            Action::PlaceStop(ref placement) => placement.stop_order.to_funded_order(),
+            Action::BuyWithQuote { amount, .. } => {
+                return Some((units.get_funding_asset(Side::Buy), amount.0));
+            }
+            _ => return None,
+        };
+        let (ticks, fee_ppm) =
+            (price.map_or(0, |price| price.0), rules.maker_fee_ppm.max(rules.taker_fee_ppm));
+        let escrow = units.compute_escrow(side, ticks, quantity.0, fee_ppm)?;
+        Some((units.get_funding_asset(side), escrow))
+    }
+
+    fn get_recent_transfers(&self, id: AccountId) -> Option<&RecentTransfers> {
+        self.accounts[self.find_account(id)?].settings.recent_transfers.as_deref()
+    }
+
     pub(super) fn get_funds(&self, id: AccountId, transfers: &[TransferId]) -> ShardFunds {
-        let account = self.find_account(id).map(|index| &self.accounts[index]);
-        let recent = account.and_then(|account| account.settings.recent_transfers.as_deref());
         let is_registered = self.is_registered(id);
         let flags = transfers.iter().map(|&transfer| is_registered && self.is_credited(transfer));
         ShardFunds {
             balances: self.ledger.list_balances(id),
-            transfers: recent.cloned().unwrap_or_default(),
+            transfers: self.get_recent_transfers(id).cloned().unwrap_or_default(),
             credited_flags: flags.collect(),
         }
     }

@@ -246,6 +246,7 @@ impl ShardEngine {
         let fields = &event.envelope;
         if (fields.predecessor.is_some() && fields.tag.is_none() && !event.can_be_tagged())
             || (fields.stream.is_some() && !event.can_join_stream())
+            || fields.guard.is_some_and(|guard| !guard.applies_to(&event.action))
         {
             return Some(SkipCause::InvalidTag);
         }
@@ -370,6 +371,10 @@ impl ShardEngine {
                 cause = Some(PredecessorSkipped);
             }
             _ => {}
+        }
+        // It is no part of `find_skip_cause`, because the awaited predecessor can change the funds.
+        if cause.is_none() && self.violates_guard(request.account, event) {
+            cause = Some(FundsChanged);
         }
         // With approvals, a key without the event's scope can get `Duplicate`.
         if let Some(position) = position

@@ -37,6 +37,8 @@ impl ShardEngine {
         }
         let (market, target_slot) =
             self.admit_order(account, order, target.map(|target| target.number))?;
+        let target_kind = target_slot.map(|slot| self.books.get_order(slot).kind);
+        reject_if(target_kind == Some(OrderKind::Limit), RejectReason::TargetWithoutStop)?;
         self.validate_stop(account, market, &terms, target.is_some())?;
 
         let waiting =

@@ -5,6 +5,7 @@ mod controls;
 mod custody;
 mod entries;
 mod fee_tiers;
+mod guards;
 mod harness;
 mod later_releases;
 mod matching_rules;

@@ -294,6 +294,10 @@ fn compare_block(
         if number < 1_000 && number % 3 == 0 {
             action = crate::tags::add_tag(number % 29, number % 4, action);
         }
+        let guard = crate::guards::derive_guard(number / 4, &action.action);
+        if (number % 4 == 1 && guard.applies_to(&action.action)) || number == 17 {
+            action = action.with_guard(guard);
+        }
         let request = shard.wrap_events(account, vec![Event::new(OrderNumber(number), action)]);
         expected.extend(predict_records(reference, &request));
         requests.push(request);

@@ -51,6 +51,18 @@ fn stop_reserves_escrow_and_is_hidden_until_a_trade_reaches_it() {
 }
 
 #[test]
+fn stop_does_not_replace_its_triggered_predecessor() {
+    let mut shard = TestShard::with_escrow(ESCROW);
+    let number = rest_stop(&mut shard, C, create_stop(create_sell(1, 105), 90, None));
+    execute_trade(&mut shard, 90);
+    execute_trade(&mut shard, 100);
+    let target = Some(qcx_protocol::stop::ReplaceTarget { number, open_quantity: None });
+    let replace = Action::new_placement(create_sell(1, 104), Some((Price(90), None)), target);
+    shard.assert_rejected(C, replace, TargetWithoutStop);
+    assert_eq!(shard.list_levels(Side::Sell), [(1, 105)]);
+}
+
+#[test]
 fn invalid_stops_change_nothing() {
     let mut shard = TestShard::with_escrow(1_099);
     execute_trade(&mut shard, 95);

@@ -17,6 +17,7 @@ use super::state::Draft;
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
+use qcx_client::FundingClaim;
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::stream::StreamPosition;
@@ -186,6 +187,7 @@ impl Dispatcher<'_> {
         has_draft_target: bool,
     ) -> Poll<ApiResult<Instruction>> {
         ready!(self.poll_preconditions(shard, call))?;
+        let guard = call.get_claim()?.map(FundingClaim::get_guard);
         let (action, purpose, absent_id) = match ready!(self.poll_inner_action(shard, call)) {
             // The shard certifies this answer, so no other gateway executes the request later.
             Err(error @ ApiError { code: ErrorCode::UnknownOrder, .. })
@@ -201,6 +203,9 @@ impl Dispatcher<'_> {
             action => (action?, None, None),
         };
         let mut action = Instruction::from(action);
+        if let Some(guard) = guard {
+            action = action.with_guard(guard);
+        }
         if let Some(id) = absent_id {
             action = action.with_absent_tag(id.to_string());
         }

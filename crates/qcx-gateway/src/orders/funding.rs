@@ -1,32 +1,21 @@
-//! Connects an order with `auto_fund` to the SDK's funding, whose debits get derived IDs here.
+//! Connects an order with `auto_fund` to the SDK's funding.
 
 use super::command::{Command, Request};
 use super::entry::OrderEntry;
-use super::label::derive_part_id;
-use super::submission::RequestOptions;
-use crate::clients::{Principal, Protocol};
+use super::preparation::{FundingResult, Preparation};
 use crate::error::{ApiError, ErrorCode};
 use crate::values::iter_shards;
 use futures_util::future::BoxFuture;
-use qcx_client::{
-    Account, ClientError, DebitResult, FundedOrder, FundingClaim, FundingPosition, Pair,
-    ReadTimeout, Transfer,
-};
-use qcx_protocol::ShardId;
+use qcx_client::{Account, ClientError, FundedOrder, FundingPosition, Pair, ReadTimeout};
 use qcx_protocol::event::Action;
-use qcx_protocol::outcome::RejectReason;
-use std::sync::{Arc, OnceLock};
+use qcx_protocol::{AccountId, ShardId};
+use std::sync::Arc;
 use std::time::Instant;
-
-/// The reply of the order holds it, so the claim ends with the order.
-pub type ClaimSlot = Arc<OnceLock<FundingClaim>>;
 
 struct TaggedOrder {
     orders: Arc<OrderEntry>,
-    principal: Arc<Principal>,
     request: Request,
     shard: ShardId,
-    received_at: Instant,
 }
 
 /// The SDK only has to stop. The order's own submission gives the client its answer.
@@ -52,43 +41,6 @@ impl FundedOrder for TaggedOrder {
                 || state.check_other_shards(self.get_id(), *shard, &request.command).is_err())
         })
     }
-
-    fn execute_debit<'a>(
-        &'a self,
-        account: &'a Account,
-        Transfer { source, destination, asset, amount, .. }: Transfer,
-        debit_index: u8,
-    ) -> BoxFuture<'a, Result<DebitResult, ClientError>> {
-        // No pair name has a control character, so no part of a mass cancel has this ID.
-        let id = derive_part_id(self.get_id(), &format!("\0{source} {destination} {debit_index}"));
-        let asset = self.orders.sdk.get_directory().format_asset(source, asset);
-        let request =
-            Request::new(Some(id), Command::Transfer { source, destination, asset, amount });
-        // The order has passed the rate limit.
-        let (received_at, admission) = (Some(self.received_at), Some(Ok(())));
-        let options = RequestOptions { received_at, admission, ..Default::default() };
-        let debit = self.orders.execute_request(&self.principal, Protocol::Rest, request, options);
-        Box::pin(async move {
-            let error = match debit.await {
-                Ok(debit) => {
-                    let receipt = self.orders.get_receipt(account.id(), debit.receipt_id).await;
-                    return Ok(DebitResult::Executed(receipt.map_err(to_timeout)?.into()));
-                }
-                Err(error) => error,
-            };
-            match error.code {
-                ErrorCode::ClientOrderIdConflict => Ok(DebitResult::Outdated),
-                ErrorCode::Rejected
-                    if error.duplicate
-                        || error.reason == Some(RejectReason::InsufficientEscrow) =>
-                {
-                    Ok(DebitResult::Outdated)
-                }
-                ErrorCode::Rejected | ErrorCode::Forbidden => Ok(DebitResult::Refused),
-                _ => Err(to_timeout(error)),
-            }
-        })
-    }
 }
 
 fn create_action(command: &Command, pair: &Pair) -> Option<Action> {
@@ -101,60 +53,54 @@ fn create_action(command: &Command, pair: &Pair) -> Option<Action> {
     }
 }
 
-impl TaggedOrder {
-    /// Returns whether the order may be sent. Without its funds it would get a final rejection.
-    async fn fund_order(self, position: FundingPosition, action: Action, slot: ClaimSlot) -> bool {
-        let orders = self.orders.clone();
-        let timeout = orders.timeout.saturating_sub(self.received_at.elapsed());
-        let account = orders.get_account(self.principal.account).with_timeout(timeout);
-        match account.fund_order(position, &action, self).await {
-            Ok(claim) => claim.into_iter().for_each(|claim| _ = slot.set(claim)),
-            // No later attempt of this key could move the funds.
-            Err(ClientError::MissingWithdrawScope(_) | ClientError::Query(_)) => {}
-            Err(error) => {
-                tracing::debug!(account = %account.id(), %error, "cannot fund an order");
-                tokio::spawn(async move {
-                    let shards = Vec::from_iter(iter_shards(&orders.sdk));
-                    orders.retry_transfers(account.id(), &shards).await;
-                });
-                return false;
-            }
-        }
-        true
-    }
-}
-
 impl OrderEntry {
-    /// Returns the preparation of an order with `auto_fund`. An invalid order moves nothing.
+    /// Reserves the position of an order with `auto_fund`, because the tasks start in any order.
     pub(super) fn prepare_funding(
         self: &Arc<Self>,
-        principal: &Arc<Principal>,
+        id: AccountId,
         request: &Request,
-        slot: ClaimSlot,
-    ) -> BoxFuture<'static, bool> {
-        let (orders, principal, request) = (self.clone(), principal.clone(), request.clone());
-        let received_at = Instant::now();
-        let account = self.get_account(principal.account);
-        // The tasks of the preparations start in any order.
-        let directory = self.sdk.get_directory();
+    ) -> Preparation {
+        let (orders, request) = (self.clone(), request.clone());
+        let (deadline, directory) = (Instant::now() + self.timeout, self.sdk.get_directory());
         let listing = directory.find_pair(request.get_pair().unwrap_or_default()).ok();
         let position =
-            listing.map(|pair| (pair.shard, account.reserve_funding_position(pair.shard)));
-        Box::pin(async move {
-            let Ok(pair) = orders.sdk.find_pair(request.get_pair().unwrap_or_default()).await
-            else {
-                return true;
-            };
-            if let Some(action) = create_action(&request.command, &pair) {
-                let position = match position {
-                    Some((shard, position)) if shard == pair.shard => position,
-                    _ => account.reserve_funding_position(pair.shard),
-                };
-                let order =
-                    TaggedOrder { orders, principal, request, shard: pair.shard, received_at };
-                return order.fund_order(position, action, slot).await;
-            }
-            true
+            listing.map(|pair| self.get_account(id).reserve_funding_position(pair.shard));
+        Preparation::new(position, move |position| {
+            let account = orders.create_sender(id, deadline).start_timeout();
+            Box::pin(orders.clone().fund_order(account, request.clone(), position))
         })
+    }
+
+    /// An invalid order moves nothing.
+    async fn fund_order(
+        self: Arc<Self>,
+        account: Account,
+        request: Request,
+        position: Option<FundingPosition>,
+    ) -> FundingResult {
+        let describe_failure = |error| {
+            ErrorCode::NotExecuted.with_message(format!("the order was not funded: {error}"))
+        };
+        let pair = match self.sdk.find_pair(request.get_pair().unwrap_or_default()).await {
+            Err(ClientError::UnknownPair(_)) => return Ok(None),
+            result => result.map_err(describe_failure)?,
+        };
+        let Some(action) = create_action(&request.command, &pair) else { return Ok(None) };
+        let position = position.filter(|position| position.get_shard() == pair.shard);
+        let position = position.unwrap_or_else(|| account.reserve_funding_position(pair.shard));
+        let order = TaggedOrder { orders: self.clone(), request, shard: pair.shard };
+        match account.fund_order(position, &action, order).await {
+            // No later attempt of this key could move the funds.
+            Err(ClientError::MissingWithdrawScope(_) | ClientError::Query(_)) => Ok(None),
+            Err(error @ ClientError::UnreadFunds(_)) => Err(describe_failure(error)),
+            Err(error) => {
+                tokio::spawn(async move {
+                    let shards = Vec::from_iter(iter_shards(&self.sdk));
+                    self.retry_transfers(account.id(), &shards).await;
+                });
+                Err(describe_failure(error))
+            }
+            Ok(claim) => Ok(claim),
+        }
     }
 }

@@ -1,25 +1,68 @@
-//! Holds a call back until its preparation, such as a transfer of its funds, has ended.
+//! Holds a call back until its funding has ended, and funds it again after the shard has skipped it.
 
 use super::command::{Command, OrderReference};
 use super::dispatch::Dispatcher;
 use super::queue::{Call, ShardQueue};
+use crate::error::ApiResult;
 use futures_util::future::BoxFuture;
+use qcx_client::{FundingClaim, FundingPosition};
 use std::sync::{Arc, OnceLock};
+
+pub type FundingResult = ApiResult<Option<FundingClaim>>;
+type FundingTask = dyn Fn(Option<FundingPosition>) -> BoxFuture<'static, FundingResult> + Send;
+
+/// Until it ends, its call and the client's later calls in that shard wait, except for
+/// cancellations of other orders. Dropping it ends the order's claim.
+pub struct Preparation {
+    create_task: Box<FundingTask>,
+    position: Option<FundingPosition>,
+    result: Arc<OnceLock<FundingResult>>,
+}
+
+impl Preparation {
+    pub fn new(
+        position: Option<FundingPosition>,
+        create_task: impl Fn(Option<FundingPosition>) -> BoxFuture<'static, FundingResult>
+        + Send
+        + 'static,
+    ) -> Self {
+        Self { create_task: Box::new(create_task), position, result: Arc::default() }
+    }
+}
 
 impl Call {
     pub fn is_preparing(&self) -> bool {
-        self.preparation_end.as_ref().is_some_and(|end| end.get().is_none())
+        self.preparation.as_ref().is_some_and(|preparation| preparation.result.get().is_none())
+    }
+
+    pub fn get_claim(&self) -> ApiResult<Option<&FundingClaim>> {
+        match self.preparation.as_ref().and_then(|preparation| preparation.result.get()) {
+            Some(result) => result.as_ref().map(Option::as_ref).map_err(Clone::clone),
+            None => Ok(None),
+        }
     }
 }
 
 impl Dispatcher<'_> {
-    pub fn start_preparation(&self, call: &mut Call, preparation: BoxFuture<'static, bool>) {
-        let end = call.preparation_end.insert(Arc::new(OnceLock::new())).clone();
+    pub fn start_preparation(&self, call: &mut Call) {
+        let Some(preparation) = &mut call.preparation else { return };
+        let task = (preparation.create_task)(preparation.position.take());
+        let slot = preparation.result.clone();
         self.environment.start_task(Box::pin(async move {
-            if preparation.await {
-                end.get_or_init(|| ());
-            }
+            let result = task.await;
+            slot.get_or_init(|| result);
         }));
+    }
+
+    /// Funds the sent orders of `queue` again. All get their positions first, so they share a move.
+    pub fn restart_preparations(&self, queue: &mut ShardQueue) {
+        let claimants = queue.sent.iter_mut().filter_map(|sent| {
+            let position = sent.call.get_claim().ok()??.restore_position();
+            let preparation = sent.call.preparation.as_mut()?;
+            (preparation.position, preparation.result) = (Some(position), Arc::default());
+            Some(&mut sent.call)
+        });
+        Vec::from_iter(claimants).into_iter().for_each(|call| self.start_preparation(call));
     }
 }
 

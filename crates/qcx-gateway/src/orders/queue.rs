@@ -3,6 +3,7 @@
 use super::command::{Request, Source};
 use super::environment::PendingResult;
 use super::fences::{Fence, FenceReceipt};
+use super::preparation::Preparation;
 use super::report::{Completion, RequestInfo};
 use super::state::Draft;
 use crate::clients::{Principal, Protocol};
@@ -14,7 +15,7 @@ use qcx_protocol::stream::StreamPosition;
 use qcx_protocol::{OrderNumber, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Instant;
 
 pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
@@ -30,8 +31,7 @@ pub struct Call {
     /// `None` once the client has been told that the outcome is unknown.
     pub reply: Option<Reply>,
     pub late_reply: Option<Reply>,
-    /// It is set when `RequestOptions::preparation` has succeeded.
-    pub preparation_end: Option<Arc<OnceLock<()>>>,
+    pub preparation: Option<Box<Preparation>>,
     pub received_at: Instant,
     /// No event of the call executes after this time.
     pub expires_at: Instant,

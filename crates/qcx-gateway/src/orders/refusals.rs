@@ -26,8 +26,9 @@ const MIN_BACKLOG_COUNT: usize = 2048;
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(1);
 
 impl Dispatcher<'_> {
-    pub fn refuse_call(&mut self, call: Call, error: ApiError) {
+    pub fn refuse_call(&mut self, mut call: Call, error: ApiError) {
         use ErrorCode::*;
+        call.preparation = None;
         // A mass cancel reads the outcomes of its parts from the feeds itself.
         if call.request.client_order_id.as_deref().is_none_or(is_part_id) || error.code == Unknown {
             return self.finish_call(call, Err(error));

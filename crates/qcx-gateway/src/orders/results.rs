@@ -45,6 +45,7 @@ impl Dispatcher<'_> {
         };
         let (ended_at, result) = &**result;
         let refusal = result.as_ref().err().and_then(find_order_refusal);
+        let needs_funding = result.as_ref().is_err_and(ClientError::is_guard_skip);
         let mut has_expired = false;
         match result {
             Ok(index) if environment.get_feed(shard).get_index() < *index => {
@@ -69,6 +70,9 @@ impl Dispatcher<'_> {
             }
         }
         let has_successors = queue.sent.len() > 1;
+        if needs_funding {
+            self.restart_preparations(queue);
+        }
         queue.restore_sent_calls();
         self.state.queues.stream_generation += 1;
         if has_expired {
@@ -122,14 +126,14 @@ pub fn describe_denial(
     shard: ShardId,
     error: &ClientError,
 ) -> Option<ApiError> {
-    use SkipCause::{DuplicateTag, PredecessorSkipped, StaleTagCount};
+    use SkipCause::{DuplicateTag, FundsChanged, PredecessorSkipped, StaleTagCount};
     use SubmissionFailure::*;
     let ClientError::Submission { failure, .. } = error else {
         return Some(describe_unknown_outcome(error));
     };
     match failure {
         Unknown { .. } | Expired { .. } | NotSent => None,
-        TagRefused(DuplicateTag | StaleTagCount | PredecessorSkipped) => None,
+        TagRefused(DuplicateTag | FundsChanged | StaleTagCount | PredecessorSkipped) => None,
         Unauthorized => Some(describe_unauthorized_key(account, shard)),
         OutcomeInaccessible | Pruned => Some(describe_unknown_outcome(failure)),
         failure => Some(ErrorCode::NotExecuted.with_message(failure)),

@@ -3,8 +3,7 @@
 use super::command::{Command, Request, Source, check_client_order_id};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
-use super::funding::ClaimSlot;
-use super::label::is_part_id;
+use super::preparation::Preparation;
 use super::queue::{Call, Reply};
 use super::report::Completion;
 use super::state::describe_unknown_outcome;
@@ -12,7 +11,6 @@ use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
 use crate::values::OrderId;
-use futures_util::future::BoxFuture;
 use qcx_protocol::AccountId;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -35,10 +33,8 @@ pub struct RequestOptions {
     pub received_at: Option<Instant>,
     /// Replaces the check of the client's rate limit. A repetition gets its outcome regardless.
     pub admission: Option<ApiResult<()>>,
-    /// Runs if the call is admitted and has no outcome yet. Until it ends, the call and the client's
-    /// later calls in its shard wait, except for cancellations of other orders. If it returns
-    /// `false`, the call is never sent, and expires.
-    pub preparation: Option<BoxFuture<'static, bool>>,
+    /// Runs if the call is admitted and has no outcome yet.
+    pub preparation: Option<Box<Preparation>>,
 }
 
 impl OrderEntry {
@@ -66,13 +62,10 @@ impl OrderEntry {
         if let Err(error) = self.check_feeds_not_pruned(account, protocol) {
             return reply(Err(error));
         }
-        let claim = request.is_auto_funded.then(ClaimSlot::default);
-        if let Some(slot) = claim.clone() {
-            options.preparation = Some(self.prepare_funding(principal, &request, slot));
-        }
+        options.preparation =
+            request.is_auto_funded.then(|| self.prepare_funding(account, &request).into());
         let entry = self.clone();
         let reply = move |result: ApiResult<Completion>| {
-            drop(claim);
             reply(result.map_err(|error| match error.code {
                 ErrorCode::Unknown => {
                     entry.check_feeds_not_pruned(account, protocol).err().unwrap_or(error)
@@ -124,13 +117,6 @@ impl OrderEntry {
     }
 }
 
-/// Whether `request` is a transfer that the gateway makes for another request. The ID of a client's
-/// own transfer has passed `check_client_order_id` in `execute_debit`.
-fn is_derived_transfer(request: &Request) -> bool {
-    matches!(request.command, Command::Transfer { .. })
-        && request.client_order_id.as_deref().is_some_and(is_part_id)
-}
-
 /// This follows the lookup of the ID, so that no executed request is denied.
 pub fn check_permissions(principal: &Principal, request: &Request) -> ApiResult<()> {
     if matches!(request.command, Command::Withdraw { .. }) {
@@ -164,7 +150,7 @@ impl Dispatcher<'_> {
         let has_derived_id = matches!(
             request.command,
             Command::MassCancelPart { .. } | Command::MassCancelEnd { .. }
-        ) || is_derived_transfer(&request);
+        );
         if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id)
             && !has_derived_id
         {
@@ -184,20 +170,15 @@ impl Dispatcher<'_> {
             target_order_id: options.target_order_id,
             reply: Some(reply),
             late_reply: options.late_reply,
-            preparation_end: None,
+            preparation: options.preparation,
             received_at,
             expires_at,
             deadline,
         };
-        self.admit_call(call, options.admission, options.preparation);
+        self.admit_call(call, options.admission);
     }
 
-    fn admit_call(
-        &mut self,
-        mut call: Call,
-        admission: Option<ApiResult<()>>,
-        preparation: Option<BoxFuture<'static, bool>>,
-    ) {
+    fn admit_call(&mut self, mut call: Call, admission: Option<ApiResult<()>>) {
         self.state.queues.register_call(&call);
         if !self.state.queues.late_replies.is_empty() {
             self.state.queues.late_replies.remove(&call.compute_key());
@@ -208,9 +189,7 @@ impl Dispatcher<'_> {
         let result = check_permissions(&call.principal, &call.request);
         match result.and_then(|()| self.check_admission(&call, admission)) {
             Ok(()) => {
-                if let Some(preparation) = preparation {
-                    self.start_preparation(&mut call, preparation);
-                }
+                self.start_preparation(&mut call);
                 let queue = self.state.queues.clients.entry(call.get_queue_key()).or_default();
                 queue.unrouted.push_back(call);
             }

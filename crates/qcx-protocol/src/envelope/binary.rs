@@ -18,7 +18,8 @@ const CONDITION_INDEX: u32 = 33;
 const EXTENSION_INDEX: u32 = 37;
 const STREAM_INDEX: u32 = 38;
 const ABSENT_TAG_INDEX: u32 = 39;
-pub(crate) const FIELD_INDEXES: [u32; 7] = [
+const GUARD_INDEX: u32 = 40;
+pub(crate) const FIELD_INDEXES: [u32; 8] = [
     TAG_INDEX,
     BOT_INDEX,
     PREDECESSOR_INDEX,
@@ -26,6 +27,7 @@ pub(crate) const FIELD_INDEXES: [u32; 7] = [
     EXTENSION_INDEX,
     STREAM_INDEX,
     ABSENT_TAG_INDEX,
+    GUARD_INDEX,
 ];
 /// The number, and an index and a value for each field and for the action. It is not encoded.
 const MAX_ELEMENT_COUNT: usize = 1 + 2 * (FIELD_INDEXES.len() + 1);
@@ -38,6 +40,7 @@ pub(super) fn serialize_event<S: Serializer>(event: &Event, sink: S) -> Result<S
         write_field(&mut elements, EXTENSION_INDEX, &fields.extension)?;
         write_field(&mut elements, STREAM_INDEX, &fields.stream)?;
         write_field(&mut elements, ABSENT_TAG_INDEX, &fields.absent_tag_id)?;
+        write_field(&mut elements, GUARD_INDEX, &fields.guard)?;
         write_field(&mut elements, PREDECESSOR_INDEX, &fields.predecessor)?;
         write_field(&mut elements, TAG_INDEX, &fields.tag)?;
         write_field(&mut elements, BOT_INDEX, &fields.bot)?;
@@ -80,6 +83,7 @@ impl<'de> Visitor<'de> for EventVisitor {
             fields.extension = read_field(elements, &mut index, EXTENSION_INDEX)?;
             fields.stream = read_field(elements, &mut index, STREAM_INDEX)?;
             fields.absent_tag_id = read_field(elements, &mut index, ABSENT_TAG_INDEX)?;
+            fields.guard = read_field(elements, &mut index, GUARD_INDEX)?;
             fields.predecessor = read_field(elements, &mut index, PREDECESSOR_INDEX)?;
             fields.tag = read_field(elements, &mut index, TAG_INDEX)?;
             fields.bot = read_field(elements, &mut index, BOT_INDEX)?;

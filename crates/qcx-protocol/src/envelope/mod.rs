@@ -11,6 +11,7 @@ pub(crate) use binary::FIELD_INDEXES;
 use crate::OrderNumber;
 use crate::condition::Condition;
 use crate::event::{Action, Event};
+use crate::funds::FundsGuard;
 use crate::stream::StreamPosition;
 use crate::tag::EventTag;
 use bytes::Bytes;
@@ -26,6 +27,8 @@ pub struct EnvelopeFields {
     /// The event executes only if no tag after `EventTag::known_tag_count` has this ID. Together
     /// with the tags that the sender has read, that proves the ID unused at the event's sequence.
     pub absent_tag_id: Option<String>,
+    /// The event is skipped if the account's funds differ from what its sender has read.
+    pub guard: Option<FundsGuard>,
     /// The event executes only if the event that executed last in its request has this number. If
     /// none has, the last one that executed in its `stream` counts.
     pub predecessor: Option<OrderNumber>,
@@ -46,6 +49,7 @@ static NO_FIELDS: EnvelopeFields = EnvelopeFields {
     extension: None,
     stream: None,
     absent_tag_id: None,
+    guard: None,
     predecessor: None,
     tag: None,
     bot: None,
@@ -131,6 +135,13 @@ macro_rules! define_builders {
             pub fn with_absent_tag(self, id: String) -> $output {
                 let mut result = <$output>::from(self);
                 result.envelope.absent_tag_id = Some(id);
+                result
+            }
+
+            #[must_use]
+            pub fn with_guard(self, guard: FundsGuard) -> $output {
+                let mut result = <$output>::from(self);
+                result.envelope.guard = Some(guard);
                 result
             }
 

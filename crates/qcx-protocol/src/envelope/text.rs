@@ -7,6 +7,7 @@ use super::Instruction;
 use crate::OrderNumber;
 use crate::condition::Condition;
 use crate::event::{Action, Event};
+use crate::funds::FundsGuard;
 use crate::stream::StreamPosition;
 use crate::tag::{EventTag, Tag};
 use bytes::Bytes;
@@ -28,14 +29,23 @@ enum Field {
     Extended { extension: Bytes, action: Level },
     Streamed { position: StreamPosition, action: Level },
     UnlessTagged { id: String, action: Level },
+    Guarded { guard: FundsGuard, action: Level },
     Dependent { predecessor: OrderNumber, action: Level },
     Tagged { tag: Tag, known_tag_count: u64, action: Level },
     Bot { bot: u8, action: Level },
     Conditional { condition: Condition, action: Level },
 }
 
-const FIELD_NAMES: [&str; 7] =
-    ["extended", "streamed", "unless_tagged", "dependent", "tagged", "bot", "conditional"];
+const FIELD_NAMES: [&str; 8] = [
+    "extended",
+    "streamed",
+    "unless_tagged",
+    "guarded",
+    "dependent",
+    "tagged",
+    "bot",
+    "conditional",
+];
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -69,19 +79,20 @@ impl Level {
             }
             Field::Streamed { position, action } => read_inner(1, action)?.with_stream(position),
             Field::UnlessTagged { id, action } => read_inner(2, action)?.with_absent_tag(id),
+            Field::Guarded { guard, action } => read_inner(3, action)?.with_guard(guard),
             Field::Dependent { predecessor, action } => {
-                read_inner(3, action)?.with_predecessor(predecessor)
+                read_inner(4, action)?.with_predecessor(predecessor)
             }
             Field::Tagged { tag, known_tag_count, action } => {
-                read_inner(4, action)?.with_tag(EventTag { tag, known_tag_count })
+                read_inner(5, action)?.with_tag(EventTag { tag, known_tag_count })
             }
             Field::Bot { bot, action } => {
-                let mut instruction = read_inner(5, action)?;
+                let mut instruction = read_inner(6, action)?;
                 instruction.envelope.bot = Some(bot);
                 instruction
             }
             Field::Conditional { condition, action } => {
-                read_inner(6, action)?.with_condition(condition)
+                read_inner(7, action)?.with_condition(condition)
             }
         })
     }
@@ -101,6 +112,7 @@ pub(super) fn serialize_event<S: Serializer>(event: &Event, sink: S) -> Result<S
             predecessor,
             action,
         })
+        .add_field(fields.guard, |guard, action| Field::Guarded { guard, action })
         .add_field(fields.absent_tag_id, |id, action| Field::UnlessTagged { id, action })
         .add_field(fields.stream, |position, action| Field::Streamed { position, action })
         .add_field(fields.extension, |extension, action| Field::Extended { extension, action });

@@ -116,6 +116,7 @@ def generate_value(kind):
             "extended",
             "streamed",
             "unless_tagged",
+            "guarded",
         )
         variants = [entry for entry in kind if entry[0] not in wrappers]
         return generate_variant(*rng.choice(variants))

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 const ACTION: Action = Action::SetDeadManSwitch { timeout_ms: None };
 
 /// One event for each field, in the order of the encoding.
-fn list_single_field_events() -> [Event; 7] {
+fn list_single_field_events() -> [Event; 8] {
     let event = || Event::new(OrderNumber(1), ACTION);
     let tag = Tag { id: "a".into(), metadata: String::new() };
     let mut extended = event();
@@ -18,6 +18,7 @@ fn list_single_field_events() -> [Event; 7] {
         extended,
         event().with_stream(stream::StreamPosition { stream: 7, index: 2, after: Some(1) }),
         event().with_absent_tag("b".into()),
+        event().with_guard(funds::FundsGuard::Debit { sequence: 4 }),
         event().with_predecessor(OrderNumber(9)),
         event().with_tag(EventTag { tag, known_tag_count: 3 }),
         event().with_bot(std::num::NonZeroU8::MAX),

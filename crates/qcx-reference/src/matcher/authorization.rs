@@ -31,6 +31,7 @@ impl ReferenceShard {
             _ if fields.condition.is_some_and(|condition| !condition.applies_to(action)) => {
                 return false;
             }
+            _ if fields.guard.is_some() => {}
             Action::TransferBack { .. } | Action::NoOperation => return false,
             Action::ReturnTransfer(proof) => {
                 let signer_count = self.verify_proof(request.account, proof).unwrap_or(0);

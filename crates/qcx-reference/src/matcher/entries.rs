@@ -18,7 +18,7 @@ pub struct EntryHistory {
     pub owner_replacement: Option<Timestamp>,
     destinations: BTreeSet<ShardId>,
     last_proof_sequence: Sequence,
-    transfers: RecentTransfers,
+    pub(super) transfers: RecentTransfers,
 }
 
 impl ReferenceShard {

@@ -6,6 +6,7 @@ mod book;
 mod controls;
 mod entries;
 mod fees;
+mod guards;
 mod ledger;
 mod listing;
 mod placement;

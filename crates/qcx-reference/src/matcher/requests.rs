@@ -87,7 +87,9 @@ impl ReferenceShard {
         }
         let (
             action,
-            EnvelopeFields { stream, absent_tag_id, predecessor, tag, bot, condition, .. },
+            EnvelopeFields {
+                stream, absent_tag_id, guard, predecessor, tag, bot, condition, ..
+            },
         ) = (&event.action, &*event.envelope);
         if predecessor.is_some() {
             if last_executed != *predecessor {
@@ -99,6 +101,7 @@ impl ReferenceShard {
         }
         if (stream.is_some() && !event.can_join_stream())
             || (absent_tag_id.is_some() && tag.is_none())
+            || guard.is_some_and(|guard| !guard.applies_to(action))
         {
             return Err(SkipCause::InvalidTag);
         }
@@ -109,6 +112,9 @@ impl ReferenceShard {
             action.can_have_bot() && condition.is_none() && self.rules_version != RulesVersion::V1;
         if bot.is_some_and(|bot| bot == 0 || !can_have_bot) {
             return Err(SkipCause::InvalidBot);
+        }
+        if guard.is_some_and(|guard| self.have_funds_changed(account, guard, action)) {
+            return Err(SkipCause::FundsChanged);
         }
         let tag = tag.as_ref().map(|tagged| &tagged.tag);
 

@@ -15,7 +15,7 @@ fn has_reached(terms: &StopOrder, price: Price) -> bool {
 }
 
 /// The highest price that either part of a buy can pay, with 10% above the stop for a market order.
-fn compute_reserved_price(terms: &StopOrder) -> Price {
+pub fn compute_reserved_price(terms: &StopOrder) -> Price {
     let margin_price = u64::try_from(u128::from(terms.stop_price.0) * 11 / 10).unwrap_or(u64::MAX);
     let prices = [terms.order.price.or(Some(Price(margin_price))), terms.take_profit_price];
     prices.into_iter().flatten().max().expect("the first price is present")
@@ -37,6 +37,8 @@ impl ReferenceShard {
         }
         let target = target.map(|target| target.number);
         let mut taker = self.create_taker(account, order, target, None)?;
+        let replaced = target.and_then(|target| self.book.get_resting_order((account, target)));
+        require_that(replaced.is_none_or(|order| order.trigger.is_some()), TargetWithoutStop)?;
         require_that(quantity.0 > 0, InvalidQuantity)?;
         let needs_price = order.time_in_force == TimeInForce::PostOnly;
         require_that(stop_price.0 > 0 && (order.price.is_some() || !needs_price), InvalidPrice)?;

@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use futures_util::future::join_all;
 use qcx_protocol::entry::EntryProof;
+use std::collections::BTreeMap;
 
 const SHARD: ShardId = ShardId(1);
 const TRADE_SCOPES: Scopes = Scopes { read: true, trade: true, withdraw: false };
@@ -20,6 +21,11 @@ fn create_buy(fixture: &Fixture, number: u64, price: &str) -> Event {
     let pair = fixture.client.find_pair("a1-usd").wait().unwrap();
     let order = pair.create_limit_order(Side::Buy, price, "1").unwrap();
     Event::new(OrderNumber(number), Action::Place(order))
+}
+
+fn create_replacement(fixture: &Fixture, target: u64) -> Action {
+    let Action::Place(order) = create_buy(fixture, 0, "100").action else { unreachable!() };
+    Action::Replace { target: OrderNumber(target), order }
 }
 
 /// Returns the reserved amount and the amount in transit, and asserts that the total is unchanged.
@@ -214,8 +220,7 @@ fn later_order_waits_for_a_slow_funding_and_another_cancellation_passes_it() {
 }
 
 #[test]
-#[should_panic(expected = "the order ended as Rejected(InsufficientEscrow)")]
-fn known_issue_funded_orders_of_two_clients_count_on_the_same_funds() {
+fn order_whose_funds_another_client_has_spent_is_funded_again_before_later_calls() {
     let fixture = Fixture::start();
     let trader = grant_trading_key(&fixture);
     let other_client = connect_client(&fixture.cluster);
@@ -234,5 +239,98 @@ fn known_issue_funded_orders_of_two_clients_count_on_the_same_funds() {
     advance_order();
     get_available_usd(&trader, SHARD);
     other_trader.submit_funded_event(SHARD, create_buy(&fixture, 3, "100")).wait().unwrap();
+    let replacement = trader.submit_action(SHARD, create_replacement(&fixture, 2));
     assert_placed(order.wait());
+    assert_placed(replacement.wait());
+    assert_eq!(read_usd_totals(&trader), ["300", "0"]);
+}
+
+/// Each of three clients sends buys at `price`, of which it shares half with the next client.
+/// Returns the outcome of each number, and checks the call order.
+fn race_three_clients(fixture: &Fixture, price: &str) -> BTreeMap<u64, Outcome> {
+    let traders = [(); 3]
+        .map(|()| connect_client(&fixture.cluster).open_account(fixture.taker.id(), get_api_key()));
+    traders[0].enter_shard(SHARD).wait().unwrap();
+    let bursts = traders.iter().zip(0..).map(|(trader, index)| {
+        let events = (1..=20).map(|number| create_buy(fixture, 10 * index + number, price));
+        let events = Vec::from_iter(events).into_iter();
+        Vec::from_iter(events.map(|event| trader.submit_funded_event(SHARD, event)))
+    });
+    let mut outcomes = BTreeMap::new();
+    // `join_all` polls a short list in order.
+    for results in join_all(Vec::from_iter(bursts).into_iter().map(join_all)).wait() {
+        let executions = Vec::from_iter(results.into_iter().map(Result::unwrap));
+        let own_executions =
+            executions.iter().filter(|it| !(11..=30).contains(&it.event().number.0));
+        assert!(own_executions.map(Execution::sequence).is_sorted());
+        let entries = executions.iter().map(|it| (it.event().number.0, it.outcome().clone()));
+        outcomes.extend(entries);
+    }
+    outcomes
+}
+
+#[test]
+fn concurrent_clients_move_exactly_what_their_orders_need() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    let outcomes = race_three_clients(&fixture, "100");
+    assert!(outcomes.values().all(|outcome| matches!(outcome, Outcome::Placed { .. })));
+    assert_eq!(read_usd_totals(&trader), ["4000", "0"]);
+    assert_eq!(get_available_usd(&trader, SHARD), Amount::ZERO);
+}
+
+#[test]
+fn concurrent_clients_get_rejections_only_when_the_account_is_exhausted() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    let outcomes = race_three_clients(&fixture, "400000");
+    let rejection = Outcome::Rejected(RejectReason::InsufficientEscrow);
+    assert_eq!(outcomes.values().filter(|outcome| **outcome == rejection).count(), 15);
+    assert_eq!(read_usd_totals(&trader), ["10000000", "0"]);
+}
+
+#[test]
+fn order_gets_the_funds_that_an_earlier_order_has_claimed_but_not_spent() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    let mut unfilled = create_buy(&fixture, 1, "6000000");
+    let Action::Place(order) = &mut unfilled.action else { unreachable!() };
+    order.time_in_force = TimeInForce::Ioc;
+    // Its claim exists while the next order is funded.
+    let claim = trader.fund_event(SHARD, &unfilled).wait().unwrap();
+    let next_order = create_buy(&fixture, 2, "7000000");
+    let guard = trader.fund_event(SHARD, &next_order).wait().unwrap().unwrap().get_guard();
+    assert_placed(trader.submit_event(SHARD, unfilled).wait());
+    drop(claim);
+    let attempt = trader.submit_event(SHARD, next_order.clone().with_guard(guard)).wait();
+    assert!(attempt.unwrap_err().is_guard_skip());
+    assert_placed(trader.without_chaining().submit_funded_event(SHARD, next_order).wait());
+}
+
+#[test]
+fn market_buy_is_not_priced_on_the_asks_of_its_own_account() {
+    let fixture = Fixture::start();
+    let (trader, pair) = (&fixture.taker, fixture.client.find_pair("a1-usd").wait().unwrap());
+    trader.enter_shard(SHARD).wait().unwrap();
+    for (account, price) in [(trader, "100"), (&fixture.maker, "200")] {
+        let deposit = Action::Deposit { asset: pair.base, amount: Amount::ONE };
+        fixture.execute_approved(account.id(), SHARD, vec![deposit]);
+        let ask = pair.create_limit_order(Side::Sell, price, "1").unwrap();
+        assert_placed(account.place_order(&pair, ask).wait());
+    }
+    let order = Action::Place(pair.create_market_order(Side::Buy, "1").unwrap());
+    let execution = trader.submit_funded_event(SHARD, Event::new(OrderNumber(1), order)).wait();
+    assert_eq!(execution.unwrap().iter_fills().count(), 1);
+}
+
+#[test]
+fn order_is_not_rejected_while_its_source_does_not_answer() {
+    let mut fixture = Fixture::start();
+    let (trader, order) = (grant_trading_key(&fixture), create_buy(&fixture, 1, "100"));
+    trader.enter_shard(SHARD).wait().unwrap();
+    fixture.disconnect_group(GroupId(0));
+    let client = connect_client(&fixture.cluster).with_timeout(Duration::from_secs(10));
+    let result = open_test_account(&client, 2).submit_funded_event(SHARD, order.clone()).wait();
+    assert!(matches!(result, Err(ClientError::FundingIncomplete { .. })), "{result:?}");
+    assert_placed(trader.submit_funded_event(SHARD, order).wait());
 }

@@ -1,4 +1,7 @@
 //! Moves the escrow that an order lacks from the account's other shards.
+//!
+//! Each debit and each order has a `FundsGuard`, so the shard skips it if the read from which it
+//! was derived is outdated. Claims only keep one client's orders from causing such skips.
 
 mod queue;
 mod requirement;
@@ -7,26 +10,17 @@ mod rounds;
 pub use queue::FundingPosition;
 pub(super) use queue::FundingTables;
 
+use super::Account;
 use super::held_event::HeldEvent;
-use super::{Account, Transfer};
 use crate::{ClientError, Execution};
 use futures_util::future::{BoxFuture, try_join};
 use qcx_protocol::event::{Action, Authorizer, Event};
-use qcx_protocol::outcome::{Outcome, RejectReason};
+use qcx_protocol::funds::FundsGuard;
 use qcx_protocol::query::{AccountQuery, OrderStatus, QueryResult};
-use qcx_protocol::receipt::Receipt;
 use qcx_protocol::{OrderNumber, ShardId};
-use queue::PricedOrder;
+use queue::{PricedOrder, Verdict};
 use rounds::Funding;
-use std::sync::Arc;
-
-/// An order has this many debit IDs in each source. It uses the next one only if a read after the
-/// credit of the previous one still shows a shortfall.
-const MAX_DEBIT_COUNT: u8 = 8;
-/// The numbers of the debits that fund orders start here.
-const MIN_FUNDING_NUMBER: u64 = 1 << 63;
-/// It is below 2^63, and near no power of 2 or 10, so order numbers with prefixes do not collide.
-const FUNDING_NUMBER_MODULUS: u128 = 8_539_734_222_673_567_063;
+use std::sync::{Arc, OnceLock};
 
 /// What funding needs to know about the identity of an order, which is a number in the SDK and a
 /// client order ID in the gateway. `account` has the timeout of the order that is being funded.
@@ -37,42 +31,25 @@ pub trait FundedOrder: Send + Sync {
     /// Whether the order's ID is used, as of a time after the call.
     fn has_executed<'a>(&'a self, account: &'a Account)
     -> BoxFuture<'a, Result<bool, ClientError>>;
-
-    /// Executes the debit of `transfer` under an ID that depends only on the order, the source and
-    /// `debit_index`, instead of `transfer.number`.
-    fn execute_debit<'a>(
-        &'a self,
-        account: &'a Account,
-        transfer: Transfer,
-        debit_index: u8,
-    ) -> BoxFuture<'a, Result<DebitResult, ClientError>>;
 }
 
-pub enum DebitResult {
-    /// This attempt or an earlier one has debited the source.
-    Executed(Box<Receipt>),
-    /// The source no longer has the amount, or an earlier attempt has debited another amount.
-    Outdated,
-    /// The source accepts no debit.
-    Refused,
-}
-
-/// Keeps other funded orders from counting on an order's escrow. Drop it once the order has ended.
+/// Keeps this client's other funded orders from counting on an order's escrow. Drop it once the
+/// order has ended.
 pub struct FundingClaim {
-    _order: Arc<PricedOrder>,
+    order: Arc<PricedOrder>,
+    guard: FundsGuard,
 }
 
-/// An order's number is unique only in its shard, so the debit's number includes `destination`.
-/// It grows with `order_number`, because a source refuses numbers below a rising floor.
-fn derive_debit_number(
-    order_number: OrderNumber,
-    destination: ShardId,
-    shard_count: usize,
-    debit_index: u8,
-) -> OrderNumber {
-    let order_index = u128::from(order_number.0) * shard_count as u128 + u128::from(destination.0);
-    let index = order_index * u128::from(MAX_DEBIT_COUNT) + u128::from(debit_index);
-    OrderNumber(MIN_FUNDING_NUMBER + (index % FUNDING_NUMBER_MODULUS) as u64)
+impl FundingClaim {
+    /// The order must be sent with it, because other programs can spend the escrow.
+    pub fn get_guard(&self) -> FundsGuard {
+        self.guard
+    }
+
+    /// Returns the order's former position, from which it is funded again after a skip.
+    pub fn restore_position(&self) -> FundingPosition {
+        FundingPosition::new(self.order.shard, self.order.queue.clone(), self.order.index)
+    }
 }
 
 struct NumberedOrder {
@@ -97,27 +74,6 @@ impl FundedOrder for NumberedOrder {
             Ok(status != QueryResult::OrderStatus(OrderStatus::Unused))
         })
     }
-
-    fn execute_debit<'a>(
-        &'a self,
-        account: &'a Account,
-        Transfer { source, destination, asset, amount, .. }: Transfer,
-        debit_index: u8,
-    ) -> BoxFuture<'a, Result<DebitResult, ClientError>> {
-        let shard_count = account.client.iter_shards().count();
-        let number = derive_debit_number(self.number, destination, shard_count, debit_index);
-        let event = Event::new(number, Action::TransferOut { destination, asset, amount });
-        Box::pin(async move {
-            let debit = account.without_chaining().submit_event(source, event).await?;
-            Ok(match debit.outcome() {
-                Outcome::TransferredOut { .. } => DebitResult::Executed(debit.to_receipt().into()),
-                Outcome::Rejected(RejectReason::InsufficientEscrow) => DebitResult::Outdated,
-                // The cause of an earlier attempt's rejection may have ended.
-                _ if debit.is_resubmission => DebitResult::Outdated,
-                _ => DebitResult::Refused,
-            })
-        })
-    }
 }
 
 impl Account {
@@ -135,8 +91,14 @@ impl Account {
         if let Some(bot) = self.bot {
             event = event.with_bot(bot);
         }
-        let held_order = HeldEvent::new(&account, shard, event.clone());
-        let _claim = account.fund_event(shard, &event).await?;
+        let mut held_order = HeldEvent::new(&account, shard, event.clone());
+        let mut position = account.reserve_funding_position(shard);
+        while let Some(claim) = account.fund_numbered_order(position, &event).await? {
+            match held_order.send_guarded_event(claim.guard).await {
+                Some(result) => return result,
+                None => position = claim.restore_position(),
+            }
+        }
         held_order.send_event().await
     }
 
@@ -146,9 +108,16 @@ impl Account {
         shard: ShardId,
         event: &Event,
     ) -> Result<Option<FundingClaim>, ClientError> {
-        let number = event.number;
-        let order = NumberedOrder { shard, number, id: number.to_string() };
-        (self.fund_order(self.reserve_funding_position(shard), &event.action, order).await)
+        self.fund_numbered_order(self.reserve_funding_position(shard), event).await
+    }
+
+    async fn fund_numbered_order(
+        &self,
+        position: FundingPosition,
+        &Event { number, ref action, .. }: &Event,
+    ) -> Result<Option<FundingClaim>, ClientError> {
+        let order = NumberedOrder { shard: position.shard, number, id: number.to_string() };
+        (self.fund_order(position, action, order).await)
             .map_err(|cause| ClientError::FundingIncomplete { number, cause: Box::new(cause) })
     }
 
@@ -158,7 +127,7 @@ impl Account {
     }
 
     /// Like `fund_event`, for an order with another kind of ID. It moves nothing if the account
-    /// cannot pay for a limit order or a sell in full, and returns `None` if `action` spends nothing.
+    /// cannot pay for a limit order or a sell in full, and returns `None` if the order needs no guard.
     pub async fn fund_order(
         &self,
         mut position: FundingPosition,
@@ -176,12 +145,20 @@ impl Account {
         let reads = try_join(entry, account.compute_requirement(shard, action)).await?;
         let (true, Some(requirement)) = reads else { return Ok(None) };
         let claims = self.client.shared.funding.get_claims(self.id(), &requirement.asset_name);
-        let (identity, is_ready) = (Box::new(order), false.into());
-        let order = Arc::new(PricedOrder { shard, requirement, identity, claims, is_ready });
+        let order = Arc::new(PricedOrder {
+            shard,
+            queue: position.queue.clone(),
+            index: position.index,
+            requirement,
+            identity: Box::new(order),
+            claims,
+            verdict: OnceLock::new(),
+        });
         position.wait_for_turn(&order).await;
-        if !order.is_ready() {
-            Funding::new(&account, &order).run_rounds(&position).await?;
+        match Funding::new(&account, &order).run_rounds(&position).await? {
+            Verdict::Guarded(guard) => Ok(Some(FundingClaim { order, guard })),
+            Verdict::Unguarded => Ok(None),
+            Verdict::Unproven(shard) => Err(ClientError::UnreadFunds(shard)),
         }
-        Ok(Some(FundingClaim { _order: order }))
     }
 }

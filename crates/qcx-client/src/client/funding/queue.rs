@@ -3,10 +3,11 @@
 use super::FundedOrder;
 use super::requirement::Requirement;
 use futures_channel::oneshot;
+use qcx_protocol::funds::FundsGuard;
 use qcx_protocol::{AccountId, ShardId};
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 /// Bounds the reads of one round.
 const MAX_BATCH_SIZE: usize = 1024;
@@ -27,18 +28,13 @@ fn get_or_create<K: Ord, V: Default>(table: &Mutex<BTreeMap<K, Weak<V>>>, key: K
 pub(in crate::client) struct FundingTables {
     queues: Mutex<BTreeMap<(AccountId, ShardId), Weak<ShardQueue>>>,
     claims: Mutex<BTreeMap<(AccountId, String), Weak<AssetClaims>>>,
+    next_index: AtomicU64,
 }
 
 impl FundingTables {
     pub(super) fn reserve_position(&self, account: AccountId, shard: ShardId) -> FundingPosition {
         let queue = get_or_create(&self.queues, (account, shard));
-        let (sender, turn) = oneshot::channel();
-        let mut entries = lock_mutex(&queue);
-        let last_index = entries.last_key_value().map(|entry| *entry.0);
-        let index = last_index.map_or(0, |index| index + 1);
-        entries.insert(index, QueueEntry { turn: last_index.map(|_| sender), order: Weak::new() });
-        drop(entries);
-        FundingPosition { shard, queue, index, turn }
+        FundingPosition::new(shard, queue, self.next_index.fetch_add(1, Ordering::Relaxed))
     }
 
     pub(super) fn get_claims(&self, account: AccountId, asset_name: &str) -> Arc<AssetClaims> {
@@ -47,9 +43,9 @@ impl FundingTables {
 }
 
 /// The waiting orders of an account in a shard, in call order.
-type ShardQueue = Mutex<BTreeMap<u64, QueueEntry>>;
+pub(super) type ShardQueue = Mutex<BTreeMap<u64, QueueEntry>>;
 
-struct QueueEntry {
+pub(super) struct QueueEntry {
     /// Dropped when the entry becomes the first.
     turn: Option<oneshot::Sender<()>>,
     /// Empty until the order's requirement is known.
@@ -60,12 +56,26 @@ struct QueueEntry {
 /// order, so they must get the account's funds in that order.
 pub struct FundingPosition {
     pub(super) shard: ShardId,
-    queue: Arc<ShardQueue>,
-    index: u64,
+    pub(super) queue: Arc<ShardQueue>,
+    /// It increases in call order, also across shards.
+    pub(super) index: u64,
     turn: oneshot::Receiver<()>,
 }
 
 impl FundingPosition {
+    pub(super) fn new(shard: ShardId, queue: Arc<ShardQueue>, index: u64) -> Self {
+        let (sender, turn) = oneshot::channel();
+        let mut entries = lock_mutex(&queue);
+        let sender = entries.range(..index).next().map(|_| sender);
+        entries.insert(index, QueueEntry { turn: sender, order: Weak::new() });
+        drop(entries);
+        Self { shard, queue, index, turn }
+    }
+
+    pub fn get_shard(&self) -> ShardId {
+        self.shard
+    }
+
     /// Lets the first order of the queue fund `order` too, and waits until no order precedes it.
     pub(super) async fn wait_for_turn(&mut self, order: &Arc<PricedOrder>) {
         if let Some(entry) = lock_mutex(&self.queue).get_mut(&self.index) {
@@ -75,10 +85,10 @@ impl FundingPosition {
         let _ = (&mut self.turn).await;
     }
 
-    /// Returns the waiting orders that spend the asset of `claims`, up to the first unpriced one.
+    /// Returns the orders from this one on that spend the asset of `claims`, up to an unpriced one.
     pub(super) fn list_batch(&self, claims: &Arc<AssetClaims>) -> Vec<Arc<PricedOrder>> {
         let entries = lock_mutex(&self.queue);
-        let orders = entries.values().map_while(|entry| entry.order.upgrade());
+        let orders = entries.range(self.index..).map_while(|(_, entry)| entry.order.upgrade());
         let batch = orders.filter(|order| Arc::ptr_eq(&order.claims, claims) && !order.is_ready());
         batch.take(MAX_BATCH_SIZE).collect()
     }
@@ -94,28 +104,40 @@ impl Drop for FundingPosition {
     }
 }
 
+/// How the funding of an order has ended.
+#[derive(Clone, Copy)]
+pub(super) enum Verdict {
+    Guarded(FundsGuard),
+    /// The order's outcome does not depend on its escrow.
+    Unguarded,
+    /// The order lacks funds, unless this shard has them.
+    Unproven(ShardId),
+}
+
 pub(super) struct PricedOrder {
     pub shard: ShardId,
+    pub queue: Arc<ShardQueue>,
+    pub index: u64,
     pub requirement: Requirement,
     pub identity: Box<dyn FundedOrder>,
     pub claims: Arc<AssetClaims>,
-    pub is_ready: AtomicBool,
+    pub verdict: OnceLock<Verdict>,
 }
 
 impl PricedOrder {
-    /// Whether its funding has ended, so that it can be sent.
+    /// Whether its funding has ended.
     pub fn is_ready(&self) -> bool {
-        self.is_ready.load(Ordering::Relaxed)
+        self.verdict.get().is_some()
     }
 
-    pub fn mark_ready(&self) {
-        self.is_ready.store(true, Ordering::Relaxed);
+    pub fn set_verdict(&self, verdict: Verdict) {
+        self.verdict.get_or_init(|| verdict);
     }
 
     /// Keeps other funded orders from counting on this order's escrow while the order exists.
-    pub fn claim_escrow(self: &Arc<Self>) {
+    pub fn claim_escrow(self: &Arc<Self>, other_funds: Option<u128>) {
         lock_mutex(&self.claims.orders).push(Arc::downgrade(self));
-        self.mark_ready();
+        self.set_verdict(Verdict::Guarded(self.requirement.create_guard(other_funds)));
     }
 }
 

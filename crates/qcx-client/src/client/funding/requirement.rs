@@ -1,9 +1,12 @@
 //! Computes the escrow that an order needs.
 
 use crate::{Account, ClientError, Pair};
+use futures_util::future::try_join;
 use qcx_protocol::event::{Action, Side};
+use qcx_protocol::funds::FundsGuard;
 use qcx_protocol::market_data::DepthLevel;
-use qcx_protocol::{AssetId, ShardId};
+use qcx_protocol::stop::DetailedOrder;
+use qcx_protocol::{Amount, AssetId, ShardId};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::OnceLock;
@@ -36,6 +39,11 @@ impl Requirement {
     /// Whether less than the amount is of use, as it is to a market buy.
     pub fn is_divisible(&self) -> bool {
         self.market_buy.is_some()
+    }
+
+    pub fn create_guard(&self, other_funds: Option<u128>) -> FundsGuard {
+        let min_escrow = Amount(if self.is_divisible() { self.get_amount() } else { 0 });
+        FundsGuard::Order { min_escrow, other_funds: other_funds.map(Amount) }
     }
 }
 
@@ -112,6 +120,23 @@ impl Account {
         Ok(Some(Requirement { asset, asset_name, amount, market_buy }))
     }
 
+    /// An order never trades with its own account.
+    async fn read_foreign_asks(&self, pair: &Pair) -> Result<Vec<DepthLevel>, ClientError> {
+        let depth = self.client.get_depth(pair, MAX_PRICED_LEVELS);
+        let (depth, own_orders) = try_join(depth, self.list_detailed_orders(pair.shard)).await?;
+        let mut asks = depth.value.asks;
+        for DetailedOrder { order, stop_order } in own_orders.value {
+            if (order.pair, order.side) == (pair.pair, Side::Sell)
+                && stop_order.is_none_or(|stop| stop.take_profit_price.is_some())
+                && let Ok(index) = asks.binary_search_by_key(&order.price, |level| level.price)
+            {
+                let lot_count = &mut asks[index].lot_count;
+                *lot_count = lot_count.saturating_sub(order.open_quantity.0.into());
+            }
+        }
+        Ok(asks)
+    }
+
     /// Prices each market buy once, behind the earlier ones of its pair. `requirements` are in call
     /// order, and include each order of the shard that may not have executed before this call.
     pub(super) async fn price_market_buys(
@@ -124,7 +149,7 @@ impl Account {
             let earlier_lot_count = lot_counts.entry(pair.pair).or_insert(0);
             if amount.get().is_none() {
                 if let Entry::Vacant(entry) = books.entry(pair.pair) {
-                    entry.insert(self.client.get_depth(pair, MAX_PRICED_LEVELS).await?.value.asks);
+                    entry.insert(self.read_foreign_asks(pair).await?);
                 }
                 amount.get_or_init(|| buy.compute_cost(&books[&pair.pair], *earlier_lot_count));
             }

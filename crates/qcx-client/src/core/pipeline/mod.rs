@@ -48,6 +48,8 @@ pub(super) struct Submission {
     /// When its retries stop and its requests expire. No later than `options.deadline`.
     pub send_deadline: Timestamp,
     pub is_held: bool,
+    /// See `HoldState::Guarded`.
+    pub skip_sender: Option<futures_channel::oneshot::Sender<()>>,
     /// Whether the client's own stream orders it. `Pipeline::push` clears it where `after` suffices.
     pub is_streamed: bool,
     /// Set by `Pipeline::push` for a chained event.
@@ -75,6 +77,7 @@ impl Submission {
                 options.recipients,
                 approved.as_ref().map(Arc::as_ptr),
                 stream,
+                submission.is_guarded(),
             )
         };
         get_properties(self) == get_properties(other)
@@ -127,6 +130,8 @@ struct InFlightRequest {
     first_sent_at: Timestamp,
     sent_at: Timestamp,
     max_expires_at: Timestamp,
+    /// The latest expiry of an earlier version.
+    earlier_expires_at: Option<Timestamp>,
     refusers: OperatorSet,
     /// Those `refusers` that might admit it as a cancellation, or as a request for another shard.
     shedders: OperatorSet,
@@ -144,6 +149,7 @@ impl InFlightRequest {
         Self {
             submissions,
             max_expires_at: signed.request.expires_at,
+            earlier_expires_at: None,
             signed,
             first_sent_at: sent_at,
             sent_at,
@@ -356,6 +362,7 @@ impl Pipeline {
         let can_extend_chain = !self.chained_queue.is_empty()
             && self.requests.len() < self.window.get_size(limit)
             && self.find_blocking_request().is_none()
+            && !self.has_guarded_request()
             && !self.must_await_last_result();
         let end_id = end_id.and_then(|id| self.skip_leading_cancellations(id));
         let end_id = end_id.into_iter().chain(self.overtaking.get_first_pending_id()).min();
@@ -492,6 +499,7 @@ fn create_request(
             (submissions.iter().map(|submission| submission.event.clone()).collect(), Vec::new())
         }
     };
+    holds::add_predecessors(submissions, &mut events);
     streams::add_positions(context, shard_time, submissions, after, &mut events);
     let after = after.map(|predecessor| predecessor.number);
     let key = context.sessions.get_key(first.key);

@@ -14,6 +14,12 @@ pub(super) struct Overtaking {
 }
 
 impl Overtaking {
+    pub fn record_addition(&mut self, submission: &Submission) {
+        let Some(counts) = &mut self.reference_counts else { return };
+        iter_referenced_numbers(submission)
+            .for_each(|number| *counts.entry(number).or_default() += 1);
+    }
+
     pub fn record_removal(&mut self, submission: &Submission) {
         let Some(counts) = &mut self.reference_counts else { return };
         self.pending_ids.remove(&submission.id);
@@ -68,6 +74,7 @@ impl Pipeline {
             && matches!(submission.event.action, Action::Cancel { .. })
             && (self.is_chain_refused()
                 || self.is_held()
+                || self.has_guarded_request()
                 || (is_delayed_by_link && self.chained_queue.iter().any(is_order)));
         if is_candidate && self.overtaking.reference_counts.is_none() {
             let counts = self.overtaking.reference_counts.insert(Default::default());
@@ -85,7 +92,6 @@ impl Pipeline {
             submission.options.is_chained = false;
             self.overtaking.pending_ids.insert(submission.id);
         }
-        iter_referenced_numbers(submission)
-            .for_each(|number| *counts.entry(number).or_default() += 1);
+        self.overtaking.record_addition(submission);
     }
 }

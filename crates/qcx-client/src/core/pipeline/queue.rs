@@ -51,6 +51,13 @@ impl SubmissionQueue {
         self.submissions.push_back(submission);
     }
 
+    /// Returns a sent submission to its position.
+    pub fn insert_submission(&mut self, submission: Submission) {
+        self.has_unsorted_deadlines = true;
+        let index = self.submissions.partition_point(|queued| queued.id < submission.id);
+        self.submissions.insert(index, submission);
+    }
+
     /// Removes the longest prefix that fits in one request and precedes `end_id` and any held event.
     pub fn take_batch(
         &mut self,

@@ -261,6 +261,7 @@ impl Pipeline {
         digests.insert(signed.digest(), space, serial);
         *request = InFlightRequest {
             max_expires_at: request.max_expires_at.max(signed.expires_at),
+            earlier_expires_at: Some(request.max_expires_at),
             last_refusal: request.last_refusal,
             was_retried: true,
             first_sent_at: request.first_sent_at,

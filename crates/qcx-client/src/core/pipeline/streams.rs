@@ -34,7 +34,7 @@ impl Pipeline {
         *event_byte_count += usize::from(*is_streamed) * POSITION_BYTES;
     }
 
-    fn find_chained_request(&self, end: RequestSerial) -> Option<&VecDeque<Submission>> {
+    pub(super) fn find_chained_request(&self, end: RequestSerial) -> Option<&VecDeque<Submission>> {
         let mut requests = self.requests.range(..end).map(|(_, request)| request);
         requests
             .rfind(|request| request.get_options().is_chained)
