@@ -51,6 +51,8 @@ A credit whose debit is newer than the read of its source makes the client read 
 
 ## Funding
 
+The first two designs derived each debit's ID from its order. [Guards](#guards) have replaced those IDs.
+
 A number that is a hash of the client order ID would let the gateway use the SDK's debit unchanged. But a shard keeps 524,288 ranges of numbers, and beyond that a growing share of random numbers falls below the floor. The gateway therefore
 supplies tagged debits to the SDK's sequence, through `FundedOrder`. For the same reason, the reservation of a client's own transfer ID stays in the gateway, whose cache holds the tags. The checks, the entry, the credit and the refund are the SDK's.
 
@@ -89,9 +91,51 @@ second debit, so claims are counted by order ID. A gateway used to send an order
 A model-run test then found that every market buy of a burst was priced at the best asks, so the last ones ran out of funds. A round now prices them, each behind the lots of the unanswered ones before it.
 
 The same test sent ten orders to two gateways at once. 8 of 20 accounts had an order rejected, and 9 moved too much. Each gateway batches other orders under another debit ID, and both count the same credit.
-The surplus came with the batches; the rejection needs only two clients, in either design. No client can end it alone. The shard must skip a funded order that lacks escrow instead of rejecting it, which is the first option above. That is open.
+The surplus came with the batches; the rejection needs only two clients, in either design. No client can end it alone. The shard must skip a funded order that lacks escrow instead of rejecting it, which is the first option above. [Guards](#guards) do that.
 
 Taking the first shards that answer would avoid the 500 ms, but two gateways would then choose different sources, and move the funds twice.
+
+### Guards
+
+Five wrong answers had one cause: the client sent an unconditional order on the strength of a read that was outdated or partial at its execution.
+
+| case | wrong result |
+| --- | --- |
+| Two clients count on the same funds. | A final `insufficient_escrow`, in 8 of 20 accounts |
+| Two gateways batch overlapping orders under different debit IDs. | A surplus move, in 9 of 20 accounts |
+| An earlier order claims funds and does not spend them, such as an `ioc` order without a fill. | The next order is rejected. |
+| An earlier cancellation, still in flight, releases the missing part. | The same |
+| The only source is stalled. | The same, after a third of the timeout |
+
+| option | result |
+| --- | --- |
+| Send the order first, and let the shard skip it with its shortfall. | It would delete the client's pricing, and save two reads when nothing is lacking. But a skipped order has been opened. Every sealed order that needs a move would be readable for a whole transfer before it executes. |
+| The shard prices a market buy, and skips it if its escrow would end the matching. | Exact, but an operator with quotes can then force the skip by cancelling them, and read the order. It also needs a metered walk of the book for an event that uses no sequence number. |
+| The shard keeps an unfunded order until a credit arrives. | No second sending, but the order is open meanwhile, and it needs a new kind of waiting request. |
+| A new `Condition`. | That enum is closed and released. An earlier node would find the payload malformed where a later one skips one event. |
+| **Fund first, as before, and send the read's conclusion with each order and debit.** | Chosen. One client causes no skip of a payable order, and nobody else can lower an account's available escrow. |
+
+**An order's guard** has the funds that the client saw in other shards. The shard skips the order if it lacks escrow and those funds could cover the shortfall, and otherwise rejects it.
+A rejection thus has a proof: the shard's own balance at the order's position in call order, plus a read of every other shard. The shard computes the requirement itself, so a fee
+that rises after the read causes a skip too. A market buy has none, so its guard carries the client's price.
+
+The first draft had only a minimum escrow, and sent an unpayable order without a guard. It then had to wait for all earlier claims to end, and two skipped orders could wait for each other's successors.
+With the other funds in the guard, the shard decides and nobody waits. One rule remains: an order that cannot be paid ends the claims of later calls, which may be queued behind it.
+
+**A debit's guard** is a compare-and-swap: no debit with the same destination and asset has followed the read. A plan counts what is in transit, so an earlier debit is either in the read or
+fails the guard. That holds for a repetition on another gateway, for a delayed attempt, and for two different orders alike. It deleted the derived debit numbers and IDs, their eight indexes,
+the gateway's own debit path, and the numbers above 2^63 that a trading key could push below the floor. Comparing the source's balance instead would fail with every trade there.
+
+The guard is checked after the wait for a predecessor. As one of the ordinary skip causes, it would let a request that overtakes its predecessor be skipped at once, which an operator can arrange.
+
+**Call order.** The gateway's events already depend on their predecessors, so it only funds the returned calls again. The SDK's do not. It sends guarded orders in requests of their own, each
+dependent on the previous one, with no successor in flight, and holds a skipped order again at its old position. One funded order per round trip would have been simpler, but a burst of 300 would take 6 s at 20 ms.
+If an earlier version of the request can still execute, the SDK ignores the skip, and the next version decides.
+
+**A stalled source** gives no proof, so the order is not sent. That also holds if the stalled shard has nothing, because the custodians can register an account in any shard.
+
+**A market buy** was priced on the account's own asks, with which it never trades, and so ran out of funds behind them. The client now subtracts its open orders from the depth.
+Two clients' market buys still move the price for each other, like any other trader's, and the margin of 1% is all that covers it.
 
 ## Completion after a gateway's start
 
@@ -101,4 +145,4 @@ for 16 accounts at a time, and nothing for an account in one shard. It does not 
 
 An ordinary order executes no new code. A snapshot has two more bytes for each account.
 
-**Tests.** `entries::` in the engine, against the reference matcher; `one_balance::` in the SDK; `auto_fund.test.js` and `funds.test.js`.
+**Tests.** `entries::` and `guards::` in the engine, against the reference matcher; `one_balance::` in the SDK; `auto_fund.test.js` and `funds.test.js`.

@@ -17,6 +17,11 @@ The behaviour is in [matching.md](../docs/matching.md#stops-and-brackets). These
 - **A stop reserves its funds when it is placed.** A stop that could fail for lack of funds at the
   moment it is needed protects nobody. A stop-market buy has no limit, so it reserves 10% above its
   stop price.
+- **A stop order replaces only a waiting stop order.** The gateway copied an omitted `stop_price` from
+  its cache, so a replace that raced the trigger made the triggered order wait again. A flag for
+  copied prices would have missed FIX, the command line and the SDKs, which restate the price and
+  have the same race. Turning such a replace into a plain one would record a `place_stop` that placed
+  no stop. The cost is that a limit order becomes a stop order only by a cancel and a new order.
 - **Fingerprints of other orders are unchanged,** because the stop fields are not encoded when
   they are absent.
 

@@ -132,7 +132,7 @@ class Account:
         """Atomically replaces order `target`. The new order has the result's `number`.
 
         It is rejected with `target_changed` if the target's open quantity differs from
-        `expected_open_quantity`.
+        `expected_open_quantity`. With `stop_price`, the target must still wait for its own.
         """
 
         def build_action(market: Market) -> wire.Action:
