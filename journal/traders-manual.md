@@ -27,7 +27,8 @@ file, described four earlier rules versions, and had measurements of three relea
 
 - The FIX page said to drop every report whose ExecID is known. Every status report has the ExecID 0, so a client that obeyed would drop the answer to
   each repeated request after the first.
-- The OpenAPI file said that a transfer needs `can_withdraw`, and `qcx genesis --help` that a shard can move only to a group of its own. Neither was still true.
+- The OpenAPI file said that a transfer needs `can_withdraw`, `qcx genesis --help` that a shard can move only to a group of its own, and
+  `qcx approve --help` that an approval cannot be revoked. None of that was true.
   A page can point to a reference only if somebody checks that reference too.
 
 No reader other than the model that wrote the pages had tried them when this entry was written.

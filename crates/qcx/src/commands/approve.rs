@@ -17,8 +17,8 @@ const MAX_CLOCK_LEAD: Duration = Duration::from_secs(2);
 /// Review and sign a proposal as one custodian or administrator, offline
 ///
 /// Needs only <cluster>/genesis.toml. The signature is added to the file. An approval expires with
-/// the proposal and cannot be revoked, and the event executes at most once. Only a proposal of
-/// `qcx credit-transfer` needs the cluster, to confirm the debit.
+/// the proposal, or once another event has used its ID. The event executes at most once. Only a
+/// proposal of `qcx credit-transfer` needs the cluster, to confirm the debit.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A file written with --propose
