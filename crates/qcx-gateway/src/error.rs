@@ -96,7 +96,7 @@ pub enum ErrorCode {
     ClientOrderIdConflict,
     /// The outcome or update is older than the retention period. Nothing was executed again.
     Expired,
-    /// The answer needs history that the venue has pruned. This attempt has executed nothing.
+    /// The answer needs history that the venue has pruned. The request may have executed.
     Pruned,
     /// The venue executed the request and certified its rejection.
     Rejected,

@@ -103,7 +103,7 @@ impl Application {
             self.logon_indexes.push(index.clone());
             self.logon_index_reads.spawn(async move {
                 loop {
-                    if let Ok(summary) = orders.synchronize_shard(account, shard).await {
+                    if let Ok(summary) = orders.get_summary(account, shard).await {
                         index.get_or_init(|| summary.map_or(0, |summary| summary.feed_index));
                         return;
                     }

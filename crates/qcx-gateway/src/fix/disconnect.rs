@@ -22,7 +22,7 @@ pub fn cancel_account_orders(
     principal: Arc<Principal>,
     shutdown: ShutdownSignal,
 ) -> impl Future<Output = ()> {
-    let (client, id) = (principal.name.clone(), Some(create_mass_cancel_id()));
+    let (client, mut id) = (principal.name.clone(), Some(create_mass_cancel_id()));
     let disconnected_at = jiff::Timestamp::now();
     let first_attempt = orders.execute_mass_cancel(principal.clone(), Protocol::Fix, id.clone());
     async move {
@@ -35,6 +35,7 @@ pub fn cancel_account_orders(
                 ErrorCode::Rejected => {
                     return cancel_remaining_pairs(&orders, &principal, disconnected_at).await;
                 }
+                ErrorCode::Pruned if id.is_some() => id = None,
                 _ => return,
             }
             result = orders.execute_mass_cancel(principal.clone(), Protocol::Fix, id.clone()).await;

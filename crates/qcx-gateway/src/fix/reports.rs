@@ -201,7 +201,7 @@ pub fn create_reply(
             return reject_attempt(echo, APPLICATION_NOT_AVAILABLE, error);
         }
         // OrdStatus Rejected would deny the fills of a pruned or incorrectly described order.
-        (Status, Err((Expired | InvalidRequest, error))) => {
+        (Status, Err((Expired | InvalidRequest, error))) | (_, Err((Pruned, error))) => {
             return reject_attempt(echo, OTHER_BUSINESS_REASON, error);
         }
         // The request has executed, and OrdStatus Rejected would deny its order.

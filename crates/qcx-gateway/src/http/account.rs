@@ -143,7 +143,7 @@ impl PairFilter {
         account: AccountId,
     ) -> ApiResult<Vec<(ShardId, AccountSummary)>> {
         let read_summary = |shard| async move {
-            let summary = services.orders.synchronize_shard(account, shard).await?;
+            let summary = services.orders.get_summary(account, shard).await?;
             ApiResult::Ok(summary.map(|summary| (shard, summary)))
         };
         let shards = self.list_shards(services, Freshness::Current).await?;
@@ -184,7 +184,8 @@ pub async fn list_orders(
     };
     let after = after.map(parse_cursor).transpose()?;
     let (filter, account) = (PairFilter { pair }, principal.account);
-    filter.read_summaries(&services, account).await?;
+    let shards = filter.list_shards(&services, Freshness::Current).await?.into_iter();
+    try_join_all(shards.map(|shard| services.orders.synchronize_shard(account, shard))).await?;
     let encode_page = move || {
         let is_match = |order: &OrderState| filter.matches_name(&order.pair);
         let mut orders = services.orders.list_open_orders(account, after, max_count + 1, is_match);

@@ -34,6 +34,8 @@ struct AccountMessage<'a> {
 struct StatusMessage {
     unavailable_shards: BTreeSet<ShardId>,
     forbidden_shards: BTreeSet<ShardId>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pruned_shards: BTreeSet<ShardId>,
 }
 
 pub struct Subscriber {
@@ -98,6 +100,10 @@ impl Subscriber {
         responder: SubscriptionResponder,
     ) -> Option<()> {
         self.services.orders.wait_until_started(account).await;
+        if !skip_pruned && let Err(error) = self.services.orders.check_no_feed_gap(account) {
+            responder.into_inner().send_error(error);
+            return None;
+        }
         let mut stream = self.services.orders.subscribe_reports(account);
         for (shard, cursor) in after {
             if let Err(error) = stream.resume_at_cursor(shard, &cursor, skip_pruned) {
@@ -136,11 +142,14 @@ pub async fn stream_outages(subscriber: Subscriber, account: Option<AccountId>) 
         (services.health.unavailable_shards.subscribe(), watch::Sender::default());
     let mut forbidden =
         account.map_or(no_shards.subscribe(), |id| services.orders.watch_forbidden_shards(id));
+    let mut pruned =
+        account.map_or(no_shards.subscribe(), |id| services.orders.watch_pruned_shards(id));
     let mut sent_status = StatusMessage::default();
     loop {
         let status = StatusMessage {
             unavailable_shards: unavailable.borrow_and_update().clone(),
             forbidden_shards: forbidden.borrow_and_update().clone(),
+            pruned_shards: pruned.borrow_and_update().clone(),
         };
         if status != sent_status {
             subscriber.send_message(&status).await?;
@@ -149,6 +158,7 @@ pub async fn stream_outages(subscriber: Subscriber, account: Option<AccountId>) 
         tokio::select! {
             result = unavailable.changed() => result.ok()?,
             result = forbidden.changed() => result.ok()?,
+            result = pruned.changed() => result.ok()?,
         }
     }
 }

@@ -59,6 +59,9 @@ struct Predecessor {
 
 impl Dispatcher<'_> {
     pub fn advance_shard_queue(&mut self, shard: ShardId, queue: &mut ShardQueue) {
+        if let Err(error) = self.environment.get_feed(shard).check_no_gap(shard) {
+            return self.drain_queue(shard, queue, error);
+        }
         let _ = self.poll_sent_calls(shard, queue);
         if queue.waiting.is_empty() {
             return;

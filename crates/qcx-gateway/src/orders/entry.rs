@@ -3,6 +3,7 @@
 use super::accounts::AccountTable;
 use super::database::Database;
 use super::discovery::IndexRequest;
+use super::gaps::describe_gap;
 use super::keys::Key;
 use super::receipts::Receipts;
 use super::report::FeedUpdate;
@@ -63,16 +64,13 @@ impl ShardFeed {
         previous_index != index
     }
 
-    /// Without the whole feed, the gateway cannot tell a new client order ID from an old one.
-    pub fn check_not_pruned(&self) -> ApiResult<()> {
-        match self.pruned_index.load(SeqCst) {
-            index if index > self.get_index() => Err(crate::error::ErrorCode::Pruned.with_message(format!(
-                "the venue has pruned update {index} of the account's feed, which this gateway has \
-                 not read; start it on a copy of another gateway's data_directory, or ask an \
-                 operator to bring that history back"
-            ))),
-            _ => Ok(()),
-        }
+    /// Whether the venue has pruned the next update.
+    pub fn has_gap(&self) -> bool {
+        self.pruned_index.load(SeqCst) > self.get_index()
+    }
+
+    pub fn check_no_gap(&self, shard: ShardId) -> ApiResult<()> {
+        if self.has_gap() { Err(describe_gap(shard, self.get_index() + 1)) } else { Ok(()) }
     }
 
     pub fn has_streams(&self) -> bool {
@@ -94,7 +92,7 @@ impl ShardFeed {
         }
     }
 
-    /// `predicate` is evaluated again when `index` or `start_index` changes.
+    /// `predicate` is evaluated again when `index`, `start_index` or `has_gap` changes.
     pub async fn wait_until(&self, predicate: impl Fn(u64) -> bool) {
         while let change = self.index_change.notified()
             && !predicate(self.get_index())
@@ -111,6 +109,8 @@ pub(super) struct AccountEntry {
     pub is_started: watch::Sender<bool>,
     /// The shards that have revoked or replaced `key`.
     pub forbidden_shards: watch::Sender<BTreeSet<ShardId>>,
+    /// The shards for which `ShardFeed::has_gap` holds.
+    pub pruned_shards: watch::Sender<BTreeSet<ShardId>>,
     pub state: Mutex<State>,
     pub updates: broadcast::Sender<Arc<FeedUpdate>>,
     pub shards: Vec<ShardFeed>,
@@ -180,6 +180,10 @@ impl OrderEntry {
 
     pub fn watch_forbidden_shards(&self, id: AccountId) -> watch::Receiver<BTreeSet<ShardId>> {
         self.accounts[&id].forbidden_shards.subscribe()
+    }
+
+    pub fn watch_pruned_shards(&self, id: AccountId) -> watch::Receiver<BTreeSet<ShardId>> {
+        self.accounts[&id].pruned_shards.subscribe()
     }
 
     pub fn is_registered(&self, account: AccountId, shard: ShardId) -> bool {

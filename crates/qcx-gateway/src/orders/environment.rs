@@ -3,6 +3,9 @@
 
 use super::dispatch::Dispatcher;
 use super::entry::{OrderEntry, ShardFeed};
+use super::gaps::UntrackedAction;
+use super::report::Completion;
+use crate::error::ApiResult;
 use super::results::get_feed_index;
 use super::synchronization::ReadTarget;
 use futures_util::FutureExt;
@@ -35,6 +38,13 @@ pub trait Environment {
         deadline: Instant,
         is_chained: bool,
     ) -> Vec<PendingResult>;
+    /// Executes `action` in a shard whose feed has a gap.
+    fn execute_untracked(
+        &self,
+        shard: ShardId,
+        action: UntrackedAction,
+        deadline: Instant,
+    ) -> BoxFuture<'static, ApiResult<Completion>>;
     /// Stops the retries of each event whose `PendingResult` was dropped.
     fn abandon_dropped_events(&self);
     /// Ensures that the updates of `shard` arrive.
@@ -89,6 +99,15 @@ impl Environment for LiveEnvironment<'_> {
         let sender = if is_chained { sender } else { sender.without_chaining() };
         let pending_events = sender.submit_events(shard, events).into_iter();
         pending_events.map(|pending| pending.map(get_feed_index).boxed()).collect()
+    }
+
+    fn execute_untracked(
+        &self,
+        shard: ShardId,
+        action: UntrackedAction,
+        deadline: Instant,
+    ) -> BoxFuture<'static, ApiResult<Completion>> {
+        self.entry.execute_untracked(self.entry.create_sender(self.account, deadline), shard, action)
     }
 
     fn abandon_dropped_events(&self) {

@@ -117,6 +117,8 @@ impl OrderEntry {
                 Err(GatewayError::Client(ClientError::PrunedUpdate(index))) => {
                     if feed.set_pruned_index(index) {
                         tracing::error!(%account, %shard, index, "the account feed is pruned");
+                        self.accounts[&account].pruned_shards.send_modify(|shards| _ = shards.insert(shard));
+                        self.dispatch_calls(account, |_| ());
                     }
                     // Each refused call would otherwise start another round of lookups.
                     tokio::time::sleep(SUBSCRIBE_RETRY_INTERVAL).await;
@@ -151,7 +153,11 @@ impl OrderEntry {
                 read_sequence = Some(self.sdk.get_markets(shard).await?.sequence);
             }
             let feed_index = certified.update.feed_index.ok_or(ClientError::UnexpectedAnswer)?;
+            let had_gap = feed.has_gap();
             self.apply_update(id, feed_index, certified)?;
+            if had_gap {
+                self.accounts[&id].pruned_shards.send_modify(|shards| _ = shards.remove(&shard));
+            }
             // The SDK's queue does not yield to other tasks while it has updates.
             tokio::task::coop::consume_budget().await;
         }

@@ -17,6 +17,7 @@ use super::synchronization::ReadTarget;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::iter_shards;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use qcx_protocol::ShardId;
 use qcx_protocol::outcome::RejectReason;
@@ -219,15 +220,14 @@ impl OrderEntry {
         protocol: Protocol,
         id: Option<Arc<str>>,
     ) -> impl Future<Output = ApiResult<u64>> + use<> {
+        if id.is_none() && self.check_no_feed_gap(principal.account).is_err() {
+            return self.cancel_pairs_without_ids(&principal, protocol).left_future();
+        }
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let reply = move |result| drop(sender.send(result));
         self.cancel_all_pairs(principal, protocol, id.unwrap_or_else(create_mass_cancel_id), reply);
-        async move {
-            receiver
-                .recv()
-                .await
-                .ok_or_else(|| describe_unknown_outcome("the gateway is stopping"))?
-        }
+        let describe_stop = || Err(describe_unknown_outcome("the gateway is stopping"));
+        async move { receiver.recv().await.unwrap_or_else(describe_stop) }.right_future()
     }
 
     /// Returns no step for a mass cancel that has ended.
@@ -315,17 +315,24 @@ impl MassCancel {
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
                 _ if has_replied && self.has_repetition() => return,
+                // No end marker follows, so a gateway that has all feeds can complete the request.
+                Err(error) if error.code == ErrorCode::Pruned => {
+                    return reply(Err(self.add_remaining_pairs(error)));
+                }
                 result => return reply(result.and_then(MassCancelOutcome::into_result)),
             }
         }
     }
 
     fn describe_incomplete(&self, cause: &str) -> ApiError {
+        self.add_remaining_pairs(describe_unknown_outcome(cause))
+    }
+
+    fn add_remaining_pairs(&self, error: ApiError) -> ApiError {
         let is_known_shard = |step: &Step| {
             step.has_permanent_failure()
                 && !self.entry.is_registered(self.principal.account, step.shard)
         };
-        let error = describe_unknown_outcome(cause);
         let message = self.list_remaining_pairs(is_known_shard).format_message(&error.message);
         ApiError { message, ..error }
     }

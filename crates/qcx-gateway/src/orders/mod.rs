@@ -25,6 +25,7 @@ mod epochs;
 mod feed;
 mod fences;
 mod funding;
+mod gaps;
 mod history;
 mod ids;
 mod keys;

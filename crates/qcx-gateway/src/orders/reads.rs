@@ -33,6 +33,20 @@ impl OrderEntry {
         account: AccountId,
         shard: ShardId,
     ) -> ApiResult<TimedSummary> {
+        let summary = self.read_until_gap(account, shard).await?;
+        self.get_feed(account, shard).check_no_gap(shard).map(|()| summary)
+    }
+
+    /// Like `synchronize_shard`, for a caller that needs no order state. A gap is no error.
+    pub async fn get_summary(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> ApiResult<Option<AccountSummary>> {
+        Ok(self.read_until_gap(account, shard).await?.1)
+    }
+
+    async fn read_until_gap(&self, account: AccountId, shard: ShardId) -> ApiResult<TimedSummary> {
         if self.sdk.genesis().get_group(shard).is_none() {
             return Err(ClientError::Input(InputError::UnknownShard(shard)).into());
         }
@@ -42,11 +56,7 @@ impl OrderEntry {
             let feed = self.get_feed(account, shard);
             feed.set_start_index(summary.feed_index);
             self.activate_feed(account, shard);
-            feed.wait_until(|index| {
-                index >= summary.feed_index || feed.check_not_pruned().is_err()
-            })
-            .await;
-            feed.check_not_pruned()?;
+            feed.wait_until(|index| index >= summary.feed_index || feed.has_gap()).await;
             Ok((time, Some(summary)))
         };
         tokio::time::timeout(self.timeout, synchronize).await.unwrap_or_else(|_| {
@@ -77,9 +87,10 @@ impl OrderEntry {
         last_read.insert(Box::new((started_at, result))).1.clone()
     }
 
+    /// A gap fails the read only once the other feeds are current.
     pub(super) async fn read_all_feeds(&self, account: AccountId) -> ApiResult<()> {
-        let reads = iter_shards(&self.sdk).map(|shard| self.synchronize_shard(account, shard));
-        try_join_all(reads).await.map(drop)
+        try_join_all(iter_shards(&self.sdk).map(|shard| self.get_summary(account, shard))).await?;
+        self.check_no_feed_gap(account)
     }
 
     /// Synchronizes all shards. It ends early once `is_found` holds, so

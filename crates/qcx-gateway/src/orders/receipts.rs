@@ -56,11 +56,13 @@ impl OrderEntry {
     pub async fn get_exact_receipt(&self, account: AccountId, id: ReceiptId) -> ApiResult<Receipt> {
         let receipt = self.get_receipt(account, id).await?;
         let header_epoch = receipt.certificate.header.epoch;
-        let actual = self.lock_state(account).identify_update(
-            &receipt.update,
-            id.feed_index,
-            header_epoch,
-        )?;
+        let actual = match self.get_feed(account, id.shard).check_no_gap(id.shard) {
+            // The epoch of an update without a sequence number depends on the updates before it.
+            Err(error) if id.feed_index > self.get_feed(account, id.shard).get_index() => {
+                ReceiptId::from_update(&receipt.update).ok_or(error)?
+            }
+            _ => self.lock_state(account).identify_update(&receipt.update, id.feed_index, header_epoch)?,
+        };
         if actual != id {
             return Err(ErrorCode::NotFound.with_message(format!(
                 "receipt {id} does not exist; {actual} has its feed_index, which a disaster recovery may have reused"
@@ -73,7 +75,7 @@ impl OrderEntry {
         if let Some(certified) = self.find_recent_receipt(account, id) {
             return Ok(certified.to_receipt());
         }
-        let summary = self.synchronize_shard(account, id.shard).await?;
+        let summary = self.get_summary(account, id.shard).await?;
         if !summary.is_some_and(|summary| (1..=summary.feed_index).contains(&id.feed_index)) {
             return Err(ErrorCode::NotFound.with_message(format!("receipt {id} does not exist")));
         }

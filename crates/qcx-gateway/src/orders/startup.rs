@@ -101,6 +101,7 @@ impl OrderEntry {
             key: watch::Sender::new(key),
             is_started: Default::default(),
             forbidden_shards: Default::default(),
+            pruned_shards: Default::default(),
             state: state.into(),
             updates: broadcast::Sender::new(UPDATE_QUEUE_CAPACITY),
             shards,
@@ -160,7 +161,7 @@ impl OrderEntry {
         select_all(wait_for_answers()).await;
         let _ = tokio::time::timeout(SHARD_ANSWER_TIMEOUT, join_all(wait_for_answers())).await;
         for feed in feeds {
-            feed.wait_until(|index| Some(&index) >= feed.start_index.get()).await;
+            feed.wait_until(|index| Some(&index) >= feed.start_index.get() || feed.has_gap()).await;
         }
         self.accounts[&account].is_started.send_replace(true);
         self.dispatch_calls(account, |_| ());

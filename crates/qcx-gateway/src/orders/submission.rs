@@ -11,7 +11,6 @@ use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
 use crate::values::OrderId;
-use qcx_protocol::AccountId;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -58,33 +57,11 @@ impl OrderEntry {
         mut options: RequestOptions,
         reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
     ) {
-        let account = principal.account;
-        if let Err(error) = self.check_feeds_not_pruned(account, protocol) {
-            return reply(Err(error));
-        }
         options.preparation =
-            request.is_auto_funded.then(|| self.prepare_funding(account, &request).into());
-        let entry = self.clone();
-        let reply = move |result: ApiResult<Completion>| {
-            reply(result.map_err(|error| match error.code {
-                ErrorCode::Unknown => {
-                    entry.check_feeds_not_pruned(account, protocol).err().unwrap_or(error)
-                }
-                _ => error,
-            }));
-        };
+            request.is_auto_funded.then(|| self.prepare_funding(principal.account, &request).into());
         self.dispatch_calls(principal.account, |dispatcher| {
             dispatcher.submit_call(principal, protocol, request, options, reply);
         });
-    }
-
-    fn check_feeds_not_pruned(&self, account: AccountId, protocol: Protocol) -> ApiResult<()> {
-        let mut feeds = self.accounts[&account].shards.iter();
-        feeds.try_for_each(|feed| feed.check_not_pruned()).map_err(|error| match protocol {
-            // A FIX rejection would deny an earlier execution.
-            Protocol::Fix => describe_unknown_outcome(error.message),
-            _ => error,
-        })
     }
 
     /// Like `submit_with_options`. It submits before the future is polled.

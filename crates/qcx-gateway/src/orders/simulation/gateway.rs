@@ -4,6 +4,9 @@ use super::super::database::Database;
 use super::super::dispatch::Dispatcher;
 use super::super::entry::ShardFeed;
 use super::super::environment::{Environment, PendingResult};
+use super::super::gaps::UntrackedAction;
+use super::super::report::Completion;
+use crate::error::ApiResult;
 use super::super::state::State;
 use super::super::synchronization::ReadTarget;
 use super::venue::{ACCOUNT, SHARDS, Venue};
@@ -97,6 +100,15 @@ impl Environment for SimulatedEnvironment {
             receiver.map(move |result| result.unwrap().map_err(to_error)).boxed()
         };
         events.into_iter().map(submit_event).collect()
+    }
+
+    fn execute_untracked(
+        &self,
+        _: ShardId,
+        _: UntrackedAction,
+        _: Instant,
+    ) -> BoxFuture<'static, ApiResult<Completion>> {
+        unreachable!("the simulated venue prunes no feed")
     }
 
     /// Abandoned events must be harmless, so the model retries them until their deadline.
