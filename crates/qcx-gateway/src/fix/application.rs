@@ -27,6 +27,8 @@ use tokio::task::JoinSet;
 
 /// The connection is not read while this many of its requests are unanswered.
 const MAX_UNANSWERED_COUNT: usize = 32_768;
+/// The session sends and stores this many reports of an update before it waits for its socket.
+const MAX_REPORTS_PER_DELIVERY: usize = 64;
 const INDEX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A request whose answer does not come from the feed. The value is a count of cancelled orders.
@@ -46,8 +48,8 @@ pub struct Application {
     connection_number: u64,
     unanswered_orders: UnansweredOrders,
     untranslated_update: Option<Arc<FeedUpdate>>,
-    /// The next update that has messages for this client.
-    next_reports: Option<(ReceiptId, Vec<Builder>)>,
+    /// The next update that has messages for this client, and those that have not been sent.
+    next_reports: Option<(ReceiptId, std::vec::IntoIter<Builder>)>,
     /// By shard, the venue's feed index after the connection began. No other gateway, and no
     /// earlier run of this one, can have reported a later update to the client.
     logon_indexes: Vec<Arc<OnceLock<u64>>>,
@@ -239,11 +241,15 @@ impl Application {
                 matches!(message.message_type, EXECUTION_REPORT | ORDER_CANCEL_REJECT);
             send(message.add_optional(ACCOUNT, has_account.then_some(account)), origin);
         };
-        if let Some((id, messages)) = self.next_reports.take() {
+        if let Some((id, mut messages)) = self.next_reports.take() {
             let logon_index = self.logon_indexes[usize::from(id.shard.0)].get();
             let is_possible_resend = logon_index.is_none_or(|&index| id.feed_index <= index);
-            for message in messages {
+            for message in messages.by_ref().take(MAX_REPORTS_PER_DELIVERY) {
                 send(message, Origin::Feed { is_possible_resend });
+            }
+            if messages.len() > 0 {
+                self.next_reports = Some((id, messages));
+                return;
             }
             self.orders.save_fix_position(&self.principal, id);
         }
@@ -267,12 +273,12 @@ impl Application {
 
     fn prepare_reports(&mut self, update: &FeedUpdate) {
         let source = Source { client: self.principal.name.clone(), protocol: Protocol::Fix };
-        let messages =
-            reports::translate_update(update, (!self.principal.is_drop_copy).then_some(&source));
+        let source = (!self.principal.is_drop_copy).then_some(&source);
+        let messages = update.run_job(|| reports::translate_update(update, source));
         if messages.is_empty() {
             self.orders.save_fix_position(&self.principal, update.receipt_id);
         } else {
-            self.next_reports = Some((update.receipt_id, messages));
+            self.next_reports = Some((update.receipt_id, messages.into_iter()));
         }
     }
 

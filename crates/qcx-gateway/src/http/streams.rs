@@ -130,7 +130,8 @@ impl Subscriber {
             let (shard, feed_index) = (update.receipt_id.shard, update.receipt_id.feed_index);
             let message =
                 AccountMessage { channel: Channel::Account, shard, feed_index, update: &update };
-            slot.send(quota.encode_update(|| encode_json(&message)).await.into());
+            let encode_message = || update.run_job(|| encode_json(&message));
+            slot.send(quota.encode_update(encode_message).await.into());
         }
     }
 }

@@ -5,9 +5,9 @@ use super::dispatch::Dispatcher;
 use super::entry::{OrderEntry, ShardFeed};
 use super::gaps::UntrackedAction;
 use super::report::Completion;
-use crate::error::ApiResult;
 use super::results::get_feed_index;
 use super::synchronization::ReadTarget;
+use crate::error::ApiResult;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use qcx_client::ClientError;
@@ -107,7 +107,11 @@ impl Environment for LiveEnvironment<'_> {
         action: UntrackedAction,
         deadline: Instant,
     ) -> BoxFuture<'static, ApiResult<Completion>> {
-        self.entry.execute_untracked(self.entry.create_sender(self.account, deadline), shard, action)
+        self.entry.execute_untracked(
+            self.entry.create_sender(self.account, deadline),
+            shard,
+            action,
+        )
     }
 
     fn abandon_dropped_events(&self) {

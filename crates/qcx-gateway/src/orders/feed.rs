@@ -3,6 +3,7 @@
 use super::entry::{OrderEntry, ShardFeed};
 use super::keys::Key;
 use super::label::CARRIER_ACTION;
+use super::large_updates::LargeUpdate;
 use super::queue::Reply;
 use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
 use super::state::{State, find_terms};
@@ -117,7 +118,9 @@ impl OrderEntry {
                 Err(GatewayError::Client(ClientError::PrunedUpdate(index))) => {
                     if feed.set_pruned_index(index) {
                         tracing::error!(%account, %shard, index, "the account feed is pruned");
-                        self.accounts[&account].pruned_shards.send_modify(|shards| _ = shards.insert(shard));
+                        self.accounts[&account]
+                            .pruned_shards
+                            .send_modify(|shards| _ = shards.insert(shard));
                         self.dispatch_calls(account, |_| ());
                     }
                     // Each refused call would otherwise start another round of lookups.
@@ -154,7 +157,7 @@ impl OrderEntry {
             }
             let feed_index = certified.update.feed_index.ok_or(ClientError::UnexpectedAnswer)?;
             let had_gap = feed.has_gap();
-            self.apply_update(id, feed_index, certified)?;
+            self.apply_update(id, feed_index, certified).await?;
             if had_gap {
                 self.accounts[&id].pruned_shards.send_modify(|shards| _ = shards.remove(&shard));
             }
@@ -163,31 +166,42 @@ impl OrderEntry {
         }
     }
 
-    fn apply_update(
+    async fn apply_update(
         self: &Arc<Self>,
         account: AccountId,
         feed_index: u64,
         certified: Arc<CertifiedUpdate>,
     ) -> Result<(), StoreError> {
         let feed = self.get_feed(account, certified.update.shard);
-        let mut receipts = feed.recent_receipts.lock();
-        receipts.push_front(certified.clone());
-        receipts.truncate(MAX_RECENT_RECEIPTS);
-        drop(receipts);
-
-        let (directory, header) = (self.sdk.get_directory(), certified.header());
-        let mut state = self.lock_state(account);
-        let id = state.identify_update(&certified.update, feed_index, header.epoch)?;
+        {
+            let mut receipts = feed.recent_receipts.lock();
+            receipts.push_front(certified.clone());
+            receipts.truncate(MAX_RECENT_RECEIPTS);
+        }
+        let (header, records) = (certified.header(), &certified.update.records);
+        let id = self.lock_state(account).identify_update(
+            &certified.update,
+            feed_index,
+            header.epoch,
+        )?;
+        let times = (Time(certified.time()), Time(header.time));
+        let parts = match LargeUpdate::from_records(id, times.0, records) {
+            Some(update) => Some(self.apply_parts(account, &update).await?),
+            None => None,
+        };
+        let (directory, mut state) = (self.sdk.get_directory(), self.lock_state(account));
         if certified.proves_streams() {
             feed.enable_streams();
         }
-        let times = (Time(certified.time()), Time(header.time));
-        let applied =
-            state.apply_records(&directory, feed, id, times, &certified.update.records)?;
+        let applied = state.apply_records(&directory, feed, id, times, records)?;
         drop(state);
 
+        let update = match parts {
+            Some(parts) => applied.update.run_job(|| applied.update.merge_parts(parts).into()),
+            None => applied.update.clone(),
+        };
         // This fails only if the account has no subscriber.
-        let _ = self.accounts[&account].updates.send(applied.update.clone());
+        let _ = self.accounts[&account].updates.send(update);
         applied.send_answers();
         self.dispatch_calls(account, |_| ());
         Ok(())
@@ -224,7 +238,7 @@ impl OrderEntry {
         }
         let end_index = self.read_record(account, Key::CatchUpIndex(account, id.shard))?;
         feed.wait_until(|index| Some(index) >= end_index).await;
-        self.lock_state(account).load_update(id).map(Arc::new)
+        self.load_update(account, id).map(Arc::new)
     }
 
     pub fn save_fix_position(&self, Principal { account, name, .. }: &Principal, id: ReceiptId) {
@@ -358,7 +372,7 @@ impl ReportStream {
             if *last_index < latest_index {
                 *last_index += 1;
                 let id = ReceiptId::new(shard, *last_index);
-                return self.entry.lock_state(self.account).load_update(id).map(Some);
+                return self.entry.load_update(self.account, id).map(Some);
             }
         }
         Ok(None)

@@ -77,7 +77,9 @@ impl Dispatcher<'_> {
         }
         if let Command::Cancel(target) = &request.command {
             let target = self.state.resolve_reference(target, shard).ok();
-            return Ok(target.map(|(id, _)| UntrackedAction::Cancel(id, request.target_pair.clone())));
+            return Ok(
+                target.map(|(id, _)| UntrackedAction::Cancel(id, request.target_pair.clone()))
+            );
         }
         let genesis = self.environment.get_genesis();
         let action = self.state.create_action(genesis, &self.directory, shard, request)?;
@@ -127,12 +129,13 @@ impl OrderEntry {
         };
         let (sdk, sender) = (self.sdk.clone(), sender.start_timeout().without_chaining());
         Box::pin(async move {
-            let read = sender.find_open_order(shard, id.number).await.map_err(|error| {
-                match ApiError::from(error) {
-                    error if error.code == ErrorCode::Forbidden => error,
-                    error => ApiError { code: ErrorCode::NotExecuted, ..error },
-                }
-            })?;
+            let read =
+                sender.find_open_order(shard, id.number).await.map_err(
+                    |error| match ApiError::from(error) {
+                        error if error.code == ErrorCode::Forbidden => error,
+                        error => ApiError { code: ErrorCode::NotExecuted, ..error },
+                    },
+                )?;
             let Some(pair) = read.value.map(|open| open.order.pair) else {
                 return Err(ErrorCode::Pruned.with_message(format!(
                     "order {id} is not open, and this gateway lacks pruned updates of its shard"
@@ -147,7 +150,8 @@ impl OrderEntry {
     }
 
     pub fn check_no_feed_gap(&self, account: AccountId) -> ApiResult<()> {
-        iter_shards(&self.sdk).try_for_each(|shard| self.get_feed(account, shard).check_no_gap(shard))
+        iter_shards(&self.sdk)
+            .try_for_each(|shard| self.get_feed(account, shard).check_no_gap(shard))
     }
 
     /// Cancels in each pair of the account's shards with a request that has no ID. It submits before
@@ -160,7 +164,8 @@ impl OrderEntry {
         let (admission, directory) = (principal.admit_command(true), self.sdk.get_directory());
         let cancel_pair = |name: String| {
             let request = Request::new(None, Command::CancelAll { pair: name.clone() });
-            let options = RequestOptions { admission: Some(admission.clone()), ..Default::default() };
+            let options =
+                RequestOptions { admission: Some(admission.clone()), ..Default::default() };
             self.execute_request(principal, protocol, request, options).map(|result| (name, result))
         };
         let may_have_orders = |shard| {

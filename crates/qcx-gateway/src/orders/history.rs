@@ -144,7 +144,7 @@ impl State {
         let FeedUpdate { time, receipt_id, .. } = *update;
         for kind in HistoryKind::ALL {
             let mut rows = update.reports.iter().filter(|report| is_row(kind, report)).peekable();
-            if rows.peek().is_some() {
+            if rows.peek().is_some() || (kind == HistoryKind::ClosedOrders && update.is_large()) {
                 let reports = if kind.is_prunable() { Vec::new() } else { rows.cloned().collect() };
                 let key = Key::HistoryIndex(self.account, kind, time, receipt_id);
                 self.store.insert(key, &IndexEntry { time, receipt_id, reports });

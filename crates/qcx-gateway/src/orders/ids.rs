@@ -138,7 +138,7 @@ impl State {
     }
 
     pub fn load_outcome(&mut self, id: &str, stored: &StoredRequest) -> ApiResult<Completion> {
-        let update = match self.load_update(stored.receipt_id) {
+        let update = match self.load_stored_update(stored.receipt_id) {
             Err(StoreError::Pruned(_)) => {
                 return Err(describe_expired_request(id, Some(stored.receipt_id)));
             }
@@ -245,7 +245,7 @@ impl State {
     }
 
     fn may_have_reported(&mut self, update: ReceiptId, id: OrderId) -> Result<bool, StoreError> {
-        match self.load_update(update) {
+        match self.load_stored_update(update) {
             Err(StoreError::Pruned(_)) => Ok(true),
             update => Ok(update?
                 .reports

@@ -74,6 +74,8 @@ pub enum Key<'a> {
     PrunedOrderNumber(AccountId, ShardId),
     /// `FeedUpdate`.
     Update(AccountId, ReceiptId),
+    /// `CancelledPart`, by its update and its index there.
+    CancelledPart(AccountId, ReceiptId, u32),
     /// A FIX message to a client, by an index that a sequence reset does not lower.
     FixMessage(AccountId, &'a str, u64),
     /// `IndexEntry`: an update that has rows of the list.
@@ -130,6 +132,7 @@ impl<'a> Key<'a> {
             Self::HistoryIndex(account, kind, time, _) => {
                 (0x22, account, ShardId(kind as u16), time.0.0, "")
             }
+            Self::CancelledPart(account, id, _) => (0x23, account, id.shard, id.feed_index, ""),
             Self::PrunedHistoryTime(account, kind) => (0x1c, account, no_shard, kind as u64, ""),
         };
         buffer.push(tag);
@@ -140,6 +143,8 @@ impl<'a> Key<'a> {
         if let Self::HistoryIndex(.., id) = self {
             buffer.extend(id.shard.0.to_be_bytes());
             buffer.extend(id.feed_index.to_be_bytes());
+        } else if let Self::CancelledPart(.., index) = self {
+            buffer.extend(index.to_be_bytes());
         }
     }
 
@@ -166,6 +171,10 @@ impl<'a> Key<'a> {
                 );
                 Self::HistoryIndex(account, *kind, Time(Timestamp(number)), id)
             }
+            0x23 => {
+                let index = u32::from_be_bytes(*suffix.first_chunk()?);
+                Self::CancelledPart(account, ReceiptId::new(shard, number), index)
+            }
             _ => return None,
         };
         Some((account, key))
@@ -185,6 +194,7 @@ mod tests {
             (Key::IdRecords(account, "a"), true),
             (Key::Order(account, order_id), true),
             (Key::Update(account, receipt_id), true),
+            (Key::CancelledPart(account, receipt_id, 256), true),
             (Key::HistoryIndex(account, HistoryKind::Fills, time, receipt_id), true),
             (Key::HistoryIndex(account, HistoryKind::Deposits, time, receipt_id), false),
             (Key::FixMessage(account, "desk", 4), true),

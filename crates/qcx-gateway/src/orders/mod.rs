@@ -30,6 +30,7 @@ mod history;
 mod ids;
 mod keys;
 mod label;
+mod large_updates;
 mod legacy;
 mod mass_cancel;
 mod preparation;

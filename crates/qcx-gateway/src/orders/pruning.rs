@@ -107,6 +107,11 @@ impl Pruner {
             Key::Update(account, id) if self.is_reported(state, id)? => {
                 prune_indexed(state, key, Key::PrunedFeedIndex(account, id.shard), id.feed_index)?;
             }
+            Key::CancelledPart(_, id, _)
+                if matches!(state.load_stored_update(id), Err(StoreError::Pruned(_))) =>
+            {
+                state.store.remove(key);
+            }
             Key::HistoryIndex(account, kind, time, _) => {
                 prune_indexed(state, key, Key::PrunedHistoryTime(account, kind), time.0.0)?;
             }

@@ -61,7 +61,11 @@ impl OrderEntry {
             Err(error) if id.feed_index > self.get_feed(account, id.shard).get_index() => {
                 ReceiptId::from_update(&receipt.update).ok_or(error)?
             }
-            _ => self.lock_state(account).identify_update(&receipt.update, id.feed_index, header_epoch)?,
+            _ => self.lock_state(account).identify_update(
+                &receipt.update,
+                id.feed_index,
+                header_epoch,
+            )?,
         };
         if actual != id {
             return Err(ErrorCode::NotFound.with_message(format!(

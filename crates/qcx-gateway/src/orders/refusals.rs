@@ -30,7 +30,9 @@ impl Dispatcher<'_> {
         use ErrorCode::*;
         call.preparation = None;
         // A mass cancel reads the outcomes of its parts from the feeds itself.
-        if call.request.client_order_id.as_deref().is_none_or(is_part_id) || matches!(error.code, Unknown | Pruned) {
+        if call.request.client_order_id.as_deref().is_none_or(is_part_id)
+            || matches!(error.code, Unknown | Pruned)
+        {
             return self.finish_call(call, Err(error));
         }
         let Queues { refused, fix_refusal_count, .. } = &self.state.queues;

@@ -262,6 +262,13 @@ pub struct Report {
     pub funds: Option<Box<FundsChange>>,
 }
 
+impl Report {
+    pub fn new(kind: ReportKind, request: Option<RequestInfo>, order: Option<OrderState>) -> Self {
+        let (fill, cancelled_count, reject_reason, funds) = Default::default();
+        Self { kind, request, order, fill, cancelled_count, reject_reason, funds }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FundsKind {

@@ -148,19 +148,23 @@ impl State {
         self.open_order_ids.values().filter_map(BTreeSet::first).map(|id| &*self.open_orders[id])
     }
 
-    pub fn load_update(&mut self, id: ReceiptId) -> Result<FeedUpdate, StoreError> {
+    /// An imported client order ID follows its order's updates in the feed.
+    pub fn complete_label(&mut self, order: &mut OrderState) -> Result<(), StoreError> {
+        if order.client_order_id.is_none() {
+            let imported_key = Key::ImportedOrder(self.account, order.order_id);
+            (order.client_order_id, order.source) = match self.find_order(order.order_id)? {
+                Some(latest) => (latest.client_order_id, latest.source),
+                None => self.store.get(imported_key)?.unwrap_or_default(),
+            };
+        }
+        Ok(())
+    }
+
+    /// A large update lacks the reports of its parts.
+    pub fn load_stored_update(&mut self, id: ReceiptId) -> Result<FeedUpdate, StoreError> {
         if let Some(mut update) = self.store.get::<FeedUpdate>(Key::Update(self.account, id))? {
-            // An imported client order ID follows its order's updates in the feed.
             for order in update.reports.iter_mut().flat_map(|report| &mut report.order) {
-                if order.client_order_id.is_none() {
-                    (order.client_order_id, order.source) = match self.find_order(order.order_id)? {
-                        Some(latest) => (latest.client_order_id, latest.source),
-                        None => self
-                            .store
-                            .get(Key::ImportedOrder(self.account, order.order_id))?
-                            .unwrap_or_default(),
-                    };
-                }
+                self.complete_label(order)?;
             }
             return Ok(update);
         }

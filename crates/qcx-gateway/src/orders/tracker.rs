@@ -447,10 +447,7 @@ impl<'a> Tracker<'a> {
     }
 
     fn add_report(&mut self, kind: ReportKind, order: Option<OrderState>) -> &mut Report {
-        let (fill, cancelled_count, reject_reason, funds) = Default::default();
-        let request = self.request.clone();
-        let report = Report { kind, request, order, fill, cancelled_count, reject_reason, funds };
-        self.update.reports.push_mut(report)
+        self.update.reports.push_mut(Report::new(kind, self.request.clone(), order))
     }
 }
 
