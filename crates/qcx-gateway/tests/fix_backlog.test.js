@@ -9,6 +9,7 @@ import { stallShard, startVenue } from "./cells.js";
 import { FixClient, parseFields } from "./fix_client.js";
 import { SELLER, TIMEOUT_MS, Venue, waitUntil } from "./harness.js";
 import { testKnownIssue } from "./known_issues.js";
+import { applySettings } from "./settings.js";
 
 /** Exceeds the 32,768 unanswered requests at which a connection is not read. */
 const BACKLOG_COUNT = 33_000;
@@ -127,21 +128,25 @@ async function assertTimelyCancellation({ client, reports }, pair, timeoutMs = 2
   assert(reports[4].includes("valid"), `no cancellation within ${timeoutMs} ms`);
 }
 
-testKnownIssue(
-  "a burst for a stalled shard delays no cancellation in another",
-  /the cancellation waited for the orders' timeout/,
-  async (context) => {
-    const venue = await startVenue(context);
-    const { client, reports } = await placeFixAsk(venue, "SOL-USD");
-    await stallShard(venue, 0, async () => {
-      for (let index = 0; index < 40_000; index++)
-        client.sendMessage("D", `${formatAsk(index, "BTC-USD")}|59=3`);
-      client.sendMessage("F", formatCancellation("valid", "ask", "SOL-USD"));
-      await waitUntil(() => reports[4].includes("valid") || reports.A.length > 0);
-      assert.equal(reports.A.length, 0, "the cancellation waited for the orders' timeout");
-    });
-  },
-);
+test("a burst for a stalled shard delays no cancellation in another", async (context) => {
+  const venue = await startVenue(context);
+  await venue.gateway.sendSignal("SIGTERM");
+  const [path, settings] = [
+    venue.getPath("gateway/gateway.toml"),
+    { request_timeout_ms: TIMEOUT_MS, max_requests_per_second: 1_000_000 },
+  ];
+  fs.writeFileSync(path, applySettings(settings)(fs.readFileSync(path, "utf8")));
+  await venue.startGateway();
+  const { client, reports } = await placeFixAsk(venue, "SOL-USD");
+  await stallShard(venue, 0, async () => {
+    // This also exceeds the account's limit on pending requests.
+    for (let index = 0; index < 101_000; index++)
+      client.sendMessage("D", `${formatAsk(index, "BTC-USD")}|59=3`);
+    client.sendMessage("F", formatCancellation("valid", "ask", "SOL-USD"));
+    await waitUntil(() => reports[4].includes("valid"));
+    assert.equal(reports.A.length, 0, "the cancellation waited for the orders' timeout");
+  });
+});
 
 testKnownIssue(
   "a burst of unknown cancellations delays no valid one",

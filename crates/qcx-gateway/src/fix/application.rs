@@ -8,6 +8,7 @@ use super::refusals::create_repetition_request;
 use super::reports;
 use super::requests::{Echo, Instruction, RequestType};
 use super::session_store::Origin;
+use super::stalled_requests::StalledRequests;
 use super::tags::{ACCOUNT, EXECUTION_REPORT, ORDER_CANCEL_REJECT};
 use super::unanswered_orders::UnansweredOrders;
 use crate::clients::{Principal, Protocol};
@@ -21,11 +22,12 @@ use crate::values::{ReceiptId, iter_shards};
 use parking_lot::Mutex;
 use qcx_client::Client;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-/// The connection is not read while this many of its requests are unanswered.
+/// The connection is not read while this many of its requests are unanswered, except for those in
+/// stalled shards, whose number order entry limits.
 const MAX_UNANSWERED_COUNT: usize = 32_768;
 /// The session sends and stores this many reports of an update before it waits for its socket.
 const MAX_REPORTS_PER_DELIVERY: usize = 64;
@@ -46,6 +48,7 @@ pub struct Application {
     /// The next reply, its message, and by shard the index of the last update that must precede it.
     next_reply: Option<(Reply, Builder, Vec<u64>)>,
     connection_number: u64,
+    stalled_requests: StalledRequests,
     unanswered_orders: UnansweredOrders,
     untranslated_update: Option<Arc<FeedUpdate>>,
     /// The next update that has messages for this client, and those that have not been sent.
@@ -80,6 +83,7 @@ impl Application {
             replies,
             next_reply,
             connection_number,
+            stalled_requests: StalledRequests::new(sdk.genesis().shard_groups.len()),
             unanswered_orders: UnansweredOrders::default(),
             untranslated_update: None,
             next_reports: None,
@@ -88,8 +92,14 @@ impl Application {
         })
     }
 
-    pub fn has_capacity(&self) -> bool {
-        self.replies.sender_strong_count() + self.replies.len() <= MAX_UNANSWERED_COUNT
+    pub fn has_capacity(&mut self) -> bool {
+        let count = self.replies.sender_strong_count() + self.replies.len();
+        count <= MAX_UNANSWERED_COUNT || {
+            let indexes = self.stream.list_latest_indexes();
+            count
+                <= MAX_UNANSWERED_COUNT
+                    + self.stalled_requests.count_requests(indexes, Instant::now())
+        }
     }
 
     pub fn start_connection(&mut self) {
@@ -154,6 +164,9 @@ impl Application {
             is_auto_funded: echo.is_auto_funded,
             ..Request::new(Some(echo.client_order_id.clone()), command)
         };
+        let directory = self.sdk.get_directory();
+        let pair = request.get_pair().and_then(|name| directory.find_pair(name).ok());
+        let registration = pair.map(|pair| self.stalled_requests.register_request(pair.shard));
         let (target_order_id, sender) =
             (echo.order_id, Mutex::new(Some(self.reply_sender.downgrade())));
         let queue_reply = Arc::new(move |mut result: ApiResult<Completion>, is_last: bool| {
@@ -186,7 +199,7 @@ impl Application {
         let reply = move |result| {
             // Order entry drops `late_reply` if no further result follows.
             queue_reply(result, late_reply.strong_count() == 0);
-            drop(strong_sender);
+            drop((strong_sender, registration));
         };
         self.orders.submit_with_options(&self.principal, Protocol::Fix, request, options, reply);
     }

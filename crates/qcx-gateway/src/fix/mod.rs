@@ -23,6 +23,7 @@ mod requests;
 mod resend;
 mod session;
 mod session_store;
+mod stalled_requests;
 mod tags;
 mod unanswered_orders;
 mod validation;

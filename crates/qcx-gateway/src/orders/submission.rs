@@ -15,8 +15,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
-/// Below the number of tags that a shard retains for an account.
 pub const MAX_PENDING_COUNT: usize = 100_000;
+/// The limit for a cancellation, which a stalled shard's orders therefore cannot exhaust. It is
+/// below the number of tags that a shard retains for an account.
+const MAX_PENDING_COUNT_FOR_CANCELLATION: usize = 120_000;
 const MAX_UNCOMMITTED_BYTES: usize = 256 << 20;
 /// Exceeds the SDK's `expiry_check_timeout`, so that its more precise result normally comes first.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(3500);
@@ -179,8 +181,13 @@ impl Dispatcher<'_> {
         if call.request.deadline.is_some() && call.expires_at <= self.environment.read_clock() {
             return Err(call.describe_expiry());
         }
+        let max_count = if command.is_cancellation() {
+            MAX_PENDING_COUNT_FOR_CANCELLATION
+        } else {
+            MAX_PENDING_COUNT
+        };
         // The refusals have their own limits.
-        if state.queues.count_calls() - state.queues.refused.len() > MAX_PENDING_COUNT
+        if state.queues.count_calls() - state.queues.refused.len() > max_count
             || state.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
         {
             let message =

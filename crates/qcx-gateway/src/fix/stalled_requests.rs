@@ -1,0 +1,40 @@
+//! Counts the requests of a FIX client that wait for a stalled shard. They must not stop the
+//! reading of the connection, whose later requests can be cancellations in other shards.
+
+use qcx_protocol::ShardId;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// A shard counts as stalled once the account's feed has had no update for this long.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct ShardRequests {
+    /// Each unanswered request holds a clone.
+    counter: Arc<()>,
+    /// The latest feed index seen, and when it was first seen.
+    progress: Option<(u64, Instant)>,
+}
+
+pub struct StalledRequests(Vec<ShardRequests>);
+
+impl StalledRequests {
+    pub fn new(shard_count: usize) -> Self {
+        Self(std::iter::repeat_with(Default::default).take(shard_count).collect())
+    }
+
+    /// The request counts until the result is dropped.
+    pub fn register_request(&self, shard: ShardId) -> Arc<()> {
+        self.0[usize::from(shard.0)].counter.clone()
+    }
+
+    /// `feed_indexes` has the index of the last update applied, by shard.
+    pub fn count_requests(&mut self, feed_indexes: Vec<u64>, now: Instant) -> usize {
+        let count_stalled = |(shard, feed_index): (&mut ShardRequests, u64)| {
+            shard.progress.take_if(|(index, _)| *index != feed_index);
+            let (_, since) = *shard.progress.get_or_insert((feed_index, now));
+            (now - since >= MIN_STALL_DURATION).then(|| Arc::strong_count(&shard.counter) - 1)
+        };
+        self.0.iter_mut().zip(feed_indexes).filter_map(count_stalled).sum()
+    }
+}
