@@ -11,6 +11,7 @@
 use super::command::{Command, Request};
 use super::dispatch::Dispatcher;
 use super::label::{CARRIER_ACTION, Label, Purpose};
+use super::mass_cancel::find_end_id;
 use super::queue::{Call, SentCall, ShardQueue};
 use super::results::describe_unauthorized_key;
 use super::state::Draft;
@@ -203,7 +204,10 @@ impl Dispatcher<'_> {
                 }
                 (CARRIER_ACTION, Some(Purpose::UnknownOrder), absent_id)
             }
-            action => (action?, None, None),
+            action => {
+                let end_id = find_end_id(&call.request);
+                (action?, None, end_id.filter(|_| self.environment.get_feed(shard).has_streams()))
+            }
         };
         let mut action = Instruction::from(action);
         if let Some(guard) = guard {

@@ -39,6 +39,20 @@ pub fn create_mass_cancel_id() -> Arc<str> {
     format!("cancel-all-{:032x}", rand::random::<u128>()).into()
 }
 
+/// Returns the ID of the mass cancel whose start marker or part `request` is.
+fn find_parent_id(request: &Request) -> Option<&Arc<str>> {
+    match &request.command {
+        Command::MassCancelPart { parent_id, .. } => Some(parent_id),
+        Command::MassCancelStart { .. } => request.client_order_id.as_ref(),
+        _ => None,
+    }
+}
+
+/// Returns the tag ID of the end marker after which the shard must not execute `request`.
+pub fn find_end_id(request: &Request) -> Option<Arc<str>> {
+    find_parent_id(request).map(|id| derive_end_id(id))
+}
+
 /// The start marker or a part, and this attempt's latest result for it.
 struct Step {
     shard: ShardId,
@@ -117,11 +131,7 @@ impl State {
 
     /// Fails if `request` is a step of a mass cancel that has ended.
     pub fn check_mass_cancel_not_ended(&mut self, request: &Request) -> ApiResult<()> {
-        let id = match (&request.command, &request.client_order_id) {
-            (Command::MassCancelPart { parent_id: id, .. }, _)
-            | (Command::MassCancelStart { .. }, Some(id)) => id,
-            _ => return Ok(()),
-        };
+        let Some(id) = find_parent_id(request) else { return Ok(()) };
         if self.has_mass_cancel_ended(id)? {
             return Err(describe_unknown_outcome("the mass cancel has ended"));
         }

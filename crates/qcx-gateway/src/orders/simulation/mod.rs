@@ -7,6 +7,7 @@ mod venue;
 
 use super::command::*;
 use super::database::Database;
+use super::label::{derive_end_id, derive_part_id};
 use super::report::Completion;
 use super::submission::RequestOptions;
 use crate::clients::{Principal, Protocol};
@@ -49,16 +50,10 @@ struct Simulation {
 }
 
 impl Simulation {
-    fn run_seed(
-        seed: u64,
-        format_version: u32,
-        has_faults: bool,
-        database: &Arc<Database>,
-    ) -> Self {
-        println!("seed {seed}, format_version {format_version}");
+    fn new(seed: u64, format_version: u32, has_faults: bool, database: &Arc<Database>) -> Self {
         let venue = Venue::new(format_version);
         let section = ClientSection::new("desk".into(), ACCOUNT).unwrap();
-        let mut simulation = Self {
+        Self {
             rng: StdRng::seed_from_u64(seed),
             has_faults,
             database: database.clone(),
@@ -70,14 +65,21 @@ impl Simulation {
             attempts: Vec::new(),
             requests_in_transit: Vec::new(),
             skip_count: 0,
-        };
+        }
+    }
+
+    fn run_seed(
+        seed: u64,
+        format_version: u32,
+        has_faults: bool,
+        database: &Arc<Database>,
+    ) -> Self {
+        println!("seed {seed}, format_version {format_version}");
+        let mut simulation = Self::new(seed, format_version, has_faults, database);
         for time_ms in
             (STEP_MS..LOAD_DURATION_MS + 2 * REQUEST_TIMEOUT_MS).step_by(STEP_MS as usize)
         {
-            simulation
-                .gateways
-                .iter_mut()
-                .for_each(|gateway| gateway.environment.time_ms = time_ms);
+            simulation.set_clocks(time_ms);
             if time_ms < LOAD_DURATION_MS {
                 simulation.inject_fault(time_ms);
                 simulation.send_new_request();
@@ -86,6 +88,19 @@ impl Simulation {
         }
         simulation.check_answers();
         simulation
+    }
+
+    fn set_clocks(&mut self, time_ms: u64) {
+        self.gateways.iter_mut().for_each(|gateway| gateway.environment.time_ms = time_ms);
+    }
+
+    /// Runs steps without new requests or faults.
+    fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
+            let time_ms = self.gateways[0].environment.time_ms + STEP_MS;
+            self.set_clocks(time_ms);
+            self.exchange_messages(time_ms);
+        }
     }
 
     fn draw_fault(&mut self, probability: f64) -> bool {
@@ -274,4 +289,32 @@ fn answers_are_true_under_faults_without_streams() {
 #[test]
 fn reordered_requests_cause_no_skip() {
     run_seeds(5, false, |simulation| assert_eq!(simulation.skip_count, 0));
+}
+
+#[test]
+fn delayed_part_does_not_execute_after_another_gateway_ends_its_mass_cancel() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut simulation =
+        Simulation::new(0, 5, false, &Arc::new(Database::open(directory.path()).unwrap()));
+    let (id, shard, pair) = (Arc::<str>::from("all"), SHARDS[0], "A0-USD".to_owned());
+    let (part_id, outcome) = (derive_part_id(&id, &pair), Default::default());
+
+    simulation
+        .send_attempt(Request::new(Some(id.clone()), Command::MassCancelStart { shard }), shard);
+    simulation.run_steps(50);
+    let part = Command::MassCancelPart { parent_id: id.clone(), pair };
+    simulation.send_attempt(Request::new(Some(part_id.clone()), part), shard);
+    while simulation.requests_in_transit.is_empty() {
+        simulation.run_steps(1);
+    }
+    simulation.requests_in_transit[0].0 += 500;
+    simulation.gateway_index = 1;
+    let end = Command::MassCancelEnd { shard, outcome };
+    simulation.send_attempt(Request::new(Some(derive_end_id(&id)), end), shard);
+    simulation.run_steps(200);
+
+    assert!(simulation.attempts.iter().all(|attempt| attempt.answer.get().is_some()));
+    let executions = &simulation.venue.shards[0].executions;
+    assert!(executions.contains_key(&derive_end_id(&id)));
+    assert!(!executions.contains_key(&part_id), "the part executed after the end marker");
 }
