@@ -163,6 +163,8 @@ A superseded entry says in its first line what replaced it.
 - [History, public data and 10,000 accounts in the gateway](gateway-broker-scale.md)
 - [Order confirmation and receipt details in the console](console-order-confirmation.md)
 - [Client order IDs per account and shard](order-ids-per-shard.md)
+- [A gateway that lacks pruned updates](pruned-feeds.md)
+- [A cancellation of 1,000,000 orders](large-cancellations.md)
 - [A FIX refusal covers one attempt](fix-refusals.md)
 - [A history page ends at a time that all shards have passed](history-cut.md)
 - [Totals have 256 bits](wide-amounts.md)

@@ -36,3 +36,17 @@ Answering `unknown` at once would also be true, but would remove 429 for orders.
 - One client sends at most 256 events or 28 kB to a shard per round trip.
 - A cancellation no longer passes the same client's throttled orders.
 - A 429 for a request with an ID arrives after `request_timeout_ms`.
+
+## A stalled shard and the FIX connection's window
+
+A FIX connection was not read while 32,768 requests had no answer, so a burst for a stalled shard delayed a cancellation in another until the timeout.
+
+| option | result |
+| --- | --- |
+| No window, because order entry has its own limits | Not built. A client that sends faster than the venue executes would get refusals instead of TCP backpressure. |
+| Count only requests younger than 0.5 s | Not built. That admits 65,000 requests/s, which is above the default rate limit, so it equals no window. |
+| Read on when no request at all is answered | Not built. Each answer of a healthy shard would stop the reading again. |
+| Do not count a shard whose feed has stood still for 1 s | Chosen. It is evaluated only while the window is full. |
+
+The burst then reaches the account's limit of 100,000 pending requests, which refused cancellations too, over every protocol. They now have 20,000 more.
+A client's cancellation still waits behind its own flood of requests to healthy shards, which call order requires.

@@ -51,6 +51,9 @@ A success turned into a rejection when a pair was listed again. A shard in which
 The first version submitted the steps one by one. The start marker then left in a batch of its own, and the parts waited for its receipt and for a read of the feed.
 A test that stalls the parts in a proxy found no part there. All steps now enter the queues under one lock.
 
+A record of real processes once showed parts of a retransmitted mass cancel up to 0.2 s after its end marker. A part was sent after a read of the feed without the marker, and nothing
+stopped it on its way. Under rules version 5, the start marker and each part are now `unless_tagged` with the end marker's ID, so the shard decides. A simulated test delays one part by 0.5 s.
+
 One case remains. A shard that the account joins after the report has no marker. If a gateway with an empty cache cannot read any earlier shard, the repetition
 equals a new request there and executes. Waiting for those shards would keep a mass cancel from working during a stall, when it matters most.
 

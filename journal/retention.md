@@ -23,6 +23,7 @@ then empty at once, without a search. Or the state is ahead of the published his
 
 Gateways map client order IDs by reading an account's whole feed. We considered an index of tags that is never pruned, which grows without
 bound, and IDs that carry a time, which changes the API. Instead, a gateway that lacks a pruned update refuses that account's orders. That is safe, and it is a known issue.
+[It still cancels, and serves the other shards](pruned-feeds.md).
 
 ## Limits
 
