@@ -34,7 +34,7 @@ export async function startVenue(context, markets = undefined) {
 
 export async function stallShard(venue, shard, run) {
   const nodes = [4 * shard, 4 * shard + 1, 4 * shard + 2];
-  nodes.forEach((index) => venue.signalNode(index, "SIGSTOP"));
+  await venue.pauseNodes(...nodes);
   try {
     await run();
   } finally {

@@ -218,7 +218,7 @@ test("the console during faults", async (context) => {
     "requests that wait for the venue do not implicate the gateway",
     async (context) => {
       const { page, waitForText } = await openConsole(context, venue);
-      [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+      await venue.pauseNodes(0, 1);
       context.after(() => [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT")));
       await page.locator("#cancel-all").evaluate((button) => {
         for (let count = 0; count < 8; count++) button.click();

@@ -147,7 +147,7 @@ test("an order that times out in a stall expires, and a waiting one commits", as
   await waitUntil(async () => (await shortTimeout.placeOrder("ask", "sell", "100", "10")).order);
   const placeBid = (target, id) => target.placeOrder(id, "buy", undefined, "1", { type: "market" });
   await waitUntil(async () => (await placeBid(shortTimeout, "first")).order);
-  [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+  await venue.pauseNodes(0, 1);
   const waiting = placeBid(venue, "waiting");
   const timedOut = await placeBid(shortTimeout, "timed-out");
   [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT"));

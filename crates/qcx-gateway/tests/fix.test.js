@@ -59,7 +59,7 @@ test("a fill that races with a replace cannot exceed OrderQty", async (context) 
   const seller = await new Initiator(context, venue, SELLER).waitForLogon();
   /** Without a quorum, the gateway admits all requests before it knows an outcome. */
   async function sendConcurrently(...requests) {
-    [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+    await venue.pauseNodes(0, 1);
     await seller.assertExchange([...requests, "35=V|262=x"].join("\n"), "35=j|380=3");
     [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT"));
   }

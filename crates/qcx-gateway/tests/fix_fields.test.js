@@ -82,7 +82,7 @@ test("FIX requests execute as the client wrote them", async (context) => {
 
   await runCase("a request must describe its target correctly", async (client) => {
     // The first cancel arrives while its target is in flight.
-    [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+    await venue.pauseNodes(0, 1);
     client.sendMessage("D", `11=target|${ORDER}`);
     client.sendMessage("F", "11=c3|41=target|55=BTC-USD|54=1");
     const isQueued = client.assertExchange("1", "112=x", "35=0");

@@ -62,7 +62,7 @@ test("one full disk and a stall refuse no order", async (context) => {
   const venue = await startWithFullDisks(context, [0], 20_000);
   const stream = await venue.openStream(SELLER);
   let ids;
-  [2, 3].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+  await venue.pauseNodes(2, 3);
   try {
     ids = [
       stream.sendCall("place_order", createOrder("new", "sell", "100", "1")),

@@ -32,6 +32,18 @@ export async function waitUntil(getValue, describeState = () => `${getValue}`) {
   assert.fail(`timeout: ${describeState()}`);
 }
 
+/** Whether no thread of the process can run. */
+function isStopped(pid) {
+  try {
+    const readStat = (thread) => fs.readFileSync(`/proc/${pid}/task/${thread}/stat`, "utf8");
+    return fs.readdirSync(`/proc/${pid}/task`).every((thread) => /\) T /.test(readStat(thread)));
+  } catch (error) {
+    // A thread has exited since it was listed.
+    if (["ENOENT", "ESRCH"].includes(error.code)) return false;
+    throw error;
+  }
+}
+
 function selectMembers(actual, expected) {
   if (!(actual instanceof Object && expected instanceof Object)) return actual;
   if (Array.isArray(actual))
@@ -163,8 +175,18 @@ export class Venue {
     return other;
   }
 
+  #readNodePid(index) {
+    return parseInt(fs.readFileSync(this.getPath(`nodes/node-${index}/node.pid`)));
+  }
+
   signalNode(index, signal) {
-    process.kill(parseInt(fs.readFileSync(this.getPath(`nodes/node-${index}/node.pid`))), signal);
+    process.kill(this.#readNodePid(index), signal);
+  }
+
+  /** Returns once the nodes have stopped. Their threads run on until one of them takes the signal. */
+  async pauseNodes(...indexes) {
+    indexes.forEach((index) => this.signalNode(index, "SIGSTOP"));
+    await waitUntil(() => indexes.every((index) => isStopped(this.#readNodePid(index))));
   }
 
   /** Returns once the nodes have exited. */

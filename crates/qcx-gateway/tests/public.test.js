@@ -118,7 +118,7 @@ test("the public listener and monitoring", async (context) => {
       async () => !(await stream.callMethod("subscribe", { channel: "status" })).error,
     );
     await lateStream.callMethod("subscribe", { channel: "account" });
-    [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+    await venue.pauseNodes(0, 1);
     try {
       await waitForStatus(stream, shards.length);
       assert(lateStream.messages.every(({ type }) => type !== "status"));

@@ -147,7 +147,7 @@ test("a timeout is unknown, and a repetition settles it", async (context) => {
   const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "1000"));
   const placeOrder = (id) => venue.placeOrder(id, "sell", "100", "1");
   await waitUntil(async () => (await placeOrder("first")).order);
-  [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+  await venue.pauseNodes(0, 1);
   const response = await placeOrder("second");
   [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT"));
   assertIncludes(response, { httpStatus: 504, error: { code: "unknown" } });
