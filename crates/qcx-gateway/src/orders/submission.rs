@@ -59,8 +59,9 @@ impl OrderEntry {
         mut options: RequestOptions,
         reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
     ) {
-        options.preparation =
-            request.is_auto_funded.then(|| self.prepare_funding(principal.account, &request).into());
+        options.preparation = request
+            .is_auto_funded
+            .then(|| self.prepare_funding(principal.account, &request).into());
         self.dispatch_calls(principal.account, |dispatcher| {
             dispatcher.submit_call(principal, protocol, request, options, reply);
         });
