@@ -38,7 +38,7 @@ pub use config::ClientConfig;
 pub(crate) use followers::convert_follower_index;
 pub(crate) use messages::decode_frame;
 pub(crate) use outputs::QueuedOutput;
-pub(crate) use pipeline::HoldState;
+pub use pipeline::HoldState;
 pub(crate) use signing::SigningJob;
 pub(crate) use submissions::DraftRound;
 pub use types::*;
@@ -229,7 +229,7 @@ impl ClientCore {
     }
 
     /// `HoldState::Held` must precede the `flush` that follows the submission.
-    pub(crate) fn set_hold_state(
+    pub fn set_hold_state(
         &mut self,
         Origin { shard, account, .. }: Origin,
         authorizer: Authorizer,

@@ -10,6 +10,7 @@ mod connections;
 mod delivery_modes;
 mod feeds;
 mod group_isolation;
+mod guards;
 mod markets;
 mod overload;
 mod parts;

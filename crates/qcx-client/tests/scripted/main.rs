@@ -10,6 +10,7 @@ mod delivery_modes;
 mod feeds;
 mod followers;
 mod group_isolation;
+mod guards;
 mod markets;
 mod overload;
 mod parts;

@@ -14,7 +14,8 @@ const MAX_TRADING_DELAY: Duration = Duration::from_secs(1);
 /// An upper bound on the encoding of a guard and a predecessor in an event.
 const GUARD_BYTES: usize = 56;
 
-pub(crate) enum HoldState {
+/// Whether a chained event that is still queued may be sent.
+pub enum HoldState {
     /// Neither the event nor a later one of its queue is sent. Deadlines still apply.
     Held,
     Released,

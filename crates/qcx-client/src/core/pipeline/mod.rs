@@ -15,7 +15,7 @@ use super::seal_plan::must_seal;
 use super::signing::SigningJob;
 use super::types::*;
 pub(super) use digests::DigestIndex;
-pub(crate) use holds::HoldState;
+pub use holds::HoldState;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, MAX_REQUEST_LIFETIME, Request};
