@@ -2,7 +2,7 @@
 
 use crate::ObjectDirectory;
 use crate::backup::compute_hash;
-use crate::catalog::list_archived_files;
+use crate::catalog::{is_prunable, list_archived_files};
 use qcx_storage::Disk;
 use qcx_storage::disk::FileReader;
 use qcx_storage::names::FileName;
@@ -35,6 +35,7 @@ pub fn prune_files(
     }
     let retention_height = read_retention_height(local)?;
     let mut summary = PruneSummary { retention_height, ..PruneSummary::default() };
+    // The node may still merge a local index file that is not permanent. It merges no archived one.
     let is_selected = |name: &String| {
         FileName::parse(name)
             .is_some_and(|file| file.is_permanent() && file.is_prunable(retention_height))
@@ -63,7 +64,7 @@ pub fn prune_files(
     let mut files = list_archived_files(archive)?;
     // By its last file, the node recognizes that the archive is mounted.
     files.pop_last();
-    for (name, size) in files.into_iter().filter(|(name, _)| is_selected(name)) {
+    for (name, size) in files.into_iter().filter(|(name, _)| is_prunable(name, retention_height)) {
         if dispose_file(&name, &archive.open_reader(&name, size))? {
             archive.remove_file(&name)?;
         }

@@ -13,6 +13,7 @@ mod overtakes;
 mod procedure;
 mod races;
 mod simulate;
+mod soak;
 
 /// The clients' record grows throughout a run.
 const MAX_HEAP_RESERVE_BYTES: u64 = 768 << 20;
@@ -27,6 +28,8 @@ pub enum Command {
     Chaos(chaos::Arguments),
     /// Run an operator procedure on a local cluster under load, and check what its clients observe
     Procedure(procedure::Arguments),
+    /// Run a local cluster with an archive and retention, and print its memory, disk use and latency as CSV
+    Soak(soak::Arguments),
     /// Print a workload's markets.csv with expected loads, for the genesis of a remote cluster
     Markets(markets::Arguments),
     /// Send one share of a workload to a running cluster and save the clients' record
@@ -53,6 +56,7 @@ impl Command {
             Self::Bench(arguments) => bench::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::Procedure(arguments) => procedure::run(arguments),
+            Self::Soak(arguments) => soak::run(arguments),
             Self::Markets(arguments) => markets::run(arguments),
             Self::Load(arguments) => load::run(arguments),
             Self::Check(arguments) => check::run(arguments),

@@ -1,9 +1,11 @@
 //! The procedure that moves shards to new cells with one plan, and back with another.
 
-use super::procedures::{approve_proposal, record_receipt, resubmit_rows, run_command, wait_until};
+use super::procedures::{
+    approve_proposal, fetch_status, record_receipt, resubmit_rows, run_command, wait_until,
+};
 use anyhow::{Result, ensure};
-use qcx_cluster::{Cluster, Node, fetch_endpoint};
-use qcx_node::{NodeStatus, ReplicaState};
+use qcx_cluster::{Cluster, Node};
+use qcx_node::ReplicaState;
 use qcx_protocol::{GroupId, OPERATOR_COUNT, ShardId};
 use qcx_reference::ClientLog;
 use qcx_workload::Workload;
@@ -61,10 +63,6 @@ fn distribute_topology(cluster: &mut Cluster) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn fetch_status(node: &Node) -> Result<NodeStatus> {
-    Ok(serde_json::from_str(&fetch_endpoint(&node.info.status_address.to_string(), "/status")?)?)
 }
 
 fn wait_for_first_group(node: &Node) -> Result<()> {

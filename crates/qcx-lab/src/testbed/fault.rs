@@ -38,15 +38,21 @@ pub enum Fault {
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Fault")]
 pub struct FaultOptions {
-    /// A fault of one operator, a third of the way into the timed phase
+    /// A fault of one operator
     #[arg(long, value_name = "NAME")]
     fault: Option<Fault>,
+    /// The time of the fault in the timed phase [default: a third of its length]
+    #[arg(long, value_name = "N", requires = "fault", conflicts_with = "ordered")]
+    fault_at_seconds: Option<u32>,
     /// The faulty operator
     #[arg(long, value_name = "INDEX", default_value = "3", value_parser = parse_operator)]
     fault_operator: OperatorId,
     /// With `--fault wipe`, kill another operator as soon as the wiped one votes again
     #[arg(long, requires = "fault")]
     kill_after_recovery: bool,
+    /// With `--fault wipe`, kill another operator this long after it, even if the wiped one does not vote yet
+    #[arg(long, value_name = "N", requires = "fault", conflicts_with = "kill_after_recovery")]
+    kill_after_seconds: Option<u32>,
 }
 
 fn parse_operator(text: &str) -> Result<OperatorId> {
@@ -133,10 +139,14 @@ impl FaultInjector<'_> {
             let is_recovering = name == Fault::Wipe && report.recovery_seconds.is_none();
             if is_recovering && testbed.is_operator_serving(operator) {
                 report.recovery_seconds = Some(seconds - report.at_seconds);
-                if self.options.kill_after_recovery {
-                    let killed = *report.killed_operator.insert(operator.peers()[2]);
-                    testbed.control_operator(killed, Node::kill)?;
-                }
+            }
+            let is_kill_due = match self.options.kill_after_seconds {
+                Some(delay) => seconds >= report.at_seconds + f64::from(delay),
+                None => self.options.kill_after_recovery && report.recovery_seconds.is_some(),
+            };
+            if is_kill_due && report.killed_operator.is_none() {
+                let killed = *report.killed_operator.insert(operator.peers()[2]);
+                testbed.control_operator(killed, Node::kill)?;
             }
         } else if let Some(events_in_flight) = self.count_in_flight_if_due(progress) {
             self.inject_fault(testbed, name)?;
@@ -158,7 +168,9 @@ impl FaultInjector<'_> {
         };
         let elapsed_us = progress.elapsed.as_micros() as i64;
         let due_count = rows.partition_point(|row| row.time_us <= elapsed_us) as u64;
-        let is_due = elapsed_us > rows.last()?.time_us / 3;
+        let fault_at_us =
+            self.options.fault_at_seconds.map(|seconds| i64::from(seconds) * 1_000_000);
+        let is_due = elapsed_us > fault_at_us.unwrap_or(rows.last()?.time_us / 3);
         is_due.then_some(due_count.saturating_sub(progress.completed_count))
     }
 

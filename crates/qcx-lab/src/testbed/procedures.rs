@@ -103,7 +103,7 @@ impl Procedure {
 }
 
 /// Runs `qcx` in the node's directory.
-pub(super) fn run_command(node: &Node, arguments: &str) -> Result<()> {
+pub fn run_command(node: &Node, arguments: &str) -> Result<()> {
     let output = Command::new(&node.command.executable)
         .args(arguments.split_whitespace())
         .envs([("QCX_CLUSTER", "."), ("QCX_TIMEOUT", "60s")])
@@ -157,9 +157,12 @@ pub(super) fn connect_workload_accounts(
     })
 }
 
+pub fn fetch_status(node: &Node) -> Result<NodeStatus> {
+    Ok(serde_json::from_str(&fetch_endpoint(&node.info.status_address.to_string(), "/status")?)?)
+}
+
 pub(super) fn fetch_groups(node: &Node) -> Result<Vec<GroupStatus>> {
-    let body = fetch_endpoint(&node.info.status_address.to_string(), "/status")?;
-    Ok(serde_json::from_str::<NodeStatus>(&body)?.groups)
+    Ok(fetch_status(node)?.groups)
 }
 
 /// Whether all of the node's replicas vote and answer clients. They may still backfill history.

@@ -10,6 +10,7 @@ use qcx_protocol::{OPERATOR_COUNT, OperatorId};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 use walkdir::WalkDir;
 
@@ -88,13 +89,16 @@ fn open_process(node: &mut qcx_cluster::Node) -> Option<Process> {
     Process::new(node.find_pid().ok()??.try_into().ok()?).ok()
 }
 
+pub fn measure_directory_bytes(directory: &Path) -> u64 {
+    let entries = WalkDir::new(directory).into_iter().flatten();
+    entries.flat_map(|entry| entry.metadata()).map(|file| file.blocks() * 512).sum()
+}
+
 fn read_counters(cluster: &mut Cluster, operator: OperatorId) -> OperatorCounters {
     let (mut retained_bytes, mut written_bytes, mut histograms) =
         (0, 0, StageHistograms::default());
     for node in cluster.iter_operator_nodes(operator) {
-        let entries = WalkDir::new(node.data_directory()).into_iter().flatten();
-        retained_bytes +=
-            entries.flat_map(|entry| entry.metadata()).map(|file| file.blocks() * 512).sum::<u64>();
+        retained_bytes += measure_directory_bytes(&node.data_directory());
         written_bytes +=
             open_process(node).and_then(|process| process.io().ok()).map_or(0, |io| io.write_bytes);
         histograms.add_node(node);
