@@ -101,3 +101,9 @@ its disk meanwhile votes again only after the move.
 At 30,000 events/s, `add-cell` once reported an executed event as below the deduplication floor. Retention had added a second input for lookups, for a shard that is ahead of its header. The added group
 redirected only the first kind to the source, so three replicas searched their own history and answered "absent". 300 seeds had passed, because the simulator's jobs rarely fall behind. The redirection now
 uses a match without a wildcard, and a scenario slows the jobs.
+
+## `/ready` of a node that gains a group
+
+A node had the least state of its replicas, so `/ready` failed on a healthy voter from its restart with an added group until the move, and operators who waited for it, one at a time, never reached the third node.
+Ignoring every added group without a state would be wrong: a replica that has lost its directory after the move has none either, and its peers need it. So a group is ignored only while its mirrors are loaded and none of their shards is frozen.
+That is as current as the operator's own source replica. A node that has only such groups keeps their state, so its `/ready` still marks the end of the move.

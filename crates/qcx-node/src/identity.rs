@@ -239,6 +239,7 @@ impl NodeIdentity {
             operator: self.operator,
             signing_key: self.signing_key.clone(),
             follower_sources: self.follower.as_ref().map(|follower| follower.sources.clone()),
+            followed_groups: self.follower.as_ref().map_or(Vec::new(), |_| self.groups.clone()),
         }
     }
 

@@ -5,7 +5,7 @@
 //! genesis. Releases up to 0.3.0 had no others.
 
 use crate::committee::OperatorSignature;
-use crate::event::Action;
+use crate::event::{Action, HistoryPrefix};
 use crate::message::Lookup;
 use crate::signature::{SignatureDomain, Statement};
 use crate::{
@@ -182,6 +182,9 @@ pub enum SourceRequest {
     StreamBlocks(Vec<ShardId>),
     /// The certificate and the proof of the shard's final state. The reply waits for its move.
     FinalProof(ShardId),
+    /// The approvals that the added group's shards have executed for the source group and the groups
+    /// before it. It has no reply.
+    PruneHistory(Vec<HistoryPrefix>),
 }
 
 /// What some shards execute of one committed block.

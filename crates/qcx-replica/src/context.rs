@@ -19,6 +19,8 @@ pub struct ReplicaContext {
     /// Present in a follower. `operator` is then a seat that it does not follow, and nobody accepts
     /// its `signing_key`.
     pub follower_sources: Option<Vec<OperatorId>>,
+    /// In a follower, the groups of its node. An added group calls its source groups there directly.
+    pub followed_groups: Vec<GroupId>,
 }
 
 impl ReplicaContext {
@@ -41,6 +43,7 @@ impl ReplicaContext {
             operator,
             signing_key,
             follower_sources: None,
+            followed_groups: Vec::new(),
         }
     }
 

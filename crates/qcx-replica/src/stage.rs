@@ -162,6 +162,8 @@ pub enum StageReport {
     /// Each frontend reports under the first group of its node.
     Frontend(Box<crate::frontend::FrontendStatus>),
     Execution(Box<crate::execution::ExecutionStatus>),
+    /// From an added group's execution: whether all its shards are known to be in their source groups.
+    AwaitingMove(bool),
 }
 
 #[derive(Debug)]

@@ -282,6 +282,7 @@ impl Simulation {
                 status.checkpoints = *new;
             }
             StageReport::Frontend(new) => status.frontend = *new,
+            StageReport::AwaitingMove(_) => {}
         }
     }
 

@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 const TEMPORARY_NAME: &str = "checkpoint.tmp";
+const RETAINED_TEMPORARY_NAME: &str = "retained.tmp";
 /// The older checkpoint is the fallback if the newer one is corrupt.
 pub const RETAINED_CHECKPOINT_COUNT: usize = 2;
 
@@ -29,6 +30,7 @@ impl CheckpointWriter {
 impl CheckpointStore {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.remove_file(TEMPORARY_NAME)?;
+        disk.remove_file(RETAINED_TEMPORARY_NAME)?;
         let mut store = Self { disk, record_counts: BTreeMap::new() };
         for name in FileName::list_files(&*store.disk)? {
             if let FileName::Checkpoint { height, record_count } = name {
@@ -48,6 +50,34 @@ impl CheckpointStore {
         let &record_count = self.record_counts.get(&height).ok_or(io::ErrorKind::NotFound)?;
         let name = FileName::Checkpoint { height, record_count };
         CheckpointReader::open(&*self.disk, &name.to_string(), 0..record_count)
+    }
+
+    /// Opens the lowest published or retained checkpoint from `min_height` and the retention height on.
+    pub fn open_earliest(&self, min_height: u64) -> io::Result<CheckpointReader> {
+        let min_height = min_height.max(crate::retention::read_retention_height(&*self.disk)?);
+        let files = FileName::list_files(&*self.disk)?.into_iter().filter_map(|name| match name {
+            FileName::Checkpoint { height, record_count }
+            | FileName::RetainedCheckpoint { height, record_count } => {
+                (height >= min_height).then_some((height, record_count, name))
+            }
+            _ => None,
+        });
+        let (_, record_count, name) =
+            files.min_by_key(|&(height, ..)| height).ok_or(io::ErrorKind::NotFound)?;
+        CheckpointReader::open(&*self.disk, &name.to_string(), 0..record_count)
+    }
+
+    /// Stores another replica's checkpoint as a retained one. It is durable on return.
+    pub fn write_retained<'a>(
+        &self,
+        height: u64,
+        mut records: impl Iterator<Item = &'a [u8]>,
+    ) -> io::Result<()> {
+        let file = self.disk.open_writer(RETAINED_TEMPORARY_NAME)?;
+        let mut writer = RecordWriter::new(&*self.disk, RETAINED_TEMPORARY_NAME, file, 0)?;
+        records.try_for_each(|record| writer.append_record(record))?;
+        let name = FileName::RetainedCheckpoint { height, record_count: writer.numbers().end };
+        writer.seal_file(&*self.disk, &name.to_string()).map(drop)
     }
 
     pub fn create_checkpoint(&mut self) -> io::Result<CheckpointWriter> {

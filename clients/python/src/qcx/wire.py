@@ -229,12 +229,19 @@ class SourceRequestFinalProof:
     value: ShardId
 
 
+@dataclass(frozen=True, slots=True)
+class SourceRequestPruneHistory:
+    tag: ClassVar[str] = "PruneHistory"
+    value: tuple[HistoryPrefix, ...]
+
+
 SourceRequest: TypeAlias = (
     SourceRequestSnapshot
     | SourceRequestLookup
     | SourceRequestReportReadiness
     | SourceRequestStreamBlocks
     | SourceRequestFinalProof
+    | SourceRequestPruneHistory
 )
 
 

@@ -95,7 +95,30 @@ impl Followers {
             .map(convert_follower_index)
     }
 
-    /// Sends the logins that `lookup` needs first. `node` is from `select_follower`.
+    /// Iterates over the followers of `group` that have sent no invalid proof lately.
+    pub fn iter_followers(
+        &self,
+        now: Timestamp,
+        group: GroupId,
+    ) -> impl Iterator<Item = NodeIndex> {
+        let followers = self.followers.iter().enumerate().filter(move |(_, follower)| {
+            now >= follower.suspended_until && follower.address.groups.contains(&group)
+        });
+        followers.map(|(index, _)| convert_follower_index(index))
+    }
+
+    /// Whether a follower has one of a shard's `history_groups` without the next. It cannot serve
+    /// that history, because only the shard's current group knows which keys may read it.
+    pub fn has_unserved_history(&self, history_groups: &[GroupId]) -> bool {
+        self.followers.iter().any(|Follower { address, .. }| {
+            let is_followed = |group| address.groups.contains(group);
+            history_groups
+                .array_windows()
+                .any(|[first, next]| is_followed(first) && !is_followed(next))
+        })
+    }
+
+    /// Sends the logins that `lookup` needs first. `node` has a session.
     pub fn send_lookup(
         &mut self,
         sessions: &mut Sessions,
@@ -241,14 +264,14 @@ impl ClientCore {
                 self.apply_follower_batches(node, batches, source);
                 let has_progressed = self.feeds.delivered_count() > delivered_count;
                 if let Some(result @ (LookupTarget::Feed(_) | LookupTarget::Gaps(_), _)) =
-                    self.lookups.end_follower_attempt(call)
+                    self.lookups.end_follower_attempt(call, node, true)
                     && has_progressed
                 {
                     self.continue_lookup(result, Some(batch_count));
                 }
             }
-            (NodeMessage::CallRefused { call, .. }, _) => {
-                _ = self.lookups.end_follower_attempt(call)
+            (NodeMessage::CallRefused { call, cause }, _) => {
+                _ = self.lookups.end_follower_attempt(call, node, cause == RefusalCause::Pruned)
             }
             _ => {}
         }

@@ -20,6 +20,8 @@ const MAX_HEDGED_LOOKUPS: usize = 128;
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// The voters get a lookup of one result after this time. The follower's answer still counts.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(100);
+/// After the voters have reported a target as pruned, the followers have this time to find it.
+const PRUNED_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Between two lookups that are hedged at once.
 const MIN_HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 /// Applies while few of the lookups are of feeds, whose replies are far larger.
@@ -63,7 +65,7 @@ pub(super) struct MissReports {
     pub absent: OperatorSet,
     pub unauthorized: OperatorSet,
     pruned: OperatorSet,
-    /// Two operators, and so an honest one, report that, and each other one has had its turn.
+    /// Two operators, and so an honest one, report that, and each other one and each follower has had its turn.
     pub is_pruned: bool,
 }
 
@@ -83,6 +85,10 @@ struct PendingLookup {
     /// Whether the only attempt so far went to a follower, which has not responded.
     is_at_follower: bool,
     has_started: bool,
+    /// The followers that have got the lookup, and whether each has completed its search.
+    asked_followers: BTreeMap<NodeIndex, bool>,
+    /// When the voters first reported the target as pruned.
+    pruned_at: Option<Timestamp>,
     reports: MissReports,
 }
 
@@ -110,11 +116,44 @@ impl PendingLookup {
         }
         let group = context.sessions.get_group(self.target.shard());
         let node = context.followers.select_follower(context.now, group)?;
-        let lookup = self.create_lookup(context, feeds, call);
-        context.followers.send_lookup(&mut context.sessions, node, call, lookup);
+        self.send_to_follower(context, feeds, call, node);
         self.is_at_follower = true;
         let is_bulk = matches!(self.target, LookupTarget::Feed(_) | LookupTarget::Gaps(_));
         Some(if is_bulk { context.config.compute_call_timeout(0) } else { FOLLOWER_TIMEOUT })
+    }
+
+    fn send_to_follower(
+        &mut self,
+        context: &mut Context,
+        feeds: &Feeds,
+        call: CallId,
+        node: NodeIndex,
+    ) {
+        let lookup = self.create_lookup(context, feeds, call);
+        context.followers.send_lookup(&mut context.sessions, node, call, lookup);
+        self.asked_followers.insert(node, false);
+    }
+
+    /// Any follower may have kept what the voters have pruned, even one that is not current.
+    fn ask_remaining_followers(&mut self, context: &mut Context, feeds: &Feeds, call: CallId) {
+        let group = context.sessions.get_group(self.target.shard());
+        for node in Vec::from_iter(context.followers.iter_followers(context.now, group)) {
+            if !self.asked_followers.contains_key(&node)
+                && context.followers.has_session(node) == Some(true)
+            {
+                self.send_to_follower(context, feeds, call, node);
+            }
+        }
+    }
+
+    /// Call when the voters report the target as pruned.
+    fn check_followers_searched(&mut self, context: &Context) -> bool {
+        let Context { now, followers, sessions, .. } = context;
+        let (shard, pruned_at) = (self.target.shard(), *self.pruned_at.get_or_insert(*now));
+        let mut nodes = followers.iter_followers(*now, sessions.get_group(shard));
+        !followers.has_unserved_history(sessions.list_history_groups(shard))
+            && (*now >= pruned_at + PRUNED_SEARCH_TIMEOUT
+                || nodes.all(|node| self.asked_followers.get(&node) == Some(&true)))
     }
 
     fn is_round_complete(&self) -> bool {
@@ -214,6 +253,8 @@ impl Lookups {
             is_hedge_delayed: false,
             is_at_follower: false,
             has_started: false,
+            asked_followers: BTreeMap::new(),
+            pruned_at: None,
             reports: MissReports::default(),
         };
         self.calls.insert(target, call);
@@ -243,6 +284,9 @@ impl Lookups {
         self.table.start_attempts(|call, pending| {
             if let Some(timeout) = pending.ask_follower(context, feeds, call) {
                 return context.now + timeout;
+            }
+            if pending.pruned_at.is_some() {
+                pending.ask_remaining_followers(context, feeds, call);
             }
             if std::mem::take(&mut pending.is_timer_running) {
                 self.slow_operator = pending.awaited.iter().next();
@@ -282,8 +326,16 @@ impl Lookups {
     }
 
     /// Moves on to the voters. A follower's miss proves nothing, so the reports stay unchanged.
-    pub fn end_follower_attempt(&mut self, call: CallId) -> Option<(LookupTarget, MissReports)> {
+    /// Unless it `has_searched`, the follower may get the lookup again.
+    pub fn end_follower_attempt(
+        &mut self,
+        call: CallId,
+        node: NodeIndex,
+        has_searched: bool,
+    ) -> Option<(LookupTarget, MissReports)> {
         let pending = self.table.get_mut(call)?;
+        pending.asked_followers.remove(&node);
+        pending.asked_followers.extend(has_searched.then_some((node, true)));
         let result = (pending.target, pending.reports);
         if std::mem::take(&mut pending.is_at_follower) {
             self.table.end_attempt(call, None);
@@ -310,7 +362,8 @@ impl Lookups {
         }
         pending.reports.is_pruned = pending.reports.pruned.len() >= WEAK_QUORUM
             && pending.attempt_count >= OPERATOR_COUNT as u32
-            && pending.awaited.iter().all(|awaited| awaited == operator);
+            && pending.awaited.iter().all(|awaited| awaited == operator)
+            && pending.check_followers_searched(context);
         let result = (pending.target, pending.reports);
         if pending.awaited.contains(operator) {
             pending.awaited.remove(operator);

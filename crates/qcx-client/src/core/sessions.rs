@@ -127,6 +127,8 @@ pub(super) struct Sessions {
     shard_groups: Vec<GroupId>,
     /// Each shard's added groups above the current one, in ascending order.
     later_groups: Vec<Vec<GroupId>>,
+    /// Each shard's group of the genesis and all its added groups, in ascending order.
+    group_chains: Vec<Vec<GroupId>>,
     groups: GroupTable<Group>,
     nodes: Vec<Node>,
     keys: Vec<Arc<SecretKey>>,
@@ -151,6 +153,7 @@ impl Sessions {
             outputs: OutputQueue::default(),
             shard_groups: genesis.shard_groups.clone(),
             later_groups: Vec::new(),
+            group_chains: Vec::new(),
             groups: GroupTable::new(genesis.list_groups().len()),
             nodes: Vec::new(),
             keys: Vec::new(),
@@ -204,6 +207,11 @@ impl Sessions {
             sent_login_count: 0,
         }));
         self.nodes.iter_mut().zip(hosted_groups).for_each(|(node, groups)| node.groups = groups);
+        self.group_chains = genesis.shard_groups.iter().map(|&group| vec![group]).collect();
+        for definition in &definitions {
+            let shards = definition.iter_shards();
+            shards.for_each(|shard| self.group_chains[usize::from(shard.0)].push(definition.group));
+        }
         self.later_groups = vec![Vec::new(); self.shard_groups.len()];
         for definition in definitions.iter().filter(|added| routes.contains_key(&added.group)) {
             let mut added = self.groups.get(definition.group).cloned().unwrap_or_default();
@@ -267,6 +275,12 @@ impl Sessions {
     /// `shard` must have passed `check_shard`, as for all methods that do not return `InputError`.
     pub fn get_group(&self, shard: ShardId) -> GroupId {
         self.shard_groups[usize::from(shard.0)]
+    }
+
+    /// The groups that hold the history of `shard`, up to its current one.
+    pub fn list_history_groups(&self, shard: ShardId) -> &[GroupId] {
+        let chain = &self.group_chains[usize::from(shard.0)];
+        &chain[..chain.partition_point(|&group| group <= self.get_group(shard))]
     }
 
     /// Returns the shards that this announcement has routed to `group`.

@@ -157,3 +157,52 @@ fn follower_that_sends_an_invalid_proof_is_dropped() {
     assert_eq!(followed.count_subscribed_voters(), 4);
     assert_eq!(followed.venue.core.statistics().follower_leaf_count, 0);
 }
+
+/// The voters have pruned every outcome.
+fn create_pruned_venue() -> FollowedVenue {
+    let mut followed = FollowedVenue::new();
+    followed.place_orders(1..10);
+    followed.venue.update_replicas(|replica| {
+        replica.set_filter(|message| match message {
+            NodeMessage::LookupReply { call, .. } => {
+                Some(NodeMessage::CallRefused { call, cause: RefusalCause::Pruned })
+            }
+            message => Some(message),
+        })
+    });
+    followed
+}
+
+#[test]
+fn outcome_is_not_pruned_while_a_follower_searches_for_it() {
+    let mut followed = create_pruned_venue();
+    let submission = followed.venue.resubmit_event(create_buy(3));
+    followed.venue.run_milliseconds(800);
+    followed.run_milliseconds(100);
+    assert_eq!(followed.venue.get_execution(submission).event().number, OrderNumber(3));
+}
+
+#[test]
+fn follower_that_is_not_current_is_asked_for_a_pruned_outcome() {
+    let mut followed = create_pruned_venue();
+    followed.filter = |message| (!matches!(message, NodeMessage::Pong { .. })).then_some(message);
+    followed.run_milliseconds(1200);
+    assert_ne!(followed.resubmit_order(3), 0);
+}
+
+#[test]
+fn outcome_is_pruned_once_the_follower_denies_it_or_times_out() {
+    let deny_lookups: fn(_) -> _ = |message| match message {
+        NodeMessage::LookupReply { call, .. } => {
+            Some(NodeMessage::CallRefused { call, cause: RefusalCause::Pruned })
+        }
+        message => Some(message),
+    };
+    for (filter, duration_ms) in [(deny_lookups, 300), (|_| None, 5000)] {
+        let mut followed = create_pruned_venue();
+        followed.filter = filter;
+        let submission = followed.venue.resubmit_event(create_buy(3));
+        followed.run_milliseconds(duration_ms);
+        assert_eq!(followed.venue.get_failure(submission), SubmissionFailure::Pruned);
+    }
+}

@@ -272,6 +272,15 @@ impl ShardEngine {
         self.missing_rules
     }
 
+    /// The highest `Action::PruneHistory` for each group.
+    pub fn iter_released_prefixes(
+        &self,
+    ) -> impl Iterator<Item = qcx_protocol::event::HistoryPrefix> {
+        let heights = self.controls.retention_heights.iter();
+        heights
+            .map(|(&group, &end_height)| qcx_protocol::event::HistoryPrefix { group, end_height })
+    }
+
     fn activate_rules(&mut self, number: RulesNumber) -> ActionResult {
         reject_if(number <= self.rules_version().into(), RejectReason::RulesAlreadyActive)?;
         let Some(version) = RulesVersion::from_number(number.0) else {

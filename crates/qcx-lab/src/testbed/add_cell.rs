@@ -1,7 +1,8 @@
 //! The procedure that moves shards to new cells with one plan, and back with another.
 
 use super::procedures::{
-    approve_proposal, fetch_status, record_receipt, resubmit_rows, run_command, wait_until,
+    STEP_TIMEOUT, approve_proposal, fetch_status, record_receipt, resubmit_rows, run_command,
+    wait_until,
 };
 use anyhow::{Result, ensure};
 use qcx_cluster::{Cluster, Node};
@@ -47,7 +48,7 @@ pub fn add_and_remove_cells(cluster: &mut Cluster, workload: &Workload) -> Resul
         node.stop()?;
         run_command(node, "init --new-group")?;
         node.start()?;
-        wait_for_first_group(node)?;
+        node.wait_until_ready(STEP_TIMEOUT)?;
     }
     let submission = approve_plan(cluster)?;
     submit_plan(cluster, &submission, "second-receipts", &mut log)?;
@@ -63,12 +64,6 @@ fn distribute_topology(cluster: &mut Cluster) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn wait_for_first_group(node: &Node) -> Result<()> {
-    wait_until(node, "ready", || {
-        Ok(fetch_status(node).is_ok_and(|status| status.groups[0].is_ready))
-    })
 }
 
 fn approve_plan(cluster: &Cluster) -> Result<String> {

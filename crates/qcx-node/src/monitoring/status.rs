@@ -38,7 +38,7 @@ pub struct NodeStatus {
     /// All changes since genesis. They prove the keys that signed the groups' evidence.
     pub committee_changes: Vec<CertifiedCommitteeChange>,
     pub process_id: u32,
-    /// Every group is ready, and the node is not stopping.
+    /// `state` is `Ready`.
     pub is_ready: bool,
     pub state: ReplicaState,
     pub uptime_seconds: f64,
@@ -66,7 +66,8 @@ impl NodeStatus {
     }
 }
 
-/// The first condition of readiness that a replica fails. A node has the least state of its replicas.
+/// The first condition of readiness that a replica fails. A node has the least state of its replicas,
+/// not counting added groups that await their move beside other groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
@@ -130,6 +131,7 @@ pub(crate) struct GroupReports {
     history: Latest<HistoryStatus>,
     checkpoints: Latest<CheckpointStatus>,
     has_execution: Latest<bool>,
+    is_awaiting_move: Latest<bool>,
     /// The executed height when the replica last began to answer clients.
     catch_up_height: Latest<Height>,
 }
@@ -145,6 +147,7 @@ impl GroupReports {
                 self.execution.store(*status);
                 self.has_execution.store(true);
             }
+            StageReport::AwaitingMove(is_awaiting) => self.is_awaiting_move.store(is_awaiting),
             StageReport::History(status) => self.history.store(*status),
             StageReport::Checkpoint(status) => self.checkpoints.store(*status),
             StageReport::Frontend(_) => unreachable!("a frontend thread stores its own report"),
@@ -154,8 +157,11 @@ impl GroupReports {
 
 pub(crate) fn compute_node_state(shared: &Shared) -> ReplicaState {
     let is_running = !shared.lifecycle.is_draining() && !shared.lifecycle.is_stopped();
-    let states = shared.groups.iter().map(|handle| collect_group_status(shared, handle).state);
-    states.min().filter(|_| is_running).unwrap_or(ReplicaState::NotReady)
+    // No order depends on a group that awaits its move, so it counts only in a node without others.
+    let states = shared.groups.iter().map(|handle| {
+        (handle.reports.is_awaiting_move.load(), collect_group_status(shared, handle).state)
+    });
+    states.min().filter(|_| is_running).map_or(ReplicaState::NotReady, |(_, state)| state)
 }
 
 /// Whether the hosted added `group` lacks its shards, and could run them.

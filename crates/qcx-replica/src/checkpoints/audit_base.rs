@@ -1,12 +1,17 @@
 //! Keeps a retained checkpoint from which the batches above the retention height can be audited.
 //!
 //! Without a retention height, an audit can start at genesis. With one, a download leaves the replica
-//! without any earlier state, and peers serve none. It then counts as incomplete until its operator
-//! has copied one, so that disk replacements in turn cannot lose the last.
+//! without any earlier state. It then counts as incomplete until it has one, so that disk
+//! replacements in turn cannot lose the last. It downloads the checkpoint that two peers sign as
+//! their earliest. Staggered checkpoints have no second signer, so the operator may have to copy one.
 
-use crate::ReplicaContext;
+use super::discovery::Discovery;
+use super::download::Download;
+use super::published::PublishedCheckpoints;
+use super::{CheckpointMessage, SignedManifest};
 use crate::audit::{Audit, AuditError, CertifiedHistory};
-use qcx_protocol::{Height, Timestamp};
+use crate::{Effect, Outbox, PeerMessage, ReplicaContext};
+use qcx_protocol::{Height, OperatorId, Timestamp};
 use qcx_storage::Disk;
 use qcx_storage::names::FileName;
 use std::io;
@@ -18,8 +23,9 @@ const MARKER_SUFFIX: &str = ".audit-base-missing";
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub const AUDIT_BASE_REMEDY: &str = "no state precedes the downloaded checkpoint, so the retained \
-    batches below it cannot be audited; copy all *.retained files of the group from a peer's directory \
-    and archive into the group's directory";
+    batches below it cannot be audited. The node fetches one if two peers have the same. If that \
+    lasts, copy all *.retained files of the group from a peer's directory and archive into the \
+    group's directory";
 
 /// Returns the height of the download that has left the replica without an earlier state.
 pub fn read_audit_base_marker(disk: &dyn Disk) -> io::Result<Option<Height>> {
@@ -38,18 +44,31 @@ fn find_base(disk: &dyn Disk, heights: Range<Height>) -> io::Result<Option<(Heig
 }
 
 pub struct AuditBase {
+    context: ReplicaContext,
     disk: Arc<dyn Disk>,
     /// Of the stored marker.
     download_height: Option<Height>,
     next_check_at: Timestamp,
     /// A retained checkpoint is known to exist at or above this height.
     covered_height: Height,
+    /// The lowest height that the peers may offer.
+    min_height: Height,
+    discovery: Discovery,
+    pub download: Option<Download>,
 }
 
 impl AuditBase {
-    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let download_height = read_audit_base_marker(&*disk)?;
-        Ok(Self { disk, download_height, next_check_at: Timestamp::ZERO, covered_height: 1 })
+    pub fn open(context: ReplicaContext, disk: Arc<dyn Disk>) -> io::Result<Self> {
+        Ok(Self {
+            download_height: read_audit_base_marker(&*disk)?,
+            context,
+            disk,
+            next_check_at: Timestamp::ZERO,
+            covered_height: 1,
+            min_height: 1,
+            discovery: Discovery::default(),
+            download: None,
+        })
     }
 
     pub fn is_missing(&self) -> bool {
@@ -67,6 +86,9 @@ impl AuditBase {
 
     /// Precedes the publication of the checkpoint, so that a crash cannot lose the marker.
     pub fn record_download(&mut self, height: Height, retention_height: Height) -> io::Result<()> {
+        if self.download_height.is_some_and(|earlier| earlier <= retention_height) {
+            self.remove_marker()?;
+        }
         if !self.is_missing()
             && (2..height).contains(&retention_height)
             && find_base(&*self.disk, retention_height..height)?.is_none()
@@ -78,24 +100,74 @@ impl AuditBase {
         Ok(())
     }
 
-    /// Removes the marker once a base has arrived. Returns when to call it again.
+    fn remove_marker(&mut self) -> io::Result<()> {
+        (self.discovery, self.download) = Default::default();
+        let Some(height) = self.download_height.take() else { return Ok(()) };
+        self.disk.remove_file(&format!("{height}{MARKER_SUFFIX}"))
+    }
+
+    /// Returns false if the offer is invalid. See `Discovery::take_manifest` for `lost_peer`.
+    pub fn insert_offer(
+        &mut self,
+        peer: OperatorId,
+        offer: SignedManifest,
+        lost_peer: Option<OperatorId>,
+        now: Timestamp,
+    ) -> bool {
+        let is_valid = self.discovery.insert_offers(&self.context, peer, vec![offer], now);
+        if let Some(manifest) = self.discovery.take_manifest(self.min_height - 1, lost_peer) {
+            self.download = Some(Download::new(manifest, now));
+        }
+        is_valid
+    }
+
+    /// Returns when to call it again.
+    pub fn continue_download(
+        &mut self,
+        published: &PublishedCheckpoints,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> io::Result<Option<Timestamp>> {
+        let Some(download) = &mut self.download else { return Ok(None) };
+        let height = download.manifest.height;
+        if self.download_height.is_some_and(|own_height| own_height <= height) {
+            // An honest peer that counts as complete has no earlier state either.
+            return self.remove_marker().map(|()| None);
+        } else if !download.is_complete() {
+            return Ok(Some(download.request_chunks(&self.context, now, outbox)));
+        }
+        let Download { manifest, chunks, .. } = self.download.take().expect("it is present");
+        let snapshot = manifest.decode_snapshot(&self.context.genesis, chunks.clone())?;
+        if snapshot.execution.has_lagging_shard() {
+            // No audit can start there.
+            self.min_height = height + 1;
+            return Ok(None);
+        }
+        published.write_retained(&manifest, &chunks)?;
+        tracing::info!(height, "downloaded a retained checkpoint");
+        self.remove_marker().map(|()| None)
+    }
+
+    /// Removes the marker once the operator has copied a base, and otherwise asks the peers for
+    /// one. Returns when to call it again.
     pub fn check_files(
         &mut self,
-        context: &ReplicaContext,
         retention_height: Height,
         now: Timestamp,
+        outbox: &mut Outbox,
     ) -> io::Result<Option<Timestamp>> {
         let Some(download_height) = self.download_height else { return Ok(None) };
         if now < self.next_check_at {
             return Ok(Some(self.next_check_at));
         }
         self.next_check_at = now + CHECK_INTERVAL;
+        self.min_height = self.min_height.max(retention_height);
         // The operator deletes the marker if no peer has such a file.
         let is_resolved = retention_height >= download_height
             || read_audit_base_marker(&*self.disk)?.is_none()
             || find_base(&*self.disk, retention_height..download_height)?.is_some_and(
                 |(height, file)| {
-                    (self.verify_base(context, height))
+                    (self.verify_base(height))
                         .inspect_err(
                             |error| tracing::warn!(%file, %error, "cannot verify the file yet"),
                         )
@@ -103,16 +175,18 @@ impl AuditBase {
                 },
             );
         if is_resolved {
-            self.disk.remove_file(&format!("{download_height}{MARKER_SUFFIX}"))?;
-            self.download_height = None;
+            self.remove_marker()?;
+        } else if self.download.is_none() && self.discovery.start_request(now) {
+            let request = CheckpointMessage::BaseRequest { min_height: self.min_height };
+            outbox.push(Effect::Broadcast(self.context.group, PeerMessage::Checkpoint(request)));
         }
         Ok(self.is_missing().then_some(self.next_check_at))
     }
 
     /// Compares the state with the certified header of `height`, as an audit does.
-    fn verify_base(&self, context: &ReplicaContext, height: Height) -> Result<bool, AuditError> {
-        let mut history =
-            CertifiedHistory::open(&context.genesis, context.group, self.disk.clone())?;
+    fn verify_base(&self, height: Height) -> Result<bool, AuditError> {
+        let ReplicaContext { genesis, group, .. } = &self.context;
+        let mut history = CertifiedHistory::open(genesis, *group, self.disk.clone())?;
         Ok(Audit::start(&mut history, height)?.state().height() == height)
     }
 }

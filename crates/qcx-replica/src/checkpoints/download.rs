@@ -3,8 +3,9 @@
 //! Each peer has a window of outstanding requests. A missing chunk stays in the rotation, so once
 //! all have been requested, the other peers also fetch those that a stalling peer withholds.
 
-use super::Manifest;
+use super::{CheckpointMessage, Manifest};
 use crate::transfer::MAX_QUEUED_REQUESTS;
+use crate::{Effect, Outbox, PeerMessage, ReplicaContext};
 use bytes::Bytes;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,8 +86,25 @@ impl Download {
         true
     }
 
+    /// Returns when to call it again.
+    pub fn request_chunks(
+        &mut self,
+        context: &ReplicaContext,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Timestamp {
+        let (group, height) = (context.group, self.manifest.height);
+        for peer in context.list_peers() {
+            for index in self.select_chunks(peer, now) {
+                let message = CheckpointMessage::ChunkRequest { height, index };
+                outbox.push(Effect::SendToPeer(group, peer, PeerMessage::Checkpoint(message)));
+            }
+        }
+        self.get_deadline(now)
+    }
+
     /// Returns the chunks to request from `peer` now.
-    pub fn select_chunks(&mut self, peer: OperatorId, now: Timestamp) -> Vec<u32> {
+    fn select_chunks(&mut self, peer: OperatorId, now: Timestamp) -> Vec<u32> {
         let PeerWindow { deadlines, backoff_until, .. } = &mut self.windows[peer.index()];
         deadlines.retain(|_, deadline| *deadline > now);
         let free_count = if now < *backoff_until { 0 } else { WINDOW_SIZE - deadlines.len() };
@@ -103,7 +121,7 @@ impl Download {
         indexes
     }
 
-    pub fn get_deadline(&self, now: Timestamp) -> Timestamp {
+    fn get_deadline(&self, now: Timestamp) -> Timestamp {
         (self.windows.iter())
             .flat_map(|window| window.deadlines.values().chain([&window.backoff_until]))
             .filter(|&&deadline| deadline > now)

@@ -24,6 +24,8 @@ pub enum CheckpointInput {
     Stored {
         height: Height,
     },
+    /// From execution: the administrators have released the batches below this height.
+    SetApprovedHeight(Height),
     Peer(OperatorId, CheckpointMessage),
     Follower(crate::follower::FollowerId, CheckpointMessage),
 }
@@ -50,6 +52,13 @@ pub enum CheckpointMessage {
         index: u32,
         bytes: Bytes,
     },
+    /// Asks for the earliest checkpoint from `min_height` on. A replica that lacks its own audit
+    /// base does not answer.
+    BaseRequest {
+        min_height: Height,
+    },
+    /// The sender then answers the `ChunkRequest`s for its height, even if it is a retained one.
+    BaseOffer(Box<SignedManifest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

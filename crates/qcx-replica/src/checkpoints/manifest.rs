@@ -51,6 +51,10 @@ impl Manifest {
         CheckpointStatement { group: self.group, height: self.height, root }
     }
 
+    pub(super) fn count_bytes(&self) -> u64 {
+        self.part_sizes.iter().sum()
+    }
+
     pub(super) fn verify_chunk(&self, index: usize, chunk: &[u8]) -> bool {
         chunk.len() <= CHUNK_SIZE
             && self.chunk_digests.get(index) == Some(&CHUNK_DOMAIN.hash_bytes(chunk))

@@ -92,6 +92,23 @@ impl PublishedCheckpoints {
         Ok((Self { store, offers, retention_interval_ms }, snapshot))
     }
 
+    /// Opens the earliest checkpoint from `min_height` on that is not pruned, retained or not.
+    pub fn open_earliest(
+        &self,
+        context: &ReplicaContext,
+        min_height: Height,
+    ) -> io::Result<(SignedManifest, CheckpointReader)> {
+        let file = self.store.open_earliest(min_height)?;
+        Ok((sign_manifest(context, read_manifest(context, &file)?), file))
+    }
+
+    /// `chunks` are those of `manifest`.
+    pub fn write_retained(&self, manifest: &Manifest, chunks: &[Bytes]) -> io::Result<()> {
+        let encoded = codec::encode(manifest);
+        let records = chunks.iter().map(|chunk| &chunk[..]).chain([&encoded[..]]);
+        self.store.write_retained(manifest.height, records)
+    }
+
     pub fn offers(&self) -> &[SignedManifest] {
         &self.offers
     }

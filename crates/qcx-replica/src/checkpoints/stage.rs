@@ -36,12 +36,21 @@ pub struct CheckpointStage {
     writer: Option<SnapshotWriter>,
     write_limiter: RateLimiter,
     stored_height: Height,
-    /// Of the newest published checkpoint, and of the one in `writer`.
-    approved_retention_height: Height,
-    next_retention_height: Height,
+    /// The highest retention height that the administrators are known to have approved.
+    approved_height: Height,
+    /// Of a `CheckpointInput::SetApprovedHeight` since the last poll.
+    new_approved_height: Option<Height>,
+    /// The approved heights in the newest published checkpoint, and in the one of `writer`. They
+    /// select the audit base, so that replicas with the same checkpoints retain the same one.
+    published_approved_height: Height,
+    next_approved_height: Height,
     /// Of the latest `HistoryInput::SetRetentionHeight`.
     retention_height: Height,
+    /// Of the latest download. The peers may have pruned what lies between it and the older checkpoint.
+    installed_height: Height,
     audit_base: AuditBase,
+    /// The last value of `HistoryInput::SetAuditBaseMissing`, or else the initial one.
+    is_base_reported_missing: bool,
     /// The highest height that this replica is known to have reached without a download.
     committed_height: Height,
     /// `OrderingConfig::lost_peer`, until the replica votes.
@@ -68,9 +77,13 @@ impl CheckpointStage {
         disk: Arc<dyn Disk>,
     ) -> io::Result<(Self, Option<Snapshot>)> {
         let (published, snapshot) = PublishedCheckpoints::open(&context, &config, disk.clone())?;
+        let audit_base = AuditBase::open(context.clone(), disk.clone())?;
+        let approved_height =
+            snapshot.as_ref().map_or(0, |snapshot| snapshot.execution.find_retention_height());
         let stage = Self {
-            peer_server: CheckpointServer::new(context.group, config.serve_bytes_per_second),
-            audit_base: AuditBase::open(disk.clone())?,
+            peer_server: CheckpointServer::new(context.clone(), config.serve_bytes_per_second),
+            is_base_reported_missing: audit_base.is_missing(),
+            audit_base,
             context,
             disk,
             min_free_bytes: config.min_free_bytes,
@@ -78,10 +91,12 @@ impl CheckpointStage {
             writer: None,
             write_limiter: RateLimiter::new(config.write_bytes_per_second),
             stored_height: 0,
-            approved_retention_height: (snapshot.as_ref())
-                .map_or(0, |snapshot| snapshot.execution.find_retention_height()),
-            next_retention_height: 0,
+            approved_height,
+            new_approved_height: None,
+            published_approved_height: approved_height,
+            next_approved_height: 0,
             retention_height: 0,
+            installed_height: 0,
             committed_height: published.get_newest_height(),
             published,
             lost_peer: None,
@@ -105,8 +120,13 @@ impl CheckpointStage {
     fn handle_message(&mut self, peer: OperatorId, message: CheckpointMessage, now: Timestamp) {
         let mut is_valid = true;
         match message {
-            CheckpointMessage::OfferRequest | CheckpointMessage::ChunkRequest { .. } => {
-                self.peer_server.push_request(peer, &message);
+            CheckpointMessage::OfferRequest
+            | CheckpointMessage::BaseRequest { .. }
+            | CheckpointMessage::ChunkRequest { .. } => {
+                self.peer_server.push_request(peer, &message)
+            }
+            CheckpointMessage::BaseOffer(offer) => {
+                is_valid = self.audit_base.insert_offer(peer, *offer, self.lost_peer, now);
             }
             CheckpointMessage::Offers(offers) => {
                 is_valid = self.discovery.insert_offers(&self.context, peer, offers, now);
@@ -119,8 +139,8 @@ impl CheckpointStage {
                 }
             }
             CheckpointMessage::Chunk { height, index, bytes } => {
-                let download = self.download.as_mut();
-                if let Some(download) = download.filter(|active| active.manifest.height == height) {
+                let mut downloads = self.download.iter_mut().chain(&mut self.audit_base.download);
+                if let Some(download) = downloads.find(|active| active.manifest.height == height) {
                     is_valid = download.insert_chunk(peer, index, bytes, now);
                 }
             }
@@ -143,7 +163,7 @@ impl CheckpointStage {
             && let Some(snapshot) = self.snapshot_queue.pop()
             && snapshot.ordering.height > newest_height
         {
-            self.next_retention_height = snapshot.execution.find_retention_height();
+            self.next_approved_height = snapshot.execution.find_retention_height();
             let store = &mut self.published.store;
             self.writer = Some(SnapshotWriter::create(&self.context, *snapshot, store)?);
         }
@@ -160,12 +180,12 @@ impl CheckpointStage {
         if writer.is_complete() && writer.manifest.height <= self.stored_height {
             if let [_, older] = self.published.offers()
                 && let height = older.manifest.height
-                && self.audit_base.is_needed(height, self.approved_retention_height)?
+                && self.audit_base.is_needed(height, self.published_approved_height)?
             {
                 self.published.store.retain_checkpoint(height)?;
             }
             self.published.publish_checkpoint(&self.context, writer.manifest, writer.file)?;
-            self.approved_retention_height = self.next_retention_height;
+            self.published_approved_height = self.next_approved_height;
             self.status.written_count += 1;
             return Ok((!self.snapshot_queue.is_empty()).then_some(now));
         }
@@ -183,21 +203,16 @@ impl CheckpointStage {
             self.install_checkpoint(download, outbox)?;
         }
         self.download.take_if(|download| download.has_failed(now, self.lost_peer));
-        let Some(download) = &mut self.download else { return Ok(None) };
-        let (group, height) = (self.context.group, download.manifest.height);
-        for peer in self.context.list_peers() {
-            for index in download.select_chunks(peer, now) {
-                let message = CheckpointMessage::ChunkRequest { height, index };
-                outbox.push(Effect::SendToPeer(group, peer, PeerMessage::Checkpoint(message)));
-            }
-        }
-        Ok(Some(download.get_deadline(now)))
+        Ok(self
+            .download
+            .as_mut()
+            .map(|download| download.request_chunks(&self.context, now, outbox)))
     }
 
     /// Writes without pacing, because the replica does not vote until it has installed the state.
     fn install_checkpoint(&mut self, download: Download, outbox: &mut Outbox) -> io::Result<()> {
         let Download { manifest, chunks, .. } = download;
-        let (height, size) = (manifest.height, manifest.part_sizes.iter().sum());
+        let (height, size) = (manifest.height, manifest.count_bytes());
         if !self.has_space(size)? {
             tracing::warn!(height, "the disk has no space for the downloaded checkpoint");
             self.status.skipped_count += 1;
@@ -210,16 +225,12 @@ impl CheckpointStage {
             || manifest.decode_snapshot(&self.context.genesis, chunks.clone()),
         );
         let Snapshot { ordering, execution } = write_result.and(snapshot)?;
-        self.approved_retention_height = execution.find_retention_height();
-        self.audit_base.record_download(height, self.approved_retention_height)?;
+        self.published_approved_height = execution.find_retention_height();
+        self.approved_height = self.approved_height.max(self.published_approved_height);
+        self.audit_base.record_download(height, self.approved_height)?;
         self.published.publish_checkpoint(&self.context, manifest, file)?;
-        self.committed_height = height;
-        if self.audit_base.is_missing() {
-            let input = ReplicaInput::History(HistoryInput::SetAuditBaseMissing(true));
-            outbox.push(Effect::Deliver(self.context.group, input));
-        }
-        // The peers may have pruned what lies above this replica's older checkpoint.
-        self.report_retention_height(height, outbox);
+        (self.committed_height, self.installed_height) = (height, height);
+        self.report_to_history(outbox);
         self.status.installed_count += 1;
         tracing::info!(height, "downloaded a checkpoint");
         let inputs = [
@@ -231,29 +242,56 @@ impl CheckpointStage {
         Ok(())
     }
 
-    /// `replay_height` is that of a checkpoint, from which a restart needs all batches.
-    fn report_retention_height(&mut self, replay_height: Height, outbox: &mut Outbox) {
-        let height = self.approved_retention_height.min(replay_height);
+    /// An approval needs no further checkpoint, for which a full disk has neither orders nor space.
+    fn apply_approval(&mut self) -> io::Result<()> {
+        if let Some(height) = self.new_approved_height.take()
+            && height > self.approved_height
+        {
+            self.approved_height = height;
+            // The approval may follow the downloaded checkpoint, and the peers may have pruned since.
+            if self.installed_height == self.published.get_newest_height() {
+                self.audit_base.record_download(self.installed_height, height)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A missing base comes first, so that history is never complete in between.
+    fn report_to_history(&mut self, outbox: &mut Outbox) {
+        let group = self.context.group;
+        let is_missing = self.audit_base.is_missing();
+        if std::mem::replace(&mut self.is_base_reported_missing, is_missing) != is_missing {
+            let input = ReplicaInput::History(HistoryInput::SetAuditBaseMissing(is_missing));
+            outbox.push(Effect::Deliver(group, input));
+        }
+        // A restart may have to replay from the older checkpoint.
+        let older_height = self.published.offers().last().map_or(0, |offer| offer.manifest.height);
+        let height = self.approved_height.min(older_height.max(self.installed_height));
         if height > self.retention_height {
             self.retention_height = height;
             let input = ReplicaInput::History(HistoryInput::SetRetentionHeight(height));
-            outbox.push(Effect::Deliver(self.context.group, input));
+            outbox.push(Effect::Deliver(group, input));
         }
     }
 
-    fn check_audit_base(
+    /// It waits for a download of the newest state, because a peer keeps one file open for each replica.
+    fn fetch_audit_base(
         &mut self,
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> io::Result<Option<Timestamp>> {
-        let was_missing = self.audit_base.is_missing();
-        let deadline =
-            self.audit_base.check_files(&self.context, self.approved_retention_height, now)?;
-        if was_missing && !self.audit_base.is_missing() {
-            let input = ReplicaInput::History(HistoryInput::SetAuditBaseMissing(false));
-            outbox.push(Effect::Deliver(self.context.group, input));
+        if self.download.is_some() || !self.audit_base.is_missing() {
+            return Ok(None);
         }
-        Ok(deadline)
+        let has_space = (self.audit_base.download.as_ref())
+            .map_or(Ok(true), |download| self.has_space(download.manifest.count_bytes()))?;
+        let base = &mut self.audit_base;
+        base.download.take_if(|download| !has_space || download.has_failed(now, self.lost_peer));
+        let deadlines = [
+            base.continue_download(&self.published, now, outbox)?,
+            base.check_files(self.approved_height, now, outbox)?,
+        ];
+        Ok(deadlines.into_iter().flatten().min())
     }
 
     fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
@@ -277,7 +315,8 @@ impl CheckpointStage {
             let input = ReplicaInput::Ordering(OrderingInput::CheckpointRequested);
             outbox.push(Effect::Deliver(group, input));
         }
-        let create_server = || CheckpointServer::new(group, self.serve_bytes_per_second);
+        let create_server =
+            || CheckpointServer::new(self.context.clone(), self.serve_bytes_per_second);
         let server = self.follower_servers.entry(follower).or_insert_with(create_server);
         server.push_request(operator, message);
     }
@@ -285,7 +324,7 @@ impl CheckpointStage {
     fn report_status(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         if let Some(SignedManifest { manifest, .. }) = self.published.offers().first() {
             self.status.height = manifest.height;
-            self.status.size_bytes = manifest.part_sizes.iter().sum();
+            self.status.size_bytes = manifest.count_bytes();
         }
         self.status.is_downloading = self.download.is_some();
         self.reporter.report_status(self.status.clone(), now, |status| {
@@ -299,15 +338,15 @@ impl CheckpointStage {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> io::Result<Option<Timestamp>> {
+        self.apply_approval()?;
         let deadlines = [
             self.continue_download(now, outbox)?,
             self.write_snapshot(now)?,
-            self.check_audit_base(now, outbox)?,
+            self.fetch_audit_base(now, outbox)?,
             self.serve_peers(now, outbox),
             self.report_status(now, outbox),
         ];
-        let older_height = self.published.offers().last().map_or(0, |offer| offer.manifest.height);
-        self.report_retention_height(older_height, outbox);
+        self.report_to_history(outbox);
         let is_active = self.download.is_some()
             && self.first_download_at.is_some_and(|time| now < time + MAX_FETCH_SUSPENSION);
         if std::mem::replace(&mut self.is_download_reported, is_active) != is_active {
@@ -336,6 +375,10 @@ impl Stage for CheckpointStage {
                     outbox.push(Effect::Broadcast(self.context.group, message));
                 }
             }
+            CheckpointInput::SetApprovedHeight(height) => self.new_approved_height = Some(height),
+            CheckpointInput::Peer(_, CheckpointMessage::BaseRequest { .. })
+            | CheckpointInput::Follower(_, CheckpointMessage::BaseRequest { .. })
+                if self.audit_base.is_missing() => {}
             CheckpointInput::Peer(peer, message) => self.handle_message(peer, message, now),
             CheckpointInput::Follower(follower, message) => {
                 self.handle_follower_request(follower, &message, outbox);

@@ -9,7 +9,7 @@ use super::partial_snapshot::PartialSnapshot;
 use super::routing::{LaneIndex, RoutedBlock, ShardRouter};
 use super::shard_job::{JobResult, ShardJob, ShardTask, SharedExecution};
 use super::shard_output::ShardOutput;
-use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
+use super::{ApprovedHeights, ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
 use crate::verification::VerifiedBlock;
 use qcx_engine::{Recipients, ShardEngine, ShardSnapshot, StateTree, Venue};
@@ -49,6 +49,7 @@ pub struct GroupState {
     /// The number of installed snapshots.
     generation: u64,
     missing_rules: Option<MissingRules>,
+    pub(super) approved_heights: ApprovedHeights,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,7 +93,11 @@ impl GroupState {
         engines: Vec<(ShardEngine, StateTree)>,
     ) -> Self {
         let shards = Vec::from_iter(engines.iter().map(|(engine, _)| engine.shard()));
+        let mut approved_heights = ApprovedHeights::default();
+        approved_heights
+            .raise_heights(engines.iter().flat_map(|(engine, _)| engine.iter_released_prefixes()));
         Self {
+            approved_heights,
             venue: Venue::new(genesis),
             group,
             header: None,
@@ -210,6 +215,7 @@ impl GroupState {
         outputs.into_iter().for_each(|(index, output)| self.lanes[index].add_output(output));
         trees.into_iter().for_each(|(index, tree)| self.lanes[index].return_tree(tree));
         for (index, engine) in engines {
+            self.approved_heights.raise_heights(engine.iter_released_prefixes());
             self.lanes[index].return_engine(engine);
             self.skip_idle_blocks(index);
         }
@@ -370,6 +376,8 @@ impl GroupState {
         if actual != expected {
             return Err(SnapshotError::WrongStateRoot { expected, actual });
         }
+        let engines = lanes.iter().filter_map(Lane::get_engine);
+        self.approved_heights.raise_heights(engines.flat_map(ShardEngine::iter_released_prefixes));
         (self.header, self.lanes) = (Some(header), lanes);
         self.generation += 1;
         self.blocks.clear();

@@ -99,6 +99,8 @@ pub struct Execution {
     is_postponed: bool,
     has_published_keys: bool,
     reported_progress: Option<(Height, Height, Option<Timestamp>)>,
+    /// Of the latest `CheckpointInput::SetApprovedHeight`.
+    reported_approved_height: Height,
     status: ExecutionStatus,
     reporter: StatusReporter<ExecutionStatus>,
 }
@@ -144,6 +146,7 @@ impl Execution {
             is_postponed: false,
             has_published_keys: false,
             reported_progress: None,
+            reported_approved_height: 0,
             status: ExecutionStatus::default(),
             reporter: StatusReporter::default(),
             context,
@@ -175,6 +178,10 @@ impl Execution {
 
     pub(crate) fn set_final_state_missing(&mut self, is_missing: bool) {
         self.status.is_final_state_missing = is_missing;
+    }
+
+    pub(crate) fn approved_heights(&self) -> &ApprovedHeights {
+        &self.state.approved_heights
     }
 
     fn is_serving(&self) -> bool {
@@ -306,10 +313,14 @@ impl Execution {
                         self.notify_frontends(FrontendNotice::DestinationReady(report), outbox);
                     }
                 }
+                SourceRequest::PruneHistory(prefixes) => {
+                    self.state.approved_heights.raise_heights(prefixes)
+                }
                 SourceRequest::Lookup(_) | SourceRequest::StreamBlocks(_) => {
                     Caller { connection, call }.refuse_call(RefusalCause::Unavailable, outbox)
                 }
             },
+            SourceInput::Approved(prefixes) => self.state.approved_heights.raise_heights(prefixes),
             SourceInput::Encoded { connection, call, shard, bytes } => {
                 self.exports.add_encoding((connection, call), shard, bytes, outbox)
             }
@@ -586,6 +597,11 @@ impl Execution {
         if self.reported_progress.replace(progress) != Some(progress) {
             let input = OrderingInput::Executed { height, certified_height, deadline };
             self.deliver_input(ReplicaInput::Ordering(input), outbox);
+        }
+        let height = self.state.approved_heights.get_height(self.context.group);
+        if std::mem::replace(&mut self.reported_approved_height, height) != height {
+            let input = CheckpointInput::SetApprovedHeight(height);
+            self.deliver_input(ReplicaInput::Checkpoint(input), outbox);
         }
     }
 

@@ -12,6 +12,7 @@ use crate::execution::{
 };
 use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
+use crate::stage::StageReport;
 use crate::{Effect, Job, Outbox, ReplicaContext, ReplicaError, ReplicaInput, Stage};
 use qcx_engine::HistoryExtent;
 use qcx_protocol::message::{FeedRange, Lookup, RefusalCause};
@@ -46,6 +47,8 @@ pub struct DestinationExecution {
     is_final_state_stored: bool,
     /// By source group.
     links: BTreeMap<GroupId, SourceLink>,
+    /// The last value of `StageReport::AwaitingMove`.
+    is_reported_waiting: bool,
     has_started: bool,
 }
 
@@ -71,6 +74,7 @@ impl DestinationExecution {
             has_published_keys: false,
             is_final_state_stored: false,
             links: definition.list_sources().into_iter().map(create_link).collect(),
+            is_reported_waiting: false,
             has_started: false,
             context,
             config,
@@ -213,6 +217,17 @@ impl DestinationExecution {
         }
     }
 
+    /// Without a state, only the mirrors show that the shards still trade in their source groups.
+    fn report_waiting(&mut self, outbox: &mut Outbox) {
+        let mut mirrors = self.transfers.values().map(Transfer::get_mirror);
+        let is_waiting = self.execution.is_none()
+            && self.transfers.len() == self.links.len()
+            && mirrors.all(|mirror| mirror.is_some_and(Mirror::precedes_move));
+        if std::mem::replace(&mut self.is_reported_waiting, is_waiting) != is_waiting {
+            outbox.push(Effect::Report(self.context.group, StageReport::AwaitingMove(is_waiting)));
+        }
+    }
+
     fn start_execution(&mut self, state: GroupState, now: Timestamp, outbox: &mut Outbox) {
         let mut execution = Execution::from_state(self.context.clone(), self.config.clone(), state);
         for input in self.early_inputs.drain(..) {
@@ -295,6 +310,10 @@ impl DestinationExecution {
 
     fn handle_early_input(&mut self, input: ExecutionInput, now: Timestamp, outbox: &mut Outbox) {
         match input {
+            ExecutionInput::Source(SourceInput::Call {
+                request: SourceRequest::PruneHistory(_),
+                ..
+            }) => self.early_inputs.push(input),
             ExecutionInput::Read { connection, call, .. }
             | ExecutionInput::Lookup { connection, call, .. }
             | ExecutionInput::Source(SourceInput::Call { connection, call, .. }) => {
@@ -386,7 +405,7 @@ impl Stage for DestinationExecution {
     fn handle(&mut self, input: ExecutionInput, now: Timestamp, outbox: &mut Outbox) {
         let first_index = outbox.len();
         if let ExecutionInput::Disconnected(connection) = input {
-            self.links.values_mut().for_each(|link| link.remove_connection(connection));
+            self.links.values_mut().for_each(|link| link.remove_connection(connection, outbox));
         }
         match (input, &mut self.execution) {
             (ExecutionInput::Destination(input), _) => self.handle_own_input(input, now, outbox),
@@ -412,7 +431,13 @@ impl Stage for DestinationExecution {
             let input = ReplicaInput::Checkpoint(CheckpointInput::Fetch { committed_height: 0 });
             outbox.push(Effect::Deliver(self.context.group, input));
         }
-        self.links.values_mut().for_each(|link| link.send_lookups(outbox));
+        for link in self.links.values_mut() {
+            link.send_lookups(outbox);
+            if let Some(execution) = &self.execution {
+                link.send_approvals(execution.approved_heights(), outbox);
+            }
+        }
+        self.report_waiting(outbox);
         [deadline, transfer_deadline, self.checkpoint_fetch_at].into_iter().flatten().min()
     }
 }

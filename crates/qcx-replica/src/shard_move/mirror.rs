@@ -51,6 +51,7 @@ pub struct Mirror {
     /// Those that are loaded and that no job owns.
     shards: BTreeMap<ShardId, MirroredShard>,
     is_loaded: bool,
+    has_frozen_shard: bool,
     blocks: Vec<SourceBlock>,
     queued_request_count: usize,
     proofs: BTreeMap<ShardId, (SignedHeader, MerkleProof)>,
@@ -59,11 +60,24 @@ pub struct Mirror {
 impl Mirror {
     pub fn new(shard_count: usize) -> Self {
         let (shards, blocks, proofs) = Default::default();
-        Self { shard_count, shards, is_loaded: false, blocks, queued_request_count: 0, proofs }
+        Self {
+            shard_count,
+            shards,
+            is_loaded: false,
+            has_frozen_shard: false,
+            blocks,
+            queued_request_count: 0,
+            proofs,
+        }
     }
 
     pub fn is_loaded(&self) -> bool {
         self.is_loaded
+    }
+
+    /// Whether no shard has moved, as far as the source replica knows.
+    pub fn precedes_move(&self) -> bool {
+        self.is_loaded && !self.has_frozen_shard
     }
 
     /// Whether the group could start soon after a move.
@@ -94,6 +108,7 @@ impl Mirror {
     }
 
     pub fn add_progress(&mut self, progress: &mut MirrorProgress) {
+        self.has_frozen_shard |= progress.shards.iter().any(|shard| shard.engine.is_frozen());
         self.shards.extend(progress.shards.drain(..).map(|shard| (shard.engine.shard(), shard)));
         self.is_loaded |= self.is_idle();
     }

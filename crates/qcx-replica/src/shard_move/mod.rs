@@ -27,6 +27,8 @@ use qcx_protocol::{GroupId, ShardId};
 pub enum SourceInput {
     /// From a frontend, which has checked the operator's login.
     Call { connection: ConnectionId, call: CallId, request: SourceRequest },
+    /// From an added group of the same follower, in place of `SourceRequest::PruneHistory`.
+    Approved(Vec<qcx_protocol::event::HistoryPrefix>),
     /// From this stage's job: the reply to a `SourceRequest::Snapshot`.
     Encoded { connection: ConnectionId, call: CallId, shard: ShardId, bytes: Bytes },
 }

@@ -1,10 +1,14 @@
 //! The session of an added group's replica with its operator's replica of one source group.
+//!
+//! A follower has no session. It passes its clients' calls to its own replica of that group, which
+//! answers them directly.
 
-use super::DestinationInput;
-use crate::execution::ExecutionInput;
+use super::{DestinationInput, SourceInput};
+use crate::execution::{ApprovedHeights, ExecutionInput};
 use crate::reply_window::ReplyWindows;
 use crate::{Acknowledgement, ConnectionId, Effect, Outbox, ReplicaContext, ReplicaInput};
 use qcx_protocol::GroupId;
+use qcx_protocol::event::HistoryPrefix;
 use qcx_protocol::message::{
     CallId, ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause,
 };
@@ -22,6 +26,10 @@ pub struct SourceLink {
     context: ReplicaContext,
     source: GroupId,
     pub is_connected: bool,
+    /// Whether this is a follower that has the source group too.
+    is_local: bool,
+    /// Of the session's latest `SourceRequest::PruneHistory`.
+    sent_prefixes: Vec<HistoryPrefix>,
     /// No queue is empty. Connections take turns.
     queued_lookups: BTreeMap<ConnectionId, VecDeque<(CallId, Lookup)>>,
     queued_count: usize,
@@ -43,6 +51,8 @@ pub fn refuse_call(
 impl SourceLink {
     pub fn new(context: ReplicaContext, source: GroupId) -> Self {
         Self {
+            is_local: context.followed_groups.contains(&source),
+            sent_prefixes: Vec::new(),
             context,
             source,
             is_connected: false,
@@ -62,6 +72,11 @@ impl SourceLink {
         lookup: Lookup,
         outbox: &mut Outbox,
     ) {
+        if self.is_local {
+            let request = SourceRequest::Lookup(lookup);
+            let input = SourceInput::Call { connection, call, request };
+            return self.deliver_locally(ExecutionInput::Source(input), outbox);
+        }
         let own_count = self.queued_lookups.get(&connection).map_or(0, VecDeque::len);
         if own_count >= MAX_QUEUED_LOOKUPS_PER_CONNECTION
             || (own_count > 0 && self.queued_count >= MAX_QUEUED_LOOKUPS)
@@ -72,7 +87,31 @@ impl SourceLink {
         self.queued_count += 1;
     }
 
-    pub fn remove_connection(&mut self, connection: ConnectionId) {
+    fn deliver_locally(&self, input: ExecutionInput, outbox: &mut Outbox) {
+        outbox.push(Effect::Deliver(self.source, ReplicaInput::Execution(input)));
+    }
+
+    /// Sends the approvals again in each session, because the source replica may have a new disk.
+    pub fn send_approvals(&mut self, heights: &ApprovedHeights, outbox: &mut Outbox) {
+        let prefixes = heights.iter_prefixes(self.source);
+        if !(self.is_connected || self.is_local)
+            || prefixes.clone().eq(self.sent_prefixes.iter().copied())
+        {
+            return;
+        }
+        self.sent_prefixes = prefixes.collect();
+        if self.is_local {
+            let input = SourceInput::Approved(self.sent_prefixes.clone());
+            self.deliver_locally(ExecutionInput::Source(input), outbox);
+        } else {
+            self.send_call(SourceRequest::PruneHistory(self.sent_prefixes.clone()), outbox);
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId, outbox: &mut Outbox) {
+        if self.is_local {
+            self.deliver_locally(ExecutionInput::Disconnected(connection), outbox);
+        }
         self.queued_count -= self.queued_lookups.remove(&connection).map_or(0, |queue| queue.len());
         self.windows.remove_connection(connection);
         for caller in self.sent_lookups.values_mut() {
@@ -93,6 +132,7 @@ impl SourceLink {
         match message {
             NodeMessage::Welcome { challenge, .. } => {
                 self.is_connected = true;
+                self.sent_prefixes.clear();
                 let signature = self
                     .context
                     .sign(&LoginStatement { operator: self.context.operator, challenge });

@@ -7,6 +7,7 @@ use crate::harness::*;
 use crate::history::{resume_backfill, wait_for_status};
 use crate::reports::export_rows;
 use qcx_cluster::{Cluster, Node};
+use qcx_protocol::GroupId;
 use qcx_protocol::topology::FollowerAddress;
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
@@ -30,6 +31,17 @@ fn start_follower(workspace: &Workspace, cluster: &mut Cluster, settings: &str) 
     follower.start().unwrap();
     follower.wait_until_ready(TIMEOUT).unwrap();
     follower
+}
+
+/// Makes `follower` the only one in the clients' topology.
+fn list_follower(workspace: &Workspace, cluster: &mut Cluster, follower: &Node) {
+    let key = qcx_config::KeyFile::load(&workspace.get_path("follower.key")).unwrap();
+    cluster.topology.followers = vec![FollowerAddress {
+        groups: follower.info.groups.clone(),
+        client_address: follower.info.client_address.to_string(),
+        tls_key: key.public_key(),
+    }];
+    qcx_config::save_topology(&cluster.directory.join("topology.toml"), &cluster.topology).unwrap();
 }
 
 fn wait_for_height(node: &Node, height: &Value) -> Value {
@@ -138,13 +150,7 @@ fn clients_take_feeds_and_outcomes_from_a_follower_and_from_the_voters_while_it_
     let (workspace, mut cluster) = start_cluster();
     place_orders(&workspace, 1..4, false);
     let mut follower = start_follower(&workspace, &mut cluster, "sources = [0, 1, 2]");
-    let key = qcx_config::KeyFile::load(&workspace.get_path("follower.key")).unwrap();
-    cluster.topology.followers.push(FollowerAddress {
-        groups: follower.info.groups.clone(),
-        client_address: follower.info.client_address.to_string(),
-        tls_key: key.public_key(),
-    });
-    qcx_config::save_topology(&cluster.directory.join("topology.toml"), &cluster.topology).unwrap();
+    list_follower(&workspace, &mut cluster, &follower);
     let changes = workspace.start_stream("watch changes BTC-USD --from 1");
     let mut number = 3;
     (1..=number).for_each(|index| changes.assert_next(json!({"feed_index": index})));
@@ -292,25 +298,60 @@ fn follower_of_an_added_group_starts_from_a_copy_of_its_final_states() {
 }
 
 #[test]
-#[should_panic(expected = "the follower was not asked")]
-fn known_issue_outcome_that_only_a_follower_keeps_is_pruned_after_a_move() {
+fn outcome_that_only_a_follower_keeps_is_found_after_a_move() {
     let (workspace, mut cluster) = start_cluster();
-    let follower = start_follower(&workspace, &mut cluster, "sources = [0, 1, 2]");
+    let mut follower = start_follower(&workspace, &mut cluster, "sources = [0, 1, 2]");
     crate::retention::approve_retention_height(&workspace, &mut cluster);
     run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
     crate::retention::restart_nodes(&mut cluster.nodes);
-    let key = qcx_config::KeyFile::load(&workspace.get_path("follower.key")).unwrap();
-    cluster.topology.followers.push(FollowerAddress {
-        groups: follower.info.groups.clone(),
-        client_address: follower.info.client_address.to_string(),
-        tls_key: key.public_key(),
-    });
+    list_follower(&workspace, &mut cluster, &follower);
     crate::shard_move::start_cell(&workspace, &mut cluster, &[0]);
     workspace.run_command("admin move-shards");
     deposit_coin(&workspace);
-    let order = "order sell 0.01 BTC-USD -p 100 -a 1 --id 1";
+    // Without the added group, the follower cannot tell whether the key is still valid.
+    let order = "order sell 0.01 BTC-USD -p 100 -a 1 --id 1 --timeout 5s";
     let output = workspace.create_command(order).output().unwrap();
     let error = String::from_utf8(output.stderr).unwrap();
-    assert!(!error.contains("is pruned"), "the follower was not asked: {error}");
-    assert!(output.status.success(), "{error}");
+    assert!(output.status.code() == Some(4) && !error.contains("is pruned"), "{error}");
+
+    cluster.start().unwrap();
+    follower.stop().unwrap();
+    follower.info.groups.push(GroupId(20_000));
+    follower.override_config(&"groups = [0, 20000]".parse().unwrap()).unwrap();
+    list_follower(&workspace, &mut cluster, &follower);
+    let get_path = |node: &Node| node.data_directory().join("group-20000/00000000000000.state");
+    std::fs::create_dir(get_path(&follower).parent().unwrap()).unwrap();
+    std::fs::copy(get_path(&cluster.nodes[4]), get_path(&follower)).unwrap();
+    follower.start().unwrap();
+    follower.wait_until_ready(TIMEOUT).unwrap();
+    place_orders(&workspace, 1..4, true);
+    let changes = workspace.start_stream("watch changes BTC-USD --from 1");
+    (1..=20).for_each(|index| changes.assert_next(json!({"feed_index": index})));
+}
+
+#[test]
+fn followed_export_and_audit_fail_at_a_pruned_height() {
+    let (workspace, mut cluster) = start_cluster();
+    let config = format!("--config {}", cluster.nodes[0].config_path().display());
+    let commands = ["export operations --follow --interval 100ms -o stream", "audit --follow"];
+    let mut streams =
+        commands.map(|command| workspace.start_stream(&format!("{command} {config}")));
+    for stream in &streams {
+        stream.read_next();
+        stream.send_signal("STOP");
+    }
+    deposit_coin(&workspace);
+    crate::retention::restart_nodes(&mut cluster.nodes);
+    deposit_coin(&workspace);
+    crate::retention::restart_nodes(&mut cluster.nodes);
+    let height = crate::retention::deposit_until_checkpoints_follow(&workspace, &cluster.nodes);
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    wait_for_status(&cluster.nodes[0], |status| status["history"]["retention_height"] == height);
+    run_on_nodes(&workspace, &cluster.nodes[..1], "prune --delete");
+    for stream in &mut streams {
+        stream.send_signal("CONT");
+        wait_until("exit", || stream.poll_exit_code().is_some());
+        assert_eq!(stream.poll_exit_code(), Some(1));
+    }
+    workspace.assert_error(&format!("{} {config}", commands[0]), 1, "is pruned");
 }

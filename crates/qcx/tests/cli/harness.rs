@@ -131,7 +131,7 @@ impl Workspace {
         let mut output = BufReader::new(process.0.stdout.take().unwrap()).lines();
         let (sender, lines) = mpsc::channel();
         std::thread::spawn(move || output.try_for_each(|line| sender.send(line.unwrap())));
-        Stream { _process: process, lines }
+        Stream { process, lines }
     }
 }
 
@@ -145,14 +145,19 @@ impl Drop for ChildGuard {
 }
 
 pub struct Stream {
-    _process: ChildGuard,
+    process: ChildGuard,
     lines: mpsc::Receiver<String>,
 }
 
 impl Stream {
     pub fn send_signal(&self, name: &str) {
-        let command = format!("kill -s {name} {}", self._process.0.id());
+        let command = format!("kill -s {name} {}", self.process.0.id());
         assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+    }
+
+    /// Returns `None` while the process runs.
+    pub fn poll_exit_code(&mut self) -> Option<i32> {
+        self.process.0.try_wait().unwrap()?.code()
     }
 
     #[track_caller]

@@ -7,6 +7,7 @@ use crate::history::wait_for_status;
 use crate::reports::export_rows;
 use qcx_cluster::{Cluster, Node};
 use serde_json::{Value, json};
+use std::path::PathBuf;
 use std::time::Instant;
 
 const OLD_ORDER: &str = "order sell 0.01 BTC-USD -p 100 -a 1 --id 1";
@@ -15,6 +16,29 @@ const UNKNOWN_OUTCOME_CODE: i32 = 4;
 pub fn restart_nodes(nodes: &mut [Node]) {
     nodes.iter_mut().for_each(|node| node.restart().unwrap());
     nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
+}
+
+/// With only three nodes running, none becomes ready before all serve.
+fn restart_serving_nodes(nodes: &mut [Node]) {
+    nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    nodes.iter().for_each(|node| _ = wait_for_status(node, |status| status["is_serving"] == true));
+}
+
+/// Returns the height of a deposit, once both checkpoints of each of `nodes` are above it.
+pub fn deposit_until_checkpoints_follow(workspace: &Workspace, nodes: &[Node]) -> u64 {
+    let deposit_coin = || workspace.run_command("deposit 1 BTC -a 3")["height"].as_u64().unwrap();
+    let (height, deadline) = (deposit_coin(), Instant::now() + TIMEOUT);
+    let get_height =
+        |node| wait_for_status(node, Value::is_object)["checkpoints"]["height"].as_u64().unwrap();
+    let mut min_height = height;
+    for _ in 0..2 {
+        while nodes.iter().any(|node| get_height(node) <= min_height) {
+            assert!(Instant::now() < deadline, "no checkpoint follows height {min_height}");
+            deposit_coin();
+        }
+        min_height = nodes.iter().map(get_height).max().unwrap();
+    }
+    height
 }
 
 fn has_archived_all(node: &Node) -> bool {
@@ -125,8 +149,8 @@ fn files_that_return_from_cold_storage_are_served_again() {
     run_on_nodes(&workspace, &cluster.nodes[..1], "audit --from-height 1");
 }
 
-/// Replaces the disk and the archive of node 0, which then votes but is not ready.
-fn replace_disk_and_archive(workspace: &Workspace, cluster: &mut Cluster) -> String {
+/// Leaves node 0 stopped, with an empty disk and an empty archive.
+fn prune_and_replace_disk(workspace: &Workspace, cluster: &mut Cluster) {
     // A chain this short could otherwise be replayed from genesis.
     run_on_nodes(workspace, &cluster.nodes, "prune --delete");
     restart_nodes(&mut cluster.nodes);
@@ -135,6 +159,25 @@ fn replace_disk_and_archive(workspace: &Workspace, cluster: &mut Cluster) -> Str
     std::fs::create_dir(workspace.get_path("new-archive")).unwrap();
     let archive = format!("archive.location = {:?}", workspace.get_path("new-archive"));
     node.override_config(&archive.parse().unwrap()).unwrap();
+}
+
+fn list_archived_bases(workspace: &Workspace, cluster: &Cluster, operator: u8) -> Vec<PathBuf> {
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    let archive = workspace.get_path(&format!("archive/{cluster_id}/operator-{operator}/group-0"));
+    let paths = archive.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.to_string_lossy().ends_with(".retained")).collect()
+}
+
+/// Replaces the disk and the archive of node 0, which then votes but is not ready, because only one
+/// peer can read its retained checkpoint.
+fn replace_disk_and_archive(workspace: &Workspace, cluster: &mut Cluster) -> String {
+    prune_and_replace_disk(workspace, cluster);
+    for path in
+        [2, 3].into_iter().flat_map(|operator| list_archived_bases(workspace, cluster, operator))
+    {
+        std::fs::write(&path, vec![1; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+    let node = &mut cluster.nodes[0];
     for _ in 0..2 {
         node.stop().and_then(|()| node.start()).unwrap();
         wait_for_status(node, |status| {
@@ -164,13 +207,11 @@ fn replaced_disk_is_incomplete_until_it_has_a_verified_retained_checkpoint() {
     let notice = String::from_utf8(output.stderr).unwrap();
     assert!(notice.contains(&format!("the heights {height} to")), "{notice}");
 
-    let cluster_id = cluster.genesis.compute_cluster_id();
-    let archive = workspace.get_path(&format!("archive/{cluster_id}/operator-1/group-0"));
-    let mut names = archive.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
-    let name = names.find(|name| name.to_string_lossy().ends_with(".retained")).unwrap();
-    let mut bytes = std::fs::read(archive.join(&name)).unwrap();
+    let source_path = list_archived_bases(&workspace, &cluster, 1).remove(0);
+    let (name, mut bytes) =
+        (source_path.file_name().unwrap(), std::fs::read(&source_path).unwrap());
     let node = &mut cluster.nodes[0];
-    let path = node.data_directory().join("group-0").join(&name);
+    let path = node.data_directory().join("group-0").join(name);
     bytes[100] ^= 1;
     std::fs::write(&path, &bytes).unwrap();
     std::thread::sleep(std::time::Duration::from_secs(5));
@@ -211,19 +252,94 @@ fn audit_starts_above_a_gap_below_the_retention_height() {
 }
 
 #[test]
-#[should_panic(expected = "no node has adopted the retention height")]
-fn known_issue_full_disks_adopt_no_retention_height() {
-    let mut workspace = Workspace::start_funded_cluster();
-    let mut cluster = workspace.cluster.take().unwrap();
-    let full_disk = format!("replica.history.min_free_bytes = {}", i64::MAX).parse().unwrap();
+fn full_disks_adopt_the_retention_height_without_a_checkpoint() {
+    let (workspace, mut cluster) = start_cluster();
+    place_orders(&workspace, 1..4, false);
+    restart_nodes(&mut cluster.nodes);
+    let height = deposit_until_checkpoints_follow(&workspace, &cluster.nodes);
     cluster.stop().unwrap();
-    cluster.nodes.iter().try_for_each(|node| node.override_config(&full_disk)).unwrap();
+    for stage in ["history", "checkpoints"] {
+        let full_disk = format!("replica.{stage}.min_free_bytes = {}", i64::MAX).parse().unwrap();
+        cluster.nodes.iter().try_for_each(|node| node.override_config(&full_disk)).unwrap();
+    }
     cluster.start().unwrap();
-    workspace.run_command("admin prune-history 0 --below-height 2");
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let summary = run_on_nodes(&workspace, &cluster.nodes, "prune");
-    assert_eq!(
-        summary["groups"][0]["retention_height"], 2,
-        "no node has adopted the retention height"
-    );
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    for node in &cluster.nodes {
+        let status =
+            wait_for_status(node, |status| status["history"]["retention_height"] == height);
+        assert_includes(
+            &status,
+            json!({"state": "disk_full", "checkpoints": {"written_count": 0}}),
+        );
+    }
+    let summary = run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
+    assert_ne!(summary["groups"][0]["file_count"], 0);
+}
+
+#[test]
+fn node_that_is_paused_across_a_prune_fetches_a_retained_checkpoint() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.nodes[3].pause().unwrap();
+    place_orders(&workspace, 1..20, false);
+    restart_serving_nodes(&mut cluster.nodes[..3]);
+    let height = deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
+    deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
+    run_on_nodes(&workspace, &cluster.nodes[..3], "prune --delete");
+    restart_serving_nodes(&mut cluster.nodes[..3]);
+    cluster.nodes[3].resume().unwrap();
+    wait_for_status(&cluster.nodes[3], |status| {
+        status["history"]["retention_height"] == height && status["is_ready"] == true
+    });
+    let [own, expected] = [3, 0].map(|index| {
+        let report = run_on_nodes(&workspace, &cluster.nodes[index..=index], "audit");
+        report["groups"][0]["start_height"].as_u64().unwrap()
+    });
+    assert!(own == expected && own >= height, "{own} and {expected}, above {height}");
+}
+
+#[test]
+fn replaced_disk_fetches_a_retained_checkpoint_from_the_archives_of_its_peers() {
+    let (workspace, mut cluster) = start_cluster();
+    approve_retention_height(&workspace, &mut cluster);
+    prune_and_replace_disk(&workspace, &mut cluster);
+    cluster.nodes[0].start().unwrap();
+    cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
+    let [own, expected] = [0, 1].map(|index| {
+        run_on_nodes(&workspace, &cluster.nodes[index..=index], "audit")["groups"][0]["start_height"].take()
+    });
+    assert_eq!(own, expected);
+}
+
+#[test]
+fn emptied_groups_are_pruned_through_the_group_that_has_their_shards() {
+    let (workspace, mut cluster) = start_cluster();
+    place_orders(&workspace, 1..2, false);
+    let mut heights = Vec::new();
+    for first_index in [0, 4] {
+        restart_nodes(&mut cluster.nodes[first_index..]);
+        heights.push(deposit_until_checkpoints_follow(&workspace, &cluster.nodes[first_index..]));
+        crate::shard_move::start_cell(&workspace, &mut cluster, &[0, 1]);
+        workspace.run_command("admin move-shards");
+        cluster.start().unwrap();
+    }
+    // This node misses the approval.
+    cluster.nodes[3].kill().unwrap();
+    for (group, height) in [0, 20_000].into_iter().zip(&heights) {
+        workspace.run_command(&format!("admin prune-history {group} --below-height {height}"));
+    }
+    cluster.start().unwrap();
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        let expected = heights.get(index / 4).unwrap_or(&1);
+        wait_for_status(node, |status| status["history"]["retention_height"] == *expected);
+    }
+    run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
+    restart_nodes(&mut cluster.nodes[..4]);
+    cluster.nodes[0].wipe().unwrap();
+    cluster.nodes[0].start().unwrap();
+    wait_for_status(&cluster.nodes[0], |status| {
+        status["history"]["retention_height"] == heights[0] && status["is_ready"] == true
+    });
+    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
 }

@@ -461,6 +461,34 @@ fn one_plan_starts_two_cells_and_another_returns_their_shards_to_the_first_nodes
 }
 
 #[test]
+fn node_that_gains_a_group_is_ready_until_the_move_and_then_needs_that_group() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    let group = cluster.define_group(vec![ShardId(0)]).unwrap();
+    (0..4).for_each(|index| cluster.add_replica(index, group).unwrap());
+    cluster.nodes.iter_mut().try_for_each(Node::reload_topology).unwrap();
+    for index in 0..4 {
+        cluster.nodes[index].stop().unwrap();
+        run_on_nodes(&workspace, &cluster.nodes[index..=index], "init --new-group");
+        cluster.nodes[index].start().unwrap();
+        cluster.nodes[index].wait_until_ready(TIMEOUT).unwrap();
+    }
+    workspace.run_command("admin move-shards");
+    assert_eq!(get_receipt_group(&workspace, SELL_ORDER), 20_000);
+
+    // Node 0 loses the group's directory, and needs all three peers to vote there again.
+    cluster.nodes[0].stop().unwrap();
+    std::fs::remove_dir_all(cluster.nodes[0].data_directory().join("group-20000")).unwrap();
+    cluster.nodes[3].kill().unwrap();
+    cluster.nodes[0].start().unwrap();
+    wait_for_status(&cluster.nodes[0], |status| status.is_ready);
+    for _ in 0..50 {
+        assert!(!cluster.nodes[0].is_ready());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
 fn node_refuses_a_topology_that_changes_a_started_group() {
     let mut workspace = Workspace::start_funded_cluster();
     let mut cluster = workspace.cluster.take().unwrap();

@@ -3,36 +3,45 @@
 use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use qcx_client::Wait;
 use qcx_protocol::event::{Action, HistoryPrefix};
-use qcx_protocol::{GroupId, Height};
+use qcx_protocol::{GroupId, Height, ShardId};
 
-/// The event must execute in a shard that is still in `group`.
+/// The event executes in a shard of `group`. If all have moved away, it executes in one of them,
+/// whose replicas pass it on to `group`.
 pub fn propose_pruning(
     session: &Session,
     group: GroupId,
     end_height: Height,
     proposal: &ProposalArguments,
 ) -> Result<Report> {
-    let client = &session.client;
-    for shard in (0..client.genesis().shard_groups.len() as u16).map(qcx_protocol::ShardId) {
-        let is_in_group = || {
-            let groups = client.get_status().wait()?.shard_groups;
-            anyhow::Ok(groups[usize::from(shard.0)] == group)
-        };
+    let (client, topology) = (&session.client, session.context.load_topology()?);
+    let definitions =
+        topology.define_groups(session.genesis()).context("topology.toml is invalid")?;
+    let definition = definitions.iter().find(|definition| definition.group == group);
+    let shards = match definition {
+        Some(definition) => definition.iter_shards().collect(),
+        None => session.genesis().list_shards(group),
+    };
+    // The file may predate an added group, so that `shards` are only the possible ones.
+    let has_exact_shards = definition.is_some() || !group.is_added();
+    let get_group =
+        |shard: ShardId| anyhow::Ok(client.get_status().wait()?.shard_groups[usize::from(shard.0)]);
+    let mut selected_shard = None;
+    for shard in shards {
         // The client learns of a move when it first reads the shard.
-        if !client.genesis().list_groups().contains(&group) || is_in_group()? {
-            let height = session.read_shard(shard, || client.get_markets(shard))?.height;
-            if is_in_group()? {
-                ensure!(
-                    end_height <= height,
-                    "--below-height exceeds the group's height, {height}"
-                );
-                let action = Action::PruneHistory(HistoryPrefix { group, end_height });
-                return proposal.propose_action(session, shard, super::VENUE_ACCOUNT, action);
-            }
+        let height = session.read_shard(shard, || client.get_markets(shard))?.height;
+        let current_group = get_group(shard)?;
+        if current_group == group {
+            ensure!(end_height <= height, "--below-height exceeds the group's height, {height}");
+            selected_shard = Some(shard);
+            break;
+        } else if current_group > group && has_exact_shards {
+            selected_shard.get_or_insert(shard);
         }
     }
-    bail!("no shard is in group {group}")
+    let shard = selected_shard.with_context(|| format!("no shard is in group {group}"))?;
+    let action = Action::PruneHistory(HistoryPrefix { group, end_height });
+    proposal.propose_action(session, shard, super::VENUE_ACCOUNT, action)
 }
