@@ -336,6 +336,7 @@ fn gateway_benchmark_runs_each_measurement() {
     for (options, row_count) in [
         ("--rtt-ms 2", 4),
         ("--race-ms 5 --interfaces websocket", 1),
+        ("--cancel-all 1500 --interfaces fix", 1),
         ("--subscribers 20 --levels 5 --interval-ms 100", 1),
     ] {
         let table = lab.run_command(&format!("{common} {options}"));

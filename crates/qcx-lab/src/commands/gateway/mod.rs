@@ -1,5 +1,6 @@
 //! Sends the same events through each interface of a gateway process, and through the SDK.
 
+mod cancellation;
 mod connections;
 pub mod fixture;
 mod load;
@@ -49,6 +50,10 @@ pub struct Arguments {
     /// replace this many milliseconds earlier
     #[arg(long = "race-ms", value_delimiter = ',', conflicts_with = "subscriber_count")]
     taker_delays_ms: Vec<u16>,
+    /// Instead of latency, let the first account place this many orders and cancel them at once, and
+    /// show the longest wait of the other accounts in the next --seconds
+    #[arg(long = "cancel-all", value_name = "N", conflicts_with_all = ["subscriber_count", "taker_delays_ms"])]
+    cancelled_order_count: Option<NonZeroU32>,
     #[arg(long, value_delimiter = ',', default_value = "sdk,rest,websocket,fix")]
     interfaces: Vec<Interface>,
     /// Use the running nodes of this `qcx cluster up` directory, which may be on other machines
@@ -82,6 +87,8 @@ async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let benchmark = Benchmark::start(arguments).await?;
     if arguments.subscribers.subscriber_count.is_some() {
         benchmark.measure_subscribers().await
+    } else if let Some(order_count) = arguments.cancelled_order_count {
+        benchmark.measure_cancellations(order_count.get()).await
     } else if arguments.taker_delays_ms.is_empty() {
         benchmark.measure_interfaces().await
     } else {
