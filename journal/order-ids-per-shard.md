@@ -54,6 +54,10 @@ A test that stalls the parts in a proxy found no part there. All steps now enter
 A record of real processes once showed parts of a retransmitted mass cancel up to 0.2 s after its end marker. A part was sent after a read of the feed without the marker, and nothing
 stopped it on its way. Under rules version 5, the start marker and each part are now `unless_tagged` with the end marker's ID, so the shard decides. A simulated test delays one part by 0.5 s.
 
+Another record showed a count of 0 for an ID that had cancelled orders. An attempt whose parts had expired took "no open orders" as final, while a new order and the parts of a repetition
+were in flight before its end marker. An attempt now ends only once each part has executed or has failed permanently, so the recorded count covers every part. Otherwise the client must repeat it.
+The test "a mass cancel that timed out gets a final answer" had expected the unsafe success in two places. It now expects the request to repeat there, and then the same report.
+
 One case remains. A shard that the account joins after the report has no marker. If a gateway with an empty cache cannot read any earlier shard, the repetition
 equals a new request there and executes. Waiting for those shards would keep a mass cancel from working during a stall, when it matters most.
 

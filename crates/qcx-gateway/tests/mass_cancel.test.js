@@ -108,6 +108,24 @@ test("a lagging gateway repeats no part of a mass cancel that has ended", async 
   assert.equal(await countOrders(venue), 1);
 });
 
+test("a mass cancel whose parts have expired records no count", async (context) => {
+  const venue = await Venue.start(context);
+  const stalled = await addProxiedGateway(
+    context,
+    venue,
+    applySettings({ request_timeout_ms: 2000 }),
+  );
+  await waitUntil(async () => (await stalled.sendRequest(SELLER, "GET", "orders")).orders);
+  const client = await logOn(stalled);
+  stalled.proxy.setState("stalled");
+  await cancelAllPairs(client, "all", "35=j|380=4");
+  stalled.proxy.setState("open");
+  // The parts of a repetition could precede this attempt's end marker, and cancel a new order.
+  await client.assertAnswers("35=j|380=4");
+  await placeAsk(venue, "later", 0);
+  await cancelAllPairs(await logOn(venue), "all", "35=r|531=7|533=1");
+});
+
 test("a mass cancel counts once against the rate limit", async (context) => {
   const venue = await Venue.start(context);
   for (const asset of ["BTC", "ETH", "SOL"]) {

@@ -25,7 +25,9 @@ test("a mass cancel that timed out gets a final answer", async (context) => {
   const reject = await cancelDuringStall("first", "35=j|380=4");
   assert.match(reject[58], /^orders may remain in BTC-USD; .*the request expired.*repeat/);
   await client.assertExchange("q", "11=first|530=7", "35=r|531=7|533=1");
-  await cancelDuringStall("second", "35=r|531=7|533=0");
+  const emptyReject = await cancelDuringStall("second", "35=j|380=4");
+  assert.match(emptyReject[58], /^the outcome is unknown .*the request expired.*repeat/);
+  await client.assertExchange("q", "11=second|530=7", "35=r|531=7|533=0");
 
   // This stall ends after the deadline, and normally before the BusinessMessageReject.
   const other = new FixClient(venue, BUYER);
@@ -37,6 +39,8 @@ test("a mass cancel that timed out gets a final answer", async (context) => {
   other.sendMessage("q", "11=second|530=7");
   await sleep(8500);
   venue.proxy.setState("open");
+  await waitUntil(() => received.includes("the request expired"));
+  other.sendMessage("q", "11=second|530=7");
   await waitUntil(() => received.includes("531=7"));
 
   await direct.placeOrder("later", "sell", "100", "1");

@@ -89,13 +89,17 @@ struct MassCancel {
 struct RemainingPairs {
     names: BTreeSet<String>,
     cause: Option<String>,
-    /// Whether a repetition can cancel some of those orders.
+    /// Whether a repetition can execute a further part.
     is_transient: bool,
 }
 
 impl RemainingPairs {
     fn add_pair(&mut self, name: &str, cause: &str, is_transient: bool) {
         self.names.insert(name.to_owned());
+        self.add_cause(name, cause, is_transient);
+    }
+
+    fn add_cause(&mut self, name: &str, cause: &str, is_transient: bool) {
         self.cause.get_or_insert_with(|| format!("{name}: {cause}"));
         self.is_transient |= is_transient;
     }
@@ -371,13 +375,17 @@ impl MassCancel {
                 Err(error) if part.has_executed() => {
                     remaining.add_pair(name, &error.message, false);
                 }
-                Err(error) if has_orders || !is_cache_current(part) => {
+                Err(error) => {
                     let error = start.result.as_ref().err().unwrap_or(error);
-                    let is_permanent =
-                        start.has_permanent_failure() || part.has_permanent_failure();
-                    remaining.add_pair(name, &error.message, !is_permanent);
+                    let is_transient =
+                        !start.has_permanent_failure() && !part.has_permanent_failure();
+                    if has_orders || !is_cache_current(part) {
+                        remaining.add_pair(name, &error.message, is_transient);
+                    } else if is_transient {
+                        // A new order and a repetition's part can be in flight before the end marker.
+                        remaining.add_cause(name, &error.message, true);
+                    }
                 }
-                Err(_) => {}
             }
         }
         // A further part would execute after the client's later requests.
