@@ -135,7 +135,18 @@ If an earlier version of the request can still execute, the SDK ignores the skip
 **A stalled source** gives no proof, so the order is not sent. That also holds if the stalled shard has nothing, because the custodians can register an account in any shard.
 
 **A market buy** was priced on the account's own asks, with which it never trades, and so ran out of funds behind them. The client now subtracts its open orders from the depth.
-Two clients' market buys still move the price for each other, like any other trader's, and the margin of 1% is all that covers it.
+Two clients' market buys still move the price for each other, like any other trader's, and the margin of 1% is all that covers it. With ten buys of one lot on each of two gateways, all 400 filled at 0.1% and 0.5% between
+the levels. At 3% and 20%, and spread over 0.4 s instead of 0.1 s, 18 of 400 were cancelled. A bound on the account's base balance in the guard would detect those, but whoever fills a resting bid of the account could then force a skip.
+
+**Results,** from model-run scripts on real processes at a load average of about 150, with funds that often did not pay for all orders:
+
+| run | before | after |
+| --- | --- | --- |
+| Ten orders on two gateways at once, 20 accounts | 8 with a rejection, 9 with a surplus | 0 and 0 |
+| Overlapping WebSocket bursts on two gateways, 32 accounts, with paused nodes or a killed gateway | not run | No payable order was rejected. One account moved 100 of 10,000 for an order that then lost the last funds to another. |
+| Funded orders and replaces from three Python clients, 36 accounts, with paused nodes | not run | No payable order was rejected, no call passed another, and no surplus moved. |
+
+**Cost.** In the SDKs, a call that follows a funded order waits one more round trip, for its receipt. A batch of market buys also reads the account's open orders. Neither was timed.
 
 ## Completion after a gateway's start
 
