@@ -77,6 +77,8 @@ pub enum Strategy {
     WithholdShares,
     /// Reorders, and logs half of all requests at time 0, ahead of the requests that they wait for
     SplitChains,
+    /// Logs half of the requests, so that each is relayed before its predecessor arrives
+    OmitPredecessors,
     /// Tells one peer that every sealed request is void, and sends the others random shares
     FalseShares,
     /// Logs copies of the sealed requests of account 1, with a false signature or one false tag
@@ -222,6 +224,7 @@ impl Strategy {
                 FalseLog::new(favor_colluding_accounts),
                 FalseShares::Withheld
             ],
+            Self::OmitPredecessors => box_all![FalseLog::new(omit_predecessors)],
             Self::SplitChains => box_all![OmittedLogs::Victim, FalseLog::new(split_chains)],
             Self::FalseShares => box_all![FalseShares::Objections],
             Self::CopyCiphertexts => box_all![SealCopies::Altered],

@@ -2,6 +2,7 @@
 
 use qcx_adversary::*;
 use qcx_client::{OperatorSet, SubmitOptions};
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::event::Action;
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::{AccountId, PairId, ShardId};
@@ -59,30 +60,25 @@ fn racer_wins_every_unsealed_race_and_no_sealed_one() -> TestResult {
     check_races_fail(Strategy::WithholdShares, &["withheld shares", "false timestamps"]).map(drop)
 }
 
-fn race_split_chains() -> TestResult<RaceResult> {
+#[test]
+fn false_timestamps_open_no_chained_order_before_its_predecessor() -> TestResult {
     let mut experiment = start_attack(Strategy::SplitChains, true)?;
     let delays = [500, 20_000, 40_000, 50].map(Duration::from_micros);
     experiment.simulation.set_client_delays(TRADER_CLIENT, Some(delays));
-    let result = experiment.run_races(500, 2000.0)?;
-    finish_attack(experiment, &["false timestamps"]).map(|_| result)
+    let previous_count = RarePath::RequestWaitsForPredecessor.get_count();
+    assert_eq!(experiment.run_races(500, 2000.0)?, RaceResult { race_count: 500, ..NO_WIN });
+    assert!(RarePath::RequestWaitsForPredecessor.get_count() > previous_count);
+    finish_attack(experiment, &["false timestamps"]).map(drop)
 }
 
-/// The honest replicas hold the predecessor by the time that its successor opens.
+/// The honest replicas fetch an order from the operator's log long before its predecessor reaches them.
 #[test]
-fn order_that_overtakes_its_predecessor_loses_no_race() -> TestResult {
-    let result = race_split_chains()?;
-    assert_eq!((result.race_count, result.win_count), (500, 0));
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "the operator has read orders before their blocks")]
-fn known_issue_operator_can_open_a_chained_order_before_its_predecessor() {
-    let result = race_split_chains().unwrap();
-    assert!(
-        result.early_count == 0,
-        "the operator has read orders before their blocks: {result:?}"
-    );
+fn relayed_order_is_not_opened_before_a_predecessor_that_the_operator_omits() -> TestResult {
+    let mut experiment = start_attack(Strategy::OmitPredecessors, true)?;
+    let delays = [40_000, 40_500, 41_000, 50].map(Duration::from_micros);
+    experiment.simulation.set_client_delays(TRADER_CLIENT, Some(delays));
+    assert_eq!(experiment.run_races(RACE_COUNT, 500.0)?, NO_WIN);
+    finish_attack(experiment, &["omitted predecessors"]).map(drop)
 }
 
 #[test]

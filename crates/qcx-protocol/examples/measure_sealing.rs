@@ -59,6 +59,7 @@ fn main() {
             routing_shard: ShardId(0),
             is_declared: false,
             has_key_checks: false,
+            predecessor: None,
             min_padded_bytes: 14 + 32 * event_count as usize,
         };
         let sign_request =

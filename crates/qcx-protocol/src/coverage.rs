@@ -58,6 +58,8 @@ define_rare_paths! {
     BlockOpenedWithHeader,
     /// A seat's new holder gets a pair key of its predecessor.
     PairKeyHandedOver,
+    /// The merge raises a sealed request's fair time because of its predecessor.
+    RequestWaitsForPredecessor,
 }
 
 thread_local! {

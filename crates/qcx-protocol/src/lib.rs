@@ -61,6 +61,6 @@ pub use request_buffer::{RequestBuffer, UnhashedRequest, compact_requests};
 pub use request_format::{PartSummary, RequestClass, RequestError, RequestHeader};
 pub use request_part::{PartBuffer, RequestPart};
 pub use signature::{PublicKey, SecretKey, Signature};
-pub use signed_request::SignedRequest;
+pub use signed_request::{RequestKey, SignedRequest};
 pub use time::Timestamp;
 pub use wide_amount::WideAmount;

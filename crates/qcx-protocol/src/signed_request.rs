@@ -10,6 +10,7 @@ use crate::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use std::cell::RefCell;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const PREFETCHED_PART_BYTES: usize = 128;
 
@@ -24,6 +25,35 @@ thread_local! {
 /// larger, so only the thread that executes a part decodes and holds them.
 #[derive(Clone)]
 pub struct SignedRequest(pub(crate) RequestSlot);
+
+/// Identifies a request in the logs. A false `expires_at` makes a different key.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+)]
+#[repr(C)]
+pub struct RequestKey {
+    pub digest: Digest,
+    pub expires_at: Timestamp,
+}
+
+impl From<&SignedRequest> for RequestKey {
+    #[inline]
+    fn from(request: &SignedRequest) -> Self {
+        Self { digest: request.digest(), expires_at: request.expires_at }
+    }
+}
 
 impl SignedRequest {
     pub fn sign(

@@ -104,8 +104,9 @@ impl<K: Eq + Hash, V> ArrivalMap<K, V> {
         matches!(self.slots.get(index), Some(Some((other, _))) if other == key)
     }
 
+    /// Without a removal since the last `retain`, this is the index in `iter`.
     #[inline]
-    fn find_slot(&self, key: &K) -> Option<usize> {
+    pub(crate) fn find_slot(&self, key: &K) -> Option<usize> {
         self.probe_buckets(self.hasher.hash_one(key), |_, index| self.has_key_at(index, key)).1
     }
 

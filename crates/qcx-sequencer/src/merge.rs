@@ -7,9 +7,13 @@
 //!
 //! A leader that omits a prompt log could still give A a stalled replica's timestamp. So the horizon
 //! waits one block for the fourth log, if that log can lower a fair time by `MIN_AWAITED_DECREASE`.
+//!
+//! `links` raises the timestamps of a sealed request to the fair time of its predecessor.
 
+mod links;
 mod preview;
 
+pub use links::{MAX_PREDECESSOR_WAIT, PendingLinks};
 pub use preview::Preview;
 
 use crate::tombstones::Tombstones;
@@ -46,6 +50,9 @@ pub struct Sequencer {
     #[serde(serialize_with = "serialize_pending", deserialize_with = "deserialize_pending")]
     pending: PendingRequests,
     tombstones: Tombstones,
+    /// A checkpoint has them after the fields of release 0.3.0.
+    #[serde(skip)]
+    pub links: PendingLinks,
 }
 
 fn deserialize_pending<'de, D: Deserializer<'de>>(
@@ -98,6 +105,10 @@ impl Sequencer {
         key.expires_at < self.horizon || self.tombstones.contains(key)
     }
 
+    fn is_settled_with(&self, key: &RequestKey, other_tombstones: &[&Tombstones]) -> bool {
+        self.is_settled(key) || other_tombstones.iter().any(|tombstones| tombstones.contains(key))
+    }
+
     /// Loads what `is_settled` will read for `keys`.
     pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
         self.tombstones.prefetch_keys(keys);
@@ -113,7 +124,7 @@ impl Sequencer {
         self.iter_due_keys(LATEST)
     }
 
-    /// The requests that a horizon of `time` would sequence.
+    /// The requests that a horizon of `time` would sequence, unless they wait for a predecessor.
     pub fn iter_due_keys(&self, time: Timestamp) -> impl Iterator<Item = RequestKey> {
         let pending = self.pending.iter();
         pending
@@ -171,19 +182,18 @@ impl Sequencer {
         let largest_tombstones = other_tombstones.first().copied().unwrap_or(&self.tombstones);
         largest_tombstones.prefetch_keys(new_entries.iter().map(|entry| entry.key));
         for entry in new_entries {
-            if !self.is_settled(&entry.key)
-                && !other_tombstones.iter().any(|tombstones| tombstones.contains(&entry.key))
-            {
+            if !self.is_settled_with(&entry.key, other_tombstones) {
                 record_time(self.pending.get_or_insert_with(entry.key, || [ABSENT; _]), entry);
             }
         }
+        self.apply_links(author, segment, other_tombstones);
         // A watermark may decrease, so that a seat recovers from a Byzantine replica's far-future value.
         self.watermarks[author.index()] = segment.watermark().min(LATEST);
     }
 
     /// Forgets the timestamps of the unsequenced requests. Logs can hold those requests again.
     pub fn discard_pending_requests(&mut self) {
-        self.pending = Default::default();
+        (self.pending, self.links) = Default::default();
     }
 
     /// Ends a block: advances the horizon and returns the sequenced requests in execution order.
@@ -202,8 +212,10 @@ impl Sequencer {
         let mut sequenced = Vec::new();
         let mut next_deadline = Timestamp::MAX;
         let mut max_awaited_time = Timestamp::ZERO;
+        let delayed_times = self.links.resolve(&self.pending, complete_until, horizon);
         self.pending.retain(|key, timestamps| {
-            let fair_time = select_second_smallest(*timestamps);
+            let logged_time = select_second_smallest(*timestamps);
+            let fair_time = delayed_times.get(key).copied().unwrap_or(logged_time);
             if fair_time <= complete_until {
                 sequenced.push((fair_time, *key));
                 return false;
@@ -213,7 +225,8 @@ impl Sequencer {
                 let expiry = Timestamp(key.expires_at.0.saturating_add(1));
                 next_deadline = next_deadline.min(fair_time).min(expiry);
                 if timestamps.iter().filter(|&&timestamp| timestamp == ABSENT).count() <= 1 {
-                    max_awaited_time = max_awaited_time.max(fair_time.min(expiry));
+                    // With `fair_time`, a client could advance the clocks by withholding a predecessor.
+                    max_awaited_time = max_awaited_time.max(logged_time.min(expiry));
                 }
             }
             is_live

@@ -12,13 +12,27 @@ struct SealedSegment {
     sealed_at: Timestamp,
 }
 
+/// What a log publishes about a request, besides its timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoggedRequest {
+    pub key: RequestKey,
+    pub size: RequestSize,
+    pub predecessor: Option<RequestKey>,
+}
+
+impl From<RequestKey> for LoggedRequest {
+    fn from(key: RequestKey) -> Self {
+        Self { key, size: RequestSize::MIN, predecessor: None }
+    }
+}
+
 #[derive(Debug)]
 pub struct OwnLog {
     incarnation: u64,
     /// Precedes `segments`. It is committed, or was certified when the incarnation was opened.
     base_tip: LogTip,
     segments: VecDeque<SealedSegment>,
-    unsealed: Vec<(Entry, RequestSize)>,
+    unsealed: Vec<(LoggedRequest, Timestamp)>,
     complete_until: Timestamp,
     /// While set, a log that may exceed one block publishes a watermark of 0, which is always true.
     pub is_stalled: bool,
@@ -65,14 +79,14 @@ impl OwnLog {
         self.segments.len() < MAX_UNCOMMITTED_SEGMENTS
     }
 
-    pub fn append_entry(&mut self, key: RequestKey, size: RequestSize, timestamp: Timestamp) {
+    pub fn append_entry(&mut self, request: LoggedRequest, timestamp: Timestamp) {
         let timestamp = timestamp.max(Timestamp(self.complete_until.0.saturating_add(1)));
-        self.unsealed.push((Entry { key, timestamp }, size));
+        self.unsealed.push((request, timestamp));
     }
 
     /// Removes the unsealed entries whose requests expire before `min_expiry`.
     pub fn remove_expired_entries(&mut self, min_expiry: Timestamp) {
-        self.unsealed.retain(|(entry, _)| entry.key.expires_at >= min_expiry);
+        self.unsealed.retain(|(request, _)| request.key.expires_at >= min_expiry);
     }
 
     /// Seals the next segment. Every request received up to `complete_until` has been appended.
@@ -84,14 +98,21 @@ impl OwnLog {
         sign_tip: impl FnOnce(LogTip) -> Signature,
     ) -> SignedSegment {
         let entry_count = self.unsealed.len().min(MAX_SEGMENT_ENTRIES);
-        let (entries, request_sizes) = self.unsealed.drain(..entry_count).collect();
-        let limits = self.unsealed.iter().map(|(entry, _)| Timestamp(entry.timestamp.0 - 1));
+        let mut links = Vec::new();
+        let records = self.unsealed.drain(..entry_count).zip(0..).map(|(unsealed, entry_index)| {
+            let (LoggedRequest { key, size, predecessor }, timestamp) = unsealed;
+            links.extend(predecessor.map(|predecessor| Link { entry_index, predecessor }));
+            (Entry { key, timestamp }, size)
+        });
+        let (entries, request_sizes) = records.collect();
+        let limits = self.unsealed.iter().map(|(_, timestamp)| Timestamp(timestamp.0 - 1));
         self.complete_until = self.complete_until.max(limits.fold(complete_until, Timestamp::min));
         let entry_counts = self.segments.iter().map(|sealed| sealed.signed.segment.entries().len());
         let is_withheld = self.is_stalled
             && entry_counts.sum::<usize>() > MAX_EXTENSION_ENTRIES - 2 * MAX_SEGMENT_ENTRIES;
         self.watermark = if is_withheld { Timestamp::ZERO } else { self.complete_until };
-        let segment = Arc::new(Segment::new(self.incarnation, entries, self.watermark, complaint));
+        let segment = Segment::new(self.incarnation, entries, self.watermark, complaint);
+        let segment = Arc::new(segment.with_links(links));
         let parent = self.tip();
         let tip = parent.append_segment(&segment);
         let signed = SignedSegment { parent, segment, signature: sign_tip(tip), request_sizes };

@@ -1,9 +1,11 @@
 //! An arrival log is a hash chain of segments. A signature on a tip covers the whole chain.
 
+use crate::packed_records::PackedRecords;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
 use qcx_protocol::{
-    Digest, Epoch, GroupId, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
+    Digest, Epoch, GroupId, OPERATOR_COUNT, OperatorId, RequestKey, Signature, SignedRequest,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,35 +27,6 @@ const BYTES_PER_UNIT: usize = 256;
 const SEAL_BYTES: usize = 112;
 const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
 const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
-
-/// Identifies a request in the logs. A false `expires_at` makes a different key.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    FromBytes,
-    IntoBytes,
-    Immutable,
-)]
-#[repr(C)]
-pub struct RequestKey {
-    pub digest: Digest,
-    pub expires_at: Timestamp,
-}
-
-impl From<&SignedRequest> for RequestKey {
-    #[inline]
-    fn from(request: &SignedRequest) -> Self {
-        Self { digest: request.digest(), expires_at: request.expires_at }
-    }
-}
 
 /// A request's size in units. A unit is one event, or `BYTES_PER_UNIT` of a large request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,15 +57,53 @@ pub struct Entry {
     pub timestamp: Timestamp,
 }
 
+/// The author's claim that the request of an entry names `predecessor`. Nothing verifies it, because
+/// it affects only that entry's timestamp, which its author chooses anyway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Link {
+    pub entry_index: u64,
+    pub predecessor: RequestKey,
+}
+
+/// The last field of a segment. The first two variants have the encoding of `Option<OperatorId>`, so a
+/// segment without links is one of release 0.3.0, which cannot decode the third.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum SegmentTrailer<Links> {
+    Empty,
+    /// The operator that the author currently asks to exclude from the leader rotation.
+    Complaint(OperatorId),
+    Linked(Option<OperatorId>, Links),
+}
+
+impl<Links> SegmentTrailer<Links> {
+    pub fn new(complaint: Option<OperatorId>, links: Option<Links>) -> Self {
+        match links {
+            Some(links) => Self::Linked(complaint, links),
+            None => complaint.map_or(Self::Empty, Self::Complaint),
+        }
+    }
+
+    pub fn complaint(&self) -> Option<OperatorId> {
+        match *self {
+            Self::Empty => None,
+            Self::Complaint(operator) => Some(operator),
+            Self::Linked(complaint, _) => complaint,
+        }
+    }
+
+    pub fn links(&self) -> Option<&Links> {
+        if let Self::Linked(_, links) = self { Some(links) } else { None }
+    }
+}
+
 /// Immutable, so that its digest can be cached.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Segment {
     incarnation: u64,
-    #[serde(with = "crate::packed_entries")]
-    entries: Vec<Entry>,
+    entries: PackedRecords<Entry>,
     watermark: Timestamp,
-    /// The operator that the author currently asks to exclude from the leader rotation.
-    complaint: Option<OperatorId>,
+    trailer: SegmentTrailer<PackedRecords<Link>>,
     #[serde(skip)]
     digest: OnceLock<Digest>,
 }
@@ -104,7 +115,15 @@ impl Segment {
         watermark: Timestamp,
         complaint: Option<OperatorId>,
     ) -> Self {
-        Self { incarnation, entries, watermark, complaint, digest: OnceLock::new() }
+        let (entries, trailer) = (PackedRecords(entries), SegmentTrailer::new(complaint, None));
+        Self { incarnation, entries, watermark, trailer, digest: OnceLock::new() }
+    }
+
+    #[must_use]
+    pub fn with_links(self, links: Vec<Link>) -> Self {
+        let links = (!links.is_empty()).then_some(PackedRecords(links));
+        let trailer = SegmentTrailer::new(self.complaint(), links);
+        Self { trailer, digest: OnceLock::new(), ..self }
     }
 
     /// The unsigned segment that cancels the watermark and the complaint of a retired key.
@@ -132,7 +151,24 @@ impl Segment {
     }
 
     pub fn entries(&self) -> &[Entry] {
-        &self.entries
+        &self.entries.0
+    }
+
+    pub fn links(&self) -> &[Link] {
+        self.trailer.links().map_or(&[], |links| &links.0)
+    }
+
+    /// Whether each link has an entry of its own, in order, and `with_links` gives this encoding.
+    pub fn has_valid_links(&self) -> bool {
+        self.trailer.links().is_none_or(|PackedRecords(links)| {
+            links.is_sorted_by(|first, second| first.entry_index < second.entry_index)
+                && links.last().is_some_and(|link| link.entry_index < self.entries().len() as u64)
+        })
+    }
+
+    /// The bytes of the entries and the links.
+    pub fn count_record_bytes(&self) -> usize {
+        size_of_val(self.entries()) + size_of_val(self.links())
     }
 
     /// Every entry of a later segment has a larger timestamp.
@@ -141,7 +177,7 @@ impl Segment {
     }
 
     pub fn complaint(&self) -> Option<OperatorId> {
-        self.complaint
+        self.trailer.complaint()
     }
 
     pub fn digest(&self) -> Digest {
@@ -171,7 +207,7 @@ impl LogTip {
             segment_count: self.segment_count.saturating_add(1),
             digest: LOG_DOMAIN.hash_bytes([self.digest.0, segment.digest().0].as_flattened()),
             incarnation: segment.incarnation,
-            complaint: segment.complaint,
+            complaint: segment.complaint(),
         }
     }
 }
@@ -210,7 +246,7 @@ pub(crate) fn limit_extension<'a>(
 ) -> Vec<&'a SignedSegment> {
     let mut entry_count = 0;
     let within_limit = segments.take(MAX_UNCOMMITTED_SEGMENTS).take_while(|signed| {
-        entry_count += signed.segment.entries.len();
+        entry_count += signed.segment.entries().len();
         entry_count <= MAX_EXTENSION_ENTRIES
     });
     within_limit.collect()

@@ -12,7 +12,7 @@ fn seal_segment(log: &mut OwnLog, complete_until: u64) -> SignedSegment {
 fn create_segments(incarnation: u64) -> Vec<SignedSegment> {
     let mut log = OwnLog::new(incarnation, LogTip::EMPTY);
     let create_segment = |id| {
-        log.append_entry(create_key(id), RequestSize::MIN, Timestamp(1));
+        log.append_entry(create_key(id).into(), Timestamp(1));
         seal_segment(&mut log, 1)
     };
     (0..3).map(create_segment).collect()
@@ -21,11 +21,10 @@ fn create_segments(incarnation: u64) -> Vec<SignedSegment> {
 #[test]
 fn watermark_stays_below_every_later_entry() {
     let mut log = OwnLog::new(1, LogTip::EMPTY);
-    (0..=MAX_SEGMENT_ENTRIES)
-        .for_each(|_| log.append_entry(create_key(0), RequestSize::MIN, Timestamp(50)));
+    (0..=MAX_SEGMENT_ENTRIES).for_each(|_| log.append_entry(create_key(0).into(), Timestamp(50)));
     assert_eq!(seal_segment(&mut log, 100).segment.watermark(), Timestamp(49));
     assert_eq!(seal_segment(&mut log, 100).segment.watermark(), Timestamp(100));
-    log.append_entry(create_key(1), RequestSize::MIN, Timestamp(70));
+    log.append_entry(create_key(1).into(), Timestamp(70));
     assert_eq!(seal_segment(&mut log, 100).segment.entries()[0].timestamp, Timestamp(101));
 }
 

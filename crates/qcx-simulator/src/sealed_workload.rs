@@ -73,6 +73,7 @@ impl Simulation {
             routing_shard: ShardId(0),
             is_declared: self.rng.random(),
             has_key_checks: matches!(defect, Some(SealDefect::WrongKeyCheck(_))),
+            predecessor: None,
             min_padded_bytes: 0,
         };
         let (cluster_id, key) =

@@ -15,6 +15,8 @@ pub struct SegmentDraft {
     /// `entries[i]` is the entry of `requests[i]`.
     requests: Vec<AdmittedRequest>,
     entries: Vec<Entry>,
+    /// Starts empty.
+    links: Vec<Link>,
     watermark: Timestamp,
     complaint: Option<OperatorId>,
 }
@@ -30,9 +32,26 @@ pub fn favor_colluding_accounts(draft: &mut SegmentDraft, context: &AttackContex
     draft.watermark = Timestamp::MAX;
 }
 
-/// Also favors half of the other requests, so that they open before their predecessors.
+/// Logs only half of the other accounts' requests, which the honest replicas then relay.
+pub fn omit_predecessors(draft: &mut SegmentDraft, context: &AttackContext) {
+    let pairs = draft.requests.drain(..).zip(draft.entries.drain(..));
+    (draft.requests, draft.entries) = pairs
+        .filter(|(admitted, entry)| {
+            is_colluding_account(admitted.request.account) || entry.key.digest.0[0] % 2 == 0
+        })
+        .collect();
+    context.count_action("omitted predecessors");
+}
+
+/// Also favors half of the other requests, so that they open before their predecessors. It omits their
+/// links, and links each remaining request to the next, which closes cycles with the honest links.
 pub fn split_chains(draft: &mut SegmentDraft, context: &AttackContext) {
     favor_colluding_accounts(draft, context);
+    let pairs = (0..).zip(draft.entries.array_windows());
+    let delayed = pairs.filter(|(_, [entry, _])| entry.key.digest.0[0] % 2 == 1);
+    draft.links.extend(
+        delayed.map(|(entry_index, [_, next])| Link { entry_index, predecessor: next.key }),
+    );
     for entry in draft.entries.iter_mut().filter(|entry| entry.key.digest.0[0] % 2 == 0) {
         entry.timestamp = Timestamp::ZERO;
     }
@@ -87,11 +106,13 @@ impl FalseLog {
             timestamp: admitted.received_at,
         });
         let (entries, watermark) = (entries.collect(), original.segment.watermark());
-        let mut draft = SegmentDraft { requests, entries, watermark, complaint: None };
+        let mut draft =
+            SegmentDraft { requests, entries, links: Vec::new(), watermark, complaint: None };
         (self.edit_draft)(&mut draft, context);
 
         let (parent, incarnation) = self.head.unwrap_or((original.parent, context.now.0));
-        let segment = Segment::new(incarnation, draft.entries, draft.watermark, draft.complaint);
+        let segment = Segment::new(incarnation, draft.entries, draft.watermark, draft.complaint)
+            .with_links(draft.links);
         let tip = parent.append_segment(&segment);
         (self.head, self.true_tip) = (Some((tip, incarnation)), Some(original.compute_tip()));
         let signature = context.replica.sign(&TipStatement { group: context.replica.group, tip });

@@ -71,10 +71,12 @@ impl SealPlan {
         Self { group, routing_shard, sets: self.sets.clone(), salt_input, ..*self }
     }
 
-    /// Returns one version for each set of subkeys. At most one of them opens.
+    /// Returns one version for each set of subkeys. At most one of them opens. While the nodes shed the
+    /// account's requests, it omits `predecessor`, because a shed one would delay those of other shards.
     pub fn seal_parts(
         &self,
         parts: &[Request],
+        predecessor: Option<RequestKey>,
         cluster_id: &Digest,
         key: &SecretKey,
     ) -> Result<SmallVec<[SignedRequest; 1]>, RequestError> {
@@ -88,6 +90,7 @@ impl SealPlan {
                 routing_shard: self.routing_shard,
                 is_declared: self.is_declared,
                 has_key_checks: self.is_unconfirmed,
+                predecessor: predecessor.filter(|_| !self.is_declared),
                 min_padded_bytes: compute_padded_size(parts),
             };
             SignedRequest::seal_parts(parts, cluster_id, key, &parameters)

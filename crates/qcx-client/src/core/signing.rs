@@ -6,7 +6,7 @@ use super::seal_plan::SealPlan;
 use super::types::{KeyId, NumberSpace, OperatorSet};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::request::{MAX_PARTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
-use qcx_protocol::{Digest, GroupId, SecretKey, SignedRequest};
+use qcx_protocol::{Digest, GroupId, RequestKey, SecretKey, SignedRequest};
 use smallvec::{SmallVec, smallvec};
 use std::collections::VecDeque;
 use std::mem::take;
@@ -72,6 +72,8 @@ pub(crate) struct SigningJob {
     cluster_id: Digest,
     recipients: OperatorSet,
     seal_plan: Option<SealPlan>,
+    /// Unset while the predecessor is an unsent request of the same round.
+    predecessor: OnceLock<Option<RequestKey>>,
     /// Set in the copy for a shard's next group. That group orders it as the source group does the
     /// original, so requests keep their order whichever of them executes.
     next_group: Option<GroupId>,
@@ -100,6 +102,7 @@ impl SigningJob {
         let mut job = Self {
             next_group: None,
             copy: None,
+            predecessor: OnceLock::new(),
             seal_plan: is_sealed.then(|| SealPlan::new(context, &parts[0], key)),
             parts,
             key: context.sessions.get_key(key).clone(),
@@ -124,12 +127,18 @@ impl SigningJob {
             seal_plan: self.seal_plan.as_ref().map(|plan| plan.create_copy(context, group)),
             parts,
             key: self.key.clone(),
+            predecessor: OnceLock::from(None),
             next_group: Some(group),
             copy: None,
             is_claimed: AtomicBool::new(false),
             result: OnceLock::new(),
             ..*self
         }
+    }
+
+    /// Must precede `send_request`. Only the first call has an effect.
+    pub(super) fn set_predecessor(&self, find_key: impl FnOnce() -> Option<RequestKey>) {
+        self.predecessor.get_or_init(find_key);
     }
 
     pub(super) fn has_copy(&self) -> bool {
@@ -143,8 +152,9 @@ impl SigningJob {
     /// Returns several versions only if the true subkeys are uncertain.
     fn sign_request(&self) -> SmallVec<[SignedRequest; 1]> {
         let Self { parts, cluster_id, key, .. } = self;
+        let predecessor = *self.predecessor.get().expect("set_predecessor was called");
         let versions = match &self.seal_plan {
-            Some(plan) => plan.seal_parts(parts, cluster_id, key),
+            Some(plan) => plan.seal_parts(parts, predecessor, cluster_id, key),
             None => SignedRequest::sign_borrowed_parts(parts, cluster_id, key)
                 .map(|signed| smallvec![signed]),
         };
@@ -152,7 +162,11 @@ impl SigningJob {
     }
 
     /// Signs the request ahead of `send_request`. Returns false if another thread has begun to.
+    /// Leaves a request whose predecessor is unknown to `send_request`.
     pub fn try_sign(&self) -> bool {
+        if self.predecessor.get().is_none() {
+            return true;
+        }
         !self.is_claimed.swap(true, Relaxed)
             && self.result.set(self.sign_request()).is_ok()
             && self.copy.as_ref().is_none_or(|copy| copy.try_sign())

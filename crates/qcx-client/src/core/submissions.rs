@@ -1,7 +1,9 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
-use super::pipeline::{DigestIndex, HoldState, Pipeline, SentSubmission, SignedPart, Submission};
+use super::pipeline::{
+    DigestIndex, HoldState, Pipeline, RequestSerial, SentSubmission, SignedPart, Submission,
+};
 use super::retry_budget::RetryBudget;
 use super::seal_plan::must_seal;
 use super::sealing::Progress;
@@ -33,6 +35,17 @@ pub(super) struct OverdueSubmissions {
     pub sent: Vec<(NumberSpace, SentSubmission)>,
 }
 
+/// Each chained, sealed request of an account in a group names the previous one, if that is in flight,
+/// so that no operator can have it decrypted earlier. A chain for each shard would reveal the shards.
+type ChainId = (AccountId, GroupId);
+
+/// Returns the chain of the request that joins `drafts`, and a pipeline in which it is chained.
+fn find_chain(drafts: &[Draft]) -> Option<(ChainId, NumberSpace)> {
+    let is_chained = |it: &&Draft| it.class.is_sealed && it.submissions[0].options.is_chained;
+    let Draft { class, space, .. } = drafts.iter().find(is_chained)?;
+    Some(((space.account, class.group), *space))
+}
+
 /// At most one request of each pipeline. Its submissions are outside the pipeline until it is sent.
 pub(crate) struct DraftRound {
     drafts: Vec<Draft>,
@@ -47,6 +60,8 @@ pub(super) struct Submissions {
     /// Empty pipelines. The last one is the most likely to be in the cache.
     #[expect(clippy::vec_box, reason = "the boxes are the allocations that are reused")]
     spare_pipelines: Vec<Box<Pipeline>>,
+    /// The pipeline of each chain's last request.
+    chain_ends: HashMap<ChainId, NumberSpace>,
     digests: DigestIndex,
     flush_queue: Vec<NumberSpace>,
     retry_budgets: BTreeMap<GroupId, RetryBudget>,
@@ -134,15 +149,26 @@ impl Submissions {
     pub fn draft_round(&mut self, context: &mut Context) -> Option<DraftRound> {
         let mut drafts = self.can_send().then(|| self.draft_requests(context))?;
         let (mut jobs, mut remaining) = (Vec::with_capacity(drafts.len()), &mut drafts[..]);
+        // The requests of one chain are consecutive among the chained ones.
+        let mut previous_chain = None;
         while let count @ 1.. = count_joinable_drafts(context, remaining) {
             let joined;
             (joined, remaining) = remaining.split_at_mut(count);
             let Submission { key, options, .. } = joined[0].submissions[0];
             let is_sealed = joined[0].class.is_sealed;
             let parts = joined.iter_mut().map(Draft::take_request);
-            jobs.push(SigningJob::new(context, parts, key, options.recipients, is_sealed));
+            let job = SigningJob::new(context, parts, key, options.recipients, is_sealed);
+            let chain = find_chain(joined).map(|(chain, _)| chain);
+            if chain.is_none_or(|chain| previous_chain.replace(chain) != Some(chain)) {
+                job.set_predecessor(|| self.find_last_key(chain?));
+            }
+            jobs.push(job);
         }
         Some(DraftRound { drafts, jobs: jobs.into() })
+    }
+
+    fn find_last_key(&self, chain: ChainId) -> Option<RequestKey> {
+        self.pipelines.get(self.chain_ends.get(&chain)?)?.find_chained_key(RequestSerial::MAX)
     }
 
     /// Sends `round`, which is the latest result of `draft_round`, and all that it leaves queued.
@@ -151,6 +177,10 @@ impl Submissions {
         while let Some(DraftRound { drafts, jobs }) = round {
             let mut drafts = drafts.into_iter();
             for job in jobs.iter() {
+                if let Some((chain, space)) = find_chain(&drafts.as_slice()[..job.part_count()]) {
+                    job.set_predecessor(|| self.find_last_key(chain));
+                    self.chain_ends.insert(chain, space);
+                }
                 let signed = job.send_request(context);
                 for Draft { space, request, submissions, .. } in
                     drafts.by_ref().take(job.part_count())
@@ -427,6 +457,8 @@ impl Submissions {
         }
         self.resume_throttled_requests(context);
         shrink_table(&mut self.pipelines);
+        self.chain_ends.retain(|_, space| self.pipelines.contains_key(space));
+        shrink_table(&mut self.chain_ends);
         self.digests.on_tick(context.now);
         overdue
     }

@@ -207,3 +207,26 @@ fn size_does_not_depend_on_the_action() {
         assert_eq!(sizes, [sizes[0]; 5]);
     }
 }
+
+#[test]
+fn chained_request_names_the_previous_one_in_flight() {
+    let mut venue = start_sealed_venue();
+    venue.is_number_new = true;
+    trade_once(&mut venue, 1);
+    venue.is_stalled = true;
+    for (number, is_chained) in [(2, true), (3, false), (4, true)] {
+        let options = SubmitOptions { is_chained, is_number_new: true, ..Default::default() };
+        venue.core.submit_event(venue.origin, create_buy(number), options).unwrap();
+        venue.run_milliseconds(5);
+    }
+    // The third session causes a retry of every request.
+    (0..2).for_each(|node| venue.disconnect_node(node));
+    venue.run_milliseconds(100);
+    let requests = take_sent_requests(&mut venue, 2);
+    let find_index = |key| requests.iter().position(|request| RequestKey::from(request) == key);
+    let indexes = requests.iter().map(|request| request.get_predecessor().map(find_index));
+    assert_eq!(
+        Vec::from_iter(indexes),
+        [None, None, None, Some(Some(1)), None, None, Some(Some(4))]
+    );
+}

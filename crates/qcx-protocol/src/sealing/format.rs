@@ -2,7 +2,8 @@
 //! `docs/protocol.md` specifies them.
 //!
 //! ```text
-//! prefix    = signature, header with one table entry, group, epoch, size, [4 key checks], commitment
+//! prefix    = signature, header with one table entry, group, epoch, size, [predecessor], [4 key checks],
+//!             commitment
 //! sealed    = prefix, 0, ciphertext, 4 tags
 //! opened    = prefix, 1, request key, 4 tags, content
 //! void      = prefix, 2, ciphertext, 4 tags
@@ -28,6 +29,7 @@ use crate::*;
 pub(super) const SEALED_FLAG: u8 = 0x08;
 pub(super) const SHARD_FLAG: u8 = 0x10;
 pub(super) const KEY_CHECKS_FLAG: u8 = 0x20;
+pub(super) const PREDECESSOR_FLAG: u8 = 0x40;
 /// Of the classes, only `Cancellation` and `Ordinary` lack this bit.
 const UNSEALABLE_CLASS_BIT: u8 = 0b10;
 pub(super) const SALT_BYTES: usize = 16;
@@ -68,6 +70,7 @@ pub struct Seal {
 pub(super) struct Layout<'a> {
     pub seal: Seal,
     pub prefix: &'a [u8],
+    predecessor: Option<&'a [u8; size_of::<RequestKey>()]>,
     pub key_checks: Option<&'a SeatWords>,
     pub commitment: &'a [u8; 32],
     /// Only the opened form has it.
@@ -81,7 +84,8 @@ pub(super) struct Layout<'a> {
 /// `bytes` must have the current request format.
 #[inline]
 pub(crate) fn has_seal(bytes: &[u8]) -> bool {
-    let optional_bits = DECLARATION_MASK & !UNSEALABLE_CLASS_BIT | SHARD_FLAG | KEY_CHECKS_FLAG;
+    let optional_bits =
+        DECLARATION_MASK & !UNSEALABLE_CLASS_BIT | SHARD_FLAG | KEY_CHECKS_FLAG | PREDECESSOR_FLAG;
     bytes[SIGNATURE_BYTES] & !optional_bits == SEALED_FLAG
 }
 
@@ -99,6 +103,8 @@ impl<'a> Layout<'a> {
         let (flags, mut reader) = (bytes[SIGNATURE_BYTES], Reader(&bytes[ACCOUNT_INDEX..]));
         let (_, _, _, group, epoch): (AccountId, ShardId, u8, _, _) = reader.read_value().ok()?;
         let ciphertext_size = usize::from(reader.read_value::<u16>().ok()?) * KEYSTREAM_BLOCK_BYTES;
+        let predecessor =
+            if flags & PREDECESSOR_FLAG == 0 { None } else { Some(read_reference(&mut reader)?) };
         let key_checks =
             if flags & KEY_CHECKS_FLAG == 0 { None } else { Some(read_reference(&mut reader)?) };
         let commitment = read_reference(&mut reader)?;
@@ -128,6 +134,7 @@ impl<'a> Layout<'a> {
         is_valid.then_some(Self {
             seal,
             prefix,
+            predecessor,
             key_checks,
             commitment,
             request_key,
@@ -221,6 +228,13 @@ impl SignedRequest {
 
     pub fn get_seal(&self) -> Option<Seal> {
         self.get_layout().map(|layout| layout.seal)
+    }
+
+    /// The request before which the merge does not sequence this one, unless it is missing for too long.
+    #[inline]
+    pub fn get_predecessor(&self) -> Option<RequestKey> {
+        self.seal_state().filter(|_| self.as_bytes()[SIGNATURE_BYTES] & PREDECESSOR_FLAG != 0)?;
+        self.get_layout()?.predecessor.map(|&bytes| zerocopy::transmute!(bytes))
     }
 
     /// Returns the request as its client sent it.

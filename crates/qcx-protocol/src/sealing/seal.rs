@@ -12,6 +12,7 @@ use crate::request_format::{
 use crate::signature::SignatureDomain;
 use crate::*;
 use std::cell::RefCell;
+use zerocopy::IntoBytes;
 
 thread_local! {
     static SCRATCH_BUFFERS: RefCell<[Vec<u8>; 2]> = RefCell::default();
@@ -31,6 +32,8 @@ pub struct SealParameters<'a> {
     pub is_declared: bool,
     /// Lets the replicas detect a false subkey before they decrypt, at a cost of 64 bytes.
     pub has_key_checks: bool,
+    /// See `SignedRequest::get_predecessor`. It costs 40 bytes.
+    pub predecessor: Option<RequestKey>,
     /// The part table and the payloads are padded to at least this size, within `MAX_PLAINTEXT_BYTES`.
     pub min_padded_bytes: usize,
 }
@@ -56,6 +59,7 @@ impl SignedRequest {
             let commitment = move_content(bytes, plaintext, parameters)?;
             append_visible_fields(parts, parameters, bytes)?;
             codec::encode_into(&((plaintext.len() / KEYSTREAM_BLOCK_BYTES) as u16), bytes);
+            bytes.extend_from_slice(parameters.predecessor.as_slice().as_bytes());
             let partial_keys =
                 derive_partial_keys(parameters.subkeys.iter().map(|key| (key, &commitment.0)));
             let append_tags = |body_hash, bytes: &mut Vec<u8>| {
@@ -118,7 +122,8 @@ fn append_visible_fields(
     bytes[SIGNATURE_BYTES] = declarations
         | SEALED_FLAG
         | if is_shard_declared { SHARD_FLAG } else { 0 }
-        | if has_key_checks { KEY_CHECKS_FLAG } else { 0 };
+        | if has_key_checks { KEY_CHECKS_FLAG } else { 0 }
+        | if parameters.predecessor.is_some() { PREDECESSOR_FLAG } else { 0 };
     bytes[PART_COUNT_INDEX] = 0;
     let shard = if is_shard_declared { parts[0].shard } else { routing_shard };
     let event_count = check_event_count(parts.iter().map(|part| part.events.len()).sum())?;

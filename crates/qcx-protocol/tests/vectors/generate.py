@@ -224,7 +224,7 @@ def sign_statement(name, kind, statement):
 
 
 def seal_request(parts):
-    """Returns the vector of `parts`, sealed with key checks for group 0 and epoch 200."""
+    """Returns the vector of `parts`, sealed for group 0 and epoch 200 with every optional field."""
     subkeys = [compute_hash("subkey", bytes([seat])) for seat in range(4)]
     salt, block_count = bytes(range(16)), 4
     unsealed, header_size = encode_request(parts), 43 + len(encode_varint(parts[0]["account"]))
@@ -252,8 +252,9 @@ def seal_request(parts):
     )
     ciphertext = bytes(map(operator.xor, pad_bytes(content, len(keystream)), keystream))
     event_count = sum(len(part["events"]) for part in parts)
-    signed = bytes([1 | 8 | 32, 0]) + unsealed[2:header_size] + bytes([0, event_count - 1])
+    signed = bytes([1 | 8 | 32 | 64, 0]) + unsealed[2:header_size] + bytes([0, event_count - 1])
     signed += b"".join(map(encode_varint, [0, 200, block_count]))
+    signed += bytes([7] * 32) + (1000).to_bytes(8, "little")
     signed += compute_tags(bytes(32)) + commitment
     body = sign_statement("trader", "Request", signed) + signed + b"\0" + ciphertext
     request = body + compute_tags(compute_hash("qcx/1/seal-body", pad_bytes(body, 64)))

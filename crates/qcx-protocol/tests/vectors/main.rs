@@ -143,12 +143,15 @@ fn sealed_request_matches() {
         routing_shard: ShardId(0),
         is_declared: false,
         has_key_checks: true,
+        predecessor: Some(RequestKey { digest: Digest([7; 32]), expires_at: Timestamp(1000) }),
         min_padded_bytes: 100,
     };
     let (parts, cluster_id) =
         (parse_value::<Vec<_>>(&unsealed["parts"]), parse_value(&VECTORS["cluster_id"]));
     let sealed = SignedRequest::seal_parts(&parts, &cluster_id, &parse_key(unsealed), &parameters);
-    assert_eq!(sealed.unwrap().as_bytes(), parse_hex(&vector["bytes"]));
+    let sealed = sealed.unwrap();
+    assert_eq!(sealed.get_predecessor(), parameters.predecessor);
+    assert_eq!(sealed.as_bytes(), parse_hex(&vector["bytes"]));
 }
 
 #[test]

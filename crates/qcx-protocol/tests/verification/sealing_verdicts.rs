@@ -49,6 +49,7 @@ fn create_parameters() -> SealParameters<'static> {
         routing_shard: ShardId(0),
         is_declared: false,
         has_key_checks: false,
+        predecessor: None,
         min_padded_bytes: 0,
     }
 }

@@ -47,6 +47,15 @@ impl Environment {
         }
     }
 
+    /// Whether segments may have links. Until the venue seals, a peer's release may not decode them.
+    pub fn allows_links(&self) -> bool {
+        self.committees().latest().is_sealing()
+    }
+
+    pub fn accepts_segment(&self, segment: &qcx_sequencer::Segment) -> bool {
+        segment.links().is_empty() || self.allows_links()
+    }
+
     pub fn committees(&self) -> &CommitteeChain {
         &self.committees
     }

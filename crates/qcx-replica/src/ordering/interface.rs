@@ -117,25 +117,29 @@ pub struct OrderingSnapshot {
 }
 
 impl OrderingSnapshot {
-    /// Omits a schedule that the other fields imply, as the checkpoints of release 0.3.0 and earlier do.
+    /// Omits empty links, and then a schedule that the other fields imply, as the checkpoints of release 0.3.0 and earlier do.
     pub fn encode(&self) -> Vec<u8> {
         let Self { height, block, epoch, cut, sequencer, schedule } = self;
         let mut bytes = codec::encode(&(height, block, epoch, cut, sequencer));
-        if *schedule != CheckpointSchedule::new(sequencer.horizon(), *epoch) {
+        if !sequencer.links.is_empty() {
+            codec::encode_into(&(schedule, &sequencer.links), &mut bytes);
+        } else if *schedule != CheckpointSchedule::new(sequencer.horizon(), *epoch) {
             codec::encode_into(schedule, &mut bytes);
         }
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (fields, schedule) = match codec::decode(bytes) {
-            Err(DecodeError::TrailingBytes(_)) => {
-                codec::decode(bytes).map(|(fields, schedule)| (fields, Some(schedule)))?
-            }
-            result => (result?, None),
+        let mut reader = codec::Reader(bytes);
+        let (height, block, epoch, cut, mut sequencer): (_, _, _, _, Sequencer) =
+            reader.read_value()?;
+        let schedule = match reader.0 {
+            [] => CheckpointSchedule::new(sequencer.horizon(), epoch),
+            _ => reader.read_value()?,
         };
-        let (height, block, epoch, cut, sequencer): (_, _, _, _, Sequencer) = fields;
-        let schedule = schedule.unwrap_or(CheckpointSchedule::new(sequencer.horizon(), epoch));
+        if !reader.0.is_empty() {
+            sequencer.links = codec::decode(reader.0)?;
+        }
         Ok(Self { height, block, epoch, cut, sequencer, schedule })
     }
 }

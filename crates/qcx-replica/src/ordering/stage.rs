@@ -211,7 +211,7 @@ impl Ordering {
     fn reopen_arrival_log(&mut self) {
         let Self { env, rng, chain, store, logs, consensus, .. } = self;
         let cut = consensus.find_certified_cut().unwrap_or(*consensus.tree().root_cut());
-        let requests = store.begin_incarnation(chain.sequencer(), env.now);
+        let requests = store.begin_incarnation(env, chain.sequencer());
         logs.reopen_own_log(rng.next_u64(), cut[env.operator.index()], requests, env.now);
     }
 
@@ -305,7 +305,9 @@ impl Ordering {
     fn route_segment(&mut self, author: OperatorId, signed: SignedSegment) {
         let watermark = signed.segment.watermark();
         self.logs.record_peer_clock(self.chain.sequencer(), author, watermark, self.env.now);
-        if !self.logs.is_known(author, &signed) && self.try_charge_segment(author, &signed.segment)
+        if self.env.accepts_segment(&signed.segment)
+            && !self.logs.is_known(author, &signed)
+            && self.try_charge_segment(author, &signed.segment)
         {
             let Self { env, health, chain, store, logs, fetcher, .. } = self;
             env.pacing.record_peer_segment(env.now);

@@ -8,7 +8,7 @@ use crate::execution::MAX_HEADERS_PER_MESSAGE;
 use crate::stage::MAX_PEER_MESSAGE_ITEMS;
 use qcx_consensus::{Block, Certificates, QuorumCertificate, TimeoutCertificate};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId};
-use qcx_sequencer::{MAX_SEGMENT_ENTRIES, MAX_UNCOMMITTED_SEGMENTS};
+use qcx_sequencer::{MAX_SEGMENT_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, Segment};
 
 pub(super) const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 
@@ -33,7 +33,12 @@ fn validate_certificates(certificates: &Certificates) -> Result<(), PeerError> {
     validate_tc(certificates.high_tc.as_ref())
 }
 
+fn validate_links(segment: &Segment) -> Result<(), PeerError> {
+    require(segment.has_valid_links(), "entry_index of a link is repeated or out of range")
+}
+
 fn validate_block(block: &Block) -> Result<(), PeerError> {
+    block.segments().try_for_each(|segment| validate_links(segment))?;
     require(
         block.is_within_limits(),
         "block exceeds MAX_UNCOMMITTED_SEGMENTS or MAX_EXTENSION_ENTRIES",
@@ -61,11 +66,14 @@ impl OrderingMessage {
 
     pub(super) fn validate(&self, sender: OperatorId) -> Result<(), PeerError> {
         match self {
-            Self::Segment(signed) => require(
-                signed.segment.entries().len().max(signed.request_sizes.len())
-                    <= MAX_SEGMENT_ENTRIES,
-                "segment exceeds MAX_SEGMENT_ENTRIES",
-            ),
+            Self::Segment(signed) => {
+                validate_links(&signed.segment)?;
+                require(
+                    signed.segment.entries().len().max(signed.request_sizes.len())
+                        <= MAX_SEGMENT_ENTRIES,
+                    "segment exceeds MAX_SEGMENT_ENTRIES",
+                )
+            }
             Self::Proposal(proposal) => validate_proposal(proposal, sender),
             Self::CompactProposal(compact) => {
                 let mut digest_counts = compact.segment_digests.iter().map(Vec::len);
@@ -133,6 +141,28 @@ mod tests {
     use crate::ordering::CertifiedBlock;
     use crate::ordering::fixture::*;
     use qcx_sequencer::{MAX_EXTENSION_ENTRIES, RequestKey};
+
+    #[test]
+    fn each_link_needs_an_entry_of_its_own() {
+        let predecessor = RequestKey::from(&create_request(1, SECOND));
+        for (indexes, expected) in
+            [([0, 1], true), ([1, 1], false), ([1, 0], false), ([0, 2], false)]
+        {
+            let mut signed = create_segment(PEERS[0], &[predecessor; 2]);
+            let links = indexes.map(|entry_index| qcx_sequencer::Link { entry_index, predecessor });
+            let segment = Segment::new(0, signed.segment.entries().to_vec(), START_TIME, None);
+            signed.segment = segment.with_links(links.into()).into();
+            let mut proposal = create_proposal(&[], &[]);
+            std::sync::Arc::make_mut(&mut proposal.block).extensions[1]
+                .push(signed.segment.clone());
+            for message in [
+                OrderingMessage::Segment(signed.into()),
+                OrderingMessage::Proposal(proposal.into()),
+            ] {
+                assert_eq!(message.validate(PEERS[0]).is_ok(), expected, "{indexes:?}");
+            }
+        }
+    }
 
     #[test]
     fn each_list_is_valid_up_to_its_limit() {

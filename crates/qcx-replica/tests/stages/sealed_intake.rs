@@ -46,6 +46,7 @@ fn seal_order(harness: &FrontendHarness, number: u64) -> SignedRequest {
         routing_shard: ShardId(0),
         is_declared: false,
         has_key_checks: false,
+        predecessor: None,
         min_padded_bytes: 0,
     };
     SignedRequest::seal_parts(&[part], &harness.venue.committee.cluster_id, &key, &parameters)

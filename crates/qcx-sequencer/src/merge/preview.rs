@@ -46,7 +46,7 @@ impl Sequencer {
     ) -> Preview {
         let parent = ancestors.last().map_or(self, |preview| &preview.state);
         let (pending, tombstones) = (parent.pending.clone(), Tombstones::default());
-        let mut state = Self { pending, tombstones, ..*parent };
+        let mut state = Self { pending, tombstones, links: parent.links.clone(), ..*parent };
         let previewed = ancestors.iter().map(|preview| preview.get_tombstones());
         let tombstones = Vec::from_iter(std::iter::once(&self.tombstones).chain(previewed));
         segments.for_each(|(author, item)| state.apply_segment_with(author, item, &tombstones));

@@ -3,11 +3,14 @@
 //! The invariant must hold whichever operator is the faulty one. So A must precede B if three honest
 //! logs hold A with timestamps below all of theirs for B. A log that restarts while A is in flight
 //! is not one of the three, unless its entry had committed or it logs A again.
+//!
+//! If A names a predecessor, each of its timestamps counts as at least the predecessor's fair time, within
+//! `MAX_PREDECESSOR_WAIT`.
 
 use super::{Violation, require};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use qcx_replica::ordering::CertifiedBlock;
-use qcx_sequencer::{RequestKey, Segment};
+use qcx_sequencer::{MAX_PREDECESSOR_WAIT, RequestKey, Segment};
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
@@ -19,6 +22,10 @@ struct RequestRecord {
     /// Each log's first committed timestamp, which no restart withdraws.
     committed: [Option<Timestamp>; OPERATOR_COUNT],
     sequence_index: Option<usize>,
+    /// The horizon after the block that sequenced it, which bounds its fair time.
+    horizon: Option<Timestamp>,
+    /// According to an honest log.
+    predecessor: Option<RequestKey>,
 }
 
 impl RequestRecord {
@@ -83,6 +90,10 @@ impl FairOrder {
             }
         }
         log.watermark = segment.watermark();
+        for link in segment.links() {
+            let key = segment.entries()[link.entry_index as usize].key;
+            self.requests.entry(key).or_default().predecessor = Some(link.predecessor);
+        }
         Ok(())
     }
 
@@ -104,7 +115,9 @@ impl FairOrder {
     }
 
     fn record_sequenced_key(&mut self, key: RequestKey) {
-        self.requests.entry(key).or_default().sequence_index.get_or_insert(self.sequenced.len());
+        let record = self.requests.entry(key).or_default();
+        record.sequence_index.get_or_insert(self.sequenced.len());
+        record.horizon.get_or_insert(self.committed_horizon);
         self.sequenced.push(key);
     }
 
@@ -116,6 +129,25 @@ impl FairOrder {
                 && record.retained.iter().flatten().count() >= 2
         });
         pending.map(|(&key, _)| key).collect()
+    }
+
+    /// The latest fair time that the logs at the indexes `honest` allow for the request of `record`.
+    fn compute_upper_bound(&self, record: &RequestRecord, honest: [usize; 3]) -> Timestamp {
+        let get_latest = |record: &RequestRecord| {
+            honest
+                .map(|index| record.get_upper_bound(index))
+                .into_iter()
+                .fold(Timestamp::ZERO, Ord::max)
+        };
+        let (mut bound, mut next_key) = (get_latest(record), record.predecessor);
+        let mut limit = bound + MAX_PREDECESSOR_WAIT;
+        while let Some(key) = next_key.filter(|_| bound < limit) {
+            let Some(predecessor) = self.requests.get(&key) else { return limit };
+            limit = limit.min(predecessor.horizon.unwrap_or(Timestamp::MAX));
+            bound = bound.max(get_latest(predecessor).min(limit));
+            next_key = predecessor.predecessor;
+        }
+        bound
     }
 
     /// Checks the order for the three operators other than `faulty`. Returns the number of requests
@@ -131,8 +163,7 @@ impl FairOrder {
         }
         let mut checked_count = 0;
         for (key, record) in &self.requests {
-            let timestamps = honest.map(|index| record.get_upper_bound(index));
-            let upper_bound = timestamps.into_iter().fold(Timestamp::ZERO, Timestamp::max);
+            let upper_bound = self.compute_upper_bound(record, honest);
             if upper_bound <= key.expires_at
                 && let Some((lower_bound, other)) =
                     prefix_maxima[record.sequence_index.unwrap_or(self.sequenced.len())]

@@ -3,11 +3,12 @@
 //!
 //! Honest clocks tick from 0 to `LAST_TICK`, and each of two requests arrives at any tick or never.
 //! The Byzantine replica logs either request, and moves its watermark, to the lowest or the highest
-//! timestamp.
+//! timestamp. In a second search, the first request names the second as its predecessor, and the Byzantine
+//! replica omits that link or reverses it.
 
 use crate::HONEST_COUNT;
 use qcx_protocol::{Digest, OperatorId, Timestamp, codec};
-use qcx_sequencer::{Entry, RequestKey, Segment, Sequencer};
+use qcx_sequencer::{Entry, Link, RequestKey, Segment, Sequencer};
 use std::collections::HashSet;
 
 const LAST_TICK: Timestamp = Timestamp(2);
@@ -20,6 +21,7 @@ const KEYS: [RequestKey; 2] = [
 
 #[derive(Clone, Debug, Default)]
 struct State {
+    is_chained: bool,
     sequencer: Sequencer,
     clocks: [Timestamp; HONEST_COUNT],
     byzantine_watermark: Timestamp,
@@ -29,10 +31,21 @@ struct State {
 }
 
 impl State {
-    fn append_segment(&self, author: OperatorId, requests: &[usize], timestamp: Timestamp) -> Self {
+    fn append_segment(
+        &self,
+        author: OperatorId,
+        requests: &[usize],
+        timestamp: Timestamp,
+        has_links: bool,
+    ) -> Self {
         let mut next = self.clone();
         let entries = requests.iter().map(|&request| Entry { key: KEYS[request], timestamp });
-        next.sequencer.apply_segment(author, &Segment::new(0, entries.collect(), timestamp, None));
+        let successor = usize::from(author == BYZANTINE);
+        let linked = (0..).zip(requests).filter(|&(_, &request)| has_links && request == successor);
+        let links =
+            linked.map(|(entry_index, _)| Link { entry_index, predecessor: KEYS[1 - successor] });
+        let segment = Segment::new(0, entries.collect(), timestamp, None);
+        next.sequencer.apply_segment(author, &segment.with_links(links.collect()));
         if author != BYZANTINE {
             next.clocks[author.index()] = timestamp;
             for &request in requests {
@@ -55,8 +68,9 @@ impl State {
         // honest log reaches it.
         let slowest_clock = self.clocks.into_iter().fold(Timestamp::MAX, Timestamp::min);
         let complete_until = horizon.min(slowest_clock.max(self.byzantine_watermark));
-        for (key, arrivals) in KEYS.iter().zip(self.arrivals) {
-            let due_count = arrivals
+        for (request, key) in KEYS.iter().enumerate() {
+            let due_count = self
+                .list_complete_times(request)
                 .iter()
                 .flatten()
                 .filter(|&&time| time <= complete_until.min(key.expires_at))
@@ -64,7 +78,17 @@ impl State {
             let is_due = due_count >= 2 && key.expires_at >= self.sequencer.horizon();
             assert!(!is_due || next.sequenced.contains(key), "{key:?} is withheld in {next:?}");
         }
+        let is_early = next.sequenced == [KEYS[0]] && horizon <= KEYS[1].expires_at;
+        assert!(!(self.is_chained && is_early), "a request precedes its predecessor in {next:?}");
         next
+    }
+
+    /// When each honest replica had the request and its predecessor.
+    fn list_complete_times(&self, request: usize) -> [Option<Timestamp>; HONEST_COUNT] {
+        let predecessor = if self.is_chained { 1 } else { request };
+        std::array::from_fn(|index| {
+            Some(self.arrivals[request][index]?.max(self.arrivals[predecessor][index]?))
+        })
     }
 
     fn list_successors(&self) -> Vec<Self> {
@@ -79,7 +103,13 @@ impl State {
             ticks.chain([(BYZANTINE, Timestamp::ZERO), (BYZANTINE, Timestamp::MAX)])
         {
             let subsets: [&[usize]; 4] = [&[], &[0], &[1], &[0, 1]];
-            successors.extend(subsets.map(|requests| self.append_segment(author, requests, time)));
+            let append = |has_links| {
+                subsets.map(|requests| self.append_segment(author, requests, time, has_links))
+            };
+            successors.extend(append(self.is_chained));
+            if self.is_chained && author == BYZANTINE {
+                successors.extend(append(false));
+            }
         }
         successors
     }
@@ -96,7 +126,10 @@ impl State {
             let first_arrival = self.arrivals[late].into_iter().flatten().min();
             let first_arrival = first_arrival
                 .unwrap_or_else(|| panic!("no honest log holds request {late} in {self:?}"));
-            if self.arrivals[early].iter().all(|time| time.is_some_and(|time| time < first_arrival))
+            if self
+                .list_complete_times(early)
+                .iter()
+                .all(|time| time.is_some_and(|time| time < first_arrival))
             {
                 assert!(
                     find_index(early).is_some_and(|index| index < late_index),
@@ -107,19 +140,36 @@ impl State {
     }
 }
 
-#[test]
-fn order_is_fair_unique_authentic_and_prompt() {
+/// Returns the number of reachable orders.
+fn search_states(is_chained: bool) -> usize {
     let (mut stack, mut visited, mut orders) =
-        (vec![State::default()], HashSet::new(), HashSet::new());
+        (vec![State { is_chained, ..State::default() }], HashSet::new(), HashSet::new());
     while let Some(state) = stack.pop() {
         state.check_order();
         stack.extend(state.list_successors().into_iter().filter(
             |State { sequencer, clocks, arrivals, sequenced, .. }| {
-                visited.insert(codec::encode(&(sequencer, clocks, arrivals, sequenced)))
+                visited.insert(codec::encode(&(
+                    sequencer,
+                    &sequencer.links,
+                    clocks,
+                    arrivals,
+                    sequenced,
+                )))
             },
         ));
         orders.insert(state.sequenced);
     }
     println!("{} states", visited.len());
-    assert_eq!(orders.len(), 5, "each ordered subset of the two requests is reachable");
+    orders.len()
+}
+
+#[test]
+fn order_is_fair_unique_authentic_and_prompt() {
+    assert_eq!(search_states(false), 5, "each ordered subset of the two requests is reachable");
+}
+
+/// The successor has the larger digest, so it loses ties.
+#[test]
+fn chained_request_is_never_sequenced_before_its_predecessor() {
+    assert_eq!(search_states(true), 3, "each prefix of the chain is reachable");
 }

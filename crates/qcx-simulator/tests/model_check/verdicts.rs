@@ -78,6 +78,7 @@ impl Model {
             routing_shard: ShardId(0),
             is_declared: false,
             has_key_checks: defects.has_key_checks,
+            predecessor: None,
             min_padded_bytes: 0,
         };
         let request =

@@ -53,7 +53,7 @@ impl Submission {
 impl Pipeline {
     pub(super) fn has_guarded_request(&self) -> bool {
         let last = self.find_chained_request(RequestSerial::MAX);
-        last.is_some_and(|submissions| submissions[0].is_guarded())
+        last.is_some_and(|request| request.submissions[0].is_guarded())
     }
 
     /// Handles the skip of `number` in request `serial` by a batch at `time`, unless the event is

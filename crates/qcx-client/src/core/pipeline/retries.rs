@@ -246,11 +246,14 @@ impl Pipeline {
         digests: &mut DigestIndex,
     ) {
         let after = self.find_predecessor(&self.requests[serial].submissions[0], serial);
+        let is_chained = self.requests[serial].get_options().is_chained;
+        let predecessor = self.find_chained_key(serial).filter(|_| is_chained);
         let request = &mut self.requests[serial];
         let draft = create_request(context, space, shard_time, &request.submissions, after);
         let Submission { key, options, .. } = request.submissions[0];
         let is_sealed = must_seal(context, space, &draft);
         let job = SigningJob::new(context, [draft], key, options.recipients, is_sealed);
+        job.set_predecessor(|| predecessor);
         let signed = SignedPart {
             request: job.send_request(context),
             has_copy: job.has_copy(),

@@ -34,17 +34,22 @@ impl Pipeline {
         *event_byte_count += usize::from(*is_streamed) * POSITION_BYTES;
     }
 
-    pub(super) fn find_chained_request(&self, end: RequestSerial) -> Option<&VecDeque<Submission>> {
+    pub(super) fn find_chained_request(&self, end: RequestSerial) -> Option<&InFlightRequest> {
         let mut requests = self.requests.range(..end).map(|(_, request)| request);
-        requests
-            .rfind(|request| request.get_options().is_chained)
-            .map(|request| &request.submissions)
+        requests.rfind(|request| request.get_options().is_chained)
+    }
+
+    /// The last chained request before `end`, unless its latest version is known to have failed.
+    pub fn find_chained_key(&self, end: RequestSerial) -> Option<RequestKey> {
+        let request = self.find_chained_request(end)?;
+        (request.state == RequestState::Sent).then(|| RequestKey::from(&request.signed.request))
     }
 
     /// Whether the shard could release the next chained request before the last one in flight.
     pub(super) fn must_await_last_result(&self) -> bool {
         let last = self.find_chained_request(RequestSerial::MAX).filter(|_| self.needs_stream);
         last.zip(self.chained_queue.iter().next()).is_some_and(|(last, next)| {
+            let last = &last.submissions;
             if last.back().is_some_and(|submission| submission.is_streamed) {
                 return !next.is_streamed;
             }
@@ -61,7 +66,7 @@ impl Pipeline {
         if !first.options.is_chained || first.event.envelope.stream.is_some() {
             return None;
         }
-        let submissions = self.find_chained_request(serial)?;
+        let submissions = &self.find_chained_request(serial)?.submissions;
         Some(match submissions.back().filter(|last| last.is_streamed && first.is_streamed) {
             Some(last) => Predecessor { number: last.event.number, stream_index: Some(last.id.0) },
             None => {

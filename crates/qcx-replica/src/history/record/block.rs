@@ -4,7 +4,7 @@ use crate::history::BatchError;
 use crate::ordering::CertifiedBlock;
 use qcx_consensus::{Block, BlockId, QuorumCertificate, View};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
-use qcx_sequencer::{ArrivalMap, Cursor, Entry, RequestKey, Segment};
+use qcx_sequencer::{ArrivalMap, Cursor, Entry, Link, RequestKey, Segment, SegmentTrailer};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -25,7 +25,9 @@ pub struct StoredBlock<'a> {
 struct StoredSegment {
     incarnation: u64,
     watermark: Timestamp,
-    complaint: Option<OperatorId>,
+    /// A link is the differences from the previous link's `entry_index` and predecessor index, which
+    /// start at 0.
+    trailer: SegmentTrailer<Vec<(u32, i32)>>,
     /// The differences from the previous index in the log, which starts at 0, and from the previous
     /// timestamp in the segment, which starts at `watermark`.
     entries: Vec<(i32, i64)>,
@@ -53,6 +55,29 @@ impl KeyTable {
             (self.request_count + self.other_keys.len() - 1) as i32
         })
     }
+
+    fn encode_links(&mut self, links: &[Link]) -> Vec<(u32, i32)> {
+        let (cursor, mut previous) = (self.cursor, (0, 0));
+        let differences = Vec::from_iter(links.iter().map(|link| {
+            let indexes = (link.entry_index as u32, self.get_or_insert_index(link.predecessor));
+            let (entry_index, key_index) = std::mem::replace(&mut previous, indexes);
+            (indexes.0.wrapping_sub(entry_index), indexes.1 - key_index)
+        }));
+        self.cursor = cursor;
+        differences
+    }
+}
+
+fn decode_links(differences: &[(u32, i32)], keys: &[RequestKey]) -> Result<Vec<Link>, BatchError> {
+    let (mut entry_index, mut key_index) = (0_u32, 0_u32);
+    let links = differences.iter().map(|&(entry_difference, key_difference)| {
+        entry_index = entry_index.wrapping_add(entry_difference);
+        key_index = key_index.wrapping_add_signed(key_difference);
+        let &predecessor =
+            keys.get(key_index as usize).ok_or(BatchError::InvalidIndex(key_index))?;
+        Ok(Link { entry_index: entry_index.into(), predecessor })
+    });
+    links.collect()
 }
 
 impl<'a> StoredBlock<'a> {
@@ -68,11 +93,14 @@ impl<'a> StoredBlock<'a> {
                     previous_time = timestamp;
                     (index - std::mem::replace(&mut previous_index, index), time_difference)
                 });
+                let entries = entries.collect();
+                let links =
+                    (!segment.links().is_empty()).then(|| table.encode_links(segment.links()));
                 StoredSegment {
                     incarnation: segment.incarnation(),
                     watermark: segment.watermark(),
-                    complaint: segment.complaint(),
-                    entries: entries.collect(),
+                    trailer: SegmentTrailer::new(segment.complaint(), links),
+                    entries,
                 }
             }))
         });
@@ -90,7 +118,7 @@ impl<'a> StoredBlock<'a> {
         for (segments, stored_segments) in block.extensions.iter_mut().zip(self.extensions) {
             let mut index = 0_u32;
             for stored in stored_segments {
-                let StoredSegment { incarnation, watermark, complaint, .. } = stored;
+                let StoredSegment { incarnation, watermark, trailer, .. } = stored;
                 let (mut entries, mut time) =
                     (Vec::with_capacity(stored.entries.len()), watermark.0);
                 for (index_difference, time_difference) in stored.entries {
@@ -99,7 +127,9 @@ impl<'a> StoredBlock<'a> {
                     let key = keys.get(index as usize).ok_or(BatchError::InvalidIndex(index))?;
                     entries.push(Entry { key: *key, timestamp: Timestamp(time) });
                 }
-                segments.push(Arc::new(Segment::new(incarnation, entries, watermark, complaint)));
+                let segment = Segment::new(incarnation, entries, watermark, trailer.complaint());
+                let links = decode_links(trailer.links().map_or(&[], Vec::as_slice), &keys)?;
+                segments.push(Arc::new(segment.with_links(links)));
             }
         }
         let (certificate, requests) = (self.certificate.into_owned(), self.requests.into_owned());

@@ -137,8 +137,8 @@ impl ArrivalLogs {
     }
 
     /// `received_at` is a time of the local clock.
-    pub fn append_entry(&mut self, (key, size): (RequestKey, RequestSize), received_at: Timestamp) {
-        self.own_log.append_entry(key, size, received_at + self.clock.offset());
+    pub fn append_entry(&mut self, request: LoggedRequest, received_at: Timestamp) {
+        self.own_log.append_entry(request, received_at + self.clock.offset());
         self.quota.credit_requests(1);
     }
 
@@ -151,13 +151,13 @@ impl ArrivalLogs {
         &mut self,
         incarnation: u64,
         base_tip: LogTip,
-        requests: Vec<(RequestKey, RequestSize)>,
+        requests: Vec<LoggedRequest>,
         now: Timestamp,
     ) {
         self.own_log = OwnLog::new(incarnation, base_tip);
         let log_clock = now + self.clock.offset();
-        for (index, (key, size)) in (0..).zip(requests) {
-            self.own_log.append_entry(key, size, log_clock + Duration::from_nanos(index));
+        for (index, request) in (0..).zip(requests) {
+            self.own_log.append_entry(request, log_clock + Duration::from_nanos(index));
         }
     }
 
@@ -444,7 +444,7 @@ impl ArrivalLogs {
         for signed in
             successors.take_while(|signed| signed.parent.segment_count < last_segment_count)
         {
-            byte_count += size_of_val(signed) + size_of_val(signed.segment.entries());
+            byte_count += size_of_val(signed) + signed.segment.count_record_bytes();
             env.send_message(peer, OrderingMessage::Segment(Box::new(signed.clone())));
         }
         health[peer].charge_service(byte_count, env.now);

@@ -19,10 +19,7 @@ fn log_clock_follows_two_current_keys_and_never_goes_back() {
 fn second_segment_waits_for_the_interval_or_a_flush() {
     let (Components { mut env, health, chain, mut logs, .. }, _) = Components::start();
     for (number, expected_count) in [(1, 1), (2, 0)] {
-        logs.append_entry(
-            (RequestKey::from(&create_request(number, SECOND)), RequestSize::MIN),
-            env.now,
-        );
+        logs.append_entry(RequestKey::from(&create_request(number, SECOND)).into(), env.now);
         logs.poll(&mut env, &health, &chain);
         assert_eq!(take_messages(&mut env).len(), expected_count);
     }
@@ -35,7 +32,7 @@ fn second_segment_waits_for_the_interval_or_a_flush() {
 fn backoff_of_a_stalled_log_delays_only_small_segments() {
     for (entry_count, expected_count) in [(1, 0), (LARGE_SEGMENT_ENTRIES, 1)] {
         let (mut components, _) = Components::start();
-        let entry = (RequestKey::from(&create_request(1, SECOND)), RequestSize::MIN);
+        let entry = RequestKey::from(&create_request(1, SECOND)).into();
         let segment_counts = [(0, 1), (1000, 1), (1002, entry_count)].map(|(time_ms, count)| {
             components.set_time(START_TIME + Duration::from_millis(time_ms));
             let Components { env, health, chain, logs, .. } = &mut components;

@@ -17,7 +17,7 @@ pub(super) struct EarlyReplies(BTreeMap<Height, Vec<Arc<CertifiedBlock>>>);
 
 fn estimate_memory(certified: &Arc<CertifiedBlock>) -> usize {
     let CertifiedBlock { block, certificate, requests } = &**certified;
-    let segment_sizes = block.segments().map(|segment| size_of_val(segment.entries()));
+    let segment_sizes = block.segments().map(|segment| segment.count_record_bytes());
     let request_sizes = requests.iter().map(SignedRequest::memory_size);
     let sizes = [
         size_of::<CertifiedBlock>(),

@@ -8,7 +8,7 @@ use qcx_protocol::{Height, OperatorId};
 use std::sync::Arc;
 
 fn estimate_size(certified: &CertifiedBlock) -> usize {
-    let entry_bytes = certified.block.segments().map(|segment| size_of_val(segment.entries()) + 32);
+    let entry_bytes = certified.block.segments().map(|segment| segment.count_record_bytes() + 32);
     let request_bytes = certified.requests.iter().map(|request| request.as_bytes().len());
     MIN_BLOCK_BYTES + entry_bytes.chain(request_bytes).sum::<usize>()
 }

@@ -30,3 +30,17 @@ fn block_is_delivered_only_with_all_its_sequenced_requests() {
     chain.record_execution(&mut env, 1, 0, None);
     assert_eq!((chain.count_unexecuted_events(), chain.count_uncertified_events()), (0, 1));
 }
+
+#[test]
+fn snapshot_keeps_the_links_of_pending_requests() {
+    use qcx_sequencer::{Entry, Link, Segment};
+    let [predecessor, key] = [1, 2].map(|number| RequestKey::from(&create_request(number, SECOND)));
+    let segment = Segment::new(0, vec![Entry { key, timestamp: START_TIME }], START_TIME, None);
+    let segment = segment.with_links(vec![Link { entry_index: 0, predecessor }]);
+    let mut snapshot = OrderingSnapshot::default();
+    PEERS.into_iter().for_each(|author| snapshot.sequencer.apply_segment(author, &segment));
+    assert_eq!(snapshot.sequencer.sequence_requests(), []);
+    let mut restored = OrderingSnapshot::decode(&snapshot.encode()).unwrap();
+    assert_eq!(restored.encode(), snapshot.encode());
+    assert_eq!(restored.sequencer.sequence_requests(), []);
+}

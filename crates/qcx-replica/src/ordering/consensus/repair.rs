@@ -87,7 +87,7 @@ impl Consensus {
             && let Some(stored) = self.tree.get_block(id)
         {
             let block = Arc::new(omit_held_segments(&stored.block, held_counts));
-            let byte_count = block.segments().map(|segment| size_of_val(segment.entries())).sum();
+            let byte_count = block.segments().map(|segment| segment.count_record_bytes()).sum();
             health[peer].charge_service(byte_count, env.now);
             let proposal = self.latest_proposals[block.author.index()];
             env.send_message(peer, OrderingMessage::Block(block, proposal));

@@ -4,7 +4,7 @@ use crate::ordering::fixture::*;
 use crate::wal_writer::WalInput;
 use crate::{Effect, ReplicaInput};
 use qcx_protocol::testing::append_test_change;
-use qcx_sequencer::{Entry, RequestKey, TipStatement};
+use qcx_sequencer::{Entry, Link, RequestKey, TipStatement};
 
 #[test]
 fn vote_waits_for_the_requests_and_then_for_the_record_that_holds_them() {
@@ -49,6 +49,29 @@ fn vote_needs_no_request_that_the_uncommitted_parent_expires() {
             consensus.handle_proposal(&components.env, &mut components.health, proposal).unwrap();
         }
         assert_eq!(consensus.try_vote(&mut components.borrow_dependencies()), is_expired);
+    }
+}
+
+/// A node of release 0.3.0 could not decode the block, and would never catch up.
+#[test]
+fn block_with_links_gets_no_vote_until_the_venue_seals() {
+    let key = RequestKey::from(&create_request(1, SECOND));
+    for links in [Vec::new(), vec![Link { entry_index: 0, predecessor: key }]] {
+        let (mut components, mut consensus) = Components::start();
+        let Components { store, chain, .. } = &mut components;
+        store.insert_fetched(chain, PEERS[0], create_request(1, SECOND), false, START_TIME);
+        let segment = Segment::new(0, vec![Entry { key, timestamp: START_TIME }], START_TIME, None);
+        let segment = segment.with_links(links.clone());
+        let tip = qcx_sequencer::LogTip::EMPTY.append_segment(&segment);
+        let (signer, mut proposal) = (create_context(PEERS[0]), create_proposal(&[], &[]));
+        let block = Arc::make_mut(&mut proposal.block);
+        block.extensions[PEERS[0].index()].push(segment.into());
+        proposal.signature =
+            signer.sign(&ProposalStatement { group: GROUP, block: block.compute_id() });
+        proposal.tip_signatures[PEERS[0].index()] =
+            Some(signer.sign(&TipStatement { group: GROUP, tip }));
+        consensus.handle_proposal(&components.env, &mut components.health, proposal).unwrap();
+        assert_eq!(consensus.try_vote(&mut components.borrow_dependencies()), links.is_empty());
     }
 }
 

@@ -76,6 +76,10 @@ impl Consensus {
         candidate: &mut Candidate,
     ) -> Result<Option<Cut>, PeerError> {
         if candidate.cut.is_none() {
+            // The author may know a committee change that this replica is about to learn.
+            if !candidate.proposal.block.segments().all(|it| dependencies.env.accepts_segment(it)) {
+                return Ok(None);
+            }
             let Some(parent_cut) = self.tree.compute_cut(candidate.proposal.block.parent) else {
                 return Ok(None);
             };

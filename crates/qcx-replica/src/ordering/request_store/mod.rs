@@ -20,7 +20,7 @@ use foldhash::HashSet;
 use pool::{PoolState, RequestPool};
 use qcx_consensus::Block;
 use qcx_protocol::{OperatorId, SignedRequest, Timestamp, compact_requests};
-use qcx_sequencer::{RequestKey, RequestSize, Sequencer};
+use qcx_sequencer::{LoggedRequest, RequestKey, Sequencer};
 use quarantine::Quarantine;
 use std::time::Duration;
 use verification_queue::VerificationQueue;
@@ -49,6 +49,16 @@ pub(super) struct RequestStore {
     /// No pooled request expires earlier. It spares a backlog the scan of `has_expiry_in`.
     min_expiry: Timestamp,
     fetched_at: Timestamp,
+}
+
+fn describe_request(
+    env: &Environment,
+    sequencer: &Sequencer,
+    request: &SignedRequest,
+) -> LoggedRequest {
+    let predecessor = request.get_predecessor();
+    let predecessor = predecessor.filter(|key| env.allows_links() && !sequencer.is_settled(key));
+    LoggedRequest { key: request.into(), size: request.into(), predecessor }
 }
 
 impl RequestStore {
@@ -127,7 +137,7 @@ impl RequestStore {
         chain: &mut CommittedChain,
         request: SignedRequest,
         is_verified: bool,
-    ) -> Option<(RequestKey, RequestSize)> {
+    ) -> Option<LoggedRequest> {
         if request.expires_at > self.expiry_limit.get_limit(env.now) {
             self.expiry_limit.hold_request(request, env.now);
             return None;
@@ -158,7 +168,7 @@ impl RequestStore {
         chain: &mut CommittedChain,
         request: SignedRequest,
         is_verified: bool,
-    ) -> Option<(RequestKey, RequestSize)> {
+    ) -> Option<LoggedRequest> {
         let key = RequestKey::from(&request);
         if chain.sequencer().is_settled(&key) {
             chain.supply_request(&request);
@@ -170,11 +180,11 @@ impl RequestStore {
         }
         self.expiry_limit.record_expiry(key.expires_at);
         self.verification_queue.push_request(env, health, &request, is_verified);
-        let size = RequestSize::from(&request);
+        let logged = describe_request(env, chain.sequencer(), &request);
         if previous_state.is_none() {
             self.unwritten_requests.push(request);
         }
-        Some((key, size))
+        Some(logged)
     }
 
     /// Pools a request of `author`'s log. With `needs_commit`, it is verified only once a committed
@@ -251,13 +261,14 @@ impl RequestStore {
     /// Returns the keys with which a new incarnation of the arrival log begins.
     pub fn begin_incarnation(
         &mut self,
+        env: &Environment,
         sequencer: &Sequencer,
-        now: Timestamp,
-    ) -> Vec<(RequestKey, RequestSize)> {
+    ) -> Vec<LoggedRequest> {
         self.remove_settled_requests(sequencer);
         let mut keys = self.pool.list_logged_keys();
-        self.expiry_limit.filter_pooled_keys(&mut keys, now);
-        keys.into_iter().filter_map(|key| Some((key, self.pool.get(&key)?.into()))).collect()
+        self.expiry_limit.filter_pooled_keys(&mut keys, env.now);
+        let requests = keys.iter().filter_map(|key| self.pool.get(key));
+        requests.map(|request| describe_request(env, sequencer, request)).collect()
     }
 
     pub fn remove_settled_requests(&mut self, sequencer: &Sequencer) {

@@ -9,7 +9,7 @@ fn repeated_request_is_logged_and_written_once() {
     let request = create_request(1, SECOND);
     let keys =
         [(); 2].map(|()| store.insert_admitted(&env, &health, &mut chain, request.clone(), false));
-    assert_eq!(keys, [Some((RequestKey::from(&request), RequestSize::MIN)), None]);
+    assert_eq!(keys, [Some(RequestKey::from(&request).into()), None]);
     assert_eq!(store.take_unwritten_requests(1).len(), 1);
     assert_eq!((store.request_count(), store.find_min_wal_sequence()), (1, 1));
     store.remove_expired_requests(START_TIME + 2 * SECOND);
