@@ -44,6 +44,7 @@ A superseded entry says in its first line what replaced it.
 - [Attacks on the sealing design](sealing-attacks.md)
 - [Sealing in the replica](sealing-in-the-replica.md)
 - [Sealing in the SDK](sealing-in-clients.md)
+- [Chained sealed orders](chained-sealed-orders.md)
 - [What sealing costs](sealing-cost.md)
 - [Review of sealing in the replica](review-of-sealing.md)
 

@@ -45,7 +45,7 @@ These were tried, and are limits that [the manual](../docs/sealing.md#what-stays
 - **An order that waits for its predecessor is open.** An operator can sequence B before A by a false timestamp, if their honest timestamps overlap. But each honest log that has B has A before it,
   and two honest voters hold both before B opens. So the operator's answer can precede A only if the third honest replica still lacks A by then.
   The adversary `split-chains` does this to 2,000 chained orders a second. Over six sets of delays, it read 2,688 of 18,000 orders a block early, and won no race. The first races had missed it, because their orders were not chained.
-  So the requirement that no operator can trigger an exception is met for the race, and not for the reading. Closing it needs `after` in the visible header and in the merge.
+  So the requirement that no operator can trigger an exception is met for the race, and not for the reading. [Links in the merge](chained-sealed-orders.md) have since closed it.
   With many accounts, an operator can also overload the venue until A is shed and B is not. A sender below the shedding threshold loses nothing.
 - **The same overload** makes the SDK show the class of the shed account's requests.
 - **A funded order** is preceded by a transfer, whose asset, amount and destination are visible when it executes. Sealing the transfer would not help.

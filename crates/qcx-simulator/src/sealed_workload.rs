@@ -10,6 +10,7 @@ use qcx_protocol::sealing::{MasterKeys, SealParameters, Subkey};
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::*;
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 #[derive(Clone, Copy, Debug)]
 pub enum SealDefect {
@@ -52,6 +53,16 @@ impl Simulation {
         epoch: Epoch,
         defect: Option<SealDefect>,
     ) -> SignedRequest {
+        self.seal_successor(client, epoch, defect, None)
+    }
+
+    fn seal_successor(
+        &mut self,
+        client: usize,
+        epoch: Epoch,
+        defect: Option<SealDefect>,
+        predecessor: Option<RequestKey>,
+    ) -> SignedRequest {
         let action = Action::Place(draw_order(&mut self.rng, ShardId(0)));
         let event = Event::new(self.reserve_number(client), action);
         let request = Request::clone(&self.sign_request(client, event, None).decode_part(0));
@@ -73,7 +84,7 @@ impl Simulation {
             routing_shard: ShardId(0),
             is_declared: self.rng.random(),
             has_key_checks: matches!(defect, Some(SealDefect::WrongKeyCheck(_))),
-            predecessor: None,
+            predecessor,
             min_padded_bytes: 0,
         };
         let (cluster_id, key) =
@@ -89,17 +100,31 @@ impl Simulation {
         }
     }
 
-    /// Sends an order of the latest or the preceding epoch, often with a defect, to some replicas.
+    /// Sends a chain of orders of the latest or the preceding epoch, often with a defect, in any order.
+    /// Each goes to some replicas, or to none.
     pub(crate) fn send_random_sealed_request(&mut self, client: usize) {
         let seat = choose_value(&mut self.rng, &OperatorId::ALL);
         let defects = [SealDefect::WrongTag, SealDefect::FalseSubkey, SealDefect::WrongKeyCheck];
         let defect = defects.get(self.rng.random_range(0..4)).map(|create| create(seat));
         let latest_epoch = self.nodes[seat.index()].context.committees.get_epoch();
         let epoch = latest_epoch.saturating_sub(self.rng.random_range(0..2));
-        let message = ClientMessage::Submit(self.seal_order(client, epoch, defect));
-        for node in 0..OPERATOR_COUNT {
-            if self.rng.random_bool(0.75) {
-                self.send_client_message(client, node, &message);
+        let mut requests = Vec::new();
+        for _ in 0..choose_value(&mut self.rng, &[1, 1, 1, 2, 3]) {
+            requests.push(self.seal_successor(
+                client,
+                epoch,
+                defect,
+                requests.last().map(RequestKey::from),
+            ));
+        }
+        requests.shuffle(&mut self.rng);
+        for request in requests {
+            let probability = choose_value(&mut self.rng, &[0.75, 0.75, 0.75, 0.25]);
+            let message = ClientMessage::Submit(request);
+            for node in 0..OPERATOR_COUNT {
+                if self.rng.random_bool(probability) {
+                    self.send_client_message(client, node, &message);
+                }
             }
         }
     }

@@ -124,12 +124,16 @@ fn measure_costs(load: &Load, is_sealed: bool) -> Result<Costs, Violation> {
     Ok(costs)
 }
 
-/// Sealed orders have the same `limits`, except for `sealed_client_bytes`.
-fn check_costs(load: Load, limits: Costs, sealed_client_bytes: f64) -> Result<(), Violation> {
+/// Sealed orders have the same `limits`, except for the last three values.
+fn check_costs(
+    load: Load,
+    limits: Costs,
+    [client_bytes, peer_bytes, allocations]: [f64; 3],
+) -> Result<(), Violation> {
     check_limits(measure_costs(&load, false)?, &limits);
     check_limits(
         measure_costs(&load, true)?,
-        &Costs { client_bytes: sealed_client_bytes, ..limits },
+        &Costs { client_bytes, peer_bytes, allocations, ..limits },
     );
     Ok(())
 }
@@ -154,7 +158,7 @@ fn isolated_orders_stay_within_their_costs() -> Result<(), Violation> {
         allocations: 2600.0,
         median_latency_ms: 6.3,
     };
-    check_costs(load, limits, 2890.0)
+    check_costs(load, limits, [2890.0, 30_000.0, 2600.0])
 }
 
 #[test]
@@ -169,7 +173,7 @@ fn steady_single_orders_stay_within_their_costs() -> Result<(), Violation> {
         allocations: 296.0,
         median_latency_ms: 7.3,
     };
-    check_costs(load, limits, 2360.0)
+    check_costs(load, limits, [2540.0, 5070.0, 333.0])
 }
 
 #[test]
@@ -184,5 +188,5 @@ fn batched_orders_stay_within_their_costs() -> Result<(), Violation> {
         allocations: 17.2,
         median_latency_ms: 7.3,
     };
-    check_costs(load, limits, 300.0)
+    check_costs(load, limits, [306.0, 222.0, 19.7])
 }
