@@ -65,6 +65,17 @@ B still opens early if its link is missing or names another version of A. One op
 - A has approvals, so it is not sealed and not in the chain.
 - The client seals under two sets of subkeys, and the link names the version that is void.
 
+## What the review found
+
+The argument above covered the merge, and not the code that reads the sequencer or stores segments.
+
+| finding | fix |
+| --- | --- |
+| A request that waits counted as due, and a due request that stays unsequenced suspends the relay quota. Five a second kept it off. | A request is due only when all its links have timed out. |
+| The compactor cached a hedged segment without validating it, and counted only entries: 4,096 segments with 4 MiB of links each. | It checks the links. |
+| The successors of a late predecessor tied, and so reached the shard in the order of their digests. | They follow it in the order of their logged times. |
+| Waiting requests count as backlog for admission, so 8,000 of them a second use up the burst allowance of a quiet venue. | None. By the reviewer's estimate, no other account is shed. |
+
 ## Checks
 
 `model_check/sequencer.rs` searches a chain of two requests, with a Byzantine log that omits or reverses the link. A property test compares the direct merge with previews and with a restart before each block, under arbitrary false links.

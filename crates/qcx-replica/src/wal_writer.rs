@@ -50,10 +50,8 @@ impl WalRecord {
     fn estimate_size(&self) -> usize {
         let request_sizes =
             self.requests.iter().map(|request| request.as_bytes().len() + size_of::<u32>());
-        let entry_sizes = self
-            .blocks
-            .iter()
-            .map(|block| block.count_entries() * size_of::<qcx_sequencer::Entry>());
+        let segments = self.blocks.iter().flat_map(|block| block.segments());
+        let entry_sizes = segments.map(|segment| segment.count_record_bytes());
         request_sizes.chain(entry_sizes).sum::<usize>() + FIXED_RECORD_BYTES
     }
 }

@@ -124,11 +124,11 @@ impl Sequencer {
         self.iter_due_keys(LATEST)
     }
 
-    /// The requests that a horizon of `time` would sequence, unless they wait for a predecessor.
+    /// The requests that a horizon of `time` would sequence, whether or not their predecessors arrive.
     pub fn iter_due_keys(&self, time: Timestamp) -> impl Iterator<Item = RequestKey> {
         let pending = self.pending.iter();
         pending
-            .filter(move |(_, times)| select_second_smallest(**times) <= time)
+            .filter(move |(key, times)| self.links.compute_latest_time(key, **times) <= time)
             .map(|(&key, _)| key)
     }
 
@@ -215,9 +215,12 @@ impl Sequencer {
         let delayed_times = self.links.resolve(&self.pending, complete_until, horizon);
         self.pending.retain(|key, timestamps| {
             let logged_time = select_second_smallest(*timestamps);
-            let fair_time = delayed_times.get(key).copied().unwrap_or(logged_time);
+            let delayed_time = delayed_times.get(key).copied();
+            let fair_time = delayed_time.unwrap_or(logged_time);
             if fair_time <= complete_until {
-                sequenced.push((fair_time, *key));
+                // The successors of a late predecessor share its fair time, and follow it as they arrived.
+                let rank = delayed_time.map_or(Timestamp::ZERO, |_| logged_time);
+                sequenced.push((fair_time, rank, *key));
                 return false;
             }
             let is_live = key.expires_at >= horizon;
@@ -234,6 +237,6 @@ impl Sequencer {
         self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
         self.max_awaited_time = max_awaited_time;
         sequenced.sort_unstable();
-        sequenced.iter().map(|&(_, key)| key).collect()
+        sequenced.iter().map(|&(.., key)| key).collect()
     }
 }

@@ -354,7 +354,9 @@ impl Stage for ProposalCompactor {
             OrderingInput::Peer(
                 author,
                 OrderingMessage::Hedged(_, HedgedMessage::Segment(signed)),
-            ) if signed.segment.entries().len() <= MAX_SEGMENT_ENTRIES => {
+            ) if signed.segment.entries().len() <= MAX_SEGMENT_ENTRIES
+                && signed.segment.has_valid_links() =>
+            {
                 self.caches[author.index()].insert_segment(&signed.segment);
             }
             OrderingInput::Peer(author, OrderingMessage::Proposal(proposal)) => {

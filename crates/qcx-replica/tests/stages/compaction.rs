@@ -4,10 +4,10 @@ use crate::fixture::*;
 use qcx_consensus::{Block, BlockId, Certificates, ProposalStatement};
 use qcx_protocol::{Digest, OperatorId, Signature, Timestamp};
 use qcx_replica::ordering::{
-    CompactProposal, OrderingInput, OrderingMessage, Proposal, ProposalCompactor,
+    CompactProposal, HedgedMessage, OrderingInput, OrderingMessage, Proposal, ProposalCompactor,
 };
 use qcx_replica::{Effect, Outbox, PeerMessage, Stage};
-use qcx_sequencer::{LogTip, MAX_UNCOMMITTED_SEGMENTS, Segment, SignedSegment};
+use qcx_sequencer::{Link, LogTip, MAX_UNCOMMITTED_SEGMENTS, RequestKey, Segment, SignedSegment};
 use std::sync::Arc;
 
 /// Broadcasts every proposal that it receives.
@@ -107,5 +107,29 @@ fn compact_proposal_with_too_many_digests_or_another_author_is_not_kept() {
             OrderingMessage::CompactProposal(CompactProposal { proposal, segment_digests }.into());
         let mut voter = ProposalCompactor::new(Box::new(EchoStage), &context, 0);
         assert_eq!(deliver_message(&mut voter, sender, message).is_some(), is_fetch_expected);
+    }
+}
+
+/// The cache limits its entries, and so only the links that belong to one.
+#[test]
+fn hedged_segment_with_more_links_than_entries_is_not_kept() {
+    let context = TestVenue::new(4, 2).create_replica_context(1);
+    let mut voter = ProposalCompactor::new(Box::new(EchoStage), &context, 0);
+    let predecessor = RequestKey { digest: Digest::ZERO, expires_at: Timestamp::MAX };
+    for (link_count, expected_reference_count) in [(0, 2), (1, 1)] {
+        let links = vec![Link { entry_index: 0, predecessor }; link_count];
+        let segment = Arc::new(Segment::new(1, Vec::new(), START_TIME, None).with_links(links));
+        let signed = SignedSegment {
+            parent: LogTip::EMPTY,
+            segment: segment.clone(),
+            signature: Signature([0; 64]),
+            request_sizes: Vec::new(),
+        };
+        deliver_message(
+            &mut voter,
+            3,
+            OrderingMessage::Hedged(0, HedgedMessage::Segment(signed.into())),
+        );
+        assert_eq!(Arc::strong_count(&segment), expected_reference_count);
     }
 }

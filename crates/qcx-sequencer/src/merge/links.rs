@@ -61,6 +61,10 @@ impl Sequencer {
     }
 }
 
+fn compute_timeout(timestamp: Timestamp) -> Timestamp {
+    (timestamp + MAX_PREDECESSOR_WAIT).min(LATEST)
+}
+
 /// The timestamps of a linked request.
 struct LinkedTimes {
     logged: PerOperator,
@@ -70,6 +74,14 @@ struct LinkedTimes {
 impl PendingLinks {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The fair time of `key`, whose logged timestamps are `times`, if each of its links times out.
+    pub(super) fn compute_latest_time(&self, key: &RequestKey, times: PerOperator) -> Timestamp {
+        let predecessors = self.0.get(key).unwrap_or(&[None; _]);
+        select_second_smallest(std::array::from_fn(|index| {
+            predecessors[index].map_or(times[index], |_| compute_timeout(times[index]))
+        }))
     }
 
     /// Ends a block that sequences the fair times up to `complete_until`. Returns the fair times that
@@ -124,8 +136,8 @@ impl PendingLinks {
                 } else if let Some(&timestamps) = pending.get(predecessor) {
                     end = end.min(select_second_smallest(timestamps));
                 }
-                let timeout = (logged[log_index] + MAX_PREDECESSOR_WAIT).min(LATEST);
-                raised[log_index] = end.min(timeout).max(logged[log_index]);
+                raised[log_index] =
+                    end.min(compute_timeout(logged[log_index])).max(logged[log_index]);
             }
             times.push(LinkedTimes { logged, raised });
         }
