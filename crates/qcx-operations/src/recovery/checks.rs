@@ -52,11 +52,16 @@ impl Recovery<'_> {
             if !proposal.is_some_and(|proposal| chain.tip.includes_tip(&proposal.parent)) {
                 continue;
             }
+            let exported = self.decode_blocks(group);
             self.plan.blocks.remove(&group);
             let used_bytes: usize = self.plan.blocks.values().map(|blocks| blocks.0.len()).sum();
             let height = self.plan.list_tips(group).map(ChainTip::get_stored_height).min();
             let blocks = chain
-                .export_blocks(height.unwrap_or(0), MAX_BLOCK_BYTES.saturating_sub(used_bytes))
+                .export_blocks(
+                    height.unwrap_or(0),
+                    MAX_BLOCK_BYTES.saturating_sub(used_bytes),
+                    &exported,
+                )
                 .map_err(RecoveryError::from_disk(group))?;
             self.plan.blocks.insert(group, EncodedBlocks(codec::encode(&blocks)));
         }

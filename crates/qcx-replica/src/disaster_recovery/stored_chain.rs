@@ -184,24 +184,28 @@ impl StoredChain {
     }
 
     /// Returns the newest blocks above `height` whose encodings fit in `max_bytes`, in ascending order.
+    /// Those that history lacks come from `exported`, which is an earlier result of any node.
     pub fn export_blocks(
         &self,
         height: Height,
         mut max_bytes: usize,
+        exported: &[Arc<CertifiedBlock>],
     ) -> io::Result<Vec<Arc<CertifiedBlock>>> {
-        let mut blocks = Vec::new();
+        let exported = BTreeMap::from_iter(exported.iter().map(|it| (it.block.compute_id(), it)));
+        let (mut blocks, mut next_id) = (Vec::new(), self.tip.certificate.block());
         for height in (height + 1..=self.tip.height).rev() {
             let block = match height.checked_sub(self.tip.get_stored_height() + 1) {
                 Some(index) => self.log_blocks[index as usize].clone(),
-                None => match self.store.read_record(height)? {
-                    Some(record) => decode_batch(&record)?.block,
-                    None => break,
+                None => match (self.store.read_record(height)?, exported.get(&next_id)) {
+                    (Some(record), _) => decode_batch(&record)?.block,
+                    (None, Some(&block)) => block.clone(),
+                    (None, None) => break,
                 },
             };
             let Some(free_bytes) = max_bytes.checked_sub(codec::encode(&block).len()) else {
                 break;
             };
-            max_bytes = free_bytes;
+            (max_bytes, next_id) = (free_bytes, block.block.parent);
             blocks.push(block);
         }
         blocks.reverse();

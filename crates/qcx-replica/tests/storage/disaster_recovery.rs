@@ -168,6 +168,18 @@ fn approval_does_not_need_the_last_seconds_of_a_lost_archive() {
     assert_eq!(find_credit_without_debit(&stored).unwrap(), None);
 }
 
+/// An empty node that has approved needs them to apply the plan.
+#[test]
+fn node_with_a_gap_keeps_the_blocks_that_another_has_exported() {
+    let history = Chain::new(3).write_history();
+    let complete = StoredChain::read(&CONTEXTS[0].genesis, GROUP, &history).unwrap();
+    let exported = complete.export_blocks(0, usize::MAX, &[]).unwrap();
+    let partial = read_without_archived_batches(Chain::new(3));
+    assert_eq!((exported.len(), partial.export_blocks(0, usize::MAX, &[]).unwrap().len()), (3, 1));
+    let repeated = partial.export_blocks(0, usize::MAX, &exported).unwrap();
+    assert_eq!(codec::encode(&repeated), codec::encode(&exported));
+}
+
 /// The first plan continued from view 1. The log's later blocks are below the view of its anchor.
 #[test]
 fn anchor_on_an_earlier_anchor_removes_the_abandoned_blocks_from_the_log() {
