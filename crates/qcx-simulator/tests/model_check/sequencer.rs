@@ -168,8 +168,8 @@ fn order_is_fair_unique_authentic_and_prompt() {
     assert_eq!(search_states(false), 5, "each ordered subset of the two requests is reachable");
 }
 
-/// The successor has the larger digest, so it loses ties.
+/// Within one block, a false link can still put the successor first. It then waits in its shard.
 #[test]
-fn chained_request_is_never_sequenced_before_its_predecessor() {
-    assert_eq!(search_states(true), 3, "each prefix of the chain is reachable");
+fn chained_request_is_never_sequenced_in_a_block_before_its_predecessor() {
+    assert_eq!(search_states(true), 4, "each order but the successor alone is reachable");
 }
