@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 import { testKnownIssue } from "./known_issues.js";
+import { addProxiedGateway, waitUntilQueued } from "./proxy.js";
 
 const NODES = [0, 1, 2, 3];
 
@@ -104,6 +105,25 @@ test("a gap in one shard's feed stops no other shard and no cancellation", async
       cancelled_count: 2,
     });
   });
+
+  await context.test(
+    "a mass cancel that lacks a new listing reports no success",
+    async (context) => {
+      const lagging = await addProxiedGateway(context, venue);
+      assertIncludes(await lagging.sendRequest(SELLER, "GET", "orders"), pruned);
+      const stream = await lagging.openStream(SELLER);
+      lagging.proxy.setState("stalled");
+      venue.runCommand("admin list-pair BTC ETH --name NEW-USD --tick-size 0.01 --lot-size 0.01");
+      venue.runCommand(`order sell 1 NEW-USD --price 100 -a ${SELLER}`);
+      const answer = stream.callMethod("cancel_all_orders");
+      await waitUntilQueued(stream);
+      lagging.proxy.setState("open");
+      assert.match(`${(await answer).error?.message}`, /^orders may remain in NEW-USD;/);
+      assertIncludes(await stream.callMethod("cancel_all_orders"), {
+        result: { cancelled_count: 1 },
+      });
+    },
+  );
 
   await context.test("the dead-man switch and the balances work", async () => {
     await placeInBothShards("fourth");

@@ -16,13 +16,14 @@ use super::submission::RequestOptions;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::{OrderId, ReceiptId, iter_shards};
-use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
+use futures_util::{FutureExt, TryFutureExt};
 use qcx_client::{Account, ClientError, Execution};
 use qcx_protocol::envelope::Instruction;
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::Outcome;
 use qcx_protocol::{AccountId, ShardId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub fn describe_gap(shard: ShardId, feed_index: u64) -> ApiError {
@@ -173,11 +174,36 @@ impl OrderEntry {
             feed.get_index() > 0 || feed.start_index.get() != Some(&0) || feed.has_gap()
         };
         let pairs = directory.iter_pairs().filter(|pair| may_have_orders(pair.shard));
-        join_all(pairs.map(|pair| cancel_pair(pair.name.clone()))).map(sum_cancellations)
+        let cancellations = join_all(pairs.map(|pair| cancel_pair(pair.name.clone())));
+        let (entry, account) = (self.clone(), principal.account);
+        async move {
+            let mut results = BTreeMap::from_iter(cancellations.await);
+            let reads = iter_shards(&entry.sdk).map(|shard| entry.list_pairs(account, shard));
+            for (name, error) in join_all(reads).await.into_iter().flatten() {
+                results.entry(name).or_insert(Err(error));
+            }
+            sum_cancellations(results)
+        }
+    }
+
+    /// Returns the pairs of `shard` in which the account can have orders now, each with the error
+    /// that applies if no cancellation was sent for it.
+    async fn list_pairs(&self, account: AccountId, shard: ShardId) -> Vec<(String, ApiError)> {
+        let listings = self.sdk.get_markets(shard).err_into();
+        let error = match tokio::try_join!(self.get_summary(account, shard), listings) {
+            Ok((None, _)) => return Vec::new(),
+            Ok(_) => {
+                describe_unknown_outcome("the gateway had not read the listing or registration")
+            }
+            Err(error) => return vec![(format!("shard {shard}"), error)],
+        };
+        let directory = self.sdk.get_directory();
+        let pairs = directory.iter_pairs().filter(|pair| pair.shard == shard);
+        pairs.map(|pair| (pair.name.clone(), error.clone())).collect()
     }
 }
 
-fn sum_cancellations(results: Vec<(String, ApiResult<Completion>)>) -> ApiResult<u64> {
+fn sum_cancellations(results: BTreeMap<String, ApiResult<Completion>>) -> ApiResult<u64> {
     let (mut cancelled_count, mut names, mut errors) = (0, Vec::new(), Vec::new());
     for (name, result) in results {
         match result {
