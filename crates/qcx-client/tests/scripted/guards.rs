@@ -74,3 +74,17 @@ fn cancellation_of_another_order_passes_a_guarded_request() {
     venue.run_milliseconds(4000);
     assert_call_order(&venue, &[other, order, own]);
 }
+
+#[test]
+fn abandoned_successor_does_not_end_a_hold() {
+    let mut venue = Venue::new();
+    let [held, abandoned] =
+        [1, 2].map(|number| venue.submit_with_timeout(create_buy(number), 9000));
+    venue.core.set_hold_state(venue.origin, Authorizer::Account, held, HoldState::Held);
+    venue.run_milliseconds(100);
+    venue.core.expire_submissions(|id| id == abandoned);
+    venue.run_milliseconds(100);
+    let _skip = release_event(&mut venue, held, true);
+    venue.run_milliseconds(100);
+    venue.get_execution(held);
+}

@@ -90,7 +90,8 @@ impl Pipeline {
 
     /// Returns the last queued event that could be sent and whose hold deadline has passed.
     pub fn find_last_delayed_id(&self, now: Timestamp, holder: Authorizer) -> Option<SubmissionId> {
-        let queued = self.chained_queue.iter().filter(|item| !item.is_held);
+        let queued =
+            self.chained_queue.iter().filter(|item| !item.is_held && now < item.send_deadline);
         queued.filter(|item| compute_hold_deadline(item, holder) <= now).map(|item| item.id).max()
     }
 
