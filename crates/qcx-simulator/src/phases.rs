@@ -4,7 +4,8 @@ use crate::checker::{Replay, require};
 use crate::*;
 use qcx_client::{Execution, FeedId, SubmissionFailure};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::outcome::SkipCause;
+use qcx_protocol::event::Action;
+use qcx_protocol::outcome::{Outcome, SkipCause};
 use qcx_protocol::query::{AccountQuery, Query, QueryResult};
 use qcx_protocol::{GroupId, Height, OperatorId, ShardId};
 use qcx_reference::checker::ExecutedEvent;
@@ -22,13 +23,25 @@ pub const LIVENESS_LIMIT: Duration = Duration::from_secs(2);
 /// Limits the waits for which no time is promised. It covers several of the SDK's retries.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Whether the event needs a later rules version than the genesis has.
-fn may_be_unsupported(record: &SubmissionRecord, config: &SimulationConfig) -> bool {
-    let min_rules = record.event.action.get_min_rules_version();
-    min_rules.map(|rules| rules.to_number()) > Some(config.genesis_format_version)
-}
-
 impl Simulation {
+    /// Whether the event needs later rules than the genesis has, and preceded the receipt of their
+    /// activation. Rules version 1 rejects the actions of version 2 instead of skipping them.
+    fn may_be_unsupported(&self, record: &SubmissionRecord) -> bool {
+        let min_rules = record.event.action.get_min_rules_version().map(|rules| rules.to_number());
+        let is_earlier_activation = |other: &SubmissionRecord| {
+            matches!(other.event.action, Action::ActivateRules { .. })
+                && other.shard == record.shard
+                && matches!(&other.result, Some(Ok(it)) if *it.outcome() == Outcome::Applied)
+                && other.completed_at.is_some_and(|time| time < record.submitted_at)
+        };
+        min_rules > Some(self.config.genesis_format_version.max(2))
+            && !self
+                .clients
+                .iter()
+                .flat_map(|client| &client.submissions)
+                .any(is_earlier_activation)
+    }
+
     fn list_running_honest_nodes(&self, group: GroupId) -> Vec<NodeIndex> {
         let nodes = (0..self.nodes.len()).filter(|&node| {
             self.nodes[node].process.is_some() && self.nodes[node].context.group == group
@@ -103,9 +116,9 @@ impl Simulation {
             let pending: Vec<_> =
                 client.submissions.iter().filter(|record| record.result.is_none()).collect();
             if !client.pending_reads.is_empty()
-                || !pending.iter().all(|record| {
-                    record.may_be_unauthorized || may_be_unsupported(record, &self.config)
-                })
+                || !pending
+                    .iter()
+                    .all(|record| record.may_be_unauthorized || self.may_be_unsupported(record))
             {
                 return Duration::ZERO;
             }
@@ -319,7 +332,7 @@ impl Simulation {
                 let is_denied =
                     is_unauthorized || failure == Some(&SubmissionFailure::OutcomeInaccessible);
                 // After a retry, the SDK cannot exclude that a copy executed under later rules.
-                let is_unsupported = may_be_unsupported(record, &self.config)
+                let is_unsupported = self.may_be_unsupported(record)
                     && (is_timeout
                         || failure
                             == Some(&SubmissionFailure::TagRefused(SkipCause::UnsupportedEvent)));
