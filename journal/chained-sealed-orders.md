@@ -50,6 +50,7 @@ A link is dropped when its request or its predecessor is settled, which is also 
 
 **Fairness.** A link only raises a value, so `F(B)` is still no earlier than B's first honest timestamp, and three logs are complete up to it. A request without a link in the honest logs has unchanged honest values, so its promise is unchanged.
 A linked one counts as received when the replica has it and its predecessor. A client that releases a parked B by sending A gets `F(B) >= F(A)`, which is no better than sending B then.
+That needs A to have no old honest timestamp. A request that one honest log holds is in a second one within about two commits, so a false timestamp can backdate B by no more than that.
 
 **Liveness.** Each value is at most `t + W`, and `next_deadline` has the raised time, so the logs publish watermarks for it. The clock floor uses the unraised time. Otherwise a client could advance the log clocks by `W` with each request.
 
@@ -74,7 +75,9 @@ The argument above covered the merge, and not the code that reads the sequencer 
 | A request that waits counted as due, and a due request that stays unsequenced suspends the relay quota. Five a second kept it off. | A request is due only when all its links have timed out. |
 | The compactor cached a hedged segment without validating it, and counted only entries: 4,096 segments with 4 MiB of links each. | It checks the links. |
 | The successors of a late predecessor tied, and so reached the shard in the order of their digests. | They follow it in the order of their logged times. |
-| Waiting requests count as backlog for admission, so 8,000 of them a second use up the burst allowance of a quiet venue. | None. By the reviewer's estimate, no other account is shed. |
+| A log can repeat an entry with a link, and so postpone a request after a replica has found it due. | The replica checks again that the request is due. |
+| A forged A stayed in one honest log for 400 ms. The operator could add the second timestamp at any moment, which released B at A's old time: ahead of an order that every honest replica already had, or else never, with a short expiry. | The replicas log a forged request at once if a link names it. Releasing B only on A's third timestamp was rejected, because a log omits a settled A, and B would then wait for the timeout. |
+| Waiting requests count as backlog for admission, so 8,000 of them a second use up the burst allowance of a quiet venue. | None. By an estimate, no other account is shed. |
 
 ## Checks
 

@@ -3,9 +3,10 @@
 use qcx_adversary::*;
 use qcx_client::{OperatorSet, SubmitOptions};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::event::Action;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::message::ClientMessage;
 use qcx_protocol::testing::derive_test_key;
-use qcx_protocol::{AccountId, PairId, ShardId};
+use qcx_protocol::{AccountId, OPERATOR_COUNT, PairId, RequestKey, ShardId};
 use qcx_simulator::{LIVENESS_LIMIT, SimulationConfig, Statistics, Violation};
 use std::time::Duration;
 
@@ -79,6 +80,40 @@ fn relayed_order_is_not_opened_before_a_predecessor_that_the_operator_omits() ->
     experiment.simulation.set_client_delays(TRADER_CLIENT, Some(delays));
     assert_eq!(experiment.run_races(RACE_COUNT, 500.0)?, NO_WIN);
     finish_attack(experiment, &["omitted predecessors"]).map(drop)
+}
+
+/// A forged predecessor gets one honest timestamp. The operator adds the second once it sees the trader's order.
+#[test]
+fn link_to_a_forged_request_reserves_no_position() -> TestResult {
+    let mut simulation = start_attack(Strategy::Reorder, true)?.simulation;
+    let forgery = corrupt_signature(&simulation.seal_order(RACING_CLIENT, 0, None));
+    let number = simulation.reserve_number(RACING_CLIENT);
+    let event = Event::new(number, Action::CancelAll { pair: PairId(0) });
+    let predecessor = Some(RequestKey::from(&forgery));
+    let linked = simulation.seal_event(RACING_CLIENT, event.clone(), 0, None, predecessor);
+    let [forgery, linked] = [forgery, linked].map(ClientMessage::Submit);
+    simulation.send_client_message(RACING_CLIENT, 0, &forgery);
+    (0..OPERATOR_COUNT)
+        .for_each(|node| simulation.send_client_message(RACING_CLIENT, node, &linked));
+    simulation.run_for(Duration::from_millis(50))?;
+
+    simulation.set_client_delays(TRADER_CLIENT, Some([Duration::ZERO; 4]));
+    let sent_at = simulation.get_client_time();
+    let order =
+        simulation.submit_order(TRADER_CLIENT, BYZANTINE_OPERATOR.peers().into_iter().collect());
+    simulation.run_for(Duration::from_micros(100))?;
+    simulation.send_client_message(RACING_CLIENT, BYZANTINE_OPERATOR.index(), &forgery);
+    let order_sequence = simulation.wait_for_receipt(order, LIVENESS_LIMIT)?.sequence();
+    simulation.run_for(Duration::from_millis(300))?;
+    let options = SubmitOptions { is_chained: false, ..SubmitOptions::default() };
+    let repetition = simulation.submit_event(RACING_CLIENT, ShardId(0), event, options);
+    let original = simulation.wait_for_receipt(repetition, LIVENESS_LIMIT)?;
+    assert!(original.is_resubmission);
+    assert!(
+        original.update().header().time < sent_at || original.sequence() > order_sequence,
+        "the operator has released its request ahead of the order"
+    );
+    simulation.finish().map(drop)
 }
 
 #[test]
@@ -175,7 +210,7 @@ fn repaired_tag_of_a_false_subkey_reveals_nothing() -> TestResult {
     let delays = [20_000, 20_000, 1_500_000, 50].map(Duration::from_micros);
     simulation.set_client_delays(client, Some(delays));
     let number = simulation.reserve_number(TRADER_CLIENT);
-    let event = qcx_protocol::event::Event::new(number, Action::CancelAll { pair: PairId(0) });
+    let event = Event::new(number, Action::CancelAll { pair: PairId(0) });
     let options = SubmitOptions { is_number_new: true, ..SubmitOptions::default() };
     let order = simulation.submit_event(client, ShardId(0), event, options);
     let block = simulation.wait_for_receipt(order, LIVENESS_LIMIT)?.update().header().block;

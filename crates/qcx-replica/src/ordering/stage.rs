@@ -533,6 +533,9 @@ impl Ordering {
         {
             self.reopen_arrival_log();
         }
+        for request in self.store.take_invalid_predecessors(&self.chain) {
+            self.log_request(request, self.env.now, false);
+        }
         self.logs.poll(&mut self.env, &self.health, &self.chain);
         let deadline = self.logs.find_overdue_deadline(&self.chain);
         let horizon = self.chain.sequencer().horizon();

@@ -84,6 +84,11 @@ impl PendingLinks {
         }))
     }
 
+    /// Iterates over the requests for which any log has a link, with repetitions.
+    pub fn iter_predecessors(&self) -> impl Iterator<Item = &RequestKey> {
+        self.0.iter().flat_map(|(_, predecessors)| predecessors.iter().flatten())
+    }
+
     /// Ends a block that sequences the fair times up to `complete_until`. Returns the fair times that
     /// links have raised, and removes the links from and to each request that the block settles.
     pub(super) fn resolve(

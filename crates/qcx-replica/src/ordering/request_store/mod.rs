@@ -258,6 +258,12 @@ impl RequestStore {
         self.quarantine.take_invalid_requests(&self.pool, sequencer, now)
     }
 
+    /// Like `take_invalid_requests`, without a delay, for those that a link names. While only one honest
+    /// log has such a request, a false timestamp can release its successor at that log's old time.
+    pub fn take_invalid_predecessors(&mut self, chain: &CommittedChain) -> Vec<SignedRequest> {
+        self.quarantine.take_invalid_predecessors(&self.pool, chain)
+    }
+
     /// Returns the keys with which a new incarnation of the arrival log begins.
     pub fn begin_incarnation(
         &mut self,

@@ -30,6 +30,8 @@ pub(super) struct Quarantine {
     restored_count: usize,
     /// With the times of their verdicts.
     invalid_keys: Vec<(RequestKey, Timestamp)>,
+    /// The height whose links were last compared with all of `invalid_keys`.
+    compared_height: Option<Height>,
 }
 
 impl Quarantine {
@@ -62,6 +64,7 @@ impl Quarantine {
 
     pub fn push_invalid(&mut self, key: RequestKey, now: Timestamp) {
         self.invalid_keys.push((key, now));
+        self.compared_height = None;
     }
 
     fn dequeue_committed_keys(
@@ -111,6 +114,21 @@ impl Quarantine {
         let due = self.invalid_keys.extract_if(.., |(key, verified_at)| {
             *verified_at + INVALID_LOGGING_DELAY <= now && sequencer.is_pending(key)
         });
+        due.filter_map(|(key, _)| pool.get(&key).cloned()).collect()
+    }
+
+    pub fn take_invalid_predecessors(
+        &mut self,
+        pool: &RequestPool,
+        chain: &CommittedChain,
+    ) -> Vec<SignedRequest> {
+        let (sequencer, height) = (chain.sequencer(), chain.height());
+        if self.invalid_keys.is_empty() || self.compared_height.replace(height) == Some(height) {
+            return Vec::new();
+        }
+        let predecessors = HashSet::from_iter(sequencer.links.iter_predecessors());
+        let due = (self.invalid_keys)
+            .extract_if(.., |(key, _)| predecessors.contains(key) && sequencer.is_pending(key));
         due.filter_map(|(key, _)| pool.get(&key).cloned()).collect()
     }
 
