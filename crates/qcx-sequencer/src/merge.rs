@@ -132,6 +132,12 @@ impl Sequencer {
             .map(|(&key, _)| key)
     }
 
+    /// Whether `iter_due_keys` has `key`.
+    pub fn is_due(&self, key: &RequestKey, time: Timestamp) -> bool {
+        let times = self.pending.get(key);
+        times.is_some_and(|&times| self.links.compute_latest_time(key, times) <= time)
+    }
+
     fn get_complete_until(&self) -> Timestamp {
         select_second_smallest(self.watermarks)
     }

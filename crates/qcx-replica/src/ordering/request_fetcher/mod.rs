@@ -218,10 +218,12 @@ impl RequestFetcher {
     ) {
         let has_deficit = env.operator.peers().into_iter().any(|peer| self.quota.has_deficit(peer));
         self.awaited_request.take_if(|(key, _)| !has_deficit || sequencer.is_settled(key));
-        if has_deficit && self.awaited_request.is_none() {
-            // A false timestamp can put a fair time in the future, where no watermark can reach it.
-            let due_keys = sequencer.iter_due_keys(env.now + logs.clock_offset());
-            self.awaited_request = due_keys.min().zip(Some(env.now));
+        // A false timestamp or link can put a fair time in the future, where no watermark can reach it.
+        let log_time = env.now + logs.clock_offset();
+        let is_due = self.awaited_request.is_some_and(|(key, _)| sequencer.is_due(&key, log_time));
+        if has_deficit && !is_due {
+            let since = self.awaited_request.map_or(env.now, |(_, time)| time);
+            self.awaited_request = sequencer.iter_due_keys(log_time).min().zip(Some(since));
         }
         // A slow view stalls the horizon too, but it also leaves this replica's log uncommitted.
         let own_log = logs.own_log();

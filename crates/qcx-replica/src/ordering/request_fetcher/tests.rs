@@ -2,7 +2,7 @@ use super::*;
 use crate::ordering::fixture::*;
 use crate::stage::Lane;
 use qcx_protocol::Digest;
-use qcx_sequencer::MAX_EXTENSION_ENTRIES;
+use qcx_sequencer::{Link, MAX_EXTENSION_ENTRIES, Sequencer};
 
 #[test]
 fn fetch_is_repeated_only_after_a_probe_and_accepts_only_requested_bodies() {
@@ -77,5 +77,31 @@ fn proposal_beyond_its_allowance_is_refused_unless_the_group_needs_its_leader() 
         fetcher.schedule_scan(START_TIME);
         fetcher.poll(&mut components.borrow_dependencies(), &mut consensus);
         assert_eq!(consensus.has_candidate(PEERS[0]), expected, "{request_count} requests");
+    }
+}
+
+/// A log can add a link to a request that it already holds, and so postpone one that was due.
+#[test]
+fn request_that_waits_for_its_predecessor_does_not_suspend_the_quota() {
+    let [predecessor, key] = [1, 2].map(|number| RequestKey::from(&create_request(number, SECOND)));
+    let timeout = Duration::from_millis(40);
+    for (link_flags, expected) in
+        [([false, false], true), ([true, true], false), ([false, true], false)]
+    {
+        let (mut components, mut fetcher) = (Components::start().0, RequestFetcher::default());
+        let mut sequencer = Sequencer::default();
+        fetcher.charge_invalid_signature(PEERS[0], START_TIME);
+        for (has_link, delay) in link_flags.into_iter().zip([Duration::ZERO, 2 * timeout]) {
+            let links = Vec::from_iter(has_link.then_some(Link { entry_index: 0, predecessor }));
+            let entries = vec![Entry { key, timestamp: START_TIME }];
+            let segment = Segment::new(0, entries, START_TIME - SECOND, None).with_links(links);
+            PEERS.into_iter().for_each(|author| sequencer.apply_segment(author, &segment));
+            assert_eq!(sequencer.sequence_requests(), []);
+            components.set_time(START_TIME + delay);
+            let dependencies =
+                Dependencies { sequencer: &sequencer, ..components.borrow_dependencies() };
+            fetcher.update_quota_suspension(&dependencies, timeout);
+        }
+        assert_eq!(fetcher.is_quota_suspended, expected, "{link_flags:?}");
     }
 }
