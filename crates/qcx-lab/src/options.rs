@@ -1,8 +1,9 @@
 //! Command-line options that several subcommands share.
 
-use crate::generator::{Profile, ProfileName, generate_workload};
+use crate::generator::{Profile, ProfileName, generate_shards};
 use anyhow::Result;
 use clap::value_parser;
+use qcx_protocol::ShardId;
 use qcx_workload::Workload;
 use qcx_workload::driver::{LoadOptions, Progress};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,11 @@ impl WorkloadOptions {
     }
 
     pub fn load_workload(&self) -> Result<Workload> {
+        self.load_shards(|_| true)
+    }
+
+    /// The result can have other shards too.
+    pub fn load_shards(&self, is_selected: impl Fn(ShardId) -> bool) -> Result<Workload> {
         if let Some(directory) = &self.workload {
             return Ok(Workload::read(directory)?);
         }
@@ -71,7 +77,7 @@ impl WorkloadOptions {
             event_count <= limit,
             "--rate × --seconds is {event_count}; the limit is {limit}"
         );
-        Ok(generate_workload(&profile, self.seed))
+        Ok(generate_shards(&profile, self.seed, is_selected))
     }
 }
 

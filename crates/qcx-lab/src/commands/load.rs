@@ -58,9 +58,11 @@ pub struct RunIdentity {
 
 impl RunIdentity {
     pub fn load_workload(&self) -> Result<Workload> {
-        let mut workload = self.source.load_workload()?.map_to_genesis(&self.genesis)?;
+        let is_selected =
+            |shard| self.group.is_none() || self.genesis.get_group(shard) == self.group;
+        let mut workload = self.source.load_shards(is_selected)?.map_to_genesis(&self.genesis)?;
         if let Some(group) = self.group {
-            workload.retain_shards(|shard| self.genesis.get_group(shard) == Some(group));
+            workload.retain_shards(is_selected);
             ensure!(!workload.rows.is_empty(), "--group {group} has no event of the workload");
         }
         Ok(workload)

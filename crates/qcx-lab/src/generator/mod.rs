@@ -29,12 +29,23 @@ const MAX_DEEP_DISTANCE: u64 = 5_000;
 const QUOTE_FRACTION: f64 = 0.05;
 const SWEEP_FILL_COUNT: u64 = 20_000;
 
-/// The result depends only on `profile` and `seed`.
+#[cfg(test)]
 pub fn generate_workload(profile: &Profile, seed: u64) -> Workload {
+    generate_shards(profile, seed, |_| true)
+}
+
+/// Generates the selected shards' deposits and rows, which depend only on `profile` and `seed`.
+pub fn generate_shards(
+    profile: &Profile,
+    seed: u64,
+    is_selected: impl Fn(ShardId) -> bool,
+) -> Workload {
     let listing = create_listing(profile);
+    let shards =
+        Vec::from_iter((0..profile.shard_count).map(ShardId).filter(|&shard| is_selected(shard)));
     let (deposits, mut rows) = match profile.scenario {
-        Some(scenario) => market::generate_traffic(profile, scenario, &listing, seed),
-        None => generate_fixed_price_traffic(profile, &listing, seed),
+        Some(scenario) => market::generate_traffic(profile, scenario, &listing, &shards, seed),
+        None => generate_fixed_price_traffic(profile, &listing, &shards, seed),
     };
     insert_old_ids(&mut rows, profile, seed);
     let mut workload = Workload { listing, deposits, rows };
@@ -55,11 +66,11 @@ fn insert_old_ids(rows: &mut Vec<Row>, profile: &Profile, seed: u64) {
 fn generate_fixed_price_traffic(
     profile: &Profile,
     listing: &Listing,
+    shards: &[ShardId],
     seed: u64,
 ) -> (Vec<Deposit>, Vec<Row>) {
-    let mut generators: Vec<_> = (0..profile.shard_count)
-        .map(|shard| ShardGenerator::new(profile, listing, ShardId(shard), seed))
-        .collect();
+    let mut generators: Vec<_> =
+        (shards.iter()).map(|&shard| ShardGenerator::new(profile, listing, shard, seed)).collect();
     let deposits = generators.iter().flat_map(ShardGenerator::list_deposits).collect();
     let slot_rates = create_slot_rates(profile, seed);
     let expected_row_count = profile.resting_order_count as f64 + slot_rates.iter().sum::<f64>();
@@ -160,6 +171,27 @@ mod tests {
         let profile = Profile::from(ProfileName::Small);
         assert!(generate_workload(&profile, 1) == generate_workload(&profile, 1));
         assert!(generate_workload(&profile, 1) != generate_workload(&profile, 2));
+    }
+
+    #[test]
+    fn selected_shards_have_their_rows_of_the_whole_workload() {
+        for name in [ProfileName::Small, ProfileName::Peak] {
+            let profile = Profile {
+                rate: 2_000,
+                seconds: 2,
+                shard_count: 4,
+                pair_count: 16,
+                account_count: 200,
+                resting_order_count: 2_000,
+                ..name.into()
+            };
+            let is_selected = |shard: ShardId| shard.0 % 2 == 1;
+            let (mut whole, part) =
+                (generate_workload(&profile, 1), generate_shards(&profile, 1, is_selected));
+            whole.retain_shards(is_selected);
+            assert!(!part.rows.is_empty() && part.rows == whole.rows);
+            assert_eq!(part.deposits, whole.deposits);
+        }
     }
 
     #[test]

@@ -19,6 +19,7 @@ pub fn generate_traffic(
     profile: &Profile,
     scenario: Scenario,
     listing: &Listing,
+    shards: &[ShardId],
     seed: u64,
 ) -> (Vec<Deposit>, Vec<Row>) {
     let slots = scenario.create_slots(profile, seed);
@@ -26,11 +27,11 @@ pub fn generate_traffic(
         Scenario::Dormant => DormantAccounts::split_profile(profile, seed),
         _ => (DormantAccounts::default(), profile.clone()),
     };
-    let (deposits, shard_rows): (Vec<_>, Vec<_>) = (0..profile.shard_count)
-        .into_par_iter()
+    let (deposits, shard_rows): (Vec<_>, Vec<_>) = shards
+        .par_iter()
         .with_max_len(1)
-        .map(|shard| {
-            let flow = OrderFlow::new(profile, scenario, listing, dormant, ShardId(shard), seed);
+        .map(|&shard| {
+            let flow = OrderFlow::new(profile, scenario, listing, dormant, shard, seed);
             (flow.list_deposits(), flow.generate_rows(&slots))
         })
         .unzip();
