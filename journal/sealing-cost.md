@@ -64,3 +64,22 @@ was 2.09 s while the replica fetched the next large block twice from its leader,
 as a repair, and the leader's shares queued behind both copies. It now omits that repair fetch.
 
 Not measured: verifying signatures in the background while a request is sealed (issue 40's alternative).
+
+## Why it is off by default
+
+The condition for sealing by default was a p99 and a CPU time within 15% of an unsealed venue's, on `peak`, `retail` and `crash`.
+A first series seemed to meet it: the medians of three runs differed by 6% on `peak` and 12% on `retail`. That was noise, and the default was on for a while.
+A second series on the idle 32-vCPU machine with AVX-512, at `8708a280`, alternated 5 s runs of `retail`:
+
+| p99 in ms, by seed | 1 | 2 | 3 | 4 | 5 | node cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| sealed | 87 | 170 | 142 | 128 | 102 | 16.0 to 19.1 |
+| unsealed | | | 93 | 79 | 48 | 17.9 to 18.7 |
+| `ecbc5e24`, before sealing | 42 | 68 | 55 | 78 | 42 | 14.6 to 18.0 |
+| 0.3.0 | | | 92 | 70 | 61 | 18.5 to 19.1 |
+
+The two suspects for the loss against `ecbc5e24` were innocent. Without the SDK's signing threads, seeds 1 and 2 gave 209 and 75 ms, and with verification batches of twice the size 268 and 109.
+The CPU time is well within the limit. But `retail` uses 26 of the 32 vCPUs, a burst drains only through the remainder, and so a few percent of CPU time become 50 to 100% of p99.
+The cost has no peak to remove: it is spread over hashing, shares, decryption and twice the bytes. [Larger verification batches under a backlog](verification-batches.md) then helped both modes, and left a ratio of 1.3 to 1.8.
+
+A user who has capacity to spare pays little, so the option is worth having. The gateway's and the conformance tests run sealed, and the command line's and Python's unsealed.

@@ -15,8 +15,11 @@ use std::path::{Path, PathBuf};
 pub(crate) const MANIFEST_FILE: &str = "cluster.toml";
 const AUTHORITY_KEY_COUNT: usize = 3;
 pub(crate) const AUTHORITY_THRESHOLD: u8 = 2;
-/// Whether a new venue seals its orders. See journal/sealing-in-clients.md.
-pub const IS_SEALED_BY_DEFAULT: bool = true;
+/// Whether a new venue seals its orders, so that no operator can trade on their content. It is off
+/// because its CPU time, about 8% more per single-order request, raises the p99 of a nearly
+/// saturated venue by over 15%. Turn it on where operators or their affiliates trade, and the
+/// servers have capacity to spare. See journal/sealing-cost.md.
+pub const IS_SEALED_BY_DEFAULT: bool = false;
 
 /// What `Cluster::create` writes.
 #[derive(Clone, Debug)]

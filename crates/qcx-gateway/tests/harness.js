@@ -112,7 +112,8 @@ export class Venue {
   static async start(context, editConfig = (text) => text, markets = undefined, options = "") {
     const venue = Venue.create(context);
     if (markets) fs.writeFileSync(path.join(venue.directory, "markets.csv"), markets);
-    venue.runCommand(`cluster up${markets ? " --markets markets.csv" : ""} ${options}`.trim());
+    const marketsOption = markets ? " --markets markets.csv" : "";
+    venue.runCommand(`cluster up --sealed${marketsOption} ${options}`.trim());
     venue.runCommand(`deposit 100 BTC -a ${SELLER}`);
     venue.runCommand(`deposit 1000000 USD --pair BTC-USD -a ${BUYER}`);
     venue.runCommand(`gateway init -a ${SELLER} -a ${BUYER} ${FREE_PORTS}`);

@@ -60,10 +60,10 @@ pub struct Arguments {
 
 #[derive(Default, PartialEq, clap::Args)]
 pub struct SealingArguments {
-    /// Seal orders, so that no operator can read one before its position is final [default]
+    /// Seal orders, so that no operator can read one before its position is final
     #[arg(long = "sealed", conflicts_with = "is_unsealed")]
     is_sealed: bool,
-    /// Let each operator read every order as it arrives
+    /// Let each operator read every order as it arrives [default]
     #[arg(long = "unsealed")]
     is_unsealed: bool,
 }
