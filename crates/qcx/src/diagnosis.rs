@@ -32,6 +32,7 @@ pub enum Cause {
     Slow,
     ClockSkew,
     DiskAlmostFull,
+    AuditBaseMissing,
     HistoryIncomplete,
     VerifyingHistory,
 }
@@ -171,7 +172,7 @@ fn diagnose_replica(status: &NodeStatus, group: &GroupStatus) -> Vec<Finding> {
         (!ordering.is_voting && !is_clock_unconfirmed, Cause::NotVoting, format!("It does not vote. {voting_cause}")),
         (!history.is_disk_full && headroom_bytes < MIN_DISK_HEADROOM_BYTES, Cause::DiskAlmostFull, format!("It refuses orders after {} MiB more. Enlarge the volume.", headroom_bytes >> 20)),
         (execution.is_final_state_missing && history.missing_batch_count == 0, Cause::HistoryIncomplete, "It lacks the final state of a moved shard.".into()),
-        (history.is_audit_base_missing, Cause::HistoryIncomplete, format!("Replace no other disk: {}.", qcx_replica::checkpoints::AUDIT_BASE_REMEDY)),
+        (history.is_audit_base_missing, Cause::AuditBaseMissing, format!("Replace no other disk: {}.", qcx_replica::checkpoints::AUDIT_BASE_REMEDY)),
         (group.state == ReplicaState::VerifyingHistory, Cause::VerifyingHistory, "It is still reading, listing or indexing its history. If that lasts, check its archive.".into()),
     ])
 }

@@ -87,6 +87,8 @@ pub struct ClientCore {
     topology: Topology,
     /// The latest that each operator has served, if its version is above that of `topology`.
     served_topologies: [Option<ServedTopology>; OPERATOR_COUNT],
+    /// The version that `take_served_topology` last returned, or 0.
+    served_topology_version: u64,
     readiness_reports: BTreeMap<NodeIndex, Vec<shard_move::SourceReport>>,
     assembler: Assembler,
     delivery_modes: DeliveryModes,
@@ -149,6 +151,7 @@ impl ClientCore {
             genesis: Arc::new(genesis.clone()),
             topology: topology.clone(),
             served_topologies: Default::default(),
+            served_topology_version: 0,
             readiness_reports: BTreeMap::new(),
             assembler: Assembler::new(topology.nodes.len()),
             delivery_modes: DeliveryModes::default(),

@@ -8,10 +8,15 @@ use std::collections::BTreeSet;
 impl ClientCore {
     /// Routes to the nodes of `topology`. Pending calls and subscriptions continue, and unchanged
     /// nodes keep their indexes and sessions. After an error, nothing has changed.
+    /// The nodes serve a topology only once, so one that is older than the served one changes only the followers.
     ///
     /// Returns the nodes whose connections the driver must replace. If the followers change, it must
     /// also replace all of theirs.
     pub fn set_topology(&mut self, topology: &Topology) -> Result<Vec<NodeIndex>, InputError> {
+        if topology.version < self.served_topology_version.min(self.topology.version) {
+            let followers = topology.followers.clone();
+            return self.set_topology(&Topology { followers, ..self.topology.clone() });
+        }
         let (current, extended_nodes) = extend_nodes(&self.topology, topology);
         let merged = merge_topology(&current, topology);
         self.context.sessions.set_routes(&self.genesis, &merged)?;
@@ -56,6 +61,7 @@ impl ClientCore {
         for served in &mut self.served_topologies {
             served.take_if(|served| served.version <= version);
         }
+        self.served_topology_version = version;
         let followers = self.topology.followers.clone();
         (version > self.topology.version).then_some(Topology {
             version,

@@ -2,7 +2,7 @@
 
 use crate::group_isolation::{NOW, connect_nodes, create_two_group_topology};
 use crate::venue::*;
-use qcx_protocol::topology::{AddedGroup, Topology};
+use qcx_protocol::topology::{AddedGroup, FollowerAddress, Topology};
 
 const ADDED_GROUP: GroupId = GroupId(20_000);
 
@@ -48,6 +48,28 @@ fn client_keeps_its_own_addresses_unless_the_served_version_is_higher() {
         assert_eq!(serve_topology(&mut core, 4, &create_later_topology(version)), None);
         assert_eq!(serve_topology(&mut core, 1, &create_later_topology(version)), expected);
     }
+}
+
+#[test]
+fn outdated_file_changes_only_the_followers_of_a_served_topology() {
+    let mut core = connect_core(&create_topology());
+    let mut served = Topology { version: 1, ..create_topology() };
+    served.nodes[3].client_address = "moved.invalid:1".to_owned();
+    serve_topology(&mut core, 0, &served);
+    core.on_message(NOW, 1, NodeMessage::Topology(served.to_served()));
+    let adopted = core.take_served_topology().unwrap();
+    assert_eq!(core.set_topology(&adopted), Ok(vec![3]));
+
+    let followers = vec![FollowerAddress {
+        groups: vec![GroupId(0)],
+        client_address: "follower.invalid:1".to_owned(),
+        tls_key: derive_account_key(AccountId(1)).public_key(),
+    }];
+    let outdated = Topology { followers: followers.clone(), ..create_topology() };
+    assert_eq!(core.set_topology(&outdated), Ok(Vec::new()));
+    assert_eq!(core.topology().nodes[3].client_address, "moved.invalid:1");
+    assert_eq!((core.topology().version, &core.topology().followers), (1, &followers));
+    assert_eq!(core.set_topology(&Topology { version: 1, ..outdated }), Ok(vec![3]));
 }
 
 #[test]

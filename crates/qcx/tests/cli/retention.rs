@@ -197,6 +197,8 @@ fn replaced_disk_is_incomplete_until_it_has_a_verified_retained_checkpoint() {
     let config = replace_disk_and_archive(&workspace, &mut cluster);
     let diagnosis = workspace.run_expecting(&format!("doctor {config}"), 6).to_string();
     assert!(diagnosis.contains("copy all *.retained files"), "{diagnosis}");
+    // Findings of one cause share a description, and other groups may only lack batches.
+    assert!(diagnosis.contains("audit_base_missing"), "{diagnosis}");
     wait_for_status(&cluster.nodes[1], |status| {
         let operator = &status["ordering"]["operators"][0];
         operator["is_responsive"] == true && operator["has_complete_history"] == false
