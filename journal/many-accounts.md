@@ -62,5 +62,20 @@ With 4,096 clients, the slowest 1% lose 1 to 3 ms each in `submit`, `seal`, `pro
 
 - **The p99 of `dormant` on a quiet machine is not measured.** The one attempt met the login storm.
 - Every node verifies every login on a frontend thread, which also holds back its arrival log. With logins on demand, the slowest 1% spent 47 ms in `seal` and 49 in `propose` and `vote`. The verification should move to the workers.
-- The wait of 3.1 s equals a request's lifetime. We infer that three nodes executed a relayed request before they had read its login, so they delivered nothing, and the client learned the outcome from its retry. A scripted test has that wait under this assumption, and is a known issue. A shorter lifetime for a key's first request might bound it.
+- The wait of 3.1 s equals a request's lifetime. We infer that three nodes executed a relayed request before they had read its login, so they delivered nothing, and the client learned the outcome from its retry. The next section has the fix.
 - One client's unsent logins must fit in 32 MiB per connection, which is about 300,000 keys ahead of the node.
+
+## An order that overtakes its login
+
+A client that gets two signatures looks the outcome up after 400 ms. With one or none, it waited for the request's expiry.
+
+| option | result |
+| --- | --- |
+| The first order waits for three acknowledgments of its login | A round trip on the path of an unsealed venue. A sealed one has it, but gives up after 400 ms. |
+| A shorter lifetime for a key's first request | In a storm of logins, every such request would be signed and verified twice, behind the same backlog. |
+| One signature that stalls causes a retry | Under overload, one node is often 400 ms ahead, so every request would be repeated. It also fails if the only prompt node is Byzantine. |
+| A node delivers recent batches again after a login | It needs an index of seconds of results by key, on the thread that the logins saturate. |
+| **A ping follows each flush's logins** (chosen) | The third pong shows that two honest nodes deliver all later results. A request that preceded it, and has no result 400 ms later, is signed again, once. |
+
+The scripted test now has its receipt within 600 ms of the nodes' reading the login, instead of 3 s after the sending. The case of 300,000 accounts was not repeated.
+The logins that a *reconnection* repeats get no such check. All requests are retried then, and a second retry would make the group order an outage's backlog twice.

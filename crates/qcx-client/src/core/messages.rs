@@ -110,6 +110,7 @@ impl ClientCore {
                 self.submissions.on_refusal(context, node, request, cause);
             }
             NodeMessage::Pong { call, time } => {
+                self.login_checks.record_pong(now, context.sessions.get_operator(node), call);
                 if context.sessions.on_pong(now, node, call, time) {
                     // Reads that found no upper bound on shard time are waiting for a tick.
                     self.next_tick_at = now;
@@ -282,6 +283,7 @@ impl ClientCore {
     ) {
         let context = &mut self.context;
         context.sessions.open_session(context.now, node, challenge, node_time);
+        self.login_checks.on_session_opened(&mut context.sessions, node);
         context.sealing.on_session_opened(&mut context.sessions, node);
         self.delivery_modes.on_session_opened(context.now, node, challenge);
         self.delivery_modes.update_modes(context.now, &mut context.sessions);

@@ -12,6 +12,7 @@ mod feeds;
 mod followers;
 mod group_table;
 mod leaves;
+mod login_checks;
 mod lookup_replies;
 mod lookups;
 mod messages;
@@ -49,6 +50,7 @@ use certificate::Verifier;
 use context::Context;
 use delivery_modes::DeliveryModes;
 use feeds::Feeds;
+use login_checks::LoginChecks;
 use lookups::Lookups;
 use outcomes::{DetachCause, DetachedSubmission};
 use pipeline::{ApprovedEvents, REQUEST_OVERHEAD_BYTES, Submission};
@@ -92,6 +94,7 @@ pub struct ClientCore {
     readiness_reports: BTreeMap<NodeIndex, Vec<shard_move::SourceReport>>,
     assembler: Assembler,
     delivery_modes: DeliveryModes,
+    login_checks: LoginChecks,
     submissions: Submissions,
     detached: BTreeMap<EventId, Vec<DetachedSubmission>>,
     recent_outcomes: recent_outcomes::RecentOutcomes,
@@ -159,6 +162,7 @@ impl ClientCore {
             detached: BTreeMap::new(),
             recent_outcomes: Default::default(),
             reads: Reads::default(),
+            login_checks: LoginChecks::default(),
             lookups: Lookups::default(),
             lookup_replies: Vec::new(),
             feeds: Feeds::default(),
@@ -465,6 +469,7 @@ impl ClientCore {
             self.context.sessions.ping_nodes(now);
             self.feeds.start_poll_interval(&self.context);
         }
+        self.login_checks.ping_after_new_logins(&mut self.context.sessions, now);
         self.ping_followers();
         self.feeds.poll_feeds(&mut self.context, &mut self.lookups);
         let has_pending = self.context.pending_submission_count > 0;
@@ -502,6 +507,8 @@ impl ClientCore {
             self.submissions.retry_group(&self.context, group);
             self.feeds.synchronize_group(&mut self.context, &mut self.lookups, group);
         }
+        let login_times = self.login_checks.take_due_logins(self.context.now);
+        self.submissions.retry_requests_before_logins(&self.context, &login_times);
         let overdue = self.submissions.on_tick(&mut self.context);
         for (space, submission) in overdue.unsent {
             self.detach_unsent(space, submission);

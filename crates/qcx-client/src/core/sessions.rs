@@ -14,7 +14,7 @@ use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,6 +133,7 @@ pub(super) struct Sessions {
     nodes: Vec<Node>,
     keys: Vec<Arc<SecretKey>>,
     key_ids: HashMap<PublicKey, KeyId>,
+    new_logins: BTreeMap<GroupId, Vec<KeyId>>,
     next_call: CallId,
     next_resample_at: Timestamp,
     silence_checked_at: Timestamp,
@@ -158,6 +159,7 @@ impl Sessions {
             nodes: Vec::new(),
             keys: Vec::new(),
             key_ids: HashMap::default(),
+            new_logins: BTreeMap::new(),
             next_call: 0,
             next_resample_at: Timestamp::ZERO,
             silence_checked_at: Timestamp::ZERO,
@@ -416,9 +418,15 @@ impl Sessions {
         Ok(())
     }
 
-    fn log_in_at_group(&mut self, key: KeyId, group: GroupId) {
-        let group = &mut self.groups[group];
+    /// Returns the keys that each group has gained since the previous call.
+    pub fn take_new_logins(&mut self) -> BTreeMap<GroupId, Vec<KeyId>> {
+        std::mem::take(&mut self.new_logins)
+    }
+
+    fn log_in_at_group(&mut self, key: KeyId, id: GroupId) {
+        let group = &mut self.groups[id];
         if group.latest_key.replace(key) != Some(key) && group.keys.insert(key) {
+            self.new_logins.entry(id).or_default().push(key);
             let nodes = group.nodes;
             self.send_shared_login(nodes, key);
             nodes.into_iter().flatten().for_each(|node| self.send_login(node, key));

@@ -1,6 +1,7 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
+use super::login_checks::LoginTimes;
 use super::pipeline::{
     DigestIndex, HoldState, Pipeline, RequestSerial, SentSubmission, SignedPart, Submission,
 };
@@ -396,6 +397,19 @@ impl Submissions {
             if context.sessions.get_group(space.shard) == group {
                 self.update_pipeline(space, |pipeline, _| pipeline.retry_all(context.now));
             }
+        }
+    }
+
+    /// Sends a new version of each request in flight that preceded the acknowledgment of its login.
+    pub fn retry_requests_before_logins(&mut self, context: &Context, times: &LoginTimes) {
+        if times.is_empty() {
+            return;
+        }
+        for (space, pipeline) in &mut self.pipelines {
+            let group = context.sessions.get_group(space.shard);
+            pipeline.retry_matching(context.now, |key, sent_at| {
+                times.get(&(group, key)).is_some_and(|&time| sent_at < time)
+            });
         }
     }
 

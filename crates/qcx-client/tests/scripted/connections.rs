@@ -149,22 +149,30 @@ fn node_that_needs_many_ping_intervals_for_the_logins_keeps_its_connection() {
     assert!(backlogs.iter().all(|backlog| !backlog.is_empty()), "the logins took under 15 s");
 }
 
+/// A node delivers nothing for a key whose login it has not read. Nodes 2 and 3 read it after 600 ms. Node 1
+/// is Byzantine, and node 0 is either honest and prompt, or also too late for the batch.
 #[test]
-#[should_panic(expected = "the receipt took 3 s")]
-fn known_issue_order_that_executes_before_three_nodes_read_its_login_waits_for_its_expiry() {
-    let mut venue = Venue::new();
-    venue.run_milliseconds(20);
-    // A node delivers nothing for a key whose login it has not read.
-    venue.replicas[1..].iter_mut().for_each(Replica::withhold_batches);
-    let id = venue.submit_event(create_buy(1));
-    venue.run_milliseconds(100);
-    venue.update_replicas(|replica| replica.set_filter(Some));
-    let elapsed_ms = (200..10_000).step_by(100).find(|_| {
-        venue.run_milliseconds(100);
-        matches!(venue.find_result(id), Some(Ok(_)))
-    });
-    let elapsed_ms = elapsed_ms.expect("the order has no receipt");
-    assert!(elapsed_ms <= 2_000, "the receipt took {} s", elapsed_ms / 1000);
+fn order_that_executes_before_the_nodes_read_its_login_gets_its_receipt_within_2_s() {
+    for (delivery_count, is_connected) in [(1, true), (0, true), (1, false)] {
+        let mut venue = Venue::new();
+        let key = venue.core.add_key(derive_account_key(COUNTERPARTY));
+        venue.origin = Origin { account: COUNTERPARTY, key, ..venue.origin };
+        venue.replicas[delivery_count..].iter_mut().for_each(Replica::withhold_batches);
+        let id = venue.submit_event(create_buy(1));
+        if !is_connected {
+            (0..OPERATOR_COUNT).for_each(|node| venue.disconnect_node(node));
+            venue.run_milliseconds(5);
+        }
+        venue.replicas[2..].iter_mut().for_each(|replica| replica.is_delayed = true);
+        venue.run_milliseconds(600);
+        venue.update_replicas(|replica| replica.is_delayed = false);
+        venue.run_milliseconds(5);
+        // A retry would only have joined the nodes' backlog.
+        assert_eq!(venue.replicas[2].received_requests.len(), 1);
+        [0, 2, 3].into_iter().for_each(|node| venue.replicas[node].set_filter(Some));
+        venue.run_milliseconds(600);
+        assert!(!venue.get_execution(id).is_resubmission);
+    }
 }
 
 #[test]

@@ -125,7 +125,12 @@ impl Pipeline {
 
     /// Schedules a retry of all requests, because their results may have been lost.
     pub fn retry_all(&mut self, now: Timestamp) {
-        for serial in self.requests.list_serials(|_| true) {
+        self.retry_matching(now, |_, _| true);
+    }
+
+    /// `is_match` gets a request's key, and when its latest version was sent.
+    pub fn retry_matching(&mut self, now: Timestamp, is_match: impl Fn(KeyId, Timestamp) -> bool) {
+        for serial in self.requests.list_serials(|it| is_match(it.submissions[0].key, it.sent_at)) {
             self.mark_for_retry(serial);
             self.retry_at = Some(now);
         }
