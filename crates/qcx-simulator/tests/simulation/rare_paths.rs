@@ -99,7 +99,11 @@ fn leader_proposes_only_requests_that_it_holds_after_a_failed_view() -> TestResu
 #[test]
 fn voters_need_no_request_that_the_uncommitted_parent_expires() -> TestResult {
     let mut path_count = 0;
-    for seed in 0..8 {
+    // One seed in eight has the leaders in that order.
+    for seed in 0..64 {
+        if seed >= 8 && path_count > 0 {
+            break;
+        }
         let mut config = SimulationConfig::new(seed);
         config.replica.ordering.order_votes = false;
         let mut simulation = Simulation::start(config, None)?;
