@@ -32,3 +32,20 @@ fn gap_is_fetched_from_another_peer_after_an_empty_reply() {
     }
     assert!(!consensus.has_gap(chain));
 }
+
+#[test]
+fn probe_that_spanned_an_outage_does_not_delay_the_fetch_of_verdicts() {
+    let (Components { mut env, mut health, .. }, _) = Components::start();
+    for peer in PEERS {
+        health[peer].probes.record_reply(
+            crate::stage::Lane::Consensus,
+            env.now - 48 * SECOND,
+            env.now,
+        );
+    }
+    let mut fetch = VerdictFetch::default();
+    fetch.poll(&mut env, &mut health, 1);
+    env.now = env.now + GAP_TOLERANCE;
+    fetch.poll(&mut env, &mut health, 1);
+    assert!(matches!(take_messages(&mut env)[..], [(_, OrderingMessage::FetchVerdicts(1)), _, _]));
+}

@@ -9,8 +9,6 @@ use qcx_protocol::{Height, OPERATOR_COUNT, Timestamp};
 use std::time::Duration;
 
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
-/// A probe that spans a pause or a clock jump inflates the round trip, and `fetch_at` would keep that value.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct VerdictFetch {
@@ -53,7 +51,9 @@ impl VerdictFetch {
     /// Returns whether to fetch the chain from `height`, which is that of the block.
     pub fn poll(&mut self, env: &mut Environment, health: &mut PeerHealth, height: Height) -> bool {
         // Shares follow a commit without order votes, and request keys may follow a fetched block.
-        let min_delay = GAP_TOLERANCE + health.get_round_trip(env).min(MAX_ROUND_TRIP);
+        // Until the next sample, `get_round_trip` can be that of a probe that spanned a restart or a pause.
+        let round_trip = health.get_round_trip(env).min(health.get_sustained_round_trip());
+        let min_delay = GAP_TOLERANCE + round_trip;
         if std::mem::replace(&mut self.height, height) != height {
             (self.noticed_at, self.fetch_at) = (env.now, env.now + min_delay);
         }

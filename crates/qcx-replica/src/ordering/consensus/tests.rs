@@ -220,7 +220,6 @@ fn view_timeout_exceeds_500_ms_only_while_two_peers_are_persistently_slow() {
                 let sent_at = START_TIME + Duration::from_millis(sent_at_ms);
                 let now = sent_at + Duration::from_millis(round_trip_ms);
                 let lane = crate::stage::Lane::Consensus;
-                components.health[peer].probes.record_fetch(lane, sent_at);
                 components.health[peer].probes.record_reply(lane, sent_at, now);
             }
         }

@@ -25,7 +25,6 @@ pub struct Probes {
     fetched_at: [Option<Timestamp>; Lane::ALL.len()],
     answered_until: [Timestamp; Lane::ALL.len()],
     next_probe_at: Timestamp,
-    first_fetched_at: Option<Timestamp>,
     round_trip: Option<Duration>,
     sampled_at: Timestamp,
     /// The shortest round trips in the previous and the current sampling window.
@@ -36,7 +35,6 @@ pub struct Probes {
 impl Probes {
     /// Records a fetch whose reply may arrive on `lane`. Probes continue until one follows `time`.
     pub fn record_fetch(&mut self, lane: Lane, time: Timestamp) {
-        self.first_fetched_at = Some(self.first_fetched_at.unwrap_or(time).min(time));
         self.fetched_at[lane as usize] = self.fetched_at[lane as usize].max(Some(time));
     }
 
@@ -61,8 +59,7 @@ impl Probes {
 
     pub fn record_reply(&mut self, lane: Lane, sent_at: Timestamp, now: Timestamp) {
         let sent_at = sent_at.min(now);
-        // An earlier probe is from before a restart, and would measure the outage or a clock step.
-        if lane == Lane::Consensus && self.first_fetched_at.is_some_and(|time| time <= sent_at) {
+        if lane == Lane::Consensus {
             let growth =
                 (now - std::mem::replace(&mut self.sampled_at, now)) / ROUND_TRIP_GROWTH_DIVISOR;
             let limit = self.round_trip.map_or(Duration::MAX, |round_trip| round_trip + growth);
@@ -94,23 +91,5 @@ impl Probes {
                 env.send_message(peer, OrderingMessage::Probe { lane, sent_at });
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn reply_to_a_probe_from_before_a_restart_is_no_round_trip_sample() {
-        let (mut probes, round_trip) = (Probes::default(), Duration::from_millis(3));
-        let previous_probe_at = Timestamp::ZERO + Duration::from_secs(1);
-        let started_at = previous_probe_at + Duration::from_secs(48);
-        probes.record_reply(Lane::Consensus, previous_probe_at, started_at);
-        probes.record_fetch(Lane::Consensus, started_at);
-        probes.record_reply(Lane::Consensus, previous_probe_at, started_at);
-        assert_eq!(probes.round_trip(), None);
-        probes.record_reply(Lane::Consensus, started_at, started_at + round_trip);
-        assert_eq!(probes.round_trip(), Some(round_trip));
     }
 }
