@@ -57,11 +57,26 @@ The simulator's `costs` test runs in both modes: sealing adds no message delay a
 fetches requests over a saturated link needs about 1.5 times the bandwidth: the test of a queue that exceeds
 the links passes sealed at 150 kB/s and fails at 100 and 120 kB/s.
 
-When the quorum needs a replica that was partitioned for 1 s, an order waits up to 1.22 s unsealed and 1.87 s
-sealed on links of 300 kB/s. **The margin to the 2 s limit is thin:** 280, 290, 310, 320 and 360 kB/s give
-2.01, 1.92, 2.10, 1.49 and 1.41 s. The chain reply with its headers and verdict proof takes 1.2 s. The wait
-was 2.09 s while the replica fetched the next large block twice from its leader, once as a proposal and once
-as a repair, and the leader's shares queued behind both copies. It now omits that repair fetch.
+## Catch-up on slow links
+
+When the quorum needs a replica that was partitioned for 1 s, the chain reply with its headers and verdict proof takes 1.2 s at 300 kB/s. The longest
+wait of an order was up to 1.2 s more, and varied with the bandwidth without a trend. A trace showed why. A lagging replica did not fetch the few
+segments that it had lost, although the consensus lane was idle. A compact proposal omits only a *prefix* of each log, so one gap made the leader send
+the whole stalled log again, 69 kB, and the view often failed.
+
+| longest wait, s: 4 seeds on links of 260 to 320 kB/s | range | runs of 24 over 2 s |
+|---|---|---|
+| before | 1.36–2.42 | 4 |
+| **lost segments are fetched during the lag too** (chosen: one condition less) | 1.37–1.84 | 0 |
+| also without the rule that drops a repair fetch of a proposal that is being completed | the same within 0.01 | 0 |
+| also without broadcasting signatures of certified headers, 33 kB (6 runs) | the same | 0 |
+
+That rule (dbd12586) had treated a symptom of the gap, and is gone. The reply also repeats 165 kB of requests that this replica holds, by estimate. Omitting
+them first would cost a second reply whenever it lacks one, so it was not tried.
+
+Two rules corrected one stale value. A probe that spans a restart or a pause can be the first sample of the round trip, and the fetch of verdicts
+waited for that time. One rule capped the wait at 1 s (d5407dce), and one discarded probes from before a restart (82bdc27a). The fetch now takes
+the minimum with the sustained round trip, which needs slow samples in two windows. Reading the estimate afresh would not do: a replica with an empty pool takes no samples.
 
 Not measured: verifying signatures in the background while a request is sealed (issue 40's alternative).
 

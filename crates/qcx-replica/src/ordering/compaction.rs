@@ -270,27 +270,14 @@ impl ProposalCompactor {
         })
     }
 
-    /// Whether `author` was asked for the segments that its compact proposal of block `id` lacks.
-    fn has_fetched_proposal(&self, author: OperatorId, id: BlockId) -> bool {
-        self.peers[author.index()].incomplete.as_ref().is_some_and(|incomplete| {
-            incomplete.is_fetched
-                && incomplete.view() == id.view
-                && incomplete.compact.compute_block_id() == id
-        })
-    }
-
     fn forward_effects(&mut self, outbox: &mut Outbox) {
         for mut effect in std::mem::take(&mut self.effects) {
             match &mut effect {
                 Effect::SendToPeer(
                     _,
-                    peer,
+                    _,
                     PeerMessage::Ordering(OrderingMessage::FetchBlock(id, held_counts)),
                 ) => {
-                    // A second copy would delay the peer's later messages, such as its shares.
-                    if self.has_fetched_proposal(*peer, *id) {
-                        continue;
-                    }
                     self.fetched_block_prefix =
                         self.find_held_segments(*id).cloned().unwrap_or_default();
                     *held_counts = self.fetched_block_prefix.each_ref().map(Vec::len);

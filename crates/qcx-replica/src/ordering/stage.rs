@@ -339,9 +339,7 @@ impl Ordering {
             self.consensus.write_state(borrow_dependencies!(self));
         }
         let Self { env, health, chain, logs, consensus, .. } = self;
-        if !consensus.is_lagging() {
-            logs.fetch_lost_segments(env, health, sender, &heartbeat.log_tip);
-        }
+        logs.fetch_lost_segments(env, health, sender, &heartbeat.log_tip);
         health[sender].record_heartbeat(heartbeat, chain.height());
         if consensus.record_peer_nonce(sender, heartbeat.nonce) {
             self.send_heartbeats(&[sender]);

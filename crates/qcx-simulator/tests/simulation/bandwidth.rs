@@ -32,7 +32,7 @@ fn run_load(simulation: &mut Simulation, duration: Duration) -> Result<Vec<Submi
 }
 
 fn check_fault_during_lag(lag: Duration, extra_fault: Option<Fault>) -> TestResult {
-    let latency = measure_fault_during_lag(lag, extra_fault, false)?;
+    let latency = measure_fault_during_lag(lag, extra_fault, false, BYTES_PER_SECOND)?;
     assert!(latency < LIVENESS_LIMIT, "an order took {latency:?}");
     Ok(())
 }
@@ -43,9 +43,10 @@ fn measure_fault_during_lag(
     lag: Duration,
     extra_fault: Option<Fault>,
     is_sealed: bool,
+    bytes_per_second: u32,
 ) -> Result<Duration, Violation> {
     let network = NetworkConditions {
-        bytes_per_second: Some(BYTES_PER_SECOND),
+        bytes_per_second: Some(bytes_per_second),
         ..NetworkConditions::with_delay(Duration::from_micros(1500))
     };
     let config = create_config(network, is_sealed);
@@ -76,8 +77,13 @@ fn partitioned_replica_catches_up_while_the_quorum_needs_it() -> TestResult {
 /// Shares are late on the full links, and fetching their blocks again would keep the links full.
 #[test]
 fn partitioned_replica_catches_up_on_sealed_blocks_while_the_quorum_needs_it() -> TestResult {
-    let latency = measure_fault_during_lag(SECOND, None, true)?;
-    assert!(latency < LIVENESS_LIMIT, "an order took {latency:?}");
+    for bytes_per_second in [280_000, BYTES_PER_SECOND, 310_000] {
+        let latency = measure_fault_during_lag(SECOND, None, true, bytes_per_second)?;
+        assert!(
+            latency < LIVENESS_LIMIT,
+            "an order took {latency:?} at {bytes_per_second} bytes/s"
+        );
+    }
     Ok(())
 }
 
@@ -98,7 +104,7 @@ fn replica_without_clients_catches_up_while_the_quorum_needs_it() -> TestResult 
 #[test]
 fn orders_wait_for_about_the_lag_of_a_replica_that_the_quorum_needs() -> TestResult {
     let lag = 6 * SECOND;
-    let latency = measure_fault_during_lag(lag, None, false)?;
+    let latency = measure_fault_during_lag(lag, None, false, BYTES_PER_SECOND)?;
     assert!(latency > LIVENESS_LIMIT, "the missed blocks no longer exceed the link: {latency:?}");
     // The load fills half of each link, so the other half needs the lag for the missed blocks.
     assert!(latency <= lag + LIVENESS_LIMIT, "an order took {latency:?}");
