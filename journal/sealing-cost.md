@@ -69,10 +69,18 @@ the whole stalled log again, 69 kB, and the view often failed.
 | before | 1.36–2.42 | 4 |
 | **lost segments are fetched during the lag too** (chosen: one condition less) | 1.37–1.84 | 0 |
 | also without the rule that drops a repair fetch of a proposal that is being completed | the same within 0.01 | 0 |
-| also without broadcasting signatures of certified headers, 33 kB (6 runs) | the same | 0 |
 
-That rule (dbd12586) had treated a symptom of the gap, and is gone. The reply also repeats 165 kB of requests that this replica holds, by estimate. Omitting
-them first would cost a second reply whenever it lacks one, so it was not tried.
+That rule (dbd12586) had treated a symptom of the gap, and is gone. The reply also repeats the requests that this replica holds, which
+[an earlier attempt](bugs/k16-liveness-during-catch-up.md) found not worth omitting.
+
+After a lag of 6 s, unsealed, six seeds waited 6.94 to 7.98 s before the change and 6.78 to 8.07 s with it, where the test allows 8 s. In the run of 8.07 s, the
+replica broadcast its signatures of 340 caught-up headers, 84 kB, ahead of its next fetch.
+
+| a broadcast omits | result |
+|---|---|
+| the headers that this replica has certified | A sixth fewer bytes, because it verifies only 128 certificates at a time. |
+| all but the latest 64 | 6.84 to 7.54 s; only that run gained more than 0.1 s. But three replicas that execute a burst together then certify it 100 ms later, which a stage test refused. |
+| **beyond 64, those whose certificates came with the catch-up** (chosen) | That run passes, and a burst is broadcast whole. |
 
 Two rules corrected one stale value. A probe that spans a restart or a pause can be the first sample of the round trip, and the fetch of verdicts
 waited for that time. One rule capped the wait at 1 s (d5407dce), and one discarded probes from before a restart (82bdc27a). The fetch now takes

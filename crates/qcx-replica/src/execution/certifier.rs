@@ -146,6 +146,13 @@ impl Certifier {
         false
     }
 
+    /// Whether one peer has sent a quorum of signatures for the unexecuted `height`. None is verified.
+    pub fn has_early_certificate(&self, height: Height) -> bool {
+        let [first, .., last] = OperatorId::ALL;
+        let mut copies = self.early_headers.range((height, first)..=(height, last));
+        copies.any(|(_, signed)| signed.signatures.len() >= QUORUM)
+    }
+
     pub fn record_commit(&mut self, height: Height) {
         self.committed_height = self.committed_height.max(height);
     }

@@ -32,6 +32,9 @@ const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(8);
 
 /// A committed block waits for its overdue verdicts, so about this many threads compute them.
 const LATE_JOB_COUNT: u32 = 4;
+/// Beyond this many, a broadcast omits the headers whose certificates a peer has sent for a catch-up. They
+/// would delay the replica's votes. If such a certificate is false, the peers request the signature.
+const MAX_CAUGHT_UP_HEADER_COUNT: usize = 64;
 
 /// A failure that stops the replica.
 #[derive(Debug, thiserror::Error)]
@@ -436,6 +439,8 @@ impl Execution {
         let operator = self.context.operator;
         let signature = OperatorSignature { operator, signature: self.context.sign(&header) };
         let signed = SignedHeader { header, signatures: vec![signature] };
+        let needs_broadcast = self.unsent_headers.len() < MAX_CAUGHT_UP_HEADER_COUNT
+            || !self.certifier.has_early_certificate(header.height);
         self.certifier.add_own_header(signed.clone(), now)?;
         self.exports.prove_states(&self.state);
         if self.is_serving() {
@@ -449,7 +454,7 @@ impl Execution {
             if !verdicts.is_empty() {
                 self.notify_frontends(FrontendNotice::Verdicts(Arc::new(verdicts)), outbox);
             }
-            self.unsent_headers.push(signed);
+            self.unsent_headers.extend(needs_broadcast.then_some(signed));
         }
         self.uncertified.push_back(UncertifiedBatch { block, batch });
         self.compute_read_answers(outbox);
