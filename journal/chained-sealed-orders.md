@@ -77,7 +77,7 @@ The argument above covered the merge, and not the code that reads the sequencer 
 | The successors of a late predecessor tied, and so reached the shard in the order of their digests. | They follow it in the order of their logged times. |
 | A log can repeat an entry with a link, and so postpone a request after a replica has found it due. | The replica checks again that the request is due. |
 | A forged A stayed in one honest log for 400 ms. The operator could add the second timestamp at any moment, which released B at A's old time: ahead of an order that every honest replica already had, or else never, with a short expiry. | The replicas log a forged request at once if a link names it. Releasing B only on A's third timestamp was rejected, because a log omits a settled A, and B would then wait for the timeout. |
-| Waiting requests count as backlog for admission, so 8,000 of them a second use up the burst allowance of a quiet venue. | None. By an estimate, no other account is shed. |
+| Waiting requests counted as a queue, and 250 ms is above the 190 ms that admission tolerates. A steady load of them sheds nobody else, so we first let that pass. But with bursts of 12,000 events/s in all, another account was refused on an idle venue. | They count only against the memory. |
 
 ## Checks
 

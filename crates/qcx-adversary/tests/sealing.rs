@@ -90,7 +90,8 @@ fn link_to_a_forged_request_reserves_no_position() -> TestResult {
     let number = simulation.reserve_number(RACING_CLIENT);
     let event = Event::new(number, Action::CancelAll { pair: PairId(0) });
     let predecessor = Some(RequestKey::from(&forgery));
-    let linked = simulation.seal_event(RACING_CLIENT, event.clone(), 0, None, predecessor);
+    let unsealed = simulation.sign_request(RACING_CLIENT, event.clone(), None);
+    let linked = simulation.seal_request(&unsealed, 0, None, predecessor);
     let [forgery, linked] = [forgery, linked].map(ClientMessage::Submit);
     simulation.send_client_message(RACING_CLIENT, 0, &forgery);
     (0..OPERATOR_COUNT)

@@ -65,19 +65,19 @@ impl Simulation {
     ) -> SignedRequest {
         let action = Action::Place(draw_order(&mut self.rng, ShardId(0)));
         let event = Event::new(self.reserve_number(client), action);
-        self.seal_event(client, event, epoch, defect, predecessor)
+        let request = self.sign_request(client, event, None);
+        self.seal_request(&request, epoch, defect, predecessor)
     }
 
-    /// Seals `event` for shard 0 outside the SDK, for `send_client_message`.
-    pub fn seal_event(
+    /// Seals `unsealed`, which its account's owner key has signed for shard 0, for `send_client_message`.
+    pub fn seal_request(
         &mut self,
-        client: usize,
-        event: Event,
+        unsealed: &SignedRequest,
         epoch: Epoch,
         defect: Option<SealDefect>,
         predecessor: Option<RequestKey>,
     ) -> SignedRequest {
-        let request = Request::clone(&self.sign_request(client, event, None).decode_part(0));
+        let request = Request::clone(&unsealed.decode_part(0));
         let true_subkeys = self.derive_subkeys(epoch, &request.key);
         let mut subkeys = true_subkeys;
         if let Some(

@@ -80,7 +80,8 @@ impl GroupAdmission {
     fn compute_backlog(&self, unreported_count: u64) -> Backlog {
         let OrderingLoad { backlog_event_count, limit_halving_count, round_trip, .. } = self.load;
         Backlog {
-            event_count: backlog_event_count + unreported_count,
+            event_count: backlog_event_count.saturating_sub(self.load.delayed_event_count)
+                + unreported_count,
             memory_event_count: (self.effective_backlog + unreported_count) << limit_halving_count,
             round_trip,
         }

@@ -80,6 +80,8 @@ pub struct OrderingLoad {
     pub is_accepting: bool,
     /// Events that this replica holds and has not yet certified.
     pub backlog_event_count: u64,
+    /// Those of them that wait for a predecessor. They take memory, and delay no other request.
+    pub delayed_event_count: u64,
     /// The sustained round trip to the peers that a quorum needs.
     pub round_trip: Duration,
     /// How many times the limits on the backlog are halved, because the replica has just restarted.

@@ -96,6 +96,8 @@ pub(super) struct Reporter {
     start_height: Height,
     /// When a block above `start_height` first committed.
     resumed_at: Option<Timestamp>,
+    /// The latest result of `update_delayed_count`, and its height.
+    delayed_count: (u64, Height),
     load: OrderingLoad,
     load_sent_at: Timestamp,
     status: Option<OrderingStatus>,
@@ -124,6 +126,16 @@ impl Reporter {
         INITIAL_LIMIT_HALVING_COUNT.saturating_sub(doubling_count)
     }
 
+    fn update_delayed_count(&mut self, chain: &CommittedChain, store: &RequestStore) -> u64 {
+        let (event_count, height) = &mut self.delayed_count;
+        if std::mem::replace(height, chain.get_root_height()) != chain.get_root_height() {
+            let keys = chain.sequencer().iter_delayed_keys();
+            let requests = keys.filter_map(|key| store.get_request(key));
+            *event_count = requests.map(|request| request.event_count() as u64).sum();
+        }
+        *event_count
+    }
+
     pub fn poll_load(
         &mut self,
         env: &mut Environment,
@@ -136,6 +148,7 @@ impl Reporter {
         let load = OrderingLoad {
             is_accepting,
             backlog_event_count: count_backlog_events(chain, store),
+            delayed_event_count: self.update_delayed_count(chain, store),
             round_trip: health.get_sustained_round_trip(),
             limit_halving_count: self.update_limit_halving_count(chain.height(), env.now),
             clock_offset: logs.clock_offset(),

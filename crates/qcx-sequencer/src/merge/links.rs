@@ -40,6 +40,15 @@ impl From<PendingLinks> for SortedLinks {
 }
 
 impl Sequencer {
+    /// The requests that the horizon has passed, and that only their links keep pending.
+    pub fn iter_delayed_keys(&self) -> impl Iterator<Item = &RequestKey> {
+        self.links.0.iter().map(|(key, _)| key).filter(|key| {
+            self.pending
+                .get(key)
+                .is_some_and(|&times| select_second_smallest(times) <= self.horizon)
+        })
+    }
+
     /// The entries of `segment` must be applied. A log's first unsettled predecessor of a request wins.
     pub(super) fn apply_links(
         &mut self,

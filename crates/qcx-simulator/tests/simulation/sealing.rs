@@ -2,6 +2,7 @@
 
 use crate::operations::{audit_all_nodes, wait_for_epoch};
 use crate::*;
+use qcx_protocol::coverage::RarePath;
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::testing::{append_test_change, append_test_change_with};
 use qcx_protocol::{CommitteeChain, SignedRequest};
@@ -219,5 +220,31 @@ fn sealing_adds_no_message_delay() -> TestResult {
     };
     let (sealed, unsealed) = (measure_latency(true)?, measure_latency(false)?);
     assert!(sealed < unsealed + DELAY / 4, "{sealed:?} sealed, {unsealed:?} unsealed");
+    Ok(())
+}
+
+/// Each burst waits 250 ms for a predecessor that never arrives, while the venue is nearly idle.
+#[test]
+fn requests_that_wait_for_a_predecessor_get_no_other_account_refused() -> TestResult {
+    let mut simulation = start_sealed_simulation(0)?;
+    // The nodes refuse requests while they start.
+    let initial_count = simulation.get_client_statistics(1).refusal_count;
+    for index in 0..20 {
+        for _ in 0..12 {
+            let unsealed = crate::split_load::sign_full_request(&mut simulation, 0);
+            let request = simulation.seal_request(&unsealed, 0, None, Some((&unsealed).into()));
+            send_request(&mut simulation, request);
+        }
+        for _ in 0..25 {
+            (0..10).for_each(|_| _ = simulation.submit_order(1, OperatorSet::ALL));
+            simulation.run_for(SECOND / 100)?;
+        }
+        assert_eq!(
+            simulation.get_client_statistics(1).refusal_count,
+            initial_count,
+            "burst {index}"
+        );
+    }
+    assert!(simulation.get_path_count(RarePath::RequestWaitsForPredecessor) > 0);
     Ok(())
 }
