@@ -21,6 +21,9 @@ Deduplication never depended on history; only the answer does. A lookup that fin
 are absent answers `pruned`, with two exceptions. The state proves that a number is unused or an index is in the future: the answer is
 then empty at once, without a search. Or the state is ahead of the published history: the answer is `unavailable`, since the match may be on its way.
 
+A client confirms a repeated order's bot from the account's previous update, if the order's leaf names none. That update can be pruned although the order is a second old, as for an account that was dormant, and the repetition then ended as unknown forever.
+One of 300 resubmissions in a model-run test showed it. A node keeps whole batches, so a pruned update is of an earlier batch than an outcome that it serves, and the order had no bot.
+
 Gateways map client order IDs by reading an account's whole feed. We considered an index of tags that is never pruned, which grows without
 bound, and IDs that carry a time, which changes the API. Instead, a gateway that lacks a pruned update refuses that account's orders. That is safe, and it is a known issue.
 [It still cancels, and serves the other shards](pruned-feeds.md).

@@ -223,8 +223,13 @@ impl Catalog {
         }
         let sample = listings.iter().step_by(listings.len().div_ceil(MAX_SAMPLE_SIZE));
         let names = sample.map(|listing| Some(listing.read_entries(&*self.local).ok()?.pop()?.0));
-        (names.chain(self.get_last_name().map(Some)))
-            .all(|name| name.is_some_and(|name| archive.check_file_exists(&name).is_ok()))
+        // `/ready` waits for these requests, so they share one round trip.
+        std::thread::scope(|scope| {
+            let checks = Vec::from_iter(names.chain(self.get_last_name().map(Some)).map(|name| {
+                scope.spawn(|| name.is_some_and(|name| archive.check_file_exists(&name).is_ok()))
+            }));
+            checks.into_iter().all(|check| check.join().expect("a check does not panic"))
+        })
     }
 
     /// Ends the wait for the first `verify_files`.

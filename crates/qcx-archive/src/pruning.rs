@@ -2,7 +2,7 @@
 
 use crate::ObjectDirectory;
 use crate::backup::compute_hash;
-use crate::catalog::{is_prunable, list_archived_files};
+use crate::catalog::is_prunable;
 use qcx_storage::Disk;
 use qcx_storage::disk::FileReader;
 use qcx_storage::names::FileName;
@@ -61,7 +61,10 @@ pub fn prune_files(
         }
     }
     let Some(archive) = archive else { return Ok(summary) };
-    let mut files = list_archived_files(archive)?;
+    let mut files = archive.list_files()?;
+    files.retain(|name, _| {
+        FileName::parse(name).is_some_and(|file| file.get_end_height().is_some())
+    });
     // By its last file, the node recognizes that the archive is mounted.
     files.pop_last();
     for (name, size) in files.into_iter().filter(|(name, _)| is_prunable(name, retention_height)) {
@@ -91,4 +94,30 @@ fn copy_file(name: &str, file: &dyn FileReader, destination: &ObjectDirectory) -
         return Err(io::Error::other(format!("the copy of {name} differs from the file")));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StorageLocation;
+    use qcx_storage::MemoryDisk;
+
+    /// A node with a lower `final_index_page_count` archives such files.
+    #[test]
+    fn small_index_file_is_pruned_only_from_the_archive() {
+        let (local, directory) = (MemoryDisk::new(), tempfile::tempdir().unwrap());
+        let location = StorageLocation::Directory(directory.path().into());
+        let archive = ObjectDirectory::open(&location, "group").unwrap();
+        let names =
+            [1..5, 5..9].map(|heights| FileName::IndexRun { heights, page_count: 1 }.to_string());
+        for name in &names {
+            archive.upload_file(name, &bytes::Bytes::from("page"), |_| Ok(())).unwrap();
+            local.open_writer(name).unwrap();
+        }
+        qcx_storage::retention::write_retention_height(&local, 5).unwrap();
+        let summary = prune_files(&local, Some(&archive), &Disposal::Delete).unwrap();
+        assert_eq!(summary.file_count, 1);
+        assert_eq!(Vec::from_iter(archive.list_files().unwrap().into_keys()), names[1..]);
+        assert!(local.open_reader(&names[0]).is_ok());
+    }
 }

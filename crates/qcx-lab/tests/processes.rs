@@ -297,6 +297,14 @@ fn long_history_is_found_and_audited_through_listings_and_partitions() {
 }
 
 #[test]
+fn soak_certifies_every_event_while_it_prunes() {
+    let load = "--rate 500 --seconds 5 --accounts 40 --resting-orders 200 --clients 4 --threads 1";
+    let sizes = "--checkpoint-interval 2000 --set replica.history.segment_bytes=65536";
+    let output = Lab::new().run_command(&format!("soak {load} {sizes} --interval-seconds 1"));
+    assert!(output.starts_with("seconds,") && output.lines().count() > 1, "{output}");
+}
+
+#[test]
 fn lost_disk_and_crash() {
     run_procedure("lost-disk-and-crash --groups 1 --no-liveness-check");
 }

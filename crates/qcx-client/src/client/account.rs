@@ -408,7 +408,11 @@ impl Account {
         while bot.is_none()
             && let Some(index) = execution.find_previous_update(&certified)
         {
-            certified = account.get_update(certified.update.shard, index).await?;
+            certified = match account.get_update(certified.update.shard, index).await {
+                // A node keeps whole batches, so the update is of an earlier one than the event.
+                Err(ClientError::PrunedUpdate(_)) => break,
+                result => result?,
+            };
             bot = find_bot(&certified.update.records);
         }
         Ok(bot.flatten())

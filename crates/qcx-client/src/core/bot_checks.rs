@@ -78,9 +78,11 @@ impl ClientCore {
 
     /// A key that may not read the update has received the outcome only as the event's signer.
     pub(super) fn on_bot_update_missing(&mut self, id: UpdateId, reports: MissReports) {
-        if reports.absent.len().max(reports.unauthorized.len()) >= QUORUM
-            && let Some(check) = self.take_bot_check(id)
+        if (reports.is_pruned || reports.absent.len().max(reports.unauthorized.len()) >= QUORUM)
+            && let Some(mut check) = self.take_bot_check(id)
         {
+            // A pruned update is of an earlier batch, so the event had no bot.
+            check.execution.is_resubmission = reports.is_pruned;
             self.context.complete_submission(id.0.shard(), check.submission, Ok(check.execution));
         }
     }

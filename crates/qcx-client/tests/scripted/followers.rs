@@ -162,14 +162,7 @@ fn follower_that_sends_an_invalid_proof_is_dropped() {
 fn create_pruned_venue() -> FollowedVenue {
     let mut followed = FollowedVenue::new();
     followed.place_orders(1..10);
-    followed.venue.update_replicas(|replica| {
-        replica.set_filter(|message| match message {
-            NodeMessage::LookupReply { call, .. } => {
-                Some(NodeMessage::CallRefused { call, cause: RefusalCause::Pruned })
-            }
-            message => Some(message),
-        })
-    });
+    followed.venue.update_replicas(Replica::prune_history);
     followed
 }
 
@@ -192,13 +185,7 @@ fn follower_that_is_not_current_is_asked_for_a_pruned_outcome() {
 
 #[test]
 fn outcome_is_pruned_once_the_follower_denies_it_or_times_out() {
-    let deny_lookups: fn(_) -> _ = |message| match message {
-        NodeMessage::LookupReply { call, .. } => {
-            Some(NodeMessage::CallRefused { call, cause: RefusalCause::Pruned })
-        }
-        message => Some(message),
-    };
-    for (filter, duration_ms) in [(deny_lookups, 300), (|_| None, 5000)] {
+    for (filter, duration_ms) in [(answer_pruned as fn(_) -> _, 300), (|_| None, 5000)] {
         let mut followed = create_pruned_venue();
         followed.filter = filter;
         let submission = followed.venue.resubmit_event(create_buy(3));

@@ -562,6 +562,21 @@ fn concurrent_event_without_a_bot_is_flagged() {
 }
 
 #[test]
+fn concurrent_event_without_a_bot_is_flagged_if_the_previous_update_is_pruned() {
+    let mut venue = Venue::new();
+    venue.update_replicas(Replica::prune_history);
+    let event = create_buy(7);
+    let action = event.action.clone().with_bot(2.try_into().unwrap());
+    let id = venue.resubmit_event(Event::new(event.number, action));
+    venue.flush_client();
+    venue.inject_event(COUNTERPARTY, create_buy(1));
+    venue.inject_event(TRADER, event);
+    venue.run_milliseconds(100);
+    let execution = venue.get_execution(id);
+    assert!(execution.is_resubmission && execution.update().proof.leaf_index > 0);
+}
+
+#[test]
 fn own_event_of_a_bot_is_not_flagged_if_a_removal_splits_its_records() {
     let (mut venue, key) = (Venue::new(), derive_test_key("api", 1));
     let scopes = Scopes { trade: true, ..Scopes::default() };

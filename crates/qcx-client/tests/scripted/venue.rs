@@ -43,6 +43,16 @@ pub fn create_topology() -> Topology {
     Topology::new(nodes.into())
 }
 
+/// A filter that replaces the answer to each lookup.
+pub fn answer_pruned(message: NodeMessage) -> Option<NodeMessage> {
+    Some(match message {
+        NodeMessage::LookupReply { call, .. } => {
+            NodeMessage::CallRefused { call, cause: RefusalCause::Pruned }
+        }
+        message => message,
+    })
+}
+
 pub fn is_batch(message: &NodeMessage) -> bool {
     use NodeMessage::*;
     matches!(message, Batch(_) | CompactBatch { .. } | BatchSignature { .. })
@@ -94,6 +104,10 @@ impl Replica {
     /// Rewrites or drops each message to the client.
     pub fn set_filter(&mut self, filter: impl FnMut(NodeMessage) -> Option<NodeMessage> + 'static) {
         self.filter = Some(Box::new(filter));
+    }
+
+    pub fn prune_history(&mut self) {
+        self.set_filter(answer_pruned);
     }
 
     pub fn withhold_batches(&mut self) {

@@ -44,7 +44,8 @@ pub struct LongHistory {
 
 struct Measurement {
     restart_time: Duration,
-    resident_kib: u64,
+    /// After the restart, and after the lookups have filled the caches.
+    resident_kib: [u64; 2],
     /// In ascending order.
     lookup_times: Vec<Duration>,
     backup_time: Duration,
@@ -123,6 +124,7 @@ fn measure_venue(
         })?);
     }
     restart_times.sort();
+    let initial_kib = read_resident_kib(&mut cluster.nodes[0])?;
     let lookup_times = measure_lookups(cluster, workload, row_count)?;
     let window_start = read_wall_time();
     std::thread::sleep(LATENCY_WINDOW);
@@ -130,7 +132,7 @@ fn measure_venue(
     run_command(node, "backup backups")?;
     Ok(Measurement {
         restart_time: restart_times[restart_times.len() / 2],
-        resident_kib: read_resident_kib(node)?,
+        resident_kib: [initial_kib, read_resident_kib(node)?],
         lookup_times,
         backup_time: measure_time(|| run_command(node, "backup backups"))?,
         audit_time: measure_time(|| run_command(node, "audit --from-checkpoint"))?,
@@ -222,10 +224,11 @@ impl LongHistory {
                 Duration::from_micros(latency_us.map_or(0, |&latency_us| latency_us.into()))
             });
             eprintln!(
-                "The {name} venue: ready {restart_time:.2?} after a start, with {} MiB; lookup p50 {:.0?}, \
+                "The {name} venue: ready {restart_time:.2?} after a start, with {} MiB, and {} after the lookups; lookup p50 {:.0?}, \
                  max {:.0?}; order p50 {p50:.1?}, p99 {p99:.1?}; repeated backup {backup_time:.2?}; \
                  audit from a checkpoint {audit_time:.2?}",
-                measurement.resident_kib >> 10,
+                measurement.resident_kib[0] >> 10,
+                measurement.resident_kib[1] >> 10,
                 lookup_times[lookup_times.len() / 2],
                 lookup_times.last()?,
             );

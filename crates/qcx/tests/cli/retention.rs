@@ -41,6 +41,17 @@ pub fn deposit_until_checkpoints_follow(workspace: &Workspace, nodes: &[Node]) -
     height
 }
 
+/// Returns the height from which both nodes audit.
+#[track_caller]
+fn assert_audit_starts_alike(workspace: &Workspace, nodes: [&Node; 2]) -> u64 {
+    let [own, expected] = nodes.map(|node| {
+        let report = run_on_nodes(workspace, std::slice::from_ref(node), "audit");
+        report["groups"][0]["start_height"].as_u64().unwrap()
+    });
+    assert_eq!(own, expected);
+    own
+}
+
 fn has_archived_all(node: &Node) -> bool {
     let mut entries = node.data_directory().join("group-0").read_dir().unwrap();
     !entries.any(|entry| entry.unwrap().file_name().to_string_lossy().ends_with(".history"))
@@ -106,6 +117,19 @@ fn pruned_id_gets_pruned_and_never_executes_again() {
     }
     export_rows(&workspace, &cluster.nodes[0], "");
     workspace.assert_error(&format!("export -o old --from-height 1 {config}"), 1, "pruned");
+}
+
+#[test]
+fn first_order_of_an_account_above_the_retention_height_returns_its_outcome() {
+    let (workspace, mut cluster) = start_cluster();
+    workspace.run_command("deposit 100 USD -a 2 --shard 0");
+    approve_retention_height(&workspace, &mut cluster);
+    // Its leaf follows that of the maker, so the client asks for the account's previous update.
+    let order = "order buy 0.01 BTC-USD -p 100 -a 2 --id 1";
+    workspace.assert_result(order, json!({"status": "filled", "is_resubmission": false}));
+    run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
+    restart_nodes(&mut cluster.nodes);
+    workspace.assert_result(order, json!({"status": "filled", "is_resubmission": true}));
 }
 
 #[test]
@@ -294,11 +318,9 @@ fn node_that_is_paused_across_a_prune_fetches_a_retained_checkpoint() {
     wait_for_status(&cluster.nodes[3], |status| {
         status["history"]["retention_height"] == height && status["is_ready"] == true
     });
-    let [own, expected] = [3, 0].map(|index| {
-        let report = run_on_nodes(&workspace, &cluster.nodes[index..=index], "audit");
-        report["groups"][0]["start_height"].as_u64().unwrap()
-    });
-    assert!(own == expected && own >= height, "{own} and {expected}, above {height}");
+    assert!(
+        assert_audit_starts_alike(&workspace, [&cluster.nodes[3], &cluster.nodes[0]]) >= height
+    );
 }
 
 #[test]
@@ -308,10 +330,7 @@ fn replaced_disk_fetches_a_retained_checkpoint_from_the_archives_of_its_peers() 
     prune_and_replace_disk(&workspace, &mut cluster);
     cluster.nodes[0].start().unwrap();
     cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
-    let [own, expected] = [0, 1].map(|index| {
-        run_on_nodes(&workspace, &cluster.nodes[index..=index], "audit")["groups"][0]["start_height"].take()
-    });
-    assert_eq!(own, expected);
+    assert_audit_starts_alike(&workspace, [&cluster.nodes[0], &cluster.nodes[1]]);
 }
 
 #[test]
@@ -343,5 +362,6 @@ fn emptied_groups_are_pruned_through_the_group_that_has_their_shards() {
     wait_for_status(&cluster.nodes[0], |status| {
         status["history"]["retention_height"] == heights[0] && status["is_ready"] == true
     });
+    assert_audit_starts_alike(&workspace, [&cluster.nodes[0], &cluster.nodes[1]]);
     workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
 }
