@@ -179,20 +179,11 @@ mod tests {
     use crate::StorageLocation;
     use qcx_storage::{HistoryStore, MemoryDisk};
 
-    /// No read fails first, so only the periodic listing can find the empty mount point.
-    #[test]
-    fn mount_point_that_the_periodic_listing_finds_empty_receives_no_upload() {
-        let (local, directory) = (Arc::new(MemoryDisk::new()), tempfile::tempdir().unwrap());
-        let mut history = HistoryStore::open(local.clone(), 1).unwrap();
-        (1..5).for_each(|height| history.append_record(height, b"record").unwrap());
-        history.sync_data().unwrap();
-        let [old_name, new_name] =
-            [2, 4].map(|height| FileName::Checkpoint { height, record_count: 1 }.to_string());
-        local.open_writer(&old_name).unwrap();
-        let location = StorageLocation::Directory(directory.path().into());
+    fn create_mover(local: Arc<MemoryDisk>, directory: &std::path::Path) -> Mover {
+        let location = StorageLocation::Directory(directory.into());
         let archive = ObjectDirectory::open(&location, "group").unwrap();
         let upload_bytes_per_second = std::num::NonZeroU64::MAX;
-        let mut mover = Mover {
+        Mover {
             local: local.clone(),
             catalog: Arc::new(Catalog::read_markers(local.clone()).unwrap()),
             cache: Arc::new(ReadCache::new(archive.clone(), false)),
@@ -206,7 +197,35 @@ mod tests {
             report_failure: Box::new(|| {}),
             damaged_names: BTreeSet::new(),
             mount_deadline: None,
-        };
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the small file stays local")]
+    fn known_issue_small_index_file_between_final_ones_is_never_archived() {
+        let (local, directory) = (Arc::new(MemoryDisk::new()), tempfile::tempdir().unwrap());
+        let runs = [(1..3, u64::from(u32::MAX)), (3..5, 1), (5..7, u64::from(u32::MAX))];
+        let files = runs.map(|(heights, page_count)| FileName::IndexRun { heights, page_count });
+        for file in files.iter().chain([&FileName::Checkpoint { height: 9, record_count: 1 }]) {
+            local.replace_file(&file.to_string(), vec![0]);
+        }
+        let selected = create_mover(local, directory.path()).select_files().unwrap();
+        let is_selected = files.map(|file| selected.iter().any(|(other, _)| *other == file));
+        assert!(is_selected[0] && is_selected[2]);
+        assert!(is_selected[1], "the small file stays local");
+    }
+
+    /// No read fails first, so only the periodic listing can find the empty mount point.
+    #[test]
+    fn mount_point_that_the_periodic_listing_finds_empty_receives_no_upload() {
+        let (local, directory) = (Arc::new(MemoryDisk::new()), tempfile::tempdir().unwrap());
+        let mut history = HistoryStore::open(local.clone(), 1).unwrap();
+        (1..5).for_each(|height| history.append_record(height, b"record").unwrap());
+        history.sync_data().unwrap();
+        let [old_name, new_name] =
+            [2, 4].map(|height| FileName::Checkpoint { height, record_count: 1 }.to_string());
+        local.open_writer(&old_name).unwrap();
+        let mut mover = create_mover(local.clone(), directory.path());
         let mut run_due_scan = || {
             mover.verify_archive(&mut Instant::now()).unwrap();
             mover.move_files()

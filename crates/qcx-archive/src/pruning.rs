@@ -35,10 +35,12 @@ pub fn prune_files(
     }
     let retention_height = read_retention_height(local)?;
     let mut summary = PruneSummary { retention_height, ..PruneSummary::default() };
-    // The node may still merge a local index file that is not permanent. It merges no archived one.
+    // A move leaves a small index file, which a node would not import if it came back to the archive.
+    let is_moving = matches!(disposal, Disposal::MoveTo(_));
     let is_selected = |name: &String| {
-        FileName::parse(name)
-            .is_some_and(|file| file.is_permanent() && file.is_prunable(retention_height))
+        FileName::parse(name).is_some_and(|file| {
+            file.is_prunable(retention_height) && (file.is_permanent() || !is_moving)
+        })
     };
     // Returns whether to remove the file.
     let mut dispose_file = |name: &str, file: &dyn FileReader| {
@@ -102,9 +104,9 @@ mod tests {
     use crate::StorageLocation;
     use qcx_storage::MemoryDisk;
 
-    /// A node with a lower `final_index_page_count` archives such files.
+    /// One between two final files is never merged. A lower `final_index_page_count` archives them.
     #[test]
-    fn small_index_file_is_pruned_only_from_the_archive() {
+    fn small_index_files_are_deleted() {
         let (local, directory) = (MemoryDisk::new(), tempfile::tempdir().unwrap());
         let location = StorageLocation::Directory(directory.path().into());
         let archive = ObjectDirectory::open(&location, "group").unwrap();
@@ -116,8 +118,8 @@ mod tests {
         }
         qcx_storage::retention::write_retention_height(&local, 5).unwrap();
         let summary = prune_files(&local, Some(&archive), &Disposal::Delete).unwrap();
-        assert_eq!(summary.file_count, 1);
+        assert_eq!(summary.file_count, 2);
         assert_eq!(Vec::from_iter(archive.list_files().unwrap().into_keys()), names[1..]);
-        assert!(local.open_reader(&names[0]).is_ok());
+        assert_eq!(names.map(|name| local.open_reader(&name).is_ok()), [false, true]);
     }
 }
