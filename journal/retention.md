@@ -64,7 +64,7 @@ The choice of the retained checkpoint still follows the approval in the newest c
 ## `pruned` and followers
 
 `pruned` ends a client's attempts, so it must not be said while a server that the client knows has the answer. It was, in four ways: the follower needed over 100 ms, was not connected yet or not current, was not the one of several that got the first attempt, or the shard had moved.
-Now every follower of the shard's group is asked once the voters have said `pruned`, and has 3 s.
+The one voter that kept its files in a slow archive lost the same race after 200 ms. Now every follower of the shard's group is asked once two voters have said `pruned`, and the answer waits up to 3 s for all voters and followers.
 
 | how a follower serves the history from before a move | verdict |
 | --- | --- |

@@ -20,7 +20,7 @@ const MAX_HEDGED_LOOKUPS: usize = 128;
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// The voters get a lookup of one result after this time. The follower's answer still counts.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(100);
-/// After the voters have reported a target as pruned, the followers have this time to find it.
+/// After two voters have reported a target as pruned, the others and the followers have this time to find it.
 const PRUNED_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Between two lookups that are hedged at once.
 const MIN_HEDGE_INTERVAL: Duration = Duration::from_millis(100);
@@ -87,7 +87,7 @@ struct PendingLookup {
     has_started: bool,
     /// The followers that have got the lookup, and whether each has completed its search.
     asked_followers: BTreeMap<NodeIndex, bool>,
-    /// When the voters first reported the target as pruned.
+    /// When two voters first reported the target as pruned.
     pruned_at: Option<Timestamp>,
     reports: MissReports,
 }
@@ -146,14 +146,18 @@ impl PendingLookup {
         }
     }
 
-    /// Call when the voters report the target as pruned.
-    fn check_followers_searched(&mut self, context: &Context) -> bool {
+    /// Call when two voters report the target as pruned. A search of an archive can outlast an attempt.
+    fn check_search_ended(&mut self, context: &Context) -> bool {
         let Context { now, followers, sessions, .. } = context;
         let (shard, pruned_at) = (self.target.shard(), *self.pruned_at.get_or_insert(*now));
         let mut nodes = followers.iter_followers(*now, sessions.get_group(shard));
+        let MissReports { absent, unauthorized, pruned, .. } = self.reports;
+        let has_missed =
+            |operator| [absent, unauthorized, pruned].iter().any(|set| set.contains(operator));
         !followers.has_unserved_history(sessions.list_history_groups(shard))
             && (*now >= pruned_at + PRUNED_SEARCH_TIMEOUT
-                || nodes.all(|node| self.asked_followers.get(&node) == Some(&true)))
+                || (OperatorId::ALL.into_iter().all(has_missed)
+                    && nodes.all(|node| self.asked_followers.get(&node) == Some(&true))))
     }
 
     fn is_round_complete(&self) -> bool {
@@ -363,7 +367,7 @@ impl Lookups {
         pending.reports.is_pruned = pending.reports.pruned.len() >= WEAK_QUORUM
             && pending.attempt_count >= OPERATOR_COUNT as u32
             && pending.awaited.iter().all(|awaited| awaited == operator)
-            && pending.check_followers_searched(context);
+            && pending.check_search_ended(context);
         let result = (pending.target, pending.reports);
         if pending.awaited.contains(operator) {
             pending.awaited.remove(operator);

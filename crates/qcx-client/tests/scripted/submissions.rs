@@ -577,6 +577,28 @@ fn concurrent_event_without_a_bot_is_flagged_if_the_previous_update_is_pruned() 
 }
 
 #[test]
+fn outcome_is_not_pruned_while_a_voter_searches_for_it() {
+    for keeper_index in 0..OPERATOR_COUNT {
+        let mut venue = Venue::new();
+        venue.inject_event(TRADER, create_buy(1));
+        venue.run_milliseconds(20);
+        venue.inject_event(TRADER, create_buy(2));
+        venue.run_milliseconds(20);
+        venue.update_replicas(Replica::prune_history);
+        let keeper = &mut venue.replicas[keeper_index];
+        keeper.set_filter(|message| {
+            (!matches!(message, NodeMessage::LookupReply { .. })).then_some(message)
+        });
+        let id = venue.resubmit_event(create_buy(1));
+        venue.run_milliseconds(1000);
+        assert!(venue.find_result(id).is_none());
+        venue.replicas[keeper_index].set_filter(Some);
+        venue.run_milliseconds(2000);
+        assert!(venue.get_execution(id).is_resubmission);
+    }
+}
+
+#[test]
 fn own_event_of_a_bot_is_not_flagged_if_a_removal_splits_its_records() {
     let (mut venue, key) = (Venue::new(), derive_test_key("api", 1));
     let scopes = Scopes { trade: true, ..Scopes::default() };
