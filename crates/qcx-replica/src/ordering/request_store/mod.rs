@@ -379,12 +379,12 @@ impl RequestStore {
     /// A block can hold requests that this replica admitted after its own segment. Without a verdict
     /// from their verifiers, every replica would verify them after the commit.
     pub fn flush_verification_queue(&mut self, env: &mut Environment) {
-        self.verification_queue.flush(env);
+        self.verification_queue.flush(env, self.pool.request_count());
     }
 
     /// Passes the requests that are due to the verification stage.
     pub fn poll(&mut self, env: &mut Environment, chain: &CommittedChain) {
         self.quarantine.poll(env, &mut self.pool, chain);
-        self.verification_queue.poll(env);
+        self.verification_queue.poll(env, self.pool.request_count());
     }
 }

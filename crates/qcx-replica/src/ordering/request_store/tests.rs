@@ -97,13 +97,14 @@ fn request_of_a_long_stall_is_written_once() {
     }
 }
 
-#[test]
-fn full_verification_batches_start_at_once_and_a_vote_starts_the_remainder() {
+/// Admits `request_count` requests that this replica verifies, in a round of 2.5 ms. Returns the sizes
+/// of the batches that start at once, with the segment, and with the vote.
+fn list_batch_sizes(request_count: u64, verification_time: Duration) -> [Vec<usize>; 3] {
     let (Components { mut env, health, mut chain, mut store, .. }, _) = Components::start();
-    env.config.verification_time = Duration::from_micros(100);
+    env.config.verification_time = verification_time;
     env.pacing.set_active_group_count(2);
     env.begin_poll(env.now);
-    let list_batch_sizes = |env: &mut Environment| {
+    let take_batch_sizes = |env: &mut Environment| {
         Vec::from_iter(take_effects(env).into_iter().filter_map(|effect| match effect {
             Effect::Deliver(_, ReplicaInput::Verification(VerificationInput::Attest(batch))) => {
                 Some(batch.len())
@@ -116,12 +117,30 @@ fn full_verification_batches_start_at_once_and_a_vote_starts_the_remainder() {
         select_verifiers(START_TIME + *lifetime, |_| true).any(|id| id == env.operator)
     };
     let lifetime = lifetimes.find(is_selected).unwrap();
-    for number in 0..20 {
-        store.insert_admitted(&env, &health, &mut chain, create_request(number, lifetime), false);
-    }
-    // A round takes 2.5 ms, and has no segment yet.
-    store.poll(&mut env, &chain);
-    assert_eq!(list_batch_sizes(&mut env), [8, 8]);
+    let mut admit_request = |env: &Environment, store: &mut RequestStore, number| {
+        store.insert_admitted(env, &health, &mut chain, create_request(number, lifetime), false);
+    };
+    (0..request_count).for_each(|number| admit_request(&env, &mut store, number));
+    let poll_queue = |env: &mut Environment, store: &mut RequestStore| {
+        store.verification_queue.poll(env, store.pool.request_count());
+        take_batch_sizes(env)
+    };
+    let immediate_sizes = poll_queue(&mut env, &mut store);
+    env.pacing.record_seal(env.now);
+    let segment_sizes = poll_queue(&mut env, &mut store);
+    admit_request(&env, &mut store, request_count);
     store.flush_verification_queue(&mut env);
-    assert_eq!(list_batch_sizes(&mut env), [4]);
+    [immediate_sizes, segment_sizes, take_batch_sizes(&mut env)]
+}
+
+#[test]
+fn full_verification_batches_start_at_once_and_a_segment_or_vote_starts_the_remainder() {
+    assert_eq!(list_batch_sizes(20, Duration::from_micros(100)), [vec![8, 8], vec![4], vec![1]]);
+}
+
+#[test]
+fn backlog_enlarges_the_verification_batches_and_only_a_vote_starts_the_remainder() {
+    let verification_time = Duration::from_micros(5);
+    assert_eq!(list_batch_sizes(1000, verification_time), [vec![480; 2], vec![], vec![41]]);
+    assert_eq!(list_batch_sizes(4000, verification_time), [vec![1600; 2], vec![], vec![801]]);
 }

@@ -13,6 +13,9 @@ use std::time::Duration;
 /// A block commits about one round after its segments. A batch nominally takes this share of a
 /// round, because a busy machine with cold caches needs twice the nominal time.
 const JOB_SHARE_OF_ROUND: f64 = 0.35;
+/// Each uncommitted request delays a commit by about this long on a busy machine. A batch can take
+/// that time without delaying its block, and 1,600 signatures cost a fifth less each than 370.
+const JOB_DURATION_PER_POOLED_REQUEST: Duration = Duration::from_nanos(2400);
 
 #[derive(Default)]
 pub(super) struct VerificationQueue {
@@ -43,21 +46,25 @@ impl VerificationQueue {
         }
     }
 
-    /// A full batch starts at once, and the remainder with the next segment.
-    pub fn poll(&mut self, env: &mut Environment) {
-        self.start_full_batches(env);
+    /// A full batch starts at once. The remainder starts with the next segment, or with the next vote
+    /// while the pool's `pooled_count` requests are a backlog.
+    pub fn poll(&mut self, env: &mut Environment, pooled_count: usize) {
+        self.start_full_batches(env, pooled_count);
+        if compute_backlog_job_duration(pooled_count) > compute_round_job_duration(env) {
+            return;
+        }
         let interval = Duration::from_micros(env.config.verification_interval_us);
         let is_empty = self.requests.is_empty() && self.verified_digests.is_empty();
         let is_round_due =
             env.pacing.interval().is_none() || env.pacing.sealed_at() > self.flushed_at;
         if !is_empty && is_round_due && env.poll_deadline(self.flushed_at + interval) {
             self.flushed_at = env.now;
-            self.flush(env);
+            self.flush(env, pooled_count);
         }
     }
 
-    pub fn flush(&mut self, env: &mut Environment) {
-        self.start_full_batches(env);
+    pub fn flush(&mut self, env: &mut Environment, pooled_count: usize) {
+        self.start_full_batches(env, pooled_count);
         if !self.requests.is_empty() {
             let input = VerificationInput::Attest(std::mem::take(&mut self.requests));
             env.deliver_input(ReplicaInput::Verification(input));
@@ -69,9 +76,9 @@ impl VerificationQueue {
         }
     }
 
-    fn start_full_batches(&mut self, env: &mut Environment) {
-        let job_duration = (env.pacing.interval())
-            .map_or(MIN_JOB_DURATION, |interval| interval.mul_f64(JOB_SHARE_OF_ROUND));
+    fn start_full_batches(&mut self, env: &mut Environment, pooled_count: usize) {
+        let job_duration =
+            compute_round_job_duration(env).max(compute_backlog_job_duration(pooled_count));
         let batch_size = compute_batch_size(job_duration, env.config.verification_time);
         let batch_count = self.requests.len() / batch_size;
         // Cloning a request would write to its reference count, which other cores have in cache.
@@ -81,4 +88,12 @@ impl VerificationQueue {
             env.deliver_input(ReplicaInput::Verification(input));
         }
     }
+}
+
+fn compute_round_job_duration(env: &Environment) -> Duration {
+    env.pacing.interval().map_or(MIN_JOB_DURATION, |interval| interval.mul_f64(JOB_SHARE_OF_ROUND))
+}
+
+fn compute_backlog_job_duration(pooled_count: usize) -> Duration {
+    JOB_DURATION_PER_POOLED_REQUEST * pooled_count as u32
 }
