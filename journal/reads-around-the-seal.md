@@ -35,4 +35,19 @@ Against the former reads, three alternating pairs had 11.2 to 11.4 µs against 1
 The Xeon is twice as fast at both. The gain there is not measured.
 
 **The cost is less accurate timestamps.** In three runs of `peak` each, the largest gap between an order and one that overtook it was 0.68 to 0.76 ms with 0.3.0, and 0.82 to 1.03 ms now. It was 1.1 to 1.5 ms with one operator killed,
-and 1.8 ms in one run with twelve workers. No overtake exceeded the limit of 2 ms. A `network.client_read_interval_us` of 300 restores the former spacing.
+and 1.8 ms in one run with twelve workers. No overtake exceeded the limit of 2 ms.
+
+## The longer gaps caused overtakes
+
+Three of 18 later runs had overtakes beyond 2 ms, so the gap of 850 µs is gone: reads are again at most one interval apart, and still aligned with the seal. We had tested fairness only on `peak`, whose frontends rarely wait for a CPU.
+These runs are of sealed `retail` at 235,000 events/s, which nearly saturates the Zen 3 even when it [imitates AVX-512](verification-batches.md#batches-that-follow-the-backlog). Each has 940,000 events, and the first had 4% steal time.
+
+| | overtakes beyond 2 ms | largest gap in ms | node µs per event |
+| --- | --- | --- | --- |
+| gaps of 850 µs | 51, 10, 7, 14, 0, 0 | 3.8, 3.3, 2.4, 4.6, 1.5, 1.8 | 74 to 76 |
+| gaps of 500 µs (chosen) | 1, 1, 0, 2, 0, 0 | 2.1, 2.1, 1.8, 2.9, 1.5, 2.0 | 74 to 76 |
+| gaps of 850 µs, workers at a nice value of 5 with slices of 2 ms | 0, 0, 0, 0, 20, 0 | 1.4, 0.9, 1.2, 1.4, 2.4, 0.9 | 75 to 77 |
+| gaps of 850 µs, unsealed | 0, 0, 0 | 1.4, 1.4, 1.4 | 70 to 72 |
+
+On `peak`, the shorter gaps cost at most 1 µs per event and no latency. The remaining overtakes are probably those of [a frontend that waits for a CPU](fairness-by-send-times.md#tracing-the-remaining-overtakes).
+Workers with a lower weight usually prevent them, but would also yield to history, to a flood at the frontends and to other programs. That was not tested, so it is not the default.

@@ -99,7 +99,46 @@ The wait for verdicts is now 0.03 ms on `peak`, and 0.5 on `retail`. The smaller
 | Every attestation wakes execution (`64510312`) | 2% more CPU time within one run on the saturated Xeon, and far more wake-ups with many groups. |
 | A pair of verifiers for 4 ms instead of 34, so that all four share a burst | The p99 of `retail` was 45 ms against 53, and that of `timers` 47 against 46, in one run each. `peak` took 0.8 µs more. Not kept; separate machines may gain more. |
 
+## Batches that follow the backlog
+
+`retail` uses about 85% of the shared machine, so a burst drains through the remaining 15%, and 3% more CPU time raises the p99 by about 40%. In a profile with AVX-512, an event took 99 µs in the nodes and the generator together.
+Curve arithmetic in the verifiers was the largest part, with 15 µs, and no other function of a node had 2.5. A batch had at most 370 signatures even when 10,000 requests were waiting, and each round had two smaller ones.
+
+| signatures per batch | 64 | 128 | 256 | 371 | 640 | 1,024 | 1,600 | 2,048 | 4,096 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| µs each, minimum of 25, on a loaded Xeon | 10.0 | 8.9 | 8.3 | 7.6 | 7.0 | 6.4 | 6.0 | 5.9 | 5.6 |
+
+The pool holds the uncommitted requests, so its size measures how long a commit takes. A job may now take 2.4 µs per pooled request, up to 8 ms. While that exceeds a third of a round, the remainder waits for the vote instead of the seal.
+A calm pool changes nothing, and a backlog makes each request cheaper. The rule is a duration, so it needs no value per processor.
+
+**The wrong guesses** were the signing threads and the share of a round. With the signers off, the p99 was 209 and 75 ms, with a share of 0.7 it was 268 and 109, and with neither change 87 to 170.
+The apparent regression since `ecbc5e24` was sealing, which adds about 8 µs, and the host: that build itself had 42 to 78 ms in the same series.
+
+All runs below are sealed, last 4 s, and have 300,000 resting orders. The variants of one build alternated on a quiet 32-vCPU Zen 3. Rows marked * imitate AVX-512 by verifying about 30% of each batch, scaled by the table above, and check no answers,
+so they are comparisons and not figures of the product. Cells are the p99 of each run in ms, and the nodes' µs per event.
+
+| | before | 1.2 µs per request | 2.4 µs (chosen) |
+| --- | --- | --- | --- |
+| `retail` at 215,000/s* | 123, 77, 83, 67, 65, 77; 81 to 86 | 65, 67, 71, 60, 64, 48; 79 to 81 | with rounds of 7.4 ms and 6 jobs: 65, 57, 69, 54, 58, 51; 75 to 78 |
+| `listing`* | 76, 51, 47; 60 to 62 | 57, 43, 45; 60 | 41, 44, 46; 59 |
+| `timers`* | 54, 50, 47; 51 to 53 | 101, 47, 47; 49 to 51 | 50, 49, 47; 49 to 52 |
+| `peak`* | 13.7, 12.3, 13.4; 44 to 47 | 11.6, 13.3, 12.4; 45 to 46 | 12.1, 12.4, 13.9; 45 to 46 |
+| `retail` at 150,000/s | 289, 103, 89; 135 to 143 | 135, 64, 60; 129 to 130 | 157, 65, 60; 125 to 130 |
+| `timers` | 87, 74, 73; 63 to 64 | 63, 58, 61; 59 to 61 | 54, 63, 80; 57 to 58 |
+| `peak` | 27, 14.1, 13.3; 49 to 54 | 17.8, 14.4, 13.4; 49 to 54 | 19.9, 13.6, 13.0; 48 to 55 |
+
+On the Xeon, with other load, `retail` took 57, 57, 61 and 63 µs per event against 65, 62, 67 and 67 before, and 0.3.0 took 55, 62 and 61. Those latencies were noise.
+
+| also tried, on `retail`* | result |
+| --- | --- |
+| At most 6 execution jobs per block instead of 24 | A p99 of 52 to 72 ms against 48 to 71, and at most 1 µs less. |
+| Rounds of 7.4 ms instead of 5.3, at 235,000/s | 2 µs less, and a median p99 of 85 ms against 83. |
+| Verification in a thread pool of its own, with `SCHED_BATCH` or not | 128 and 100 ms against 134 and 138, in the only quiet run of each. The machine is short of CPU time, not of free workers. Not kept. |
+| Decryption on the ordering thread | 116 and 117 ms, for 3 µs less. That thread is then 78% busy, which leaves nothing for a crash. |
+| All four replicas verify each burst; a longer wait for attestations; 12 workers | These runs had 2 to 26% steal time, and show nothing. |
+| Workers at a nice value of 5 | No gain in the p99. See [its effect on overtakes](reads-around-the-seal.md#the-longer-gaps-caused-overtakes). |
+
 ## Distance to the limit
 
-Two verifications per request are the least that tolerates one liar. With IFMA on an idle core, they cost 2 × 3.7 µs in batches of 1,024, and a batch of 640 costs about a tenth more.
+Two verifications per request are the least that tolerates one liar. With IFMA on an idle core, they cost 2 × 3.7 µs in batches of 1,024, and the batches of a calm round cost about a quarter more.
 Less needs a faster library, or fewer signatures.

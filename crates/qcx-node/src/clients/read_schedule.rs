@@ -2,7 +2,7 @@
 //!
 //! In a paced round, one read ends just before the seal, so that the segment has the newest requests.
 //! Another starts just after it, because no replica proposes or votes until it holds every request of
-//! its peers' segments. The other reads only keep the timestamps accurate.
+//! its peers' segments. The other reads are at most one interval apart, which keeps the timestamps accurate.
 
 use qcx_protocol::Timestamp;
 use qcx_transport::ReadPacer;
@@ -10,9 +10,6 @@ use std::time::Duration;
 
 /// Covers the kernel's timer slack and the wake-up.
 const WAKE_UP_DELAY: Duration = Duration::from_micros(80);
-/// Within a round, reads are at most this many intervals apart. With the default interval, that is
-/// just below the delay from which a read is late and costs one system call per TLS record.
-const MAX_GAP_FACTOR: f64 = 1.7;
 
 pub(super) struct ReadSchedule {
     interval: Duration,
@@ -41,8 +38,7 @@ impl ReadSchedule {
         let last_read_at = self.next_seal_at - WAKE_UP_DELAY - (ended_at - started_at) * 3 / 2;
         self.next_read_at = if last_read_at > ended_at && !self.interval.is_zero() {
             let remaining = last_read_at - started_at;
-            let max_gap = self.interval.mul_f64(MAX_GAP_FACTOR);
-            started_at + remaining / remaining.as_nanos().div_ceil(max_gap.as_nanos()) as u32
+            started_at + remaining / remaining.as_nanos().div_ceil(self.interval.as_nanos()) as u32
         } else if started_at < self.next_seal_at {
             started_at + self.interval
         } else {
@@ -55,13 +51,13 @@ impl ReadSchedule {
 mod tests {
     use super::*;
 
-    /// Returns the start times in µs of four reads of `duration_us` after a seal at 10 ms.
-    fn list_read_times(interval_us: u64, round_us: u64, duration_us: u64) -> [u64; 4] {
+    /// Returns the start times in µs of five reads of `duration_us` after a seal at 10 ms.
+    fn list_read_times(interval_us: u64, round_us: u64, duration_us: u64) -> [u64; 5] {
         let mut schedule = ReadSchedule::new(Duration::from_micros(interval_us));
         let mut now = Timestamp(10_000_000);
         schedule.record_read(now, now);
         schedule.start_round(now + Duration::from_micros(round_us));
-        [(); 4].map(|()| {
+        [(); 5].map(|()| {
             let started_at = now.max(schedule.next_read_at());
             now = started_at + Duration::from_micros(duration_us);
             schedule.record_read(started_at, now);
@@ -70,13 +66,13 @@ mod tests {
     }
 
     #[test]
-    fn one_read_follows_the_seal_and_one_ends_before_the_next_seal() {
-        assert_eq!(list_read_times(500, 1830, 100), [0, 800, 1600, 2100]);
-        assert_eq!(list_read_times(500, 2780, 400), [0, 700, 1400, 2100]);
+    fn reads_follow_the_seal_at_most_one_interval_apart_and_one_ends_before_the_next_seal() {
+        assert_eq!(list_read_times(500, 1830, 100), [0, 400, 800, 1200, 1600]);
+        assert_eq!(list_read_times(500, 1730, 200), [0, 450, 900, 1350, 1850]);
     }
 
     #[test]
     fn interval_of_zero_delays_no_read() {
-        assert_eq!(list_read_times(0, 1830, 100), [0, 100, 200, 300]);
+        assert_eq!(list_read_times(0, 1830, 100), [0, 100, 200, 300, 400]);
     }
 }
