@@ -78,6 +78,7 @@ A superseded entry says in its first line what replaced it.
 - [One request for several shards](request-parts.md)
 - [The cost of a request from the socket to ordering](request-intake.md)
 - [Review of message costs](message-cost-review.md), and [the worst case of each message](message-costs.md)
+- [The isolation cases](isolation-cases.md)
 - [One overload controller that admits bursts](overload-controller.md)
 - [Flow control for replies, and shares by address](reply-flow-control.md)
 
@@ -177,7 +178,7 @@ A superseded entry says in its first line what replaced it.
 ## Measurements
 
 - [Baseline](baseline.md)
-- [Performance of 0.1.0](performance-of-0.1.0.md) (partly superseded)
+- [Performance of 0.1.0](performance-of-0.1.0.md) (partly superseded), and [of 0.2.0 and 0.3.0](performance-of-0.2.0.md)
 - [The benchmark harness and its checker](benchmark-harness.md) (partly superseded)
 - [Market traffic and isolation cases](market-traffic.md)
 - [The latency at peak](peak-latency.md) (partly superseded)

@@ -31,5 +31,5 @@ the median rose by 1.5 and 2.3 ms. The end marker's fsync is the likely cause of
 
 ## With tags that need no event
 
-A third comparison, with `73d4d02`, showed no further cost. [Performance](../docs/performance.md#against-020) and [the gateway's entry](gateway-latency.md#the-interfaces-of-releases-020-and-030) have its figures.
+A third comparison, with `73d4d02`, showed no further cost. [Performance](performance-of-0.2.0.md#030-against-020) and [the gateway's entry](gateway-latency.md#the-interfaces-of-releases-020-and-030) have its figures.
 The medians of `814742e` at 20,000 events/s were 4.4 to 4.6 ms for the SDK, and 5.1 to 5.4 ms through the gateway.

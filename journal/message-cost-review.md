@@ -51,4 +51,4 @@ one block per poll, and each poll computed several large answers. Once that take
 
 A time quota for reads would need a measured cost per row. Instead, the tail of a connection's backlog waits while execution is over
 4 blocks behind. Run side by side on a loaded machine, the other shard's longest wait fell from 3,233 ms to 99 ms. Many connections with
-short backlogs are not limited this way. [The benchmark](../docs/benchmark.md#isolation-cases) has the figures of all cases.
+short backlogs are not limited this way. [Another entry](isolation-cases.md) has the figures of all cases.

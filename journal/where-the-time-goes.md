@@ -66,7 +66,21 @@ The checker rejected the third, whose books evidently still held the preload of 
 
 ## After sealing, parallel signing and earlier verdicts
 
-[Performance](../docs/performance.md#against-030) has three alternating runs of `f5d7d0b3` on the same machine. These are the hops of its first seed, sealed, when the host was at its slower speed. The nodes' and threads' rows were not measured again.
+These are three alternating runs of 6 or 8 s on the same machine, with sealing unless stated.
+
+| profile | version | p50 | p99 | CPU |
+| --- | --- | --- | --- | --- |
+| `peak` | 0.3.0 | 6.2, 4.5, 5.2 | 10.3, 6.7, 61 | 41, 30, 35 |
+| | `f5d7d0b3` | 5.1, 3.8, 4.9 | 8.6, 6.2, 9.8 | 43, 30, 41 |
+| | `f5d7d0b3`, `--unsealed` | 4.7, 3.7, 5.1 | 8.1, 6.6, 8.9 | 41, 29, 43 |
+| `retail` | 0.3.0 | 22, 9.6, 50 | 57, 26, 145 | 76, 68, 80 |
+| | `f5d7d0b3` | 35, 20, 38 | 87, 75, 118 | 76, 68, 76 |
+| | `f5d7d0b3`, `--unsealed` | 24, 29, 22 | 77, 85, 73 | 74, 76, 73 |
+| `crash` | 0.3.0 | 8.1, 6.3, 5.9 | 284, 145, 174 | 49, 42, 41 |
+| | `f5d7d0b3` | 6.6, 5.3, 6.9 | 297, 220, 249 | 53, 42, 52 |
+| | `f5d7d0b3`, `--unsealed` | 6.4, 5.0, 6.8 | 626, 122, 645 | 56, 39, 55 |
+
+The next table has the hops of its first seed, sealed, when the host was at its slower speed. The nodes' and threads' rows were not measured again.
 
 | | `retail` | `crash` | `crash`, unsealed |
 | --- | --- | --- | --- |
@@ -81,8 +95,8 @@ The checker rejected the third, whose books evidently still held the preload of 
 | receipt | 4.9, 19.9 | 11.7, 79 | 16, 62 |
 | the generator's cores | 7.9 | 4.8 | 4.6 |
 
-**`retail` is probably slower than before.** Its p99 was 36 and 39 ms in the two runs without steal time above, and is now 73 to 85 unsealed. Those runs did not alternate, and the host's speed varies, so alternating runs must settle it.
-The candidates are the signing threads, which add a tenth to the generator's CPU time, and the smaller verification batches. Neither has been switched off in a run.
+**`retail` seemed slower than before.** Its p99 was 36 and 39 ms in the two runs without steal time above, and is now 73 to 85 unsealed. Those runs did not alternate.
+[Alternating runs](verification-batches.md#batches-that-follow-the-backlog) later attributed most of the difference to the host and to sealing.
 
 **What stands in the way.** `peak` is at three to four times the limit in the median, and still waits for rounds, whose fixed cost is half of its CPU time. On `retail`, the nodes and the generator need 27 of 32 vCPUs.
 In `crash`, the slowest events still wait longest in the generator and the SDK, although their signing is parallel.
