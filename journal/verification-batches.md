@@ -108,7 +108,8 @@ Curve arithmetic in the verifiers was the largest part, with 15 µs, and no othe
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | µs each, minimum of 25, on a loaded Xeon | 10.0 | 8.9 | 8.3 | 7.6 | 7.0 | 6.4 | 6.0 | 5.9 | 5.6 |
 
-The pool holds the uncommitted requests, so its size measures how long a commit takes. A job may now take 2.4 µs per pooled request, up to 8 ms. While that exceeds a third of a round, the remainder waits for the vote instead of the seal.
+The pool holds the uncommitted requests, so its size measures how long a commit takes. A job may now take 2.4 µs per pooled request, up to 8 ms. While that exceeds a third of a round, the remainder waits up to 8 ms for the vote instead of starting with the seal.
+The first version had no such limit. It held the attestations during a stall, and four simulations of a partition on slow links failed. The runs below predate the limit.
 A calm pool changes nothing, and a backlog makes each request cheaper. The rule is a duration, so it needs no value per processor.
 
 **The wrong guesses** were the signing threads and the share of a round. With the signers off, the p99 was 209 and 75 ms, with a share of 0.7 it was 268 and 109, and with neither change 87 to 170.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
 /// A longer job would save less than a tenth of its time, and its peers wait at most 20 ms for it.
-const MAX_JOB_DURATION: Duration = Duration::from_millis(8);
+pub const MAX_JOB_DURATION: Duration = Duration::from_millis(8);
 /// A shorter job would spend much of its time on its wake-up and on the fixed cost of a batch.
 pub const MIN_JOB_DURATION: Duration = Duration::from_micros(600);
 /// A failed batch is divided into this many.

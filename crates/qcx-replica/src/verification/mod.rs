@@ -12,7 +12,9 @@ mod verdict_table;
 mod verified_block;
 
 pub use batch::Verdicts;
-pub(crate) use batch::{MIN_JOB_DURATION, compute_batch_size, split_into_batches, verify_requests};
+pub(crate) use batch::{
+    MAX_JOB_DURATION, MIN_JOB_DURATION, compute_batch_size, split_into_batches, verify_requests,
+};
 pub use relayed::RelayedRequest;
 pub use shared_batch::SharedBatch;
 pub use stage::{Verification, VerificationInput};

@@ -98,12 +98,17 @@ fn request_of_a_long_stall_is_written_once() {
 }
 
 /// Admits `request_count` requests that this replica verifies, in a round of 2.5 ms. Returns the sizes
-/// of the batches that start at once, with the segment, and with the vote.
-fn list_batch_sizes(request_count: u64, verification_time: Duration) -> [Vec<usize>; 3] {
+/// of the batches that start at once, with a segment `segment_delay` after a vote, and with the next vote.
+fn list_batch_sizes(
+    request_count: u64,
+    verification_time: Duration,
+    segment_delay: Duration,
+) -> [Vec<usize>; 3] {
     let (Components { mut env, health, mut chain, mut store, .. }, _) = Components::start();
     env.config.verification_time = verification_time;
     env.pacing.set_active_group_count(2);
     env.begin_poll(env.now);
+    store.flush_verification_queue(&mut env);
     let take_batch_sizes = |env: &mut Environment| {
         Vec::from_iter(take_effects(env).into_iter().filter_map(|effect| match effect {
             Effect::Deliver(_, ReplicaInput::Verification(VerificationInput::Attest(batch))) => {
@@ -126,6 +131,7 @@ fn list_batch_sizes(request_count: u64, verification_time: Duration) -> [Vec<usi
         take_batch_sizes(env)
     };
     let immediate_sizes = poll_queue(&mut env, &mut store);
+    env.begin_poll(env.now + segment_delay);
     env.pacing.record_seal(env.now);
     let segment_sizes = poll_queue(&mut env, &mut store);
     admit_request(&env, &mut store, request_count);
@@ -135,12 +141,20 @@ fn list_batch_sizes(request_count: u64, verification_time: Duration) -> [Vec<usi
 
 #[test]
 fn full_verification_batches_start_at_once_and_a_segment_or_vote_starts_the_remainder() {
-    assert_eq!(list_batch_sizes(20, Duration::from_micros(100)), [vec![8, 8], vec![4], vec![1]]);
+    let sizes = list_batch_sizes(20, Duration::from_micros(100), Duration::ZERO);
+    assert_eq!(sizes, [vec![8, 8], vec![4], vec![1]]);
 }
 
 #[test]
-fn backlog_enlarges_the_verification_batches_and_only_a_vote_starts_the_remainder() {
-    let verification_time = Duration::from_micros(5);
-    assert_eq!(list_batch_sizes(1000, verification_time), [vec![480; 2], vec![], vec![41]]);
-    assert_eq!(list_batch_sizes(4000, verification_time), [vec![1600; 2], vec![], vec![801]]);
+fn backlog_enlarges_the_verification_batches_and_the_remainder_waits_briefly_for_a_vote() {
+    let list_sizes = |request_count, segment_delay_ms| {
+        list_batch_sizes(
+            request_count,
+            Duration::from_micros(5),
+            Duration::from_millis(segment_delay_ms),
+        )
+    };
+    assert_eq!(list_sizes(1000, 7), [vec![480; 2], vec![], vec![41]]);
+    assert_eq!(list_sizes(1000, 8), [vec![480; 2], vec![40], vec![1]]);
+    assert_eq!(list_sizes(4000, 7), [vec![1600; 2], vec![], vec![801]]);
 }

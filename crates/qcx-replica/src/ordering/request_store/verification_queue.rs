@@ -5,7 +5,8 @@ use crate::ReplicaInput;
 use crate::ordering::environment::Environment;
 use crate::ordering::peer_health::PeerHealth;
 use crate::verification::{
-    MIN_JOB_DURATION, Verdicts, VerificationInput, compute_batch_size, select_verifiers,
+    MAX_JOB_DURATION, MIN_JOB_DURATION, Verdicts, VerificationInput, compute_batch_size,
+    select_verifiers,
 };
 use qcx_protocol::{Digest, OperatorId, SignedRequest, Timestamp};
 use std::time::Duration;
@@ -21,7 +22,10 @@ const JOB_DURATION_PER_POOLED_REQUEST: Duration = Duration::from_nanos(2400);
 pub(super) struct VerificationQueue {
     requests: Vec<SignedRequest>,
     verified_digests: Vec<Digest>,
+    /// The latest flush by `poll`.
     flushed_at: Timestamp,
+    /// The latest flush, including those of votes.
+    emptied_at: Timestamp,
 }
 
 impl VerificationQueue {
@@ -46,11 +50,13 @@ impl VerificationQueue {
         }
     }
 
-    /// A full batch starts at once. The remainder starts with the next segment, or with the next vote
-    /// while the pool's `pooled_count` requests are a backlog.
+    /// A full batch starts at once, and the remainder with the next segment. While the pool's
+    /// `pooled_count` requests are a backlog, the remainder first waits up to `MAX_JOB_DURATION` for a vote.
     pub fn poll(&mut self, env: &mut Environment, pooled_count: usize) {
         self.start_full_batches(env, pooled_count);
-        if compute_backlog_job_duration(pooled_count) > compute_round_job_duration(env) {
+        if compute_backlog_job_duration(pooled_count) > compute_round_job_duration(env)
+            && !env.poll_deadline(self.emptied_at + MAX_JOB_DURATION)
+        {
             return;
         }
         let interval = Duration::from_micros(env.config.verification_interval_us);
@@ -65,6 +71,7 @@ impl VerificationQueue {
 
     pub fn flush(&mut self, env: &mut Environment, pooled_count: usize) {
         self.start_full_batches(env, pooled_count);
+        self.emptied_at = env.now;
         if !self.requests.is_empty() {
             let input = VerificationInput::Attest(std::mem::take(&mut self.requests));
             env.deliver_input(ReplicaInput::Verification(input));
