@@ -104,3 +104,32 @@ With release 0.2.0, 10,000 clients, 400 pairs and 64 shards, through REST:
 | A page of 100 or 10,000 out of 100,000 closed orders | 10 or 77 ms; 150 ms if a filter matches none |
 | 400 tickers | 3 ms; 1.3 s the first time |
 | One order at a time, without and with 7,000 anonymous requests/s | p99 of 6.3 to 6.7 ms, and of 5.1 to 6.5 ms |
+
+## The pipelined gateway of 0.4.0
+
+Commit `b8df563a`, sealed, on an otherwise idle AMD EPYC with 32 vCPUs and without AVX-512, which also ran the nodes and the clients. Each cell has three runs of `qcx-lab gateway --seconds 2` with the options shown.
+Latencies are in ms. The probe is an SDK client in the same run.
+
+| `--shards 4`, 20,000 events/s | p50 | probe's p50 | p99 | probe's p99 |
+| --- | --- | --- | --- | --- |
+| SDK | 4.6, 4.9, 4.8 | 4.7, 5.0, 4.8 | 6.0, 6.7, 6.2 | 6.1, 6.6, 6.5 |
+| WebSocket | 6.1, 6.1, 5.9 | 5.0, 5.2, 5.1 | 9.8, 10.3, 9.2 | 7.5, 8.0, 7.7 |
+| FIX | 6.1, 6.3, 6.2 | 4.9, 5.2, 5.0 | 25, 34, 25 | 8.6, 12.7, 10.9 |
+| REST | 5.9, 7.0, 6.2 | 4.9, 5.7, 5.2 | 10.7, 14.1, 10.2 | 9.1, 10.1, 9.1 |
+| SDK, `--rtt-ms 20` | 73.7, 75.5, 74.2 | 73.5, 75.5, 74.0 | 80.5, 83.0, 81.2 | 80.3, 82.9, 81.0 |
+| WebSocket, `--rtt-ms 20` | 76.9, 78.9, 77.5 | 74.7, 76.5, 75.3 | 84.4, 87.8, 85.0 | 81.8, 84.5, 82.7 |
+| FIX, `--rtt-ms 20` | 78.9, 80.6, 78.1 | 76.3, 77.6, 75.5 | 87.8, 90.7, 86.0 | 83.9, 86.1, 82.6 |
+
+| target | options | result |
+| --- | --- | --- |
+| The SDK's p50 + 1 ms and p99 + 3 ms | above | **Missed.** Locally, WebSocket adds 1.2 to 1.4 and 3.0 to 3.8, and FIX 1.4 to 1.5 and 19 to 27. At 20 ms, they add 3.2 to 5.2 and 3.8 to 7.7. |
+| No stale fill with a taker 5 ms later | `--race-ms 5 --rtt-ms 20` | Met: 0 of 20 in each run, for WebSocket and FIX. |
+| 50,000 events/s on one connection | `--accounts 1 --rate 0 --in-flight 16384 --rtt-ms 20` | Met by WebSocket: 55,600, 50,800 and 53,500. **Missed** by FIX: 28,000, 26,100 and 30,000. |
+| 150,000 events/s on 8 cores, with 10,000 accounts | `--interfaces websocket --accounts 4000 --rate 0 --in-flight 32768 --set thread_count=6` | **Missed**, already with 4,000 accounts: 74,900, 68,700 and 75,400, at 103 to 109 µs of CPU each. The machine's limit of 20,000 open files allows a listener 5,000 connections. |
+| A p99 age of 150 ms for 10,000 subscribers | `--subscribers 10000 --interval-ms 100 --shards 4` | Met: 13, 13 and 18 on arrival, and 113 to 114 when replaced, on 2.0 to 2.2 cores. |
+| A p99 age of 50 ms for 1,000 subscribers of every update | `--subscribers 1000 --rate 2000 --shards 4` | Met: 8.5, 7.4 and 9.9 on arrival, and 15 to 17 when replaced, on 4.0 cores. 500 events/s gave each book about 360 updates/s. |
+| A first order within 2 s after 20,000,000 events | | [Not built](pruned-feeds.md). |
+
+Reading the code gave a cause for FIX's p99. Once a second, a session sends a TestRequest to confirm its reports. Like every administrative message it waited for a commit, and so did the reports behind it.
+It answers nothing and its number is reserved, so it no longer waits. A test with a blocked disk shows that; **the latency has not been measured since**.
+The CPU time of an event was not profiled.

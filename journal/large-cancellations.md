@@ -23,3 +23,17 @@ The gateway applied that record in one step, and four things then delayed its ot
 A part has up to 1,024 orders that no other record of the update names, so their final state does not depend on the record order. The next part waits while the account
 has 8 MiB uncommitted. The stored update omits these reports, and a reader merges them back by order number, so ExecIDs and history cursors do not change.
 An order can be seen as cancelled before its update is complete, which the receipt already proves. A FIX session sends 64 reports at a time, and the jobs that need the whole update hand their worker's tasks to another thread.
+
+## Measurements
+
+`qcx-lab gateway --cancel-all 1000000 --interfaces fix --rate 2000 --seconds 15 --set request_timeout_ms=60000`, on an otherwise idle AMD EPYC with 32 vCPUs. The versions alternated, and each cell lists three runs, in ms.
+
+| version | longest wait of seven other accounts | of an SDK probe | until the account's own next order has its report |
+| --- | --- | --- | --- |
+| before, `8708a280` | 9,638, failed, 5,156 | 584, failed, 384 | 12,760, failed, 8,143 |
+| in parts, `b8df563a` | 304, 382, 326 | 297, 376, 328 | 8,991, 10,787, 9,778 |
+
+In the failed run, an event had no answer within 60 s; we did not find out which. What remains for the other accounts is the shard's own pause, which the probe sees too. The four changes were not measured separately.
+
+The account's own FIX session still needs about 10 s, which includes sending its 1,000,000 reports. At a load average of 160, the REST answer to the cancellation itself took 12.6 s, against 7.9 s before, in one run each:
+it now waits for the commits. It can therefore be `unknown` at the default timeout, and a repetition gets the count. A profile showed no function above 7%.

@@ -13,12 +13,6 @@ import { applySettings } from "./settings.js";
 
 /** Exceeds the 32,768 unanswered requests at which a connection is not read. */
 const BACKLOG_COUNT = 33_000;
-const SLOW_DISK_SOURCE = `
-#include <sys/syscall.h>
-#include <unistd.h>
-extern "C" int fsync(int file) { return usleep(500000), syscall(SYS_fsync, file); }
-extern "C" int fdatasync(int file) { return fsync(file); }
-`;
 
 const formatAsk = (id, pair) => `11=${id}|55=${pair}|54=2|40=2|44=100|38=1`;
 const formatCancellation = (id, target, pair) => `11=${id}|41=${target}|55=${pair}|54=2`;
@@ -39,14 +33,35 @@ async function placeFixAsk(venue, pair) {
   return { client, reports };
 }
 
-test("a slow disk delays no cancellation behind a flood of FIX refusals", async (context) => {
-  const venue = await Venue.start(context);
+/** Restarts the gateway so that it executes the C++ `statement` before each fsync. */
+async function delayDisk(venue, statement) {
   await venue.gateway.sendSignal("SIGTERM");
   const library = venue.getPath("slow_disk.so");
-  execFileSync("g++", ["-shared", "-fPIC", "-xc++", "-", "-o", library], {
-    input: SLOW_DISK_SOURCE,
-  });
+  const input = `
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    extern "C" int fsync(int file) { ${statement} return syscall(SYS_fsync, file); }
+    extern "C" int fdatasync(int file) { return fsync(file); }`;
+  execFileSync("g++", ["-shared", "-fPIC", "-xc++", "-", "-o", library], { input });
   await venue.startGateway("env", `LD_PRELOAD=${library}`);
+}
+
+test("the request to confirm FIX reports makes no report wait for the disk", async (context) => {
+  const venue = await Venue.start(context);
+  const stallPath = venue.getPath("disk-stalled");
+  await delayDisk(venue, `while (access("${stallPath}", F_OK) == 0) usleep(1000);`);
+  const { client, reports } = await placeFixAsk(venue, "BTC-USD");
+  const messages = client.recordMessages();
+  fs.writeFileSync(stallPath, "");
+  for (const id of ["first", "second"]) {
+    client.sendMessage("D", formatAsk(id, "BTC-USD"));
+    await waitUntil(() => reports[0].includes(id) && messages.at(-1)[35] === "1");
+  }
+});
+
+test("a slow disk delays no cancellation behind a flood of FIX refusals", async (context) => {
+  const venue = await Venue.start(context);
+  await delayDisk(venue, "usleep(500000);");
   const { client, reports } = await placeFixAsk(venue, "BTC-USD");
   for (let index = 0; index < 2 * BACKLOG_COUNT; index++)
     client.sendMessage("F", formatCancellation(index, `absent-${index}`, "BTC-USD"));

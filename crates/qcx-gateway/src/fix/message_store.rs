@@ -2,7 +2,7 @@
 //!
 //! A report from the feed is sent without waiting for the disk: its sequence number was reserved
 //! in the write-ahead log, and if a crash loses the message, the feed position is lost with it and
-//! the report is derived again. Every other message waits for a group commit that includes the
+//! the report is derived again. Every answer waits for a group commit that includes the
 //! inbound number. Otherwise a rejected order could be resent after a crash, and then execute.
 
 use super::session_store::{Origin, SessionStore, StoredMessage};
@@ -146,7 +146,7 @@ impl SessionStore for MessageStore {
         }
         let key = self.to_message_key(self.numbers.index_offset + sequence);
         match origin {
-            Origin::Session | Origin::Repetition => {}
+            Origin::Session | Origin::Confirmation | Origin::Repetition => {}
             Origin::Reply => {
                 self.required_wal_sequence = self.orders.log_record(account, key, message);
             }

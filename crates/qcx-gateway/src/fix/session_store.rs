@@ -17,6 +17,9 @@ pub struct StoredMessage {
 pub enum Origin {
     /// An administrative message, which a resend replaces with a gap fill.
     Session,
+    /// The periodic TestRequest that asks to confirm reports. It answers no message of the client, so
+    /// it and the reports behind it need not wait for the disk. A resend replaces it with a gap fill.
+    Confirmation,
     /// An answer that exists nowhere else.
     Reply,
     /// A report that can be derived again from the account's feed.

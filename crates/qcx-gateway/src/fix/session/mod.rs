@@ -478,7 +478,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
             let index = self.store.get_next_index();
             self.send_message(
                 Builder::new(TEST_REQUEST).add_field(TEST_REQ_ID, index),
-                Origin::Session,
+                Origin::Confirmation,
             );
         }
         if now - self.last_send_time >= interval {
@@ -514,7 +514,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
     }
 
     fn send_body(&mut self, message_type: String, body: Bytes, origin: Origin) {
-        if origin != Origin::Session {
+        if !matches!(origin, Origin::Session | Origin::Confirmation) {
             let deadline = self.now.monotonic + CONFIRMATION_DELAY;
             self.confirmation_deadline =
                 Some(self.confirmation_deadline.unwrap_or(deadline).min(deadline));
