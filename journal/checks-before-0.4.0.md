@@ -6,6 +6,89 @@ Each section is by someone who ran that check, and names the commit that it cove
 
 ## Records of real processes
 
+Two scripts outside this repository record a venue of real processes under faults, and check the record. The model that ran them wrote none of the product's code.
+The machine had 32 vCPUs and a load average of 90 to 320 from other work, so these runs are evidence about answers, and weak evidence about deadlines. The data was in memory.
+
+### What is checked
+
+The first script runs 4 or 8 nodes, 2 gateways and optionally a follower, with a proxy on every link. Python, the command line, REST, WebSocket, FIX and a FIX drop copy trade in four shards.
+A run of 60 to 150 s has about 20 faults: kills, pauses, one-way and two-way partitions, wiped, restored, rolled back and full disks, two lost disks, Byzantine nodes, and the same for
+gateways and the follower where they apply. It then restarts all nodes, reads every feed from the disks, replays it in a Python matcher, and audits each node.
+
+| promise | check |
+| --- | --- |
+| Finality, durability, agreement | Every answer, live feed update and report equals the final history. Every audit passes. |
+| At most once | An ID has one event, and each repetition returns it, on any gateway. A debit outside shard 0 has its reservation. |
+| No false denial | A refused attempt never executes, nothing executes after its `deadline`, and an `unknown_order` is true at its sequence number. |
+| Reads and feeds | Each balance, order list, book, status, page, trade and candle is a state between the call and its answer. No channel has a gap. FIX sessions and the drop copy get every fill. |
+| Matching and escrow | The matcher computes every outcome, with stops, brackets, modes, the dynamic band, fee tiers and rebates, which change during the run. Assets are conserved. |
+| Call order | A connection's requests execute in order, except for the documented overtakes of cancellations. |
+| Funded orders | An account that can pay is never rejected, with two gateways or two SDK clients. Its total is constant, a debit needs a pending order, and a gateway credits each of its moves. |
+| Liveness | An answer comes within 2 s of the call, or of the return of the quorum and the gateway. |
+
+The matcher's rules for stops and bands follow the manual and `qcx-reference`, so they are independent of the engine but not of that crate.
+The second script repeats disaster recoveries from random mixes of intact, restored and empty disks. It checks receipts, sequence numbers, resubmissions, credits and audits.
+
+The first script detects all 22 mutations of a record. Three of the earlier 16 follow a changed rule, and six are new.
+
+### Results
+
+A call is *late* if it misses the 2 s bound. The number in brackets omits those during which a client or the proxy did not run for at least the excess. Stalls of the nodes were not measured.
+
+| commit | runs | result |
+| --- | --- | --- |
+| `8708a280`, sealed | Earlier features, seeds 4001 to 4010: 555,460 calls, 182 faults | Find 2. **No seed met the bound:** 16,842 late (316). Twenty SDK repetitions timed out. |
+| `8708a280`, sealed | Recoveries with transfers and further faults, seeds 4101 to 4110: 33 recoveries, 36,364 receipts | No violation; find 1. Nine recoveries had three intact disks and lost nothing. Three seeds ended early: at find 1, at a remedy that the script lacked, and at missing batches. |
+| `8708a280`, sealed | New features and retention, seed 4201 | 12 funded orders of several clients were wrongly rejected, which was a known issue. No later build had one. |
+| `4acf8d4b`, sealed | New features, 7 seeds from 4301: 171,706 calls, 119 faults | No wrong answer; find 3. 137 late (85). One run had a rolling upgrade with an activation, and one had three key rotations and three disaster recoveries. |
+| `39fbcfda`, `d1fcb87b` | New features, seeds 4316 to 4321, two unsealed: 206,651 calls, 113 faults | No wrong answer. 706 late (473). Four runs moved two shards, and three of those then pruned. |
+| `39fbcfda`, `d1fcb87b`, sealed | Recoveries, seeds 4111 to 4114, three with a move and an archive: 16 recoveries, 25,897 receipts | No violation. |
+
+The script was still being adapted during the first runs. Seeds 4001 to 4006 had 34 reports of a FIX refusal before an execution. The seven that were read were the script's errors, the other
+records were deleted unread, and no run had one after the correction. Seeds 4301 to 4303 were not checked again after the script had learned the new funding debits and `target_without_stop`.
+
+### Finds
+
+Each has a script that failed, passed without its trigger, and passes on the fixed build.
+
+| | effect | cause | fix |
+| --- | --- | --- | --- |
+| 1 | A recovery's `apply` failed on an empty node, after all had approved and one had applied. | The `approve` of a node that was still copying history replaced the plan's blocks with its own short suffix. | `8c940324` |
+| 2 | **A mass cancel reported 1 order, for good, and had cancelled 3.** | An attempt whose parts had expired recorded the count while a repetition's parts were in flight. | `1f8bec8f` |
+| 3 | A funded order failed 91 ms into its timeout, without a fault. | The cancelled task of a later call counted as delayed by the funding. | `d1fcb87b` |
+
+### Late calls that the host does not explain
+
+None had a wrong answer.
+
+- **Funded orders.** A funding round took 0.3 to 1 s, and the rounds of several clients in one shard follow each other. With a timeout of 3 s the last order can expire. Later calls of that client and shard wait too.
+- **A `client:` target without `pair`.** It gets `not_executed` only at the timeout if its search met an outage, or if another gateway has refused the same request.
+- **One account on one gateway stalled for 2 to 6 s** in four records, while the others traded. The cause is unknown. Three of them had an order with a `deadline` a few milliseconds ahead in the first batch, so the guess
+  was that its successors wait for it in the shard. Six scripts with such deadlines, cancellations of that order and duplicates on the other gateway all failed to repeat it.
+
+### Adaptations
+
+| changed promise or command | the scripts now |
+| --- | --- |
+| IDs are unique per shard, and only debits are reserved | check reservations instead of claims and home shards. |
+| A FIX refusal covers one attempt | set PossResend, reset the session at a change of gateways, and let a later attempt execute. A refusal that crosses a flagged repetition is not that repetition's answer, so a client can see Expired and then New. |
+| `unknown_order` is a certified outcome | count it as an execution, and require that the target had not executed. |
+| A mass cancel has start and end markers in each shard | require equal ends, and no part after one. |
+| Trades have their own time | use it, and allow an untimed event up to 1 s of lag. |
+| `--lost-group` replaces `stopped_disks` | declare a group lost only with fewer than three intact disks, or if a disk was rejoining. Any other group must keep every receipt. |
+| `move-shards` replaces `move-shard` | move shards 0 and 1 to an added group. |
+| Retention | accept `pruned` without a follower, "unknown" while the only copy is down, and trades that end at `complete_since`. |
+| A request for trades waits at most its timeout | accept a short `trades` snapshot within 10 s of a gateway's empty disk. Unlike REST, that snapshot does not say that it is short. |
+
+One message misleads, and is unchanged. A credit that is only in a node's order log is reported at that node's next height, so a refusal said
+"group 1 credited a transfer at height 1377, but its debit at height 1404 of group 1 is lost".
+
+### Not covered
+
+Secrecy and fair order, which a client's record cannot show. Lost or torn writes, because a killed process keeps its unsynced ones. Overload, and rates above about 500 calls/s outside the chaos run.
+Clients that follow the nodes' topology, because these keep their own behind the proxies. An upgrade from 0.3.0, a gateway's own retention, API keys and grants, `POST /batch`, cancel on disconnect,
+the channels of newest state, the public listener, CCXT and the console.
+
 ## The upgrade from 0.3.0
 
 The check followed the manual and the changelog, and read the source only to diagnose a result. It used real processes on one overloaded machine.
