@@ -308,6 +308,8 @@ fn delayed_part_does_not_execute_after_another_gateway_ends_its_mass_cancel() {
         simulation.run_steps(1);
     }
     simulation.requests_in_transit[0].0 += 500;
+    // In the same step, the end marker would use the number of the part.
+    simulation.run_steps(1);
     simulation.gateway_index = 1;
     let end = Command::MassCancelEnd { shard, outcome };
     simulation.send_attempt(Request::new(Some(derive_end_id(&id)), end), shard);
