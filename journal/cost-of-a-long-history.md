@@ -29,9 +29,27 @@ It is one run on 32 vCPUs with a load average above 100, which explains the youn
 | repeated backup | 39 ms | 99 ms |
 | audit from a checkpoint | 123 ms | 211 ms |
 
-Lookups meet their limit of 500 ms. The restart is 25% slower, against a target of 20%. A later run, with the dev build and at least 1,100 files, missed it by more: 648 against 288 ms, and 296 against 156 MiB, with lookups up to 94 ms. The cause was not examined.
+Lookups meet their limit of 500 ms. The restart is 25% slower, against a target of 20%. A later run, with the dev build and at least 1,100 files, missed it by more: 648 against 288 ms, and 296 against 156 MiB, with lookups up to 94 ms.
 **A year's 40,000 files were not reached:** runs with 5,000, 8,000 and 12,000 did not finish. Each small file costs several
 fsyncs and four requests, and on the overloaded machine the nodes and the server fell behind. Only [the test of the index alone](index-partitions.md) has that many. An unused ID needs no search, because [the state answers it](retention.md#what-an-old-id-gets).
+
+Two more runs used release builds of a sealed venue, with `--threads 1 --clients 4` and a load average of 160 to 180. The first took 5 minutes. Both certified every event, and found no violation.
+
+| | young | 3,000 index files | young | 1,500 index files |
+| --- | --- | --- | --- | --- |
+| start until ready | 522 ms | 964 ms | 510 ms | 808 ms |
+| memory after the lookups | 158 MiB | 309 MiB | 178 MiB | 346 MiB |
+| lookup, p50 and maximum | 24 and 45 ms | 104 and 197 ms | 14 and 25 ms | 61 and 152 ms |
+| order latency, p50 and p99 | 28 and 104 ms | 37 and 89 ms | 12 and 24 ms | 15 and 37 ms |
+| repeated backup | 136 ms | 167 ms | 210 ms | 200 ms |
+| audit from a checkpoint | 215 ms | 583 ms | 267 ms | 374 ms |
+
+Lookups meet their limit, and **restart and memory miss the 20%**. Order latency is within the noise of that machine.
+
+**The memory is mostly [the heap reserve](page-faults.md), which begins at 192 MiB.** In samples of the second run, the old node had 170 MiB just after its start, against 158 for the young one. It reached 194 MiB and then 308 within a second.
+The same step, from 193 to 291 MiB, occurred in the first seconds of small files. The procedure now also prints the memory before the lookups.
+
+The restart waited for the archive's sample, whose up to nine requests were sequential. They now run in parallel; that gain was not measured, and the rest of the difference was not examined.
 
 ## Write volume
 

@@ -121,3 +121,39 @@ A sweep of 10,000 seeds with `--adversary all` needs about 80 CPU-hours, and was
 | `9eec8245` | `--move-shard` | 5: three of that cause, and [two from the groups' clocks](shard-move.md) | 7 |
 | `f1dd3403` with the change of `c87b7221` | plain | 0 | 0 |
 | `8e16b2c2` | `--move-shard` | 0 | 2, of 1,203 and 1,230 ms |
+
+## An hour with an archive and retention
+
+`qcx-lab soak --profile peak --rate 20000 --accounts 3000 --resting-orders 200000 --threads 2 --clients 16 --set threads.core_count=2 --set replica.history.final_index_page_count=8192`, seed 3036782335: one run of a sealed venue
+with one group, in a release build of `8708a280` with the command added. Every 30 s it approved the height of 30 s before, and ran `qcx prune --delete` on each node and its directory archive. That is a twelfth of peak, because other jobs shared the 32 vCPUs and the disk.
+All 72,000,196 events were certified, no node exited, and the four final audits passed. The clients kept no record. Without retention, each node would have held about 11 GB.
+
+| minutes | load average | memory, MiB | data directory, MiB | archive, MiB | node CPU, µs per event | p99, ms | intervals with a refusal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 10 | 141 to 179 | 563 | 148 | 423 | 65 | 317 | 0 |
+| 10 to 20 | 96 to 198 | 862 | 168 | 579 | 72 | 143 | 2 |
+| 20 to 30 | 26 to 165 | 862 | 282 | 397 | 204 | 64 | 0 |
+| 30 to 40 | 100 to 311 | 902 | 306 | 294 | 68 | 188 | 2 |
+| 40 to 50 | 110 to 336 | 901 | 309 | 324 | 81 | 166 | 5 |
+| 50 to 60 | 98 to 336 | 903 | 304 | 337 | 74 | 436 | 7 |
+
+Sizes are the maximum of any node and sample. CPU time, of all four nodes, and p99 are the medians of 20 intervals.
+
+- **Disk use was flat in the second half, and so was memory.** Memory rose to 563 MiB while the state grew from 7 to 15 MB, and to 862 during one minute with refusals. A node keeps freed pages, so the figure is a high-water mark.
+- **The run says nothing about p99**, which followed the other jobs. It was 13 to 185 ms per interval while the load average was below 75. Two operators refused 2.3% of the events at least once, all but one interval's at a load average of 160 or more.
+- CPU time per event did not grow with age. It tripled while the machine was less busy, because the blocks were then smaller.
+
+It found three bugs. The run was not repeated after the fixes.
+
+| bug | result |
+| --- | --- |
+| `qcx prune` ignored archived index files below the default final size. | Fixed. From minute 17 on, a script deleted them in this run, which is the drop in the archive. |
+| An index file below the final size, between two final ones, is never merged or archived. Two stayed in the data directory, with 55 MiB. With the defaults, that takes a period of blocks with few events. | `qcx prune --delete` now takes them. That they are not archived is a known issue. |
+| The nodes logged 32,000 failed lookups. A search passes over the files whose filters exclude its key, and an error of a pruned file was attributed to the height at which the step began. So a running node answered `unavailable` instead of `pruned`. | Fixed: the step returns its progress first. The earlier tests restarted the nodes after each prune. |
+
+## A wiped disk after 50 million events
+
+    qcx-lab bench --profile peak --seconds 208 --fault wipe --fault-at-seconds 192 --kill-after-seconds 10
+
+It needs about 30 GB, because each of the four histories has 7 GB. A trial with `--rate 20000 --resting-orders 200000 --accounts 3000`, a wipe after 12 s and a load average of 150 refused nothing.
+The wiped node voted after 2.6 s, and the longest wait was 794 ms.

@@ -56,27 +56,44 @@ pub struct IndexReader(pub(super) Arc<Mutex<IndexCatalog>>);
 impl IndexReader {
     /// Searches the memtable or run that covers `height`, and then the adjacent ones, until it has
     /// a candidate or has read a file. Heights start at 1. Returns `None` if `height` is not
-    /// indexed, which includes a run that this call finds damaged.
+    /// indexed, which includes a run that this call finds damaged. Any error but `WouldBlock` is
+    /// that of the file that covers `height`, so the caller can tell whether that file is pruned.
     pub fn search_key(
         &self,
         key_hash: u64,
         height: u64,
         direction: Direction,
     ) -> io::Result<Option<SearchResult>> {
-        let (fingerprint, mut catalog) = (run::compute_fingerprint(key_hash), self.0.lock());
         let mut result = SearchResult { next_height: height, candidates: Vec::new() };
+        match self.advance_search(run::compute_fingerprint(key_hash), direction, &mut result) {
+            Err(error)
+                if result.next_height == height || error.kind() == io::ErrorKind::WouldBlock =>
+            {
+                Err(error)
+            }
+            _ => Ok((result.next_height != height).then_some(result)),
+        }
+    }
+
+    fn advance_search(
+        &self,
+        fingerprint: u64,
+        direction: Direction,
+        result: &mut SearchResult,
+    ) -> io::Result<()> {
+        let mut catalog = self.0.lock();
         while result.candidates.is_empty() {
             match catalog.start_search(fingerprint, result.next_height)? {
                 KeySearch::NotIndexed => break,
                 KeySearch::Finished { heights, candidates } => {
                     let next_height = direction.get_next_height(&heights);
-                    result = SearchResult { next_height, candidates };
+                    *result = SearchResult { next_height, candidates };
                 }
                 KeySearch::InRun { run, file, first_page } => {
                     drop(catalog);
                     let next_height = direction.get_next_height(&run.heights);
                     match run.find_heights(&*file, fingerprint, first_page) {
-                        Ok(candidates) => result = SearchResult { next_height, candidates },
+                        Ok(candidates) => *result = SearchResult { next_height, candidates },
                         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                             if direction == Direction::Descending {
                                 self.prefetch_pages(fingerprint, next_height);
@@ -97,7 +114,7 @@ impl IndexReader {
                 }
             }
         }
-        Ok((result.next_height != height).then_some(result))
+        Ok(())
     }
 
     /// Advances the searches of the archived files from `height` down by one read each. The result

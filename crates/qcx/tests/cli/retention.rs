@@ -120,6 +120,27 @@ fn pruned_id_gets_pruned_and_never_executes_again() {
 }
 
 #[test]
+fn running_nodes_answer_pruned_once_the_archived_index_is_deleted() {
+    let (workspace, mut cluster) = start_cluster();
+    let settings = "replica.history = {final_index_page_count = 1, segment_bytes = 8192}";
+    cluster.nodes.iter().for_each(|node| node.override_config(&settings.parse().unwrap()).unwrap());
+    place_orders(&workspace, 1..2, false);
+    archive_first_segments(&workspace, &mut cluster);
+    let height = deposit_until_checkpoints_follow(&workspace, &cluster.nodes);
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    for node in &cluster.nodes {
+        wait_for_status(node, |status| status["history"]["retention_height"] == height);
+        let deadline = Instant::now() + TIMEOUT;
+        while !crate::storage::has_archived_file(&node.data_directory(), "index") {
+            assert!(Instant::now() < deadline, "{} has archived no index file", node.name());
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    }
+    run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
+    workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
+}
+
+#[test]
 fn first_order_of_an_account_above_the_retention_height_returns_its_outcome() {
     let (workspace, mut cluster) = start_cluster();
     workspace.run_command("deposit 100 USD -a 2 --shard 0");
