@@ -137,7 +137,7 @@ fn any_flags_but_a_seal_and_any_payload_are_a_request_and_a_bad_payload_affects_
     let mut bytes = signed.as_bytes().to_vec();
     for flags in (0..0x80).filter(|flags| ![0, 1, 2, 4, 5, 6].contains(flags)) {
         bytes[64] = flags;
-        if flags & 0b100_1010 == 0b1000 {
+        if flags & 0b1010 == 0b1000 {
             assert_eq!(SignedRequest::from_bytes(&bytes), Err(RequestError::MalformedSeal));
             continue;
         }
