@@ -285,3 +285,67 @@ the events of accounts below 100/s had a receipt within 1 s. Lookup threads took
 **The question:** do four cells carry 2,000,000 events/s of `peak` at a p99 of 50 ms, and eight cells the same rate with one signature per event, and do they keep every answer when one operator or all four lose power?
 One 32-core machine saturates below 1,000,000 events/s with the generator on it, and one cell on separate machines [carried 750,000](where-the-time-goes.md#one-cell-on-separate-machines) with no saturated thread.
 The smallest set that answers it is 16 servers and 16 load machines, and 16 more servers for the second part.
+
+**The answer is no for the latency, and yes for the answers.** No run had a violation. The machines were 8-vCPU Zen 5 guests with a round trip of 2 to 3 ms through a user-space tunnel,
+and their hosts withheld up to 65% of a server's CPU time. Each row is a single run, with a send interval of 2 ms and no shared verification cache.
+
+The records of 160,000,000 events fit no one machine, so `qcx-lab load --group` now generates, sends and checks each cell's part alone. Generating every shard on every load machine was the first suspect
+for a run that hung. The real causes were two mistakes in the set-up: a script gave all servers one operator's key, and the generator waited for cells that did not exist.
+
+### One cell first
+
+These runs of `cfb36fa0` sent group 0's quarter of 2,000,000 events/s. It has the hot shard, with 335,000 events/s.
+
+| accounts; resting orders in the venue | steal % of each server | result |
+| --- | --- | --- |
+| sealed; 1,000,000, logged in on demand; 40,000,000 | 16, 25, 45, 24 | goodput 398,000/s, 32% refused |
+| sealed; 100,000; 40,000,000 | 6, 16, 30, 49 | goodput 373,000/s, 33% refused |
+| sealed; 100,000; 2,000,000 | 23, 18, 41, 52 | p99 about 1,030 ms, under 2% refused (not checked) |
+| unsealed; 100,000; 2,000,000 | 1, 6, 28, 45 | p50 85 and p99 about 180 ms, nothing refused (not checked) |
+
+The number of accounts was the first guess, and made no difference. The size of the books did. The last two rows differ in steal time too, so they do not isolate sealing.
+A profile of the third run was flat: no function had over 5%. The server with the most steal time fell behind in each overloaded run, so the quorum needed all three others.
+
+### 16 servers
+
+`a006743a`, unsealed, `peak` at 2,000,000 events/s for 60 s, with 1,000,000 accounts that log in on demand and 40,000,000 resting orders. A signature covered 10 events, and a node used 5 to 7 GiB.
+
+| cell | steal % of each server | node cores | certified per second | p50, p99, max in ms | refused |
+| --- | --- | --- | --- | --- | --- |
+| 0, with the hot shard | 14, 5, 65, 1 | 2.0 to 4.5 | 219,000 of 506,000 | infinite | 75% |
+| 1 | 9, 1, 25, 31 | 2.9 to 3.8 | 493,000 | 95, 318, 466 | none |
+| 2 | 10, 16, 37, 22 | 3.1 to 3.9 | 494,000 | 87, 220, 378 | none |
+| 3 | 5, 18, 27, 55 | 2.4 to 4.2 | 505,000 | 130, 525, 768 | none |
+
+Three cells carried their part. The fourth has the same rate, and differs in one shard of 337,000 events/s with about two thirds of the cell's orders, and in its nearly stopped server.
+Its goodput fell well below that of the sealed run above, which the run does not explain. A rejected share of 13%, against 0.1% elsewhere, shows that the refusals also changed its traffic.
+
+### Power losses
+
+The same servers had half that load, which they did not carry with 50 ms either: 1,000,000 events/s for 70 s, with 100,000 accounts and 20,000,000 resting orders. Both faults were in one run.
+
+| second | fault | result |
+| --- | --- | --- |
+| 0 to 10 | none | Each second's median was 46 to 312 ms. |
+| 11 to 19 | One operator's four servers lose power, and restart. | Cells 1 and 3 refused nothing, and their longest wait was 661 ms. Cell 2 refused events for 8 s, and cell 0 for most of the remaining run. Three of the nodes voted after 4, 10 and 15 s; the fourth was still catching up at the next fault. |
+| 49 to 51 | All 16 lose power, and restart. | Each cell had three voters 2.4, 3.1, 3.4 and 7.5 s after the restart began. The longest wait in cells 1 to 3 was 8.5 s, and they certified every event. Cell 0's clients gave up 3.5% of the run's events. |
+
+The final books, balances and feeds had all 2,300,000 fills with a receipt.
+
+### 32 servers, one signature per event
+
+`single-signature` at 2,000,000 events/s for 20 s, with 100,000 accounts and 20,000,000 resting orders. 7% of the events were refused.
+
+| cell | offered per second | steal % of each server | p50, p99 in ms | refused |
+| --- | --- | --- | --- | --- |
+| 0 | 316,000 | 26, 10, 1, 4 | 105, 4,517 | 0.5% |
+| 1 | 238,000 | 5, 2, 5, 11 | 52, 177 | none |
+| 2 | 236,000 | 45, 5, 43, 9 | 15,294, infinite | 24% |
+| 3 | 240,000 | 22, 33, 41, 35 | 2,430, infinite | 14% |
+| 4 | 245,000 | 2, 10, 28, 43 | 488, infinite | 4% |
+| 5 | 242,000 | 7, 10, 42, 20 | 87, 332 | none |
+| 6 | 241,000 | 10, 7, 21, 14 | 4,825, infinite | 16% |
+| 7 | 241,000 | 26, 20, 23, 14 | 215, 1,010 | none |
+
+So about 240,000 requests/s is a cell's limit on these machines, as in the fourth series: some cells are just below it, and the others just above. The nodes used under 4 of their 8 vCPUs.
+Cell 6 had little steal time and failed anyway, so the hosts are not the whole cause. The generators' own lag had a p99 of 9 to 227 ms. A cell that falls behind also loses goodput, down to 82,000/s in cell 2.
