@@ -5,9 +5,9 @@ A chained order B waits in its shard for its predecessor A. If B is sequenced fi
 | attack | result before the change |
 | --- | --- |
 | `split-chains` gives B the timestamp 0 and A the largest one. | It read 2,688 of 18,000 orders a block early, and won no race. The honest replicas had A by then. |
-| `omit-predecessors` is 40 ms nearer to the trader than the honest operators, and logs only B. They relay B, and commit it while A is still on its way to them. | Not measured yet. |
+| `omit-predecessors` is 40 ms nearer to the trader than the honest operators, and logs only B. They relay B, and commit it while A is still on its way to them. | **It won 58 of 200 races,** and read 61 orders early. |
 
-Only the first was known. The manual's "an answer still loses, unless an honest replica has not received the predecessor" described the second as a rare accident, but an operator that is near the trader can arrange it.
+With the change, both read nothing early and win nothing. Only the first was known. The manual's "an answer still loses, unless an honest replica has not received the predecessor" described the second as a rare accident, but an operator that is near the trader can arrange it.
 
 ## Options
 
