@@ -157,3 +157,7 @@ It found three bugs. The run was not repeated after the fixes.
 
 It needs about 30 GB, because each of the four histories has 7 GB. A trial with `--rate 20000 --resting-orders 200000 --accounts 3000`, a wipe after 12 s and a load average of 150 refused nothing.
 The wiped node voted after 2.6 s, and the longest wait was 794 ms.
+
+**At full size, the longest wait was 179 ms, against the limit of 2 s.** That is one run of `fa1eeb3e` on a 32-vCPU machine, beside a compiler at idle priority. All 52,000,188 events were certified, none was refused, and the check found no violation.
+The wiped node voted after 6.4 s, and another operator was killed 10 s after the wipe. From the wipe on, the longest wait was 160 ms, and a node used at most 2,020 MiB.
+The p99 of the whole run was 81 ms, although that of most seconds was 9 to 19: a few seconds before the fault had waits of about 100 ms, mostly before the commit. Their cause was not traced.

@@ -25,7 +25,9 @@ const version = process.argv[2];
 assert.match(`${version}`, /^\d+\.\d+\.\d+$/, "the argument must be a version");
 /** Release 0.1.0 has no bots and no venue controls. */
 const hasControls = version !== "0.1.0";
-const [BOT_ACCOUNT, FROZEN_ACCOUNT] = [3, 4];
+/** Sealing, stops, fee tiers, price protection, grants and funded orders came with 0.4.0. */
+const hasRulesVersion5 = !["0.1.0", "0.2.0", "0.3.0"].includes(version);
+const [BOT_ACCOUNT, FROZEN_ACCOUNT, STOP_ACCOUNT] = [3, 4, 5];
 const TIMER_DELAY = "1m";
 
 /** Runs commands and requests, and keeps those that a later release must answer in the same way. */
@@ -120,6 +122,26 @@ function recordTrading(recorder) {
     recorder.venue.runCommand(command);
 }
 
+/** No other account trades at these prices, so the stops still wait when the venue is killed. */
+function recordRulesVersion5(recorder) {
+  const { venue } = recorder;
+  const { public_key } = venue.runCommand("keygen qcx-local/keys/grant.key");
+  for (const command of [
+    "deposit 10 BTC",
+    "deposit 1000 USD --shard 0",
+    `api-key add ${public_key} --scopes read,trade`,
+    "admin set-fee-tier --pair BTC-USD --maker-rebate-ppm 50 --taker-fee-ppm 300",
+  ])
+    venue.runCommand(`${command} -a ${STOP_ACCOUNT}`);
+  venue.runCommand("admin set-protection DOGE-USD --mode limit-only --band-percent 90");
+  for (const order of [
+    "sell 1 BTC-USD -p 2 --stop-price 3",
+    "sell 1 BTC-USD --market --stop-price 4 --take-profit 9000",
+    "buy 5 SOL-USD -p 0.5 --auto-fund --key qcx-local/keys/grant.key",
+  ])
+    recorder.recordEvent(`order ${order} -a ${STOP_ACCOUNT}`);
+}
+
 /** Only the order at 2000 outlives the timers, which are due after the venue has been killed. */
 function armTimers(venue) {
   const placeAsk = (terms) => venue.runCommand(`order sell 1 ETH-USD ${terms} -a ${BOT_ACCOUNT}`);
@@ -198,6 +220,9 @@ function recordFinalState(recorder) {
   const commands = ["markets", "admin fees", "book BTC-USD", "book SOL-USD", "book DOGE-USD"];
   if (hasControls)
     commands.push(`account status -a ${FROZEN_ACCOUNT} --key qcx-local/keys/custodian-0.key`);
+  if (hasRulesVersion5)
+    for (const command of ["balance", "orders", "api-key list", "fee-rates"])
+      commands.push(`${command} -a ${STOP_ACCOUNT}`);
   for (const command of commands) recorder.answers.reads.push(recorder.getAnswer(command));
   for (const name of listFiles(recorder.venue, "receipts"))
     recorder.answers.receipts.push(recorder.getAnswer(`verify receipts/${name}`));
@@ -220,11 +245,12 @@ function writeFixture(recorder) {
 }
 
 test(`create the fixture of release ${version}`, async (context) => {
-  const venue = createVenue(context);
+  const venue = createVenue(context, hasRulesVersion5 ? " --sealed" : "");
   const recorder = new Recorder(venue);
   startCluster(venue);
   createAccountsAndListings(venue);
   recordTrading(recorder);
+  if (hasRulesVersion5) recordRulesVersion5(recorder);
   armTimers(venue);
   await startGateway(venue);
   await recordGatewayTraffic(context, recorder);

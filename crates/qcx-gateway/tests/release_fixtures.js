@@ -12,9 +12,9 @@ export const listReleases = () => fs.readdirSync(FIXTURE_DIRECTORY);
 export const getFixturePath = (version, name) => `${FIXTURE_DIRECTORY}/${version}/${name}`;
 
 /** Returns a stopped cluster of two groups with free ports and without data directories. */
-export function createVenue(context) {
+export function createVenue(context, options = "") {
   const venue = Venue.create(context);
-  venue.runCommand("cluster up --groups 2");
+  venue.runCommand(`cluster up --groups 2${options}`);
   venue.runCommand("cluster down");
   for (const index of NODES)
     fs.rmSync(venue.getPath(`nodes/node-${index}/data`), { recursive: true });

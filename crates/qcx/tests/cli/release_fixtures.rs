@@ -179,3 +179,4 @@ macro_rules! test_release {
 test_release!(release_0_1_0, "0.1.0");
 test_release!(release_0_2_0, "0.2.0");
 test_release!(release_0_3_0, "0.3.0");
+test_release!(release_0_4_0, "0.4.0");
