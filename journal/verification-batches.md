@@ -139,6 +139,28 @@ On the Xeon, with other load, `retail` took 57, 57, 61 and 63 µs per event agai
 | All four replicas verify each burst; a longer wait for attestations; 12 workers | These runs had 2 to 26% steal time, and show nothing. |
 | Workers at a nice value of 5 | No gain in the p99. See [its effect on overtakes](reads-around-the-seal.md#the-longer-gaps-caused-overtakes). |
 
+The later runs of the release on the quiet Xeon **did not show this gain**: unsealed `retail` had a p99 of 142, 85 and 100 ms against 80, 124 and 84 for 0.3.0, at 76 against 78 µs. Its execution hop was 12 to 16 ms.
+Without sealing, the commit follows the vote sooner, so the larger jobs probably end after it. We had tuned only sealed runs, and no unsealed run on that machine compares the two rules.
+
+## A burst overloads one pair
+
+Without AVX-512, `listing` took 87 to 91 µs per event, against 70 at `706f2dc9`, and its events waited for execution. We suspected the larger batches. That was wrong: without them it is no better.
+One pair of replicas verifies everything for 34 ms. We infer that its workers fall over 20 ms behind, so that all four replicas verify the overdue requests, which keeps them behind. The late verifications were not counted.
+
+Three alternating runs on the quiet Zen 3, unsealed, with 500,000 resting orders and no check of the answers. A cell has the p99 in ms or the refused share, and the nodes' µs per event.
+
+| | `listing` | `crash` |
+| --- | --- | --- |
+| batches that ignore the backlog | 1.5%, 2.5%, 2.2%; 87 to 98 | 1,148, 1,546, 1,059; 75 to 78 |
+| the release | 2.0%, 642, 1.0%; 86 to 88 | 1,142, 967, 983; 70 to 75 |
+| jobs of at most 3.2 ms | 527, 1.5%, 515; 86 to 93 | 1,107, 1,686, 841; 69 to 75 |
+| a wait of up to 100 ms for verdicts | 264, 125, 230; 71 to 82 | 1.3%, 568, 966; 65 to 71 |
+| a pair verifies for 4 ms (`PERIOD_SHIFT` 22) | 112, 82, 80; 68 to 69 | 593, 1,058, 1.0%; 65 to 72 |
+
+With 2,000,000 resting orders, the last row did not repeat: `listing` had 1.4% refused, 535 and 96 ms, against 379 to 405 in another series, and `crash` was no better.
+In three alternating pairs on the Xeon, it lowered the p99 of `retail` from 114, 121 and 172 ms to 82, 96 and 100, and raised that of `crash` from 221, 260 and 345 to 338, 348 and 371. So the period stays.
+The overload has two stable states, and either change only makes the worse one rarer. The two together, with a replica that withholds its attestations, are the next experiment.
+
 ## Distance to the limit
 
 Two verifications per request are the least that tolerates one liar. With IFMA on an idle core, they cost 2 × 3.7 µs in batches of 1,024, and the batches of a calm round cost about a quarter more.

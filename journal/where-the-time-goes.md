@@ -103,6 +103,29 @@ In `crash`, the slowest events still wait longest in the generator and the SDK, 
 
 By the medians, sealing costs 6% of the p99 on `peak` and 12% on `retail`, and at most 4% of the CPU time. `crash` varies too much to compare. That is within the 15% that the default requires, but the ranges overlap, and [the runs without AVX-512](sealing-cost.md) missed it before decryption moved to the workers.
 
+## Release 0.4.0
+
+These are the hops of the third of [the runs on the Xeon](../docs/performance.md#with-avx-512), at `fa1eeb3e`, in the form of the first table. The nodes' and threads' rows were not measured again.
+
+| | limit | `peak` | `peak`, 60 s | `retail` | `retail`, sealed | `crash` |
+| --- | --- | --- | --- | --- | --- | --- |
+| **p50, p99** | **1.2** | **4.3, 9.8** | **5.4, 17.5** | **35, 100** | **61, 343** | **6.1, 212** |
+| submit and sign | 0.01 | 0.5, 0.9 | 0.6, 0.8 | 3.0, 29 | 6.3, 62 | 5.4, 26 |
+| seal the log segment | 0.05 | 1.3, 2.5 | 1.4, 7.8 | 6.1, 23 | 14.6, 59 | 6.2, 36 |
+| propose | 0.09 | 0.4, 1.1 | 0.6, 1.8 | 4.2, 5.7 | 8.2, 31 | 4.3, 11 |
+| vote | 0.41 | 0.6, 1.1 | 0.9, 5.2 | 3.3, 4.4 | 14.4, 41 | 3.8, 15 |
+| order vote | 0.41 | 0.5, 0.9 | 0.8, 3.2 | 2.5, 4.0 | 11.0, 27 | 2.9, 5.2 |
+| commit | 0.04 | 0.1, 0.2 | 0.1, 0.6 | 1.3, 2.5 | 22.9, 107 | 2.2, 17 |
+| execute | 0.1 | 0.7, 3.7 | 0.9, 4.0 | 12.4, 16 | 10.5, 18 | 15.5, 60 |
+| receipt | 0.11 | 0.4, 0.9 | 0.5, 1.5 | 4.5, 27 | 10.5, 23 | 6.6, 54 |
+
+**The distance to the limit.** The median of `peak` is 3.6 times the limit, and half of the excess is the wait for the generator's interval and the round.
+`retail` is bound by CPU time. A sealed event takes 99 µs of the 128 that 32 vCPUs have at that rate, of which about 28 are its signature and the two verifications. A burst of 10,000 events therefore needs 31 ms of the whole machine,
+which exceeds the target of 25 ms. That target needs about half the CPU time, or a generator on another machine.
+
+**Sealed `retail` can collapse.** In the second run, 14% were refused, goodput fell to 115,000 events/s, and the mean proposal hop was 646 ms. The cause was not traced. In the other two, the vote and commit hops are 3 to 17 times the unsealed ones,
+which points to the ordering thread and to decrypting one block at a time. The signing threads, the [larger batches](verification-batches.md#batches-that-follow-the-backlog) and the [predecessor links](chained-sealed-orders.md) were all in that build, and the links' cost was not timed alone.
+
 ## `706f2dc9` without AVX-512
 
 These runs are from a Zen 3 **without AVX-512**. They lasted 6 or 8 s. The two versions alternated, each with its own SDK and generator, and each cell lists its runs in order.
