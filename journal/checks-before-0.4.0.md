@@ -43,26 +43,35 @@ A call is *late* if it misses the 2 s bound. The number in brackets omits those 
 | `4acf8d4b`, sealed | New features, 7 seeds from 4301: 171,706 calls, 119 faults | No wrong answer; find 3. 137 late (85). One run had a rolling upgrade with an activation, and one had three key rotations and three disaster recoveries. |
 | `39fbcfda`, `d1fcb87b` | New features, seeds 4316 to 4321, two unsealed: 206,651 calls, 113 faults | No wrong answer. 706 late (473). Four runs moved two shards, and three of those then pruned. |
 | `39fbcfda`, `d1fcb87b`, sealed | Recoveries, seeds 4111 to 4114, three with a move and an archive: 16 recoveries, 25,897 receipts | No violation. |
+| `a006743a` | New features, seeds 4322 to 4325, one unsealed: 139,004 calls, 77 faults | No wrong answer. 253 late (45). One seed met the bound. |
+| `a006743a`, sealed | Earlier features, seeds 4011 to 4013: 200,238 calls, 55 faults | No wrong answer. 132 late (86). |
+| `fa1eeb3e`, the last build | Seeds 4501 to 4508, six with new features, three unsealed. Without seed 4506: 212,018 calls, 93 faults | No wrong answer in those seven. 18,913 late (728), and 59 repetitions timed out. Seed 4506 has find 4, which ended its check before the results were printed. |
+| `fa1eeb3e` | Recoveries, seeds 4121 to 4123, one unsealed | Two passed, with 8 recoveries and 7,707 receipts. The third failed in its third round, because three intact disks gave two live logs. The plan shows one disk as empty: the script empties a disk that `join` refuses for a gap, where the manual says to let it catch up. |
+| `d1fcb87b` | `qcx-lab chaos --seconds 1800 --rate 5000 --groups 2 --sealed --seed 4401`, on disk | 284 faults, 9,000,008 events, all certified, no violation. **It failed its liveness check** with a wait of 5.7 s. |
+
+That wait followed the first crash of all nodes, which took 4.9 s to be ready, against 0.6 to 2.6 s after the other 28. Three more test venues had just started on the machine.
+The run reports only its longest wait, so others may have exceeded 2 s too. It counted 400,412 overtakes beyond 2 ms, which it does not judge by default. It was not repeated on a quiet machine.
 
 The script was still being adapted during the first runs. Seeds 4001 to 4006 had 34 reports of a FIX refusal before an execution. The seven that were read were the script's errors, the other
 records were deleted unread, and no run had one after the correction. Seeds 4301 to 4303 were not checked again after the script had learned the new funding debits and `target_without_stop`.
+Seed 4313 ended at the refusal to prune a group without shards, which `de7acc76` has since allowed.
 
 ### Finds
 
-Each has a script that failed, passed without its trigger, and passes on the fixed build.
+The first three each have a script that failed, passed without its trigger, and passes on the fixed build. The fourth was seen once, and has no script.
 
 | | effect | cause | fix |
 | --- | --- | --- | --- |
 | 1 | A recovery's `apply` failed on an empty node, after all had approved and one had applied. | The `approve` of a node that was still copying history replaced the plan's blocks with its own short suffix. | `8c940324` |
 | 2 | **A mass cancel reported 1 order, for good, and had cancelled 3.** | An attempt whose parts had expired recorded the count while a repetition's parts were in flight. | `1f8bec8f` |
 | 3 | A funded order failed 91 ms into its timeout, without a fault. | The cancelled task of a later call counted as delayed by the funding. | `d1fcb87b` |
+| 4 | One gateway answered all requests for books and trades with "still reading the book" for 140 s, until the run ended. Its orders and the other gateway worked. | Unknown. It served books 2 s after a restart on its intact disk. Two nodes then paused for 10 s, and a disaster recovery followed 4 s later. It logged nothing. | **Open** |
 
 ### Late calls that the host does not explain
 
-None had a wrong answer.
-
 - **Funded orders.** A funding round took 0.3 to 1 s, and the rounds of several clients in one shard follow each other. With a timeout of 3 s the last order can expire. Later calls of that client and shard wait too.
 - **A `client:` target without `pair`.** It gets `not_executed` only at the timeout if its search met an outage, or if another gateway has refused the same request.
+- **After an outage of the quorum,** a gateway's queue for a shard sometimes resumed only about 2 s later, behind calls that had expired. These runs had a timeout of 3 s, instead of the default 10 s.
 - **One account on one gateway stalled for 2 to 6 s** in four records, while the others traded. The cause is unknown. Three of them had an order with a `deadline` a few milliseconds ahead in the first batch, so the guess
   was that its successors wait for it in the shard. Six scripts with such deadlines, cancellations of that order and duplicates on the other gateway all failed to repeat it.
 
