@@ -45,7 +45,7 @@ A call is *late* if it misses the 2 s bound. The number in brackets omits those 
 | `39fbcfda`, `d1fcb87b`, sealed | Recoveries, seeds 4111 to 4114, three with a move and an archive: 16 recoveries, 25,897 receipts | No violation. |
 | `a006743a` | New features, seeds 4322 to 4325, one unsealed: 139,004 calls, 77 faults | No wrong answer. 253 late (45). One seed met the bound. |
 | `a006743a`, sealed | Earlier features, seeds 4011 to 4013: 200,238 calls, 55 faults | No wrong answer. 132 late (86). |
-| `fa1eeb3e`, the last build | Seeds 4501 to 4508, six with new features, three unsealed. Without seed 4506: 212,018 calls, 93 faults | No wrong answer in those seven. 18,913 late (728), and 59 repetitions timed out. Seed 4506 has find 4, which ended its check before the results were printed. |
+| `fa1eeb3e`, the last build | Seeds 4501 to 4508, six with new features, three unsealed. Without seed 4506: 212,018 calls, 93 faults | No wrong answer. 18,913 late (728), and 59 repetitions timed out. Seed 4506, with 32,511 calls and 31 late (8), has find 4 and no wrong answer either. |
 | `fa1eeb3e` | Recoveries, seeds 4121 to 4123, one unsealed | Two passed, with 8 recoveries and 7,707 receipts. The third failed in its third round, because three intact disks gave two live logs. The plan shows one disk as empty: the script empties a disk that `join` refuses for a gap, where the manual says to let it catch up. |
 | `d1fcb87b` | `qcx-lab chaos --seconds 1800 --rate 5000 --groups 2 --sealed --seed 4401`, on disk | 284 faults, 9,000,008 events, all certified, no violation. **It failed its liveness check** with a wait of 5.7 s. |
 
