@@ -4,6 +4,29 @@ Each section is by someone who ran that check, and names the commit that it cove
 
 ## Simulator, model checks and planted bugs
 
+All seeds were new, and **none failed.** a006743a has the last change of the merge. The later commits change admission, the size of verification batches, and lookups of pruned history.
+
+| `qcx-lab simulate` | commit | seeds | count |
+| --- | --- | --- | --- |
+| plain | a006743a | 400000000..400010000 | 10,000 |
+| `--twins` | a006743a | 410000000..410010000 | 10,000 |
+| `--move-shard` | 2317bfa9, and fa1eeb3e for the last 2,000 | 420000000..420010000 | 10,000 |
+| `--adversary all` | 2317bfa9, and fa1eeb3e from the 101st | 430000000..430000300 | 300 |
+| `--adversary all`, before [links](chained-sealed-orders.md) | 8708a280 | 4000000..4000160 | 160 |
+
+The slowest recovery took 1.69 s (seed 420001846). A request waited for its predecessor in 59% of the plain seeds.
+
+**Not reached:** 100,000 plain seeds. The machine was shared, at a load average of 100 to 300. No sweep ran with `--disaster`.
+
+The model checks pass on a006743a. The merge's second search, of a chain, has 316,478 states. Of the ignored tests, the search of three recovery plans passes on 94df6aaf. The deeper safety search had not ended, and the two long simulations were not run.
+
+`tools/planted-bugs.py` caught 60 of 60 bugs on a006743a, and every suite passed without one. Two escaped the test that their entry names:
+
+| bug | why, and what caught it |
+| --- | --- |
+| `one-attestation-suffices` | `forge_attestations` passed, probably because each replica verifies a relayed forgery itself. A unit test caught it, and so does `deferred_forgeries`, which the entry now names. |
+| `mirror-ignores-deadlines` | `mirror_ends` passed, and only seed 17 of the random moves failed. **It lacks a scripted test,** so a change of timing may hide it. |
+
 ## Records of real processes
 
 Two scripts outside this repository record a venue of real processes under faults, and check the record. The model that ran them wrote none of the product's code.
