@@ -80,3 +80,7 @@ The known issue's test expected the outcome from a follower of the source group 
 - A replica cannot tell whether a copied file is the earliest, and a backup does not hold the marker of a missing one.
 - A replica that downloaded its state before any approval has no retained checkpoint from before that. After a later approval below it, its audit starts at its own first one, and says so.
 - The simulator does not prune. The tests use real processes: `crates/qcx/tests/cli/retention.rs`, and `pruning.test.js` for the gateway.
+
+## A test that expected the wrong peer
+
+Three tests compared a downloaded checkpoint's height with that of one fixed peer. One failed with 132 against 136: only two peers need to have retained the same one. They now require the height of two peers, which is the rule.

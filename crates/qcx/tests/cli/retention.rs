@@ -41,14 +41,20 @@ pub fn deposit_until_checkpoints_follow(workspace: &Workspace, nodes: &[Node]) -
     height
 }
 
-/// Returns the height from which both nodes audit.
+fn get_audit_start_height(workspace: &Workspace, node: &Node) -> u64 {
+    let report = run_on_nodes(workspace, std::slice::from_ref(node), "audit");
+    report["groups"][0]["start_height"].as_u64().unwrap()
+}
+
+/// Returns the height from which node `index` audits. It has downloaded a checkpoint that two peers
+/// sign. The third may retain a later or an earlier one, because a busy writer skips checkpoints.
 #[track_caller]
-fn assert_audit_starts_alike(workspace: &Workspace, nodes: [&Node; 2]) -> u64 {
-    let [own, expected] = nodes.map(|node| {
-        let report = run_on_nodes(workspace, std::slice::from_ref(node), "audit");
-        report["groups"][0]["start_height"].as_u64().unwrap()
-    });
-    assert_eq!(own, expected);
+fn assert_audit_starts_like_two_peers(workspace: &Workspace, nodes: &[Node], index: usize) -> u64 {
+    let mut heights =
+        Vec::from_iter(nodes[..4].iter().map(|node| get_audit_start_height(workspace, node)));
+    let own = heights.remove(index);
+    let equal_count = heights.iter().filter(|&&height| height == own).count();
+    assert!(equal_count >= 2, "the audit starts at {own}, and those of the peers at {heights:?}");
     own
 }
 
@@ -339,9 +345,7 @@ fn node_that_is_paused_across_a_prune_fetches_a_retained_checkpoint() {
     wait_for_status(&cluster.nodes[3], |status| {
         status["history"]["retention_height"] == height && status["is_ready"] == true
     });
-    assert!(
-        assert_audit_starts_alike(&workspace, [&cluster.nodes[3], &cluster.nodes[0]]) >= height
-    );
+    assert!(assert_audit_starts_like_two_peers(&workspace, &cluster.nodes, 3) >= height);
 }
 
 #[test]
@@ -351,7 +355,7 @@ fn replaced_disk_fetches_a_retained_checkpoint_from_the_archives_of_its_peers() 
     prune_and_replace_disk(&workspace, &mut cluster);
     cluster.nodes[0].start().unwrap();
     cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
-    assert_audit_starts_alike(&workspace, [&cluster.nodes[0], &cluster.nodes[1]]);
+    assert_audit_starts_like_two_peers(&workspace, &cluster.nodes, 0);
 }
 
 #[test]
@@ -383,6 +387,6 @@ fn emptied_groups_are_pruned_through_the_group_that_has_their_shards() {
     wait_for_status(&cluster.nodes[0], |status| {
         status["history"]["retention_height"] == heights[0] && status["is_ready"] == true
     });
-    assert_audit_starts_alike(&workspace, [&cluster.nodes[0], &cluster.nodes[1]]);
+    assert!(assert_audit_starts_like_two_peers(&workspace, &cluster.nodes, 0) >= heights[0]);
     workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
 }
