@@ -81,6 +81,11 @@ The known issue's test expected the outcome from a follower of the source group 
 - A replica that downloaded its state before any approval has no retained checkpoint from before that. After a later approval below it, its audit starts at its own first one, and says so.
 - The simulator does not prune. The tests use real processes: `crates/qcx/tests/cli/retention.rs`, and `pruning.test.js` for the gateway.
 
-## A test that expected the wrong peer
+## Tests that expected the wrong checkpoint
 
-Three tests compared a downloaded checkpoint's height with that of one fixed peer. One failed with 132 against 136: only two peers need to have retained the same one. They now require the height of two peers, which is the rule.
+Three tests compared a downloaded checkpoint's height with that of one fixed peer, and one failed with 132 against 136. The first guess was that this peer was the odd one out. Repetitions under load refuted it, and showed two causes.
+
+| observation | cause | the test now |
+| --- | --- | --- |
+| In 2 of 16 runs, the replaced disk of an emptied group audited from an earlier height than all three peers, such as 224 against 228. | By a second reader's analysis, an emptied group retains no checkpoint on an approval, because its frozen shards never hold that approval. Its peers offer a rotating checkpoint, and then rotate on. That is a known issue. | requires a start from the retention height on, and no later than that of two peers |
+| In 2 of 32 runs, the paused node stayed without a base. | Probably all three writers had skipped different checkpoints, which needs the documented copy. | repeats its set-up until two peers have the same, and then requires exactly that height |

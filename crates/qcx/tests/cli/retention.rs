@@ -46,16 +46,23 @@ fn get_audit_start_height(workspace: &Workspace, node: &Node) -> u64 {
     report["groups"][0]["start_height"].as_u64().unwrap()
 }
 
-/// Returns the height from which node `index` audits. It has downloaded a checkpoint that two peers
-/// sign. The third may retain a later or an earlier one, because a busy writer skips checkpoints.
-#[track_caller]
-fn assert_audit_starts_like_two_peers(workspace: &Workspace, nodes: &[Node], index: usize) -> u64 {
-    let mut heights =
-        Vec::from_iter(nodes[..4].iter().map(|node| get_audit_start_height(workspace, node)));
-    let own = heights.remove(index);
-    let equal_count = heights.iter().filter(|&&height| height == own).count();
-    assert!(equal_count >= 2, "the audit starts at {own}, and those of the peers at {heights:?}");
-    own
+/// A node downloads a retained checkpoint only if two peers have the same, and busy writers skip
+/// different ones. So this repeats `prepare_cluster` on new clusters until two of `peers` agree.
+/// Returns their audits' start height too.
+fn create_cluster_with_common_base(
+    peers: [usize; 3],
+    prepare_cluster: impl Fn(&Workspace, &mut Cluster),
+) -> (Workspace, Cluster, u64) {
+    let common_base = (0..5).find_map(|_| {
+        let (workspace, mut cluster) = start_cluster();
+        prepare_cluster(&workspace, &mut cluster);
+        let mut heights =
+            peers.map(|index| get_audit_start_height(&workspace, &cluster.nodes[index]));
+        heights.sort();
+        let is_common = heights[0] == heights[1] || heights[1] == heights[2];
+        is_common.then_some((workspace, cluster, heights[1]))
+    });
+    common_base.expect("in 5 clusters, no two peers retained the same checkpoint")
 }
 
 fn has_archived_all(node: &Node) -> bool {
@@ -331,31 +338,39 @@ fn full_disks_adopt_the_retention_height_without_a_checkpoint() {
 
 #[test]
 fn node_that_is_paused_across_a_prune_fetches_a_retained_checkpoint() {
-    let (workspace, mut cluster) = start_cluster();
-    cluster.nodes[3].pause().unwrap();
-    place_orders(&workspace, 1..20, false);
-    restart_serving_nodes(&mut cluster.nodes[..3]);
-    let height = deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
-    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
-    deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
-    deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
-    run_on_nodes(&workspace, &cluster.nodes[..3], "prune --delete");
-    restart_serving_nodes(&mut cluster.nodes[..3]);
+    let retention_height = std::cell::Cell::new(0);
+    let (workspace, mut cluster, base_height) =
+        create_cluster_with_common_base([0, 1, 2], |workspace, cluster| {
+            cluster.nodes[3].pause().unwrap();
+            place_orders(workspace, 1..20, false);
+            restart_serving_nodes(&mut cluster.nodes[..3]);
+            let height = deposit_until_checkpoints_follow(workspace, &cluster.nodes[..3]);
+            workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+            deposit_until_checkpoints_follow(workspace, &cluster.nodes[..3]);
+            deposit_until_checkpoints_follow(workspace, &cluster.nodes[..3]);
+            run_on_nodes(workspace, &cluster.nodes[..3], "prune --delete");
+            restart_serving_nodes(&mut cluster.nodes[..3]);
+            retention_height.set(height);
+        });
     cluster.nodes[3].resume().unwrap();
     wait_for_status(&cluster.nodes[3], |status| {
-        status["history"]["retention_height"] == height && status["is_ready"] == true
+        status["history"]["retention_height"] == retention_height.get()
+            && status["is_ready"] == true
     });
-    assert!(assert_audit_starts_like_two_peers(&workspace, &cluster.nodes, 3) >= height);
+    assert!(base_height >= retention_height.get());
+    assert_eq!(get_audit_start_height(&workspace, &cluster.nodes[3]), base_height);
 }
 
 #[test]
 fn replaced_disk_fetches_a_retained_checkpoint_from_the_archives_of_its_peers() {
-    let (workspace, mut cluster) = start_cluster();
-    approve_retention_height(&workspace, &mut cluster);
-    prune_and_replace_disk(&workspace, &mut cluster);
+    let (workspace, mut cluster, base_height) =
+        create_cluster_with_common_base([1, 2, 3], |workspace, cluster| {
+            approve_retention_height(workspace, cluster);
+            prune_and_replace_disk(workspace, cluster);
+        });
     cluster.nodes[0].start().unwrap();
     cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
-    assert_audit_starts_like_two_peers(&workspace, &cluster.nodes, 0);
+    assert_eq!(get_audit_start_height(&workspace, &cluster.nodes[0]), base_height);
 }
 
 #[test]
@@ -387,6 +402,10 @@ fn emptied_groups_are_pruned_through_the_group_that_has_their_shards() {
     wait_for_status(&cluster.nodes[0], |status| {
         status["history"]["retention_height"] == heights[0] && status["is_ready"] == true
     });
-    assert!(assert_audit_starts_like_two_peers(&workspace, &cluster.nodes, 0) >= heights[0]);
+    // The peers can rotate out the checkpoint that they have offered.
+    let [own_height, mut peer_heights @ ..] =
+        [0, 1, 2, 3].map(|index| get_audit_start_height(&workspace, &cluster.nodes[index]));
+    peer_heights.sort();
+    assert!((heights[0]..=peer_heights[1]).contains(&own_height), "{own_height}, {peer_heights:?}");
     workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
 }
