@@ -167,6 +167,8 @@ test("only its owner can read the data directory", async (context) => {
   await venue.gateway.sendSignal("SIGKILL");
   fs.chmodSync(directory, 0o755);
   await venue.startGateway();
+  // A running gateway can rename a temporary file between the listing and the stat.
+  await venue.gateway.sendSignal("SIGKILL");
   for (const name of ["", ...fs.readdirSync(directory, { recursive: true })]) {
     assert.equal(fs.statSync(`${directory}/${name}`).mode & 0o077, 0, name);
   }
