@@ -157,7 +157,7 @@ impl Action {
             Self::SetProtection(_) => Capability::PriceProtection.get_first_version(),
             Self::MoveShards(_) => Capability::MovePlans.get_first_version(),
             #[cfg(feature = "next-rules")]
-            Self::Echo(_) => RulesVersion::V6,
+            Self::Echo(_) => RulesVersion::V7,
             Self::Unrecognized(_) => return None,
         })
     }

@@ -90,7 +90,7 @@ pub enum GenesisError {
     #[error("market {name}: {cause}")]
     InvalidMarket { name: String, cause: &'static str },
     #[error(
-        "dynamic_bands needs format_version 5, values of at most {MAX_BAND_PPM} ppm, and exceptions for pairs in markets"
+        "dynamic_bands needs format_version 5 or later, values of at most {MAX_BAND_PPM} ppm, and exceptions for pairs in markets"
     )]
     InvalidBands,
 }

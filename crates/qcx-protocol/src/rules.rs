@@ -25,10 +25,12 @@ pub enum RulesVersion {
     V3,
     /// The rules of release 0.3.0.
     V4,
+    /// The rules of release 0.4.0.
     V5,
+    V6,
     /// Only for the test of rolling upgrades. See `docs/extending.md`.
     #[cfg(feature = "next-rules")]
-    V6,
+    V7,
 }
 
 impl RulesVersion {
@@ -39,8 +41,9 @@ impl RulesVersion {
         Self::V3,
         Self::V4,
         Self::V5,
-        #[cfg(feature = "next-rules")]
         Self::V6,
+        #[cfg(feature = "next-rules")]
+        Self::V7,
     ];
 
     pub fn from_number(number: u32) -> Option<Self> {

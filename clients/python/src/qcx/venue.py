@@ -30,8 +30,8 @@ class Venue:
         committee_changes: Sequence[wire.CertifiedCommitteeChange] = (),
         dynamic_bands: wire.InitialBands | None = None,
     ) -> None:
-        if genesis.format_version not in (1, 2, 3, 4, 5):
-            raise ValueError(f"format_version is {genesis.format_version}, expected 1 to 5")
+        if genesis.format_version not in range(1, 7):
+            raise ValueError(f"format_version is {genesis.format_version}, expected 1 to 6")
         self.genesis = genesis
         suffix = b"" if dynamic_bands is None else b"\x01" + encode(dynamic_bands)
         self.encoded_genesis = encode(genesis) + suffix

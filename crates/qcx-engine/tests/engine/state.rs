@@ -86,7 +86,7 @@ fn snapshot_is_isolated_from_later_blocks() {
 
 #[test]
 fn corrupt_snapshot_is_refused_or_still_consistent() {
-    for (rules_version, snapshot_format) in [(1, 3), (4, 3), (5, 4)] {
+    for (rules_version, snapshot_format) in [(1, 3), (4, 3), (5, 4), (6, 4)] {
         check_corrupt_snapshots(create_populated_shard(rules_version), snapshot_format);
     }
 }

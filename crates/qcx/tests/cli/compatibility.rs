@@ -115,7 +115,7 @@ fn first_release_upgrades_to_the_latest_rules() {
         ));
     }
     for is_resubmission in [false, true] {
-        let result = json!({"rules_version": 5, "is_resubmission": is_resubmission});
+        let result = json!({"rules_version": 6, "is_resubmission": is_resubmission});
         workspace.assert_result(submission, json!({"results": [result, result]}));
         workspace.assert_result(
             SELL_ORDER,
