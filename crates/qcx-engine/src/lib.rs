@@ -17,6 +17,7 @@ mod controls;
 mod engine;
 mod grants;
 mod ledger;
+mod management_quota;
 mod market;
 mod matching;
 mod metering;
@@ -38,6 +39,7 @@ pub use engine::{
     EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_requests,
     split_into_windows,
 };
+pub use management_quota::MAX_MANAGEMENT_COST;
 pub use metering::{AccountWork, BatchWork, EVENT_WORK, WorkProgress, WorkUnits};
 pub use output::{BatchOutput, EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
 pub use parallel::run_pair;

@@ -1,8 +1,10 @@
 //! Requests that wait for an event number, or for an index of their stream.
 
 use crate::collections::PagedVec;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::request::Request;
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::stream::StreamPosition;
 use qcx_protocol::{AccountId, Digest, OrderNumber, RequestPart, Signature, Timestamp, codec};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,6 +18,9 @@ const MAX_ACCOUNT_BYTES: usize = 4 << 20;
 const MAX_SHARD_BYTES: usize = 16 << 20;
 /// What an account may hold even when other accounts have used up `MAX_SHARD_BYTES`.
 const GUARANTEED_ACCOUNT_BYTES: usize = 4 << 10;
+/// With `Capability::ResultLimits`. All waiting events can produce their records in one batch, and
+/// a record needs this much memory even for an event of 3 bytes.
+const MIN_BYTES_PER_EVENT: usize = 128;
 
 pub(crate) type NumberSpace = (AccountId, Authorizer);
 pub(crate) type Predecessor = (NumberSpace, Dependency);
@@ -37,9 +42,36 @@ pub(crate) fn get_predecessor(request: &Request) -> Option<Predecessor> {
     Some(((request.account, first_event.get_authorizer()), dependency))
 }
 
-/// The size that `request` would have with a signature of its own.
-fn compute_size(request: &Request) -> usize {
-    size_of::<Signature>() + codec::encode(request).len()
+/// The size of one request or of several. It does not depend on the rules version.
+#[derive(Clone, Copy, Default)]
+struct WaitingSize {
+    byte_count: usize,
+    event_count: usize,
+}
+
+impl WaitingSize {
+    /// Counts the bytes that `request` would have with a signature of its own.
+    fn from_request(request: &Request) -> Self {
+        let byte_count = size_of::<Signature>() + codec::encode(request).len();
+        Self { byte_count, event_count: request.events.len() }
+    }
+
+    fn add_size(&mut self, other: Self) {
+        self.byte_count += other.byte_count;
+        self.event_count += other.event_count;
+    }
+
+    fn subtract_size(&mut self, other: Self) {
+        self.byte_count -= other.byte_count;
+        self.event_count -= other.event_count;
+    }
+
+    fn can_add_size(mut self, other: Self, max_bytes: usize, rules: RulesVersion) -> bool {
+        self.add_size(other);
+        self.byte_count <= max_bytes
+            && (self.event_count * MIN_BYTES_PER_EVENT <= max_bytes
+                || !rules.has_capability(Capability::ResultLimits))
+    }
 }
 
 #[derive(Clone)]
@@ -83,8 +115,8 @@ pub(crate) struct WaitingRequests {
     by_predecessor: BTreeMap<(Predecessor, u64), u32>,
     by_deadline: BTreeMap<(Timestamp, u64), u32>,
     digests: BTreeSet<Digest>,
-    account_bytes: BTreeMap<NumberSpace, usize>,
-    total_bytes: usize,
+    account_sizes: BTreeMap<NumberSpace, WaitingSize>,
+    total_size: WaitingSize,
 }
 
 impl WaitingRequests {
@@ -110,14 +142,16 @@ impl WaitingRequests {
         space: NumberSpace,
         request: &RequestPart,
         time: Timestamp,
+        rules: RulesVersion,
     ) -> bool {
         if self.digests.contains(&request.digest()) {
             return true;
         }
-        let size = compute_size(request);
-        let is_shard_full = self.total_bytes + size > MAX_SHARD_BYTES;
+        let size = WaitingSize::from_request(request);
+        let is_shard_full = !self.total_size.can_add_size(size, MAX_SHARD_BYTES, rules);
         let limit = if is_shard_full { GUARANTEED_ACCOUNT_BYTES } else { MAX_ACCOUNT_BYTES };
-        if self.account_bytes.get(&space).unwrap_or(&0) + size > limit {
+        let account_size = self.account_sizes.get(&space).copied().unwrap_or_default();
+        if !account_size.can_add_size(size, limit, rules) {
             return false;
         }
         self.insert(Arc::new(request.clone()), request.expires_at.min(time + WAIT_TIMEOUT));
@@ -132,9 +166,9 @@ impl WaitingRequests {
         self.by_predecessor.insert((predecessor, arrival_index), slot);
         self.by_deadline.insert((deadline, arrival_index), slot);
         self.digests.insert(request.digest());
-        let size = compute_size(&request);
-        *self.account_bytes.entry(predecessor.0).or_default() += size;
-        self.total_bytes += size;
+        let size = WaitingSize::from_request(&request);
+        self.account_sizes.entry(predecessor.0).or_default().add_size(size);
+        self.total_size.add_size(size);
         self.slots.0[slot] = Some(WaitingRequest { arrival_index, deadline, request });
     }
 
@@ -146,11 +180,12 @@ impl WaitingRequests {
         self.by_predecessor.remove(&(predecessor, arrival_index));
         self.by_deadline.remove(&(deadline, arrival_index));
         self.digests.remove(&request.digest());
-        self.total_bytes -= compute_size(&request);
-        let account_bytes = self.account_bytes.entry(predecessor.0).or_default();
-        *account_bytes -= compute_size(&request);
-        if *account_bytes == 0 {
-            self.account_bytes.remove(&predecessor.0);
+        let size = WaitingSize::from_request(&request);
+        self.total_size.subtract_size(size);
+        let account_size = self.account_sizes.entry(predecessor.0).or_default();
+        account_size.subtract_size(size);
+        if account_size.byte_count == 0 {
+            self.account_sizes.remove(&predecessor.0);
         }
         request
     }

@@ -1,7 +1,7 @@
 //! What each rules version adds. Code asks for a capability and never compares versions.
 
 use crate::event::{Action, Event};
-use crate::rules::RulesVersion::{self, V1, V2, V3, V4, V5};
+use crate::rules::RulesVersion::{self, V1, V2, V3, V4, V5, V6};
 
 /// A behavior that a shard has from one rules version on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +66,8 @@ pub enum Capability {
     Stops,
     /// An account can have the tier of `crate::fees`.
     FeeTiers,
+    /// A batch has a limited cost of management events per account, and a shard of waiting events.
+    ResultLimits,
 }
 
 impl Capability {
@@ -99,6 +101,7 @@ impl Capability {
             | Self::Stops
             | Self::FeeTiers
             | Self::PairNameReservation => V5,
+            Self::ResultLimits => V6,
         }
     }
 }

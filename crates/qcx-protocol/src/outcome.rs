@@ -209,7 +209,9 @@ pub enum SkipCause {
     Unauthorized,
     #[error("the event named by `after` did not execute before the deadline")]
     PredecessorMissing,
-    #[error("too many requests of the account are waiting for their predecessors")]
+    #[error(
+        "too many events of the account are waiting for their predecessors, or are in this block"
+    )]
     TooManyWaiting,
     #[error("the account has used too many numbers that are future Unix times in microseconds")]
     TooManyFutureNumbers,

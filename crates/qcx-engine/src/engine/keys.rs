@@ -22,7 +22,8 @@ impl ShardEngine {
                 is_added: true,
             })
         });
-        account_keys.chain([self.describe_authorities(), KeyChange::Rules(self.rules_version())])
+        let rules = KeyChange::Rules { shard: self.shard, version: self.rules_version() };
+        account_keys.chain([self.describe_authorities(), rules])
     }
 
     /// Supersedes every `Action::SetOwnerKey` that was proposed before `proposed_at`.

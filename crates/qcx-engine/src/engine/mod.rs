@@ -29,6 +29,7 @@ use crate::book::Books;
 use crate::collections::SlotIndex;
 use crate::controls::ShardControlState;
 use crate::ledger::Ledger;
+use crate::management_quota::ManagementQuotas;
 use crate::market::Markets;
 use crate::metering::{BatchWork, ScanState, WorkMeter, WorkProgress};
 use crate::output::{BatchHeader, BatchOutput};
@@ -92,6 +93,7 @@ pub struct ShardEngine {
     /// It is set from the end of an order's matching until `annotate_outcome`.
     is_remainder_cancelled_by_band: bool,
     meter: WorkMeter,
+    management_quotas: ManagementQuotas,
     is_frozen: bool,
     /// The group that runs this engine. It is not part of a snapshot.
     host_group: GroupId,
@@ -152,6 +154,7 @@ impl ShardEngine {
             output: BatchOutput::default(),
             is_remainder_cancelled_by_band: false,
             meter: WorkMeter::default(),
+            management_quotas: ManagementQuotas::default(),
         }
     }
 
@@ -228,6 +231,7 @@ impl ShardEngine {
         self.is_frozen = self.has_left_host_group();
         self.books.remove_expired_indexes(self.sequence);
         self.output.account_work = self.meter.finish_batch();
+        self.management_quotas = ManagementQuotas::default();
         let time = self.has_capability(Capability::ExecutionTime).then_some(self.time);
         let header =
             BatchHeader { shard: self.shard, time, market_feed_index: self.market_feed_index };
@@ -287,7 +291,7 @@ impl ShardEngine {
             self.missing_rules.get_or_insert(number);
             return Ok(Outcome::Applied);
         };
-        self.output.key_changes.push(KeyChange::Rules(version));
+        self.output.key_changes.push(KeyChange::Rules { shard: self.shard, version });
         if !self.has_capability(Capability::NumberZones) {
             for index in 0..self.accounts.len() {
                 self.accounts[index].partition_numbers();

@@ -289,7 +289,7 @@ impl ShardEngine {
             || first_event.get_standalone_tag().is_some()
         {
             self.skip_events(context, SkipCause::PredecessorMissing);
-        } else if !self.waiting.try_insert(space, request, self.time) {
+        } else if !self.waiting.try_insert(space, request, self.time, self.rules_version) {
             self.skip_events(context, SkipCause::TooManyWaiting);
         }
     }
@@ -316,6 +316,12 @@ impl ShardEngine {
         let mut last_executed = None;
         for event in &request.events {
             let mut cause = self.find_skip_cause(&mut context, event);
+            let authorizer = event.get_authorizer();
+            let is_management = authorizer == Authorizer::AccountManagement;
+            if is_management && self.is_management_quota_exhausted(&context) {
+                // Clients send the event again after this cause, and take an unknown one as final.
+                cause.get_or_insert(SkipCause::TooManyWaiting);
+            }
             if !event.envelope.is_empty() {
                 cause = self.apply_dependencies(request, event, cause, last_executed, ready);
             }
@@ -330,7 +336,9 @@ impl ShardEngine {
                 continue;
             }
             last_executed = Some(event.number);
-            let authorizer = event.get_authorizer();
+            if is_management {
+                self.charge_management_event(request, account);
+            }
             let is_unused = self.accounts[account].use_number(
                 authorizer,
                 event.number,
@@ -345,6 +353,22 @@ impl ShardEngine {
             let used = ((request.account, authorizer), Dependency::Number(event.number));
             self.waiting.dequeue_successors(used, ready);
         }
+    }
+
+    fn is_management_quota_exhausted(&self, context: &RequestContext) -> bool {
+        self.has_capability(Capability::ResultLimits)
+            && context.account.is_some_and(|index| {
+                let is_owner = self.accounts[index].is_owner(&context.request.key);
+                self.management_quotas.is_exhausted((index, is_owner))
+            })
+    }
+
+    /// Attributed work is not replicated, so admission charges the cost under all rules versions.
+    fn charge_management_event(&mut self, request: &Request, index: AccountIndex) {
+        let account = &self.accounts[index];
+        let cost = 1 + account.api_keys().len() as u64;
+        self.management_quotas.add_cost((index, account.is_owner(&request.key)), cost);
+        self.meter.attribute_work(request.account, cost * EVENT_WORK);
     }
 
     /// Returns the final skip cause of `event`, which has `cause` regardless of earlier events, and
@@ -365,7 +389,7 @@ impl ShardEngine {
         });
         let find_in_stream = || self.streams.get_last_executed(space, position?.stream);
         match (cause, event.envelope.predecessor) {
-            (Some(Unauthorized | Duplicate), _) => {}
+            (Some(Unauthorized | Duplicate | TooManyWaiting), _) => {}
             _ if is_early => cause = Some(PredecessorMissing),
             (_, Some(expected)) if last_executed.or_else(find_in_stream) != Some(expected) => {
                 cause = Some(PredecessorSkipped);
@@ -379,7 +403,7 @@ impl ShardEngine {
         // With approvals, a key without the event's scope can get `Duplicate`.
         if let Some(position) = position
             && !is_early
-            && !matches!(cause, Some(Unauthorized | TooManyFutureNumbers))
+            && !matches!(cause, Some(Unauthorized | TooManyFutureNumbers | TooManyWaiting))
             && request.approvals.is_empty()
         {
             let executed = cause.is_none().then_some(event.number);

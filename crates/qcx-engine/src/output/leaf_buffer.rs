@@ -28,7 +28,7 @@ pub struct EncodedLeaf<'a> {
 pub enum KeyChange {
     Account { account: AccountId, key: PublicKey, is_added: bool },
     Authorities { shard: ShardId, authorities: Arc<Authorities> },
-    Rules(RulesVersion),
+    Rules { shard: ShardId, version: RulesVersion },
 }
 
 /// The leaf that holds an event's `Record::Executed`. History indexes it without decoding the leaf.

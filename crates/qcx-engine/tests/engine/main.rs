@@ -16,6 +16,7 @@ mod reference;
 mod reference_transfers;
 mod released_envelopes;
 mod requests;
+mod result_sizes;
 mod shard_move;
 mod state;
 mod stops;

@@ -14,11 +14,13 @@ use crate::ConnectionId;
 use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
 use qcx_engine::EVENT_WORK;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::controls::Authorities;
-use qcx_protocol::event::{Action, Event};
+use qcx_protocol::event::{Action, Authorizer, Event, MAX_API_KEYS};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::sealing::{Seal, SealState, is_epoch_accepted};
 use qcx_protocol::{
     AccountId, Committee, CommitteeChain, GroupId, OPERATOR_COUNT, PublicKey, RequestClass,
@@ -112,6 +114,8 @@ pub struct Admission {
     pub committees: Arc<CommitteeChain>,
     /// Indexed by shard.
     authorities: Vec<Arc<Authorities>>,
+    /// Indexed by shard.
+    rules_versions: Vec<RulesVersion>,
     groups: HashMap<GroupId, GroupAdmission>,
     pub routes: Routes,
     pub senders: Senders,
@@ -132,6 +136,10 @@ impl Admission {
                 context.genesis.shard_groups.len(),
             )
             .collect(),
+            rules_versions: vec![
+                context.genesis.get_initial_rules();
+                context.genesis.shard_groups.len()
+            ],
             groups: context
                 .groups
                 .iter()
@@ -177,7 +185,10 @@ impl Admission {
                     self.authorities[usize::from(shard.0)] = authorities.clone();
                     continue;
                 }
-                KeyChange::Rules(_) => continue,
+                KeyChange::Rules { shard, version } => {
+                    self.rules_versions[usize::from(shard.0)] = version;
+                    continue;
+                }
             };
             if !is_added && let Some(slot) = self.senders.find_account(account) {
                 self.senders.get_account_mut(slot).authorization.clear();
@@ -307,6 +318,25 @@ impl Admission {
         approver_count >= authority.threshold.into() && approver_count == request.approvals.len()
     }
 
+    /// Returns the tokens for the largest results of the management events that no shard limits.
+    /// `record_batch` charges too late for those, because one batch can hold a whole burst.
+    fn compute_result_cost(&self, request: &SignedRequest) -> u64 {
+        if request.class() == RequestClass::Cancellation || !request.is_readable() {
+            return 0;
+        }
+        let mut event_count = 0;
+        for (index, summary) in request.iter_part_summaries().enumerate() {
+            let rules = self.rules_versions[usize::from(summary.shard.0)];
+            if !rules.has_capability(Capability::ResultLimits) {
+                let is_management =
+                    |event: &&Event| event.get_authorizer() == Authorizer::AccountManagement;
+                event_count +=
+                    request.decode_part(index).events.iter().filter(is_management).count();
+            }
+        }
+        (event_count * MAX_API_KEYS) as u64
+    }
+
     /// Applies the rate limit and load shedding, and charges `sender` if the request is admitted.
     pub fn admit_request(
         &mut self,
@@ -315,9 +345,10 @@ impl Admission {
         sender: Sender,
         now: Timestamp,
     ) -> Result<Rank, RefusalCause> {
+        let cost = compute_cost(request);
+        let token_count = cost + self.compute_result_cost(request);
         let state = self.groups.get_mut(&group).ok_or(RefusalCause::UnknownShard)?;
         let usage = self.senders.get_usage_mut(sender);
-        let cost = compute_cost(request);
         let is_account = matches!(sender, Sender::Account(_));
         let is_cancellation = is_account && request.class() == RequestClass::Cancellation;
         let class = if is_cancellation { &mut usage.cancellations } else { &mut usage.orders };
@@ -336,7 +367,7 @@ impl Admission {
         let limit = sender.get_limit(&self.config);
         let may_scan = || usage.scan_bucket.has_tokens(0, REJECTED_SCAN_LIMIT, now);
         // A request that costs more than the burst needs a full bucket, and leaves a deficit.
-        if !(usage.bucket.has_tokens(cost.min(limit.burst.max(1)), limit, now)
+        if !(usage.bucket.has_tokens(token_count.min(limit.burst.max(1)), limit, now)
             && (is_cancellation || may_scan()))
         {
             return Err(RefusalCause::RateLimited);
@@ -364,7 +395,7 @@ impl Admission {
             class.admitted.record_events(cost, now);
         }
 
-        usage.bucket.consume_tokens(cost, limit, now);
+        usage.bucket.consume_tokens(token_count, limit, now);
         if state.is_disk_full {
             disk_bucket.consume_tokens(cost, disk_limit, now);
         }

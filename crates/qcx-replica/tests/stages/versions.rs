@@ -34,6 +34,11 @@ fn replica_stops_before_it_signs_a_block_that_activates_rules_that_it_lacks() {
     assert!(!replica.effects.iter().any(is_batch));
 }
 
+fn notify_rules(harness: &mut FrontendHarness, version: RulesVersion) {
+    let changes = [KeyChange::Rules { shard: ShardId(0), version }].into();
+    harness.send_notice(0, FrontendNotice::Keys { changes, is_complete: false });
+}
+
 fn create_earlier_frontend() -> FrontendHarness {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let genesis = Genesis { format_version: 4, ..Genesis::clone(&harness.venue.genesis) }.into();
@@ -80,10 +85,6 @@ fn client_of_protocol_1_trades_until_the_activation_and_is_then_told_to_upgrade(
         harness.poll_effects()[..],
         [Effect::SendToClient(_, NodeMessage::Versions(NodeVersions::OWN))]
     ));
-    let notify_rules = |harness: &mut FrontendHarness, version| {
-        let changes = [KeyChange::Rules(version)].into();
-        harness.send_notice(0, FrontendNotice::Keys { changes, is_complete: false });
-    };
     notify_rules(&mut harness, RulesVersion::V4);
     let legacy_order = sign_legacy_order(&mut harness);
     assert_eq!(harness.submit_requests(earlier, &[legacy_order]), [Ok(())]);
@@ -103,4 +104,25 @@ fn client_of_protocol_1_trades_until_the_activation_and_is_then_told_to_upgrade(
     let legacy_order = sign_legacy_order(&mut harness);
     harness.queue_requests(connection, &[legacy_order]);
     assert_told_to_upgrade(&harness.poll_effects(), connection);
+}
+
+#[test]
+fn management_events_cost_their_largest_results_until_the_shard_limits_those() {
+    let transfer =
+        Action::TransferOut { destination: ShardId(1), asset: AssetId(0), amount: Amount(1) };
+    for (version, action, expected_count) in [
+        (RulesVersion::V5, Action::AuthorizeEntry(ShardId(1)), 2),
+        (RulesVersion::V5, transfer, 2),
+        (RulesVersion::V5, create_place(), 10),
+        (RulesVersion::V6, Action::AuthorizeEntry(ShardId(1)), 10),
+    ] {
+        let account_limit = RateLimit { per_second: 1, burst: 2 * 65 * 256 };
+        let mut harness =
+            FrontendHarness::new(FrontendConfig { account_limit, ..Default::default() });
+        notify_rules(&mut harness, version);
+        let connection = harness.connect_registered_account(1);
+        let requests = [(); 10].map(|()| harness.sign_actions(0, 1, vec![action.clone(); 256]));
+        let verdicts = harness.submit_requests(connection, &requests);
+        assert_eq!(verdicts.iter().flatten().count(), expected_count, "{version:?}, {action:?}");
+    }
 }

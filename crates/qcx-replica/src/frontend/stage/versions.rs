@@ -23,7 +23,7 @@ impl Frontend {
     /// otherwise go on submitting orders whose outcomes they never learn.
     pub(super) fn apply_rules_changes(&mut self, changes: &[KeyChange], outbox: &mut Outbox) {
         let versions = changes.iter().filter_map(|change| match *change {
-            KeyChange::Rules(rules) => Some(get_min_protocol_version(rules)),
+            KeyChange::Rules { version, .. } => Some(get_min_protocol_version(version)),
             KeyChange::Account { .. } | KeyChange::Authorities { .. } => None,
         });
         let Some(min_version) = versions.max().filter(|&max| max > self.min_protocol_version)
