@@ -15,6 +15,7 @@ pub(crate) struct NodeIdentity {
     pub genesis: Arc<Genesis>,
     pub cluster_id: Digest,
     pub committees: SharedCommittees,
+    pub peer_rules: qcx_replica::frontend::PeerRules,
     /// In a follower, a seat that it does not follow.
     pub operator: OperatorId,
     pub follower: Option<FollowerIdentity>,
@@ -123,6 +124,7 @@ impl NodeIdentity {
             genesis,
             cluster_id,
             committees,
+            peer_rules: Default::default(),
             operator,
             follower,
             groups,
@@ -252,6 +254,7 @@ impl NodeIdentity {
             follower: self.follower.as_ref().map(|follower| follower.tls_key),
             definitions: self.definitions.clone(),
             committees: self.committees.clone(),
+            peer_rules: self.peer_rules.clone(),
         }
     }
 }

@@ -50,6 +50,12 @@ impl RulesVersion {
         Self::ALL.iter().copied().find(|version| version.to_number() == number)
     }
 
+    /// The latest version that a shard under these rules activates. No release may raise it: a node
+    /// rejects a later version although it cannot know whether some release has that.
+    pub fn get_max_successor(self) -> RulesNumber {
+        RulesNumber(self.max(Self::V5).to_number() + 1)
+    }
+
     pub const fn to_number(self) -> u32 {
         self as u32 + 1
     }

@@ -44,7 +44,13 @@ impl Simulation {
             Ok(replica) => replica,
             Err(error) => return self.halt_node(index, &error.to_string()),
         };
+        let peer_rules = qcx_replica::frontend::PeerRules::default();
+        for peer in node.context.operator.peers() {
+            let latest = qcx_protocol::rules::RulesVersion::LATEST.into();
+            peer_rules.record_report(&[node.context.group], peer, latest);
+        }
         let frontend_context = FrontendContext {
+            peer_rules,
             follower: None,
             genesis: node.context.genesis.clone(),
             cluster_id: node.context.cluster_id,

@@ -287,6 +287,8 @@ impl ShardEngine {
 
     fn activate_rules(&mut self, number: RulesNumber) -> ActionResult {
         reject_if(number <= self.rules_version().into(), RejectReason::RulesAlreadyActive)?;
+        let is_too_late = number > self.rules_version().get_max_successor();
+        reject_if(is_too_late, RejectReason::UnsupportedAction)?;
         let Some(version) = RulesVersion::from_number(number.0) else {
             self.missing_rules.get_or_insert(number);
             return Ok(Outcome::Applied);

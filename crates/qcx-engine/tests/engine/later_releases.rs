@@ -113,3 +113,15 @@ fn snapshot_of_later_rules_names_their_version() {
     let error = ShardSnapshot::decode(&shard.venue, &bytes).unwrap_err();
     assert_eq!(error, qcx_engine::SnapshotError::MissingRules(expected));
 }
+
+#[test]
+fn activation_that_skips_a_version_after_5_is_rejected_and_leaves_the_engine_valid() {
+    for format_version in 1..=RulesVersion::LATEST.to_number() {
+        let mut shard = TestShard::new(&Genesis { format_version, ..GENESIS.clone() }, 0);
+        for version in [format_version.max(5) + 2, 99, u32::MAX].map(RulesNumber) {
+            let action = Action::ActivateRules { version };
+            shard.assert_rejected(A, action, RejectReason::UnsupportedAction);
+        }
+        assert_eq!(shard.engine.missing_rules(), None);
+    }
+}

@@ -48,8 +48,9 @@ impl PeerVersions {
         latest_rules_version: RulesNumber(RulesVersion::LATEST.to_number()),
     };
 
-    pub fn log_peer(self, peer: OperatorId, lane: Lane) {
+    pub fn record_peer(self, shared: &Shared, groups: &[GroupId], peer: OperatorId, lane: Lane) {
         let Self { latest_protocol_version, latest_rules_version, .. } = self;
+        shared.identity.peer_rules.record_report(groups, peer, latest_rules_version);
         let (lane, peer) = (lane.name(), peer.index());
         tracing::info!(lane, peer, latest_protocol_version, %latest_rules_version, "peer versions");
     }
@@ -182,12 +183,13 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
         let Some(handle) = offered.iter().find_map(|&group| self.shared.find_group(group)) else {
             return Err(refuse("only groups that this node does not host".into()));
         };
-        if let Remote::Peer(peer, lane) = remote {
-            versions.log_peer(peer, lane);
-        }
         let channel = &self.shared.channels[handle.channel_index];
         let groups = channel.groups.iter().copied().filter(|group| offered.contains(group));
-        Ok(Some((channel, remote, groups.collect())))
+        let groups = Vec::from_iter(groups);
+        if let Remote::Peer(peer, lane) = remote {
+            versions.record_peer(self.shared, &groups, peer, lane);
+        }
+        Ok(Some((channel, remote, groups)))
     }
 
     fn update_tls(&mut self, tls: &mut TlsAcceptor) {

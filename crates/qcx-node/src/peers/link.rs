@@ -284,7 +284,7 @@ impl<'a> Link<'a> {
                 if is_first {
                     let accepted: Vec<GroupId> = if is_group_list {
                         let (versions, groups) = PeerVersions::decode_first_frame(frame)?;
-                        versions.log_peer(self.peer, self.lane);
+                        versions.record_peer(self.shared, &self.groups, self.peer, self.lane);
                         groups
                     } else {
                         self.groups.clone()

@@ -276,6 +276,8 @@ impl ReferenceShard {
                     version > self.rules_version.into(),
                     RejectReason::RulesAlreadyActive,
                 )?;
+                let max_version = self.rules_version.to_number().max(5) + 1;
+                require_that(version.0 <= max_version, RejectReason::UnsupportedAction)?;
                 // A later release applies a version that this one lacks. The matcher then goes on
                 // with its latest rules, so the checker reports any result that the version changes.
                 self.rules_version =

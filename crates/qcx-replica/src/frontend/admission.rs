@@ -9,7 +9,7 @@ use super::routes::Routes;
 use super::senders::{GroupBit, Sender, Senders};
 use super::sessions::Sessions;
 use super::shedding::{CANCELLATION_WEIGHT, compute_cancellation_allowance, hash_to_unit_interval};
-use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
+use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, PeerRules, RateLimit};
 use crate::ConnectionId;
 use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
@@ -116,6 +116,7 @@ pub struct Admission {
     authorities: Vec<Arc<Authorities>>,
     /// Indexed by shard.
     rules_versions: Vec<RulesVersion>,
+    peer_rules: PeerRules,
     groups: HashMap<GroupId, GroupAdmission>,
     pub routes: Routes,
     pub senders: Senders,
@@ -140,6 +141,7 @@ impl Admission {
                 context.genesis.get_initial_rules();
                 context.genesis.shard_groups.len()
             ],
+            peer_rules: context.peer_rules.clone(),
             groups: context
                 .groups
                 .iter()
@@ -269,6 +271,9 @@ impl Admission {
         {
             return Err(RefusalCause::Unavailable);
         }
+        if self.has_unsupported_activation(group, request) {
+            return Err(RefusalCause::Unavailable);
+        }
         if !state.load.is_accepting {
             let is_full = state.effective_backlog >= self.config.shedding_backlog_events;
             return Err(if is_full { RefusalCause::Overloaded } else { RefusalCause::Unavailable });
@@ -298,6 +303,19 @@ impl Admission {
             Sender::Anonymous
         };
         Ok((group, sender))
+    }
+
+    /// Whether `request` activates rules that would leave `group` without a quorum. A request with
+    /// approvals is never sealed.
+    fn has_unsupported_activation(&self, group: GroupId, request: &SignedRequest) -> bool {
+        request.class() == RequestClass::Authenticated
+            && request.decode_parts().any(|part| {
+                let active = self.rules_versions[usize::from(part.shard.0)].into();
+                part.events.iter().any(|event| {
+                    matches!(event.action, Action::ActivateRules { version }
+                        if version > active && !self.peer_rules.has_quorum(group, version))
+                })
+            })
     }
 
     /// Returns no key unless `group` is an added group that waits for its shards.

@@ -24,6 +24,7 @@ pub struct FrontendContext {
     /// Of those that are added groups, in ascending order.
     pub definitions: Vec<Arc<GroupDefinition>>,
     pub committees: SharedCommittees,
+    pub peer_rules: super::PeerRules,
     /// Present if the node is a follower.
     pub follower: Option<crate::follower::FollowerId>,
 }

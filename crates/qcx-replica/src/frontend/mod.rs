@@ -7,6 +7,7 @@ mod deferral;
 mod delivery;
 mod interface;
 mod overload;
+mod peer_rules;
 mod rate;
 mod routes;
 mod senders;
@@ -17,6 +18,7 @@ mod verifier;
 
 pub use config::FrontendConfig;
 pub use interface::*;
+pub use peer_rules::PeerRules;
 pub use qcx_engine::KeyChange;
 pub use qcx_protocol::rate_limit::RateLimit;
 pub use stage::Frontend;

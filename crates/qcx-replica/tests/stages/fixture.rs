@@ -48,6 +48,7 @@ impl TestVenue {
             groups: self.genesis.list_groups(),
             definitions: Vec::new(),
             committees: self.create_replica_context(0).committees,
+            peer_rules: Default::default(),
         }
     }
 

@@ -126,3 +126,36 @@ fn management_events_cost_their_largest_results_until_the_shard_limits_those() {
         assert_eq!(verdicts.iter().flatten().count(), expected_count, "{version:?}, {action:?}");
     }
 }
+
+#[test]
+fn activation_is_admitted_only_if_a_quorum_with_this_node_has_its_version() {
+    let latest = RulesVersion::LATEST.to_number();
+    for (version, peer_versions, is_admitted) in [
+        (6, &[6, 6, 5][..], true),
+        (6, &[6, 6], true),
+        (6, &[6, 5, 5], false),
+        (6, &[6], false),
+        (latest + 1, &[latest + 1; 3], false),
+        (99, &[latest; 3], false),
+        // The shard rejects it, which revokes a proposal.
+        (1, &[], true),
+    ] {
+        let mut harness = FrontendHarness::new(FrontendConfig::default());
+        let context = harness.venue.create_frontend_context();
+        for (peer, &number) in context.operator.peers().into_iter().zip(peer_versions) {
+            context.peer_rules.record_report(&[GroupId(0)], peer, RulesNumber(number));
+            context.peer_rules.record_report(&[GroupId(1)], peer, RulesNumber(latest));
+        }
+        harness.frontend = Frontend::new(context, FrontendConfig::default(), [1; 32]);
+        harness.set_backlog(0, 0);
+        notify_rules(&mut harness, RulesVersion::V5);
+        let request =
+            create_request(0, 0, 1, [Action::ActivateRules { version: RulesNumber(version) }]);
+        let request =
+            harness.venue.sign_approved_request(request, "administrator", &derive_account_key(0));
+        let (connection, _) = harness.open_connection();
+        let expected = if is_admitted { Ok(()) } else { Err(message::RefusalCause::Unavailable) };
+        let verdicts = harness.submit_requests(connection, &[request]);
+        assert_eq!(verdicts, [expected], "version {version}, peers {peer_versions:?}");
+    }
+}
