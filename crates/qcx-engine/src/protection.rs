@@ -28,6 +28,19 @@ impl ProtectionState {
         Self { protection, ..Self::default() }
     }
 
+    /// Returns the state of a successor of the pair. `convert_price` returns a positive price.
+    pub fn convert_prices(&self, convert_price: impl Fn(u64) -> u64) -> Self {
+        if self.last_price == 0 {
+            return Self::new(self.protection);
+        }
+        Self {
+            last_price: convert_price(self.last_price),
+            last_trade_time: self.last_trade_time,
+            closing_prices: self.closing_prices.map(convert_price),
+            ..Self::new(self.protection)
+        }
+    }
+
     /// The steps that have ended between the last trade and `time`, up to `STEP_COUNT`.
     #[inline]
     fn count_elapsed_steps(&self, time: Timestamp) -> usize {

@@ -68,6 +68,8 @@ pub enum Capability {
     FeeTiers,
     /// A batch has a limited cost of management events per account, and a shard of waiting events.
     ResultLimits,
+    /// A change of the tick size converts the recent prices of the dynamic band, instead of dropping them.
+    TickChangeKeepsPrices,
 }
 
 impl Capability {
@@ -101,7 +103,7 @@ impl Capability {
             | Self::Stops
             | Self::FeeTiers
             | Self::PairNameReservation => V5,
-            Self::ResultLimits => V6,
+            Self::ResultLimits | Self::TickChangeKeepsPrices => V6,
         }
     }
 }

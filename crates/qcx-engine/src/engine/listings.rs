@@ -27,6 +27,19 @@ impl ShardEngine {
         PriceBand { min: Price(min), max: Price(max) }
     }
 
+    /// Rounds each recent price of `market` down to a multiple of `new_tick`, within the valid prices.
+    fn convert_protection(&self, market: MarketIndex, new_tick: Amount) -> ProtectionState {
+        let state = self.get_protection(market);
+        if !self.has_capability(Capability::TickChangeKeepsPrices) {
+            return ProtectionState::new(state.protection);
+        }
+        let old_tick = self.markets.catalog().listings[usize::from(market)].market.tick_size;
+        state.convert_prices(|price| {
+            let (floor, _) = WideAmount::from_steps(old_tick, price).round_to_steps(new_tick);
+            floor.unwrap_or(u64::MAX).max(1)
+        })
+    }
+
     pub(super) fn find_listed_market(&self, pair: PairId) -> Result<MarketIndex, RejectReason> {
         reject_if(self.controls.delisted_pairs.contains(&pair), RejectReason::PairDelisted)?;
         self.markets.find_pair(pair).ok_or(RejectReason::UnknownPair)
@@ -51,15 +64,15 @@ impl ShardEngine {
         let is_name_reusable = |pair| delisted_pairs.contains(&pair) || Some(pair) == predecessor;
         self.markets.add_pair(&self.venue, self.shard, market, rules, is_name_reusable)?;
         self.books.levels.add_market();
-        let protection = match predecessor {
+        let state = match predecessor {
             Some(pair) => {
                 let index = self.find_listed_market(pair)?;
                 self.delist_pair(pair)?;
-                self.get_protection(index).protection
+                self.convert_protection(index, market.tick_size)
             }
-            None => self.venue.genesis.get_initial_protection(market.pair),
+            None => ProtectionState::new(self.venue.genesis.get_initial_protection(market.pair)),
         };
-        self.protections.push(ProtectionState::new(protection));
+        self.protections.push(state);
         // A name's last status is that of its latest listing.
         self.publish_status((self.protections.len() - 1) as MarketIndex);
         Ok(Outcome::Applied)

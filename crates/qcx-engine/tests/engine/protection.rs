@@ -20,8 +20,13 @@ fn execute_trade(shard: &mut TestShard, price: u64) {
 
 /// The pair has a band of 10%, and has traded at 100.
 fn create_banded_shard() -> TestShard {
+    create_banded_shard_of_version(GENESIS.format_version)
+}
+
+fn create_banded_shard_of_version(format_version: u32) -> TestShard {
     let dynamic_bands = Some(InitialBands { default_ppm: 100_000, exceptions: Vec::new() });
-    let mut shard = TestShard::new(&Genesis { dynamic_bands, ..GENESIS.clone() }, 0);
+    let mut shard =
+        TestShard::new(&Genesis { format_version, dynamic_bands, ..GENESIS.clone() }, 0);
     for account in [A, B, C] {
         shard.register_account(account, &[(QUOTE, 10_000_000), (BASE, 10_000_000)]);
     }
@@ -169,5 +174,26 @@ fn market_feed_has_each_status_of_one_block() {
         expected.map(|(pair, status, mode)| PairStatus { pair, status, mode })
     );
     assert_eq!(shard.get_catalog().protections[1].protection.band_ppm, 100_000);
-    assert_eq!(get_band(&shard, 1), None);
+    assert_eq!(get_band(&shard, 1), Some((45, 55)));
+}
+
+#[test]
+fn change_of_the_tick_size_keeps_the_band_from_rules_version_6() {
+    let one = Amount::ONE.0;
+    for (format_version, tick_size, expected) in [
+        (5, 2 * one, None),
+        (6, 2 * one, Some((45, 55))),
+        (6, 3 * one, Some((30, 36))),
+        (6, 1000 * one, Some((1, 2))),
+    ] {
+        let mut shard = create_banded_shard_of_version(format_version);
+        let (successor, tick_size) = (PairId(7), Amount(tick_size));
+        shard.assert_applied(A, Action::ChangeTickSize { pair: PAIR, successor, tick_size });
+        assert_eq!(get_band(&shard, 1), expected);
+        if expected.is_some_and(|(min, _)| min > 1) {
+            shard.rest_order(A, Order { pair: successor, ..create_buy(1, 1) });
+            let order = Order { pair: successor, ..create_market_order(Side::Sell, 1) };
+            shard.assert_rejected(B, Action::Place(order), OutsideDynamicBand);
+        }
+    }
 }

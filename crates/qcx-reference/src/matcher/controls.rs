@@ -217,19 +217,25 @@ impl ReferenceShard {
                 if is_clamped { value.min(Amount(u128::MAX).into()) } else { value }
             });
             let get_value = |price: u64| WideAmount::from_steps(tick_size, price);
-            let find_floor = |value| {
-                let bits = (0..u64::BITS).rev().map(|bit| 1 << bit);
-                bits.fold(
-                    0,
-                    |price, bit| if get_value(price | bit) <= value { price | bit } else { price },
-                )
-            };
-            let (floor, max) = (find_floor(min_value), find_floor(max_value));
+            let [floor, max] = [min_value, max_value].map(|value| find_floor(value, tick_size));
             let min = floor.checked_add((get_value(floor) < min_value).into());
             let (min, max) = min.filter(|&min| min <= max).map_or((1, 0), |min| (min, max));
             (band.min, band.max) = (Price(min), Price(max));
         }
+        let old_tick = market.tick_size;
         self.add_pair(&Market { pair: successor, tick_size, ..market.clone() }, rules, Some(pair))?;
+        if self.rules_version >= RulesVersion::V6 {
+            self.copy_recent_prices(pair, successor, |price| {
+                Price(find_floor(WideAmount::from_steps(old_tick, price.0), tick_size).max(1))
+            });
+        }
         self.delist_pair(pair)
     }
+}
+
+/// Returns the largest price in ticks of `tick_size` that does not exceed `value`.
+fn find_floor(value: WideAmount, tick_size: Amount) -> u64 {
+    (0..u64::BITS).rev().map(|bit| 1 << bit).fold(0, |price, bit| {
+        if WideAmount::from_steps(tick_size, price | bit) <= value { price | bit } else { price }
+    })
 }

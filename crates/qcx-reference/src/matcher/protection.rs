@@ -73,6 +73,20 @@ impl ReferenceShard {
         self.recent_prices.insert(pair, recent);
     }
 
+    pub(super) fn copy_recent_prices(
+        &mut self,
+        pair: PairId,
+        successor: PairId,
+        convert_price: impl Fn(Price) -> Price,
+    ) {
+        if let Some(mut recent) = self.recent_prices.get(&pair).cloned() {
+            for price in recent.closing_prices.iter_mut().chain([&mut recent.last_price]) {
+                *price = convert_price(*price);
+            }
+            self.recent_prices.insert(successor, recent);
+        }
+    }
+
     fn compute_band(&self, pair: PairId, prices: &[Price]) -> Option<PriceBand> {
         let band_ppm = u128::from(self.listings[&pair].protection.band_ppm);
         let sum: u128 = prices.iter().map(|price| u128::from(price.0)).sum();
