@@ -70,6 +70,8 @@ pub enum Capability {
     ResultLimits,
     /// A change of the tick size converts the recent prices of the dynamic band, instead of dropping them.
     TickChangeKeepsPrices,
+    /// A `ReturnTransfer` of an unregistered account needs a number from the clock zone on.
+    ReturnNumberZone,
 }
 
 impl Capability {
@@ -103,7 +105,7 @@ impl Capability {
             | Self::Stops
             | Self::FeeTiers
             | Self::PairNameReservation => V5,
-            Self::ResultLimits | Self::TickChangeKeepsPrices => V6,
+            Self::ResultLimits | Self::TickChangeKeepsPrices | Self::ReturnNumberZone => V6,
         }
     }
 }

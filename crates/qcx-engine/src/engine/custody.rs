@@ -5,7 +5,8 @@ use crate::account::AccountIndex;
 use crate::market::is_valid_text;
 use crate::metering::SIGNATURE_WORK;
 use crate::state::TransferChannel;
-use qcx_protocol::event::Event;
+use qcx_protocol::capability::Capability;
+use qcx_protocol::event::{Event, MIN_CLOCK_NUMBER};
 use qcx_protocol::funds::{RecentDebit, TransferId};
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::outcome::{Outcome, RejectReason};
@@ -193,7 +194,8 @@ impl ShardEngine {
         channel.is_some_and(|channel| channel.credited_indexes.contains(transfer_index))
     }
 
-    /// An unregistered account has no key here, and a return can only restore its own escrow.
+    /// An unregistered account has no key here, and a return can only restore its own escrow. Any
+    /// holder of the proof can then sign, so it must not use the low numbers of withdrawals.
     pub(super) fn may_return_transfer(
         &self,
         request: &Request,
@@ -201,10 +203,15 @@ impl ShardEngine {
         proof: &TransferProof,
     ) -> bool {
         let account = self.find_account(request.account).map(|index| &self.accounts[index]);
-        !proof.is_refund()
-            && account.is_none_or(|account| {
-                account.owner_key.is_none() || account.may_cross_shards(&request.key, event)
-            })
+        let may_sign = match account.filter(|account| account.owner_key.is_some()) {
+            Some(account) => account.may_cross_shards(&request.key, event),
+            None => {
+                event.number.0 >= MIN_CLOCK_NUMBER
+                    || !self.has_capability(Capability::ReturnNumberZone)
+            }
+        };
+        may_sign
+            && !proof.is_refund()
             && self.find_signers(proof.source, &proof.certificate, proof.signer_epoch).is_ok_and(
                 |signers| {
                     proof.verify(request.account, self.shard, signers)

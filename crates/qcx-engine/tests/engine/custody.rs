@@ -7,6 +7,7 @@ use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::receipt::{RECEIPT_FORMAT_VERSION, Receipt};
 use qcx_protocol::testing::{append_test_change, sign_as_test_committee};
 use qcx_protocol::transfer::TransferProof;
+use std::sync::Arc;
 
 fn create_deposit(amount: u128) -> Action {
     Action::Deposit { asset: QUOTE, amount: Amount(amount) }
@@ -342,6 +343,15 @@ fn create_return(proof: &TransferProof) -> Action {
     Action::ReturnTransfer(Box::new(proof.clone()))
 }
 
+/// Shard 1, without an account. Its events have numbers of the clock zone.
+fn create_empty_destination(format_version: u32) -> TestShard {
+    let mut shard = TestShard::new(&Genesis { format_version, ..GENESIS.clone() }, 1);
+    shard.committees = Arc::new([Committee::from_genesis(&GENESIS)]);
+    (shard.last_number, shard.time) =
+        (OrderNumber(MIN_CLOCK_NUMBER), Timestamp(MIN_CLOCK_NUMBER * 1000));
+    shard
+}
+
 /// Returns the proof of the refund.
 fn return_transfer(destination: &mut TestShard, proof: &TransferProof) -> TransferProof {
     destination.execute_action(A, create_return(proof));
@@ -350,7 +360,8 @@ fn return_transfer(destination: &mut TestShard, proof: &TransferProof) -> Transf
 
 #[test]
 fn transfer_is_either_credited_or_refunded_once() {
-    let (mut source, mut destination) = (create_shard(0), TestShard::new(&GENESIS, 1));
+    let (mut source, mut destination) =
+        (create_shard(0), create_empty_destination(GENESIS.format_version));
     let [returned, credited] = [100, 10].map(|amount| send_transfer(&mut source, amount, 0));
     let refunds = [(); 2].map(|()| return_transfer(&mut destination, &returned));
     let inflated = TransferProof { amount: Amount(101), ..refunds[0].clone() };
@@ -373,7 +384,8 @@ fn transfer_is_either_credited_or_refunded_once() {
 
 #[test]
 fn return_needs_a_valid_debit_and_the_key_of_a_registered_account() {
-    let (mut source, mut destination) = (create_shard(0), TestShard::new(&GENESIS, 1));
+    let (mut source, mut destination) =
+        (create_shard(0), create_empty_destination(GENESIS.format_version));
     let proof = send_transfer(&mut source, 100, 0);
     let assert_denied = |shard: &mut TestShard, account, signer, action| {
         let result = shard.execute_with_key(account, get_owner_key(signer), action);
@@ -400,6 +412,19 @@ fn return_needs_a_valid_debit_and_the_key_of_a_registered_account() {
     assert_denied(&mut source, A, A, create_return(&refund));
     set_chain(&mut destination, &[0, 1]);
     assert_denied(&mut destination, A, A, create_return(&proof));
+}
+
+#[test]
+fn return_to_an_unregistered_account_leaves_the_low_numbers_from_rules_version_6() {
+    let proof = send_transfer(&mut create_shard(0), 100, 0);
+    for (format_version, number, is_executed) in
+        [(5, 1, true), (6, 1, false), (6, MIN_CLOCK_NUMBER - 1, false), (6, MIN_CLOCK_NUMBER, true)]
+    {
+        let mut shard = create_empty_destination(format_version);
+        shard.last_number = OrderNumber(number - 1);
+        let result = shard.execute_with_key(A, get_owner_key(B), create_return(&proof));
+        assert_eq!(result.err(), (!is_executed).then_some(SkipCause::Unauthorized));
+    }
 }
 
 #[test]

@@ -35,7 +35,8 @@ impl ReferenceShard {
             Action::TransferBack { .. } | Action::NoOperation => return false,
             Action::ReturnTransfer(proof) => {
                 let signer_count = self.verify_proof(request.account, proof).unwrap_or(0);
-                let may_sign = keys.is_none() || may_transfer;
+                let is_number_allowed = has_high_number || self.rules_version < RulesVersion::V6;
+                let may_sign = (keys.is_none() && is_number_allowed) || may_transfer;
                 return may_sign && !proof.is_refund() && signer_count >= WEAK_QUORUM;
             }
             Action::EnterShard(proof) => {
