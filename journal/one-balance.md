@@ -37,7 +37,7 @@ S keeps the *n* of the last proof that it applied, *e*. It applies a proof only 
 - **Disaster recovery.** It retires the signers, so a proof from the lost part enters no shard, and sequence numbers only grow, so new proofs exceed every *e*. If shard 0 loses the record of an entry that S kept, the revocation still
   reaches S, because it also sends `revoke_key` to every shard that has the account. If shard 0 loses a revocation, the grant is back there, like any lost event, but not in a shard that had applied it.
 
-One gap remains during an upgrade. A shard that replaces an owner key by itself under rules version 4 keeps no record of it, so it would accept a proof that shard 0 had issued under version 5 before that replacement. Activate all shards together.
+One gap remains during an upgrade. A shard that replaces an owner key by itself under rules version 4 keeps no record of it, so it would accept a proof that shard 0 had issued under version 5 before that replacement. Rules version 6 [closes it](owner-replacements.md).
 
 ## Totals
 

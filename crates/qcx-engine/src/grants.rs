@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct GrantState {
     /// The API keys that are grants. The shard's own scopes of such a key can differ.
     pub by_key: BTreeMap<PublicKey, Grant>,
-    /// The `proposed_at` of the last `Action::SetOwnerKey`.
+    /// The `proposed_at` of the last `Action::SetOwnerKey`, or the registry's value once the owner has
+    /// entered the shard despite a difference.
     pub owner_replacement: Option<Timestamp>,
     /// Only in the registry. An entry can execute at any later time, so no shard is ever removed.
     pub entered_shards: BTreeSet<ShardId>,

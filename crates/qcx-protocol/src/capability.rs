@@ -72,6 +72,8 @@ pub enum Capability {
     TickChangeKeepsPrices,
     /// A `ReturnTransfer` of an unregistered account needs a number from the clock zone on.
     ReturnNumberZone,
+    /// An entry needs no identical owner replacement. `journal/owner-replacements.md` has the rules.
+    OwnerReplacementOrder,
 }
 
 impl Capability {
@@ -105,7 +107,10 @@ impl Capability {
             | Self::Stops
             | Self::FeeTiers
             | Self::PairNameReservation => V5,
-            Self::ResultLimits | Self::TickChangeKeepsPrices | Self::ReturnNumberZone => V6,
+            Self::ResultLimits
+            | Self::TickChangeKeepsPrices
+            | Self::ReturnNumberZone
+            | Self::OwnerReplacementOrder => V6,
         }
     }
 }

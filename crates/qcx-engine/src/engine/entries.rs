@@ -9,6 +9,7 @@ use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, RegistryKeys};
 use qcx_protocol::event::{Action, ApiKey, Event, MAX_API_KEYS, MIN_CLOCK_NUMBER, Scopes};
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::request::Request;
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, PublicKey, ShardId, Timestamp};
 
 impl Account {
@@ -41,13 +42,41 @@ impl Account {
         })
     }
 
+    /// Whether this shard has replaced the owner key in an event that the registry may have lacked
+    /// when it issued `keys`. That event has revoked all grants.
+    fn has_later_replacement(&self, keys: &RegistryKeys, rules: RulesVersion) -> bool {
+        let replacement = self.grants().and_then(|state| state.owner_replacement);
+        replacement.is_some_and(|proposed_at| {
+            let is_superseded = rules.has_capability(Capability::OwnerReplacementOrder)
+                && keys.owner_proposed_at >= proposed_at.max(Timestamp(1));
+            keys.owner_replacement != replacement && !is_superseded
+        })
+    }
+
+    /// Rules without `Capability::Grants` record only the time of the owner key's last change, which
+    /// can be a registration or a replacement.
+    pub(super) fn assume_owner_replacement(&mut self) {
+        let proposal = self.settings.controls.as_ref().map(|controls| controls.owner_key_proposal);
+        if let Some(proposal) = proposal.filter(|proposal| !proposal.is_unset()) {
+            self.grants_mut().owner_replacement = Some(proposal.get_time());
+        }
+    }
+
     /// Returns the keys to revoke, and each changed grant with the key's scopes in this shard. A
     /// grant from before the last entry can only lose scopes, so a local revocation stays in effect.
-    fn compare_grants(&self, proof: &EntryProof) -> (Vec<PublicKey>, Vec<(Grant, Scopes)>) {
+    /// After a later replacement, that holds for every grant of `proof`.
+    fn compare_grants(
+        &self,
+        proof: &EntryProof,
+        rules: RulesVersion,
+    ) -> (Vec<PublicKey>, Vec<(Grant, Scopes)>) {
         let grants = &proof.keys.grants;
         let mut revoked_keys = self.describe_grants().granted_keys;
         revoked_keys.retain(|key| grants.iter().all(|grant| grant.api_key.key != *key));
-        let entry_sequence = self.grants().map_or(0, |state| state.entry_sequence);
+        let entry_sequence = match self.has_later_replacement(&proof.keys, rules) {
+            true => proof.sequence,
+            false => self.grants().map_or(0, |state| state.entry_sequence),
+        };
         let mut changes = Vec::new();
         for &grant in grants {
             let ApiKey { key, scopes } = grant.api_key;
@@ -134,7 +163,7 @@ impl ShardEngine {
     }
 
     /// A key that the shard lacks is authorized only for an entry that succeeds, so an outdated
-    /// proof cannot use the account's numbers.
+    /// proof cannot use the account's numbers. Only the owner passes a later replacement.
     pub(super) fn may_enter_shard(
         &self,
         request: &Request,
@@ -142,6 +171,12 @@ impl ShardEngine {
         proof: &EntryProof,
     ) -> bool {
         let account = self.find_account(request.account).map(|index| &self.accounts[index]);
+        if let Some(account) = account
+            && self.has_capability(Capability::OwnerReplacementOrder)
+            && account.has_later_replacement(&proof.keys, self.rules_version)
+        {
+            return account.is_owner(&request.key);
+        }
         account.is_some_and(|account| account.may_cross_shards(&request.key, event))
             || (event.number.0 >= MIN_CLOCK_NUMBER
                 && proof.keys.has_signer(&request.key)
@@ -159,13 +194,13 @@ impl ShardEngine {
         let Some(account) = self.find_account(id).map(|index| &self.accounts[index]) else {
             return Ok(());
         };
-        let (replacement, entry_sequence) = (account.grants())
-            .map_or((None, 0), |state| (state.owner_replacement, state.entry_sequence));
+        let entry_sequence = account.grants().map_or(0, |state| state.entry_sequence);
         reject_if(proof.sequence <= entry_sequence, RejectReason::AlreadyEntered)?;
         let has_other_owner = account.owner_key.is_some_and(|key| key != keys.owner_key)
-            || (replacement.is_some() && replacement != keys.owner_replacement);
+            || (account.has_later_replacement(keys, self.rules_version)
+                && !self.has_capability(Capability::OwnerReplacementOrder));
         reject_if(has_other_owner, RejectReason::WrongOwner)?;
-        let (revoked_keys, changes) = account.compare_grants(proof);
+        let (revoked_keys, changes) = account.compare_grants(proof, self.rules_version);
         let added =
             changes.iter().filter(|(grant, _)| account.find_key(&grant.api_key.key).is_err());
         let key_count = account.api_keys().len() + added.count();
@@ -180,7 +215,8 @@ impl ShardEngine {
             self.register_account(index, owner_key, Some(owner_proposed_at))?;
         }
         // The registry has validated each key, and `check_entry` their count.
-        let (revoked_keys, changes) = self.accounts[index].compare_grants(proof);
+        let (revoked_keys, changes) =
+            self.accounts[index].compare_grants(proof, self.rules_version);
         for key in revoked_keys {
             self.revoke_key(index, key)?;
         }
@@ -188,7 +224,11 @@ impl ShardEngine {
             self.set_key(index, ApiKey { scopes, ..grant.api_key })?;
             self.accounts[index].grants_mut().by_key.insert(grant.api_key.key, grant);
         }
-        self.accounts[index].grants_mut().entry_sequence = proof.sequence;
+        let account = &mut self.accounts[index];
+        if account.has_later_replacement(&proof.keys, self.rules_version) {
+            account.grants_mut().owner_replacement = proof.keys.owner_replacement;
+        }
+        account.grants_mut().entry_sequence = proof.sequence;
         Ok(Outcome::Applied)
     }
 }

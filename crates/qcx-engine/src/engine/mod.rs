@@ -299,6 +299,13 @@ impl ShardEngine {
                 self.accounts[index].partition_numbers();
             }
         }
+        if !self.has_capability(Capability::Grants)
+            && version.has_capability(Capability::OwnerReplacementOrder)
+        {
+            for index in 0..self.accounts.len() {
+                self.accounts[index].assume_owner_replacement();
+            }
+        }
         self.rules_version = version;
         Ok(Outcome::Applied)
     }

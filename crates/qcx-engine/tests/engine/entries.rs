@@ -47,15 +47,28 @@ struct TestVenue {
 
 impl TestVenue {
     fn new() -> Self {
+        Self::from_versions([GENESIS.format_version; 3])
+    }
+
+    fn create_empty(format_version: u32) -> Self {
+        let genesis = Genesis { format_version, ..GENESIS.clone() };
         let shards = [0, 1, 2].map(|id| {
-            let mut shard = TestShard::new(&GENESIS, id);
+            let mut shard = TestShard::new(&genesis, id);
             shard.last_number = OrderNumber(MIN_CLOCK_NUMBER);
             shard.time = Timestamp(MIN_CLOCK_NUMBER * 1000);
-            let mut reference = ReferenceShard::new(&GENESIS, ShardId(id));
+            let mut reference = ReferenceShard::new(&genesis, ShardId(id));
             reference.advance_time(shard.time);
             (shard, reference)
         });
-        let mut venue = Self { shards, chain: CommitteeChain::from_genesis(&GENESIS) };
+        Self { shards, chain: CommitteeChain::from_genesis(&genesis) }
+    }
+
+    /// `versions` has the rules version of each shard.
+    fn from_versions(versions: [u32; 3]) -> Self {
+        let mut venue = Self::create_empty(versions.into_iter().min().unwrap());
+        for (index, version) in versions.into_iter().enumerate() {
+            venue.activate_rules(index, version);
+        }
         let deposit = Action::Deposit { asset: QUOTE, amount: Amount(1000) };
         for action in [Action::Register { owner_key: OWNER }, deposit, create_grant(TRADER)] {
             assert_eq!(venue.execute_action(0, OWNER, action), APPLIED);
@@ -80,6 +93,14 @@ impl TestVenue {
             Record::Executed { outcome, .. } => Ok(outcome.clone()),
             Record::Skipped { cause, .. } => Err(*cause),
             record => panic!("unexpected {record:?}"),
+        }
+    }
+
+    fn activate_rules(&mut self, index: usize, version: u32) {
+        let version = RulesNumber(version);
+        if version > self.shards[index].0.engine.rules_version().into() {
+            let activation = Action::ActivateRules { version };
+            assert_eq!(self.execute_action(index, OWNER, activation), APPLIED);
         }
     }
 
@@ -221,8 +242,8 @@ fn narrowed_grant_adds_no_scope_in_any_shard() {
 
 #[test]
 fn owner_replacement_invalidates_earlier_proofs_even_with_the_same_key() {
-    for owner_key in [OWNER, OTHER] {
-        let mut venue = TestVenue::new();
+    for (version, owner_key) in [(5, OWNER), (5, OTHER), (6, OWNER), (6, OTHER)] {
+        let mut venue = TestVenue::from_versions([version; 3]);
         // The harness reads balances with the first owner key.
         let reversal = Action::ReverseDeposit { asset: QUOTE, amount: Amount(1000) };
         assert_eq!(venue.execute_action(0, OWNER, reversal), APPLIED);
@@ -232,12 +253,58 @@ fn owner_replacement_invalidates_earlier_proofs_even_with_the_same_key() {
         }
         assert_eq!(venue.execute_action(1, TRADER, stale_entry.clone()), UNAUTHORIZED);
         let result = venue.execute_action(1, owner_key, stale_entry);
-        assert_eq!(result, Ok(Outcome::Rejected(WrongOwner)));
+        let is_applied = (version, owner_key) == (6, OWNER);
+        assert_eq!(result, if is_applied { APPLIED } else { Ok(Outcome::Rejected(WrongOwner)) });
+        assert!(!venue.can_read(1, TRADER));
         for destination in [1, 2] {
             assert_eq!(venue.enter_shard(owner_key, destination), APPLIED);
         }
         assert_eq!(venue.replace_owner(2, TRADER, 49), Ok(Outcome::Rejected(Superseded)));
     }
+}
+
+/// Covers each shard's version at the replacement, each order of its two proposals, and whether the
+/// owner presents the oldest proof.
+#[test]
+fn no_proof_restores_a_key_after_a_replacement_and_the_owner_can_always_grant_again() {
+    for versions in [[6, 4, 4], [5, 4, 4], [6, 5, 5], [5, 6, 5], [6; 3]] {
+        for (times, is_owner_first) in [[50, 50], [50, 60], [60, 50]]
+            .into_iter()
+            .flat_map(|times| [(times, false), (times, true)])
+        {
+            println!("versions {versions:?}, times {times:?}, is_owner_first {is_owner_first}");
+            let mut venue = TestVenue::from_versions(versions);
+            let [first_entry, second_entry] = [(); 2].map(|()| venue.authorize_entry(TRADER, 1));
+            for index in [0, 1] {
+                assert_eq!(venue.replace_owner(index, OWNER, times[index]), APPLIED);
+                venue.activate_rules(index, 6);
+            }
+            if is_owner_first {
+                assert_eq!(venue.execute_action(1, OWNER, first_entry), APPLIED);
+            }
+            _ = venue.execute_action(1, TRADER, second_entry);
+            assert!(!venue.can_read(1, TRADER));
+            assert_eq!(venue.enter_shard(OWNER, 1), APPLIED);
+            assert_eq!(venue.execute_action(0, OWNER, create_grant(OTHER)), APPLIED);
+            assert_eq!(venue.enter_shard(OTHER, 1), APPLIED);
+            assert!(venue.can_read(1, OTHER) && !venue.can_read(1, TRADER));
+        }
+    }
+}
+
+#[test]
+fn replacement_that_only_the_registry_executed_under_rules_version_4_blocks_no_grant() {
+    let mut venue = TestVenue::create_empty(4);
+    venue.activate_rules(1, 5);
+    for index in [0, 1] {
+        assert_eq!(venue.replace_owner(index, OWNER, 50), APPLIED);
+    }
+    for (index, version) in [(0, 5), (1, 6)] {
+        venue.activate_rules(index, version);
+    }
+    assert_eq!(venue.execute_action(0, OWNER, create_grant(TRADER)), APPLIED);
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+    assert!(venue.can_read(1, TRADER));
 }
 
 #[test]

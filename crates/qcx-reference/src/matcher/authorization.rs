@@ -39,6 +39,12 @@ impl ReferenceShard {
                 let may_sign = (keys.is_none() && is_number_allowed) || may_transfer;
                 return may_sign && !proof.is_refund() && signer_count >= WEAK_QUORUM;
             }
+            Action::EnterShard(proof)
+                if self.rules_version >= RulesVersion::V6
+                    && self.may_precede_replacement(request.account, proof) =>
+            {
+                return is_owner;
+            }
             Action::EnterShard(proof) => {
                 let is_valid = self.compute_entered_keys(request.account, proof).is_ok();
                 return may_enter

@@ -65,6 +65,26 @@ impl ReferenceShard {
         })
     }
 
+    /// Whether `proof` may precede the last replacement of the owner key in this shard.
+    pub(super) fn may_precede_replacement(&self, account: AccountId, proof: &EntryProof) -> bool {
+        let RegistryKeys { owner_proposed_at, owner_replacement, .. } = proof.keys;
+        match self.get_history(account).owner_replacement {
+            None => false,
+            own if own == owner_replacement => false,
+            Some(_) if self.rules_version < RulesVersion::V6 || owner_proposed_at.0 == 0 => true,
+            Some(proposed_at) => owner_proposed_at < proposed_at,
+        }
+    }
+
+    /// Applies to an activation of version 6 or later from a version that records no replacement.
+    pub(super) fn assume_owner_replacements(&mut self) {
+        for &account in self.accounts.keys() {
+            let time = self.controls.find_latest_change(Setting::OwnerKey(account));
+            self.entry_histories.entry(account).or_default().owner_replacement =
+                (time.0 > 0).then_some(time);
+        }
+    }
+
     /// Returns the keys that `account` has after the entry.
     pub(super) fn compute_entered_keys(
         &self,
@@ -78,10 +98,11 @@ impl ReferenceShard {
         require_that(signer_count >= WEAK_QUORUM, InvalidEntryProof)?;
         let history = self.get_history(account);
         require_that(proof.sequence > history.last_proof_sequence, AlreadyEntered)?;
-        let RegistryKeys { owner_key, owner_replacement, ref grants, .. } = proof.keys;
+        let RegistryKeys { owner_key, ref grants, .. } = proof.keys;
         let mut keys = self.accounts.get(&account).cloned().unwrap_or(AccountKeys::new(owner_key));
         require_that(keys.owner_key == owner_key, WrongOwner)?;
-        require_that([None, owner_replacement].contains(&history.owner_replacement), WrongOwner)?;
+        let may_be_outdated = self.may_precede_replacement(account, proof);
+        require_that(!may_be_outdated || self.rules_version >= RulesVersion::V6, WrongOwner)?;
         for (key, (known_scopes, version)) in std::mem::take(&mut keys.grants) {
             let mut scopes = keys.api_keys.remove(&key).unwrap_or_default();
             let Some(grant) = grants.iter().find(|grant| grant.api_key.key == key) else {
@@ -98,7 +119,8 @@ impl ReferenceShard {
                 keys.grants.insert(key, (granted, version));
             }
         }
-        for grant in grants.iter().filter(|grant| grant.version > history.last_proof_sequence) {
+        let new_grants = grants.iter().filter(|grant| grant.version > history.last_proof_sequence);
+        for grant in new_grants.filter(|_| !may_be_outdated) {
             keys.api_keys.insert(grant.api_key.key, grant.api_key.scopes);
             keys.grants.insert(grant.api_key.key, (grant.api_key.scopes, grant.version));
         }
@@ -114,7 +136,12 @@ impl ReferenceShard {
         if self.accounts.insert(account, keys).is_none() && proof.keys.owner_proposed_at.0 > 0 {
             self.record_change(Setting::OwnerKey(account), proof.keys.owner_proposed_at);
         }
-        self.entry_histories.entry(account).or_default().last_proof_sequence = proof.sequence;
+        let may_be_outdated = self.may_precede_replacement(account, proof);
+        let history = self.entry_histories.entry(account).or_default();
+        history.last_proof_sequence = proof.sequence;
+        if may_be_outdated {
+            history.owner_replacement = proof.keys.owner_replacement;
+        }
         Ok(())
     }
 

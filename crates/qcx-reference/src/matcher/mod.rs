@@ -278,6 +278,9 @@ impl ReferenceShard {
                 )?;
                 let max_version = self.rules_version.to_number().max(5) + 1;
                 require_that(version.0 <= max_version, RejectReason::UnsupportedAction)?;
+                if self.rules_version < RulesVersion::V5 && version.0 >= 6 {
+                    self.assume_owner_replacements();
+                }
                 // A later release applies a version that this one lacks. The matcher then goes on
                 // with its latest rules, so the checker reports any result that the version changes.
                 self.rules_version =
