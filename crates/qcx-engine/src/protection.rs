@@ -1,10 +1,12 @@
 //! A pair's protection, and the recent prices from which its dynamic band follows.
 
 use crate::controls::LatestProposal;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::protection::Protection;
-use qcx_protocol::rules::PriceBand;
+use qcx_protocol::rules::{PriceBand, RulesVersion};
 use qcx_protocol::{Price, Timestamp};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// A window has this many steps, which start at multiples of their length.
 const STEP_COUNT: usize = 10;
@@ -52,11 +54,29 @@ impl ProtectionState {
         count.min(STEP_COUNT as u64) as usize
     }
 
+    /// Whether the window that ends at `time` has a trade.
+    #[inline]
+    pub fn has_recent_trade(&self, time: Timestamp, rules: RulesVersion) -> bool {
+        let is_recent = match rules.has_capability(Capability::WholeBandWindow) {
+            true => {
+                time < self.last_trade_time
+                    + Duration::from_secs(self.protection.band_window_s.into())
+            }
+            false => self.count_elapsed_steps(time) < STEP_COUNT,
+        };
+        is_recent && self.last_price > 0
+    }
+
     /// Records the first and the last price at which one taker has traded.
     #[inline]
-    pub fn record_trades(&mut self, first_price: u64, last_price: u64, time: Timestamp) {
+    pub fn record_trades(
+        &mut self,
+        [first_price, last_price]: [u64; 2],
+        time: Timestamp,
+        rules: RulesVersion,
+    ) {
         let step_count = self.count_elapsed_steps(time);
-        if self.last_price == 0 || step_count == STEP_COUNT {
+        if !self.has_recent_trade(time, rules) {
             self.closing_prices.fill(first_price);
         } else if step_count > 0 {
             self.closing_prices[..step_count].fill(self.last_price);
@@ -69,15 +89,14 @@ impl ProtectionState {
         Some(self.last_price).filter(|&price| price > 0)
     }
 
-    /// Returns the mean price, and whether its window has a trade.
     #[inline]
-    pub fn compute_mean(&self, time: Timestamp) -> Option<(u64, bool)> {
+    pub fn compute_mean(&self, time: Timestamp) -> Option<u64> {
         let (last_price, step_count) = (self.get_last_price()?, self.count_elapsed_steps(time));
         let prices = self.closing_prices[step_count..].iter();
         let sum = prices.fold(u128::from(last_price) * step_count as u128, |sum, &price| {
             sum + u128::from(price)
         });
-        Some(((sum / STEP_COUNT as u128) as u64, step_count < STEP_COUNT))
+        Some((sum / STEP_COUNT as u128) as u64)
     }
 
     /// Each edge is at least one tick from `reference`.

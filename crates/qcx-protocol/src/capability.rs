@@ -74,6 +74,8 @@ pub enum Capability {
     ReturnNumberZone,
     /// An entry needs no identical owner replacement. `journal/owner-replacements.md` has the rules.
     OwnerReplacementOrder,
+    /// A trade binds limit orders for a whole window, instead of until the tenth end of a step.
+    WholeBandWindow,
 }
 
 impl Capability {
@@ -110,7 +112,8 @@ impl Capability {
             Self::ResultLimits
             | Self::TickChangeKeepsPrices
             | Self::ReturnNumberZone
-            | Self::OwnerReplacementOrder => V6,
+            | Self::OwnerReplacementOrder
+            | Self::WholeBandWindow => V6,
         }
     }
 }

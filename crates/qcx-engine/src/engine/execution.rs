@@ -52,7 +52,7 @@ impl ShardEngine {
             && self.has_capability(Capability::PriceProtection)
         {
             let protection = &mut self.protections[usize::from(taker.market)];
-            protection.record_trades(first.price.0, last.price.0, self.time);
+            protection.record_trades([first.price.0, last.price.0], self.time, self.rules_version);
             self.extend_traded_range(taker.market, [first.price.0, last.price.0]);
         }
         assert!(

@@ -50,7 +50,7 @@ impl ShardEngine {
     ) -> PairProtection {
         let state = self.get_protection(market);
         let mean = state.compute_mean(time).filter(|_| state.protection.band_ppm > 0);
-        let band = mean.map(|(mean, _)| state.compute_band(mean));
+        let band = mean.map(|mean| state.compute_band(mean));
         PairProtection { protection: state.protection, band }
     }
 
@@ -82,9 +82,9 @@ impl ShardEngine {
         let Order { side, price, .. } = *taker.order;
         let best_price = self.books.levels.get_best_price(taker.market, side.opposite());
         // A limit order can restart a pair whose market has moved away from its last trade.
-        let mean =
-            state.compute_mean(self.time).filter(|&(_, is_recent)| is_recent || price.is_none());
-        let Some(reference) = mean.map(|(mean, _)| mean).or(best_price) else { return Ok(()) };
+        let is_bound = price.is_none() || state.has_recent_trade(self.time, self.rules_version);
+        let mean = state.compute_mean(self.time).filter(|_| is_bound);
+        let Some(reference) = mean.or(best_price) else { return Ok(()) };
         let band = state.compute_band(reference);
         if !taker.limit_to_band(if side == Side::Buy { band.max } else { band.min }) {
             return Ok(());

@@ -99,6 +99,29 @@ fn limit_orders_restart_a_pair_after_one_window() {
 }
 
 #[test]
+fn trade_at_any_point_of_a_step_binds_limit_orders_for_one_window_from_rules_version_6() {
+    let instant = Duration::from_nanos(1);
+    for offset in [Duration::ZERO, STEP / 2, STEP - instant] {
+        for format_version in [5, 6] {
+            let mut shard = create_banded_shard_of_version(format_version);
+            shard.time = Timestamp::ZERO + STEP + offset;
+            execute_trade(&mut shard, 100);
+            shard.rest_order(A, create_buy(2, 1));
+            shard.advance_time(10 * STEP - instant);
+            let (bound, filled) =
+                (Outcome::Rejected(OutsideDynamicBand), create_placed(&[(1, 1)], 0, 0));
+            let is_bound = format_version == 6 || offset.is_zero();
+            assert_eq!(
+                shard.place_order(B, create_sell(1, 1)),
+                if is_bound { bound } else { filled.clone() }
+            );
+            shard.advance_time(instant);
+            assert_eq!(shard.place_order(B, create_sell(1, 1)), filled);
+        }
+    }
+}
+
+#[test]
 fn cause_stays_in_the_leaf_of_a_large_outcome() {
     let mut shard = create_banded_shard();
     for _ in 0..90 {

@@ -46,8 +46,8 @@ impl ReferenceShard {
         }
     }
 
-    /// Returns the closing prices of the last ten steps, and whether the pair has traded in the
-    /// current step or the nine before it.
+    /// Returns the closing prices of the last ten steps, and whether the pair has traded within
+    /// its window. Before rules version 6, that is the current step and the nine before it.
     fn list_closing_prices(&self, pair: PairId) -> Option<(Vec<Price>, bool)> {
         let recent = self.recent_prices.get(&pair)?;
         let step_ns = u64::from(self.listings[&pair].protection.band_window_s) * 100_000_000;
@@ -57,7 +57,11 @@ impl ReferenceShard {
             prices.remove(0);
             prices.push(recent.last_price);
         }
-        Some((prices, ended_steps.end < ended_steps.start + STEP_COUNT))
+        let is_recent = match self.rules_version {
+            RulesVersion::V5 => ended_steps.end < ended_steps.start + STEP_COUNT,
+            _ => self.time.0 - recent.last_trade_time.0 < step_ns * STEP_COUNT,
+        };
+        Some((prices, is_recent))
     }
 
     pub(super) fn record_trade_price(&mut self, pair: PairId, price: Price) {
