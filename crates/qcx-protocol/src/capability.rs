@@ -76,6 +76,8 @@ pub enum Capability {
     OwnerReplacementOrder,
     /// A trade binds limit orders for a whole window, instead of until the tenth end of a step.
     WholeBandWindow,
+    /// The dynamic band checks a replace against the book without its target.
+    BandIgnoresTarget,
 }
 
 impl Capability {
@@ -113,7 +115,8 @@ impl Capability {
             | Self::TickChangeKeepsPrices
             | Self::ReturnNumberZone
             | Self::OwnerReplacementOrder
-            | Self::WholeBandWindow => V6,
+            | Self::WholeBandWindow
+            | Self::BandIgnoresTarget => V6,
         }
     }
 }

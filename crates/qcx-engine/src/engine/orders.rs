@@ -48,7 +48,7 @@ impl ShardEngine {
         };
         let (funding_slot, available) = self.find_funding(&taker, target_slot, required_escrow)?;
         let available = quote_amount.map_or(available, |amount| amount.0);
-        self.apply_protection(&mut taker)?;
+        self.apply_protection(&mut taker, target_slot)?;
         self.check_against_book(&taker, target_slot, available)?;
 
         if let Some(slot) = target_slot {

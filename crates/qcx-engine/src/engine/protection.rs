@@ -1,6 +1,7 @@
 //! Applies a pair's mode and dynamic band to new orders, and publishes changes of its status.
 
 use super::{ActionResult, ShardEngine, reject_if};
+use crate::book::OrderSlot;
 use crate::market::MarketIndex;
 use crate::matching::Taker;
 use crate::protection::ProtectionState;
@@ -71,16 +72,39 @@ impl ShardEngine {
         }
     }
 
+    /// Returns the best price that `taker` meets once the order in `target_slot` is cancelled.
+    #[inline]
+    fn find_best_opposite_price(
+        &self,
+        taker: &Taker,
+        target_slot: Option<OrderSlot>,
+    ) -> Option<u64> {
+        let (market, side) = (taker.market, taker.order.side.opposite());
+        match target_slot.map(|slot| self.books.get_order(slot)) {
+            Some(target)
+                if target.side == side && self.has_capability(Capability::BandIgnoresTarget) =>
+            {
+                let mut orders = self.books.list_orders(market, side, None);
+                orders.find(|order| order.sequence != target.sequence).map(|order| order.price)
+            }
+            _ => self.books.levels.get_best_price(market, side),
+        }
+    }
+
     /// Limits `taker` to what its pair's mode and band allow.
     #[inline]
-    pub(super) fn apply_protection(&self, taker: &mut Taker) -> Result<(), RejectReason> {
+    pub(super) fn apply_protection(
+        &self,
+        taker: &mut Taker,
+        target_slot: Option<OrderSlot>,
+    ) -> Result<(), RejectReason> {
         let state = self.get_protection(taker.market);
         taker.is_post_only |= state.protection.mode == TradingMode::PostOnly;
         if state.protection.band_ppm == 0 {
             return Ok(());
         }
         let Order { side, price, .. } = *taker.order;
-        let best_price = self.books.levels.get_best_price(taker.market, side.opposite());
+        let best_price = self.find_best_opposite_price(taker, target_slot);
         // A limit order can restart a pair whose market has moved away from its last trade.
         let is_bound = price.is_none() || state.has_recent_trade(self.time, self.rules_version);
         let mean = state.compute_mean(self.time).filter(|_| is_bound);

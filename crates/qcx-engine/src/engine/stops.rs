@@ -50,7 +50,7 @@ impl ShardEngine {
         let (funding_slot, available) =
             self.find_funding(&taker, target_slot, escrow.ok_or(RejectReason::Overflow)?)?;
         if take_profit_price.is_some() {
-            self.apply_protection(&mut taker)?;
+            self.apply_protection(&mut taker, target_slot)?;
             self.check_against_book(&taker, target_slot, available)?;
         }
 

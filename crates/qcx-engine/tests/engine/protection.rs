@@ -73,6 +73,26 @@ fn limit_order_neither_trades_nor_rests_beyond_the_band() {
 }
 
 #[test]
+fn replace_that_changes_sides_is_checked_without_its_target_from_rules_version_6() {
+    let rejected = Outcome::Rejected(OutsideDynamicBand);
+    for (format_version, other_ask, expected) in [
+        (5, None, create_placed(&[], 0, 1)),
+        (6, None, rejected.clone()),
+        (6, Some(111), rejected.clone()),
+        (6, Some(105), create_placed(&[(1, 105)], 0, 0)),
+        (6, Some(110), create_placed(&[(1, 110)], 0, 0)),
+    ] {
+        let mut shard = create_banded_shard_of_version(format_version);
+        let target = shard.rest_order(A, create_sell(1, 105));
+        other_ask.map(|price| shard.rest_order(B, create_sell(1, price)));
+        let replace = Action::Replace { target, order: create_buy(1, 120) };
+        assert_eq!(shard.execute_action(A, replace), expected);
+        let best_ask = shard.list_levels(Side::Sell).first().copied();
+        assert_eq!(best_ask, (expected == rejected).then_some((1, 105)));
+    }
+}
+
+#[test]
 fn band_follows_the_mean_of_ten_steps() {
     let mut shard = create_banded_shard();
     execute_trade(&mut shard, 110);

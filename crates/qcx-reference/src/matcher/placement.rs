@@ -94,7 +94,8 @@ impl ReferenceShard {
         self.check_mode(&order)?;
         let replaced =
             target.map(|target| self.find_target(account, order.pair, target)).transpose()?;
-        let band_edge = self.find_band_edge(&order);
+        let band_edge =
+            self.find_band_edge(&order, self.find_best_opposite_price(&order, replaced));
         Ok(Taker { account, order, listing, replaced, quote_amount, band_edge })
     }
 
@@ -129,7 +130,7 @@ impl ReferenceShard {
             }
         }
         let may_rest = order.time_in_force != TimeInForce::Ioc && !plan.is_taker_cancelled;
-        let next_price = self.find_best_opposite_price(&order);
+        let next_price = self.find_best_opposite_price(&order, None);
         let is_cancelled_by_band = taker.exceeds_band()
             && plan.remainder.0 > 0
             && !(plan.is_taker_cancelled || plan.is_exhausted)
@@ -150,13 +151,20 @@ impl ReferenceShard {
         Ok(Outcome::Placed { fills, open_quantity, cancelled_quantity })
     }
 
-    fn find_best_opposite_price(&self, order: &Order) -> Option<Price> {
-        Some(self.book.iter_side(order.pair, order.side.opposite(), None).next()?.1.price)
+    /// Before rules version 6, `replaced` counts.
+    fn find_best_opposite_price(
+        &self,
+        order: &Order,
+        replaced: Option<OpenOrder>,
+    ) -> Option<Price> {
+        let ignored = replaced.filter(|_| self.rules_version >= RulesVersion::V6);
+        let mut orders = self.book.iter_side(order.pair, order.side.opposite(), None);
+        Some(orders.find(|(_, resting)| Some(*resting) != ignored)?.1.price)
     }
 
     fn check_band(&self, taker: &Taker) -> Result<(), RejectReason> {
         let is_allowed = !taker.exceeds_band()
-            || match self.find_best_opposite_price(&taker.order) {
+            || match self.find_best_opposite_price(&taker.order, taker.replaced) {
                 Some(price) => taker.is_within_band(price),
                 None => taker.order.price.is_none(),
             };

@@ -108,13 +108,17 @@ impl ReferenceShard {
     }
 
     /// Returns the worst price at which the band lets `order` trade.
-    pub(super) fn find_band_edge(&self, &Order { pair, side, price, .. }: &Order) -> Option<Price> {
+    pub(super) fn find_band_edge(
+        &self,
+        &Order { pair, side, price, .. }: &Order,
+        best_price: Option<Price>,
+    ) -> Option<Price> {
         if self.listings[&pair].protection.band_ppm == 0 {
             return None;
         }
         let prices = match self.list_closing_prices(pair) {
             Some((prices, is_recent)) if is_recent || price.is_none() => prices,
-            _ => vec![self.book.iter_side(pair, side.opposite(), None).next()?.1.price],
+            _ => vec![best_price?],
         };
         let band = self.compute_band(pair, &prices)?;
         Some(if side == Side::Buy { band.max } else { band.min })
