@@ -78,6 +78,8 @@ pub enum Capability {
     WholeBandWindow,
     /// The dynamic band checks a replace against the book without its target.
     BandIgnoresTarget,
+    /// A `TransferIn` is rejected with `Overflow` only if it would otherwise be credited.
+    CreditedBeforeOverflow,
 }
 
 impl Capability {
@@ -116,7 +118,8 @@ impl Capability {
             | Self::ReturnNumberZone
             | Self::OwnerReplacementOrder
             | Self::WholeBandWindow
-            | Self::BandIgnoresTarget => V6,
+            | Self::BandIgnoresTarget
+            | Self::CreditedBeforeOverflow => V6,
         }
     }
 }

@@ -248,7 +248,8 @@ impl_open_unit_enum!(SkipCause);
 /// precedes `Overflow`, and `UnsupportedAction`, `PairDelisted` and `AccountFrozen` precede
 /// `UnknownPair`, `MarketHalted` and `CancelOnly` respectively. `LimitOnlyMode` and `PostOnlyMode`
 /// follow `CancelOnly`, `TargetWithoutStop` follows `UnknownTarget`, `OutsideDynamicBand` follows
-/// `InsufficientEscrow`, and `InvalidTakeProfit` and `WouldTrigger` precede that.
+/// `InsufficientEscrow`, and `InvalidTakeProfit` and `WouldTrigger` precede that. For the credit of a
+/// transfer, `Overflow` comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum RejectReason {

@@ -136,7 +136,10 @@ impl ShardEngine {
         is_approved: bool,
     ) -> ActionResult {
         let asset = self.find_asset(&proof.asset_name).ok_or(RejectReason::UnknownAsset)?;
-        let account = self.check_credit(index, asset, proof.amount)?;
+        let account = match self.has_capability(Capability::CreditedBeforeOverflow) {
+            true => self.check_recipient(index, asset)?,
+            false => self.check_credit(index, asset, proof.amount)?,
+        };
         let signers = self.find_signers(proof.source, &proof.certificate, proof.signer_epoch)?;
         let is_valid = proof.verify(account, self.shard, signers);
         let is_current = self.has_current_signers(&proof.certificate, signers);
@@ -149,6 +152,7 @@ impl ShardEngine {
         let is_returned = self.returned_debits.contains(&(proof.source, proof.sequence));
         reject_if(is_returned, RejectReason::TransferReturned)?;
         reject_if(!is_current && !is_approved, RejectReason::RetiredTransferSigners)?;
+        self.check_credit(index, asset, proof.amount)?;
         self.ledger.deposit(account, asset, proof.amount.0);
         self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
         self.record_credit(index, asset, proof);

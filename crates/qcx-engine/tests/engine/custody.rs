@@ -229,6 +229,7 @@ fn transfer_proof_is_bound_to_its_fields_and_survives_a_rejection() {
         Action::Withdraw { asset: QUOTE, amount: Amount(10), address: "x".into() },
     );
     destination.assert_applied(A, create_claim(&proof));
+    destination.assert_rejected(A, create_claim(&proof), TransferAlreadyCredited);
 }
 
 #[test]

@@ -129,7 +129,11 @@ impl ReferenceShard {
         let listed =
             self.assets.iter().find(|(_, name)| name.eq_ignore_ascii_case(&proof.asset_name));
         let asset = *listed.ok_or(UnknownAsset)?.0;
-        self.check_credit(account, asset, proof.amount)?;
+        let amount_result = self.check_credit(account, asset, proof.amount);
+        if self.rules_version < rules::RulesVersion::V6 {
+            amount_result?;
+        }
+        self.check_asset_and_account(account, asset)?;
         let current_signer_count = self.verify_proof(account, proof)?;
         if proof.is_refund() {
             let debit = proof.transfer_index - REFUND_INDEX_OFFSET;
@@ -142,6 +146,7 @@ impl ReferenceShard {
             TransferReturned,
         )?;
         require_that(current_signer_count >= min_current_signers, RetiredTransferSigners)?;
+        amount_result?;
         self.received_transfers.insert((proof.source, proof.transfer_index));
         self.ledger.credit(account, asset, proof.amount.0);
         self.record_credit(account, asset, proof);
