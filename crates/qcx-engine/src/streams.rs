@@ -26,6 +26,12 @@ impl Streams {
         self.0.get(&(space, stream)).is_some_and(|stream| stream.index >= index)
     }
 
+    /// Whether `stream` is unknown, and `space` has as many streams as it has after an eviction.
+    pub fn may_be_evicted(&self, space: NumberSpace, stream: u64) -> bool {
+        !self.0.contains_key(&(space, stream))
+            && self.0.range((space, 0)..=(space, u64::MAX)).count() >= MAX_STREAM_COUNT
+    }
+
     pub fn get_last_executed(&self, space: NumberSpace, stream: u64) -> Option<OrderNumber> {
         self.0.get(&(space, stream))?.last_executed
     }

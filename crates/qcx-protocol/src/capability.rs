@@ -80,6 +80,8 @@ pub enum Capability {
     BandIgnoresTarget,
     /// A `TransferIn` is rejected with `Overflow` only if it would otherwise be credited.
     CreditedBeforeOverflow,
+    /// A request does not wait for a stream that the shard may have evicted.
+    NoWaitForEvictedStream,
 }
 
 impl Capability {
@@ -119,7 +121,8 @@ impl Capability {
             | Self::OwnerReplacementOrder
             | Self::WholeBandWindow
             | Self::BandIgnoresTarget
-            | Self::CreditedBeforeOverflow => V6,
+            | Self::CreditedBeforeOverflow
+            | Self::NoWaitForEvictedStream => V6,
         }
     }
 }

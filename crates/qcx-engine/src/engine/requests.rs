@@ -285,8 +285,13 @@ impl ShardEngine {
         // The first event selects the number space, so it must be authorized to use that quota.
         // A standalone tag does not need the scope of its number space.
         let first_event = &request.events[0];
+        let is_stream_evicted = self.has_capability(Capability::NoWaitForEvictedStream)
+            && (first_event.envelope.stream).is_some_and(|position| {
+                position.after.is_some() && self.streams.may_be_evicted(space, position.stream)
+            });
         if !self.is_authorized(&mut context, first_event)
             || first_event.get_standalone_tag().is_some()
+            || is_stream_evicted
         {
             self.skip_events(context, SkipCause::PredecessorMissing);
         } else if !self.waiting.try_insert(space, request, self.time, self.rules_version) {

@@ -88,19 +88,21 @@ fn unauthorized_or_early_event_does_not_advance_the_stream() {
 
 #[test]
 fn evicted_stream_skips_its_next_event() {
-    for (other_count, expected) in
-        [(MAX_STREAM_COUNT - 1, EXECUTED), (MAX_STREAM_COUNT, Err(PredecessorMissing))]
-    {
-        let mut shard = TestShard::with_escrow(100);
+    for (format_version, other_count, expected) in [
+        (6, MAX_STREAM_COUNT - 1, [vec![EXECUTED], vec![]]),
+        (6, MAX_STREAM_COUNT, [vec![Err(PredecessorMissing)], vec![]]),
+        (5, MAX_STREAM_COUNT, [vec![], vec![Err(PredecessorMissing)]]),
+    ] {
+        let mut shard = TestShard::new(&Genesis { format_version, ..GENESIS.clone() }, 0);
+        shard.register_account(A, &[]);
         assert_eq!(send_events(&mut shard, &[create_event(1, NO_OP)]), [EXECUTED]);
         shard.advance_time(Duration::from_secs(1));
         let open_stream =
             |stream| NO_OP.with_stream(StreamPosition { stream, index: 1, after: None });
         let request = shard.create_request(A, (100..).take(other_count).map(open_stream));
         shard.execute_block(&[request]);
-        let mut results = send_events(&mut shard, &[create_dependent(2, NO_OP)]);
-        results.extend(shard.advance_time(Duration::from_secs(2)));
-        assert_eq!(results, [expected]);
+        let results = send_events(&mut shard, &[create_dependent(2, NO_OP)]);
+        assert_eq!([results, shard.advance_time(Duration::from_secs(2))], expected);
     }
 }
 
