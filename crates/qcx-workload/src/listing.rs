@@ -72,7 +72,7 @@ impl Listing {
                     ));
                 }
                 if !band.is_empty() {
-                    let band_ppm = convert_band_percent(band.parse_amount()?);
+                    let band_ppm = convert_band_percent(band.parse_amount_or_zero()?);
                     let band_ppm = band_ppm.map_err(|cause| band.describe_error(cause))?;
                     listing.bands.push(PairBand { pair: market.pair, band_ppm });
                 }

@@ -292,8 +292,14 @@ impl<'a> Field<'a> {
         })
     }
 
-    /// Parses a positive decimal, with an unambiguous decimal point or comma.
+    /// Like `parse_amount_or_zero`, for a positive decimal.
     pub fn parse_amount(self) -> Result<Amount, String> {
+        let amount = self.parse_amount_or_zero()?;
+        (amount.0 > 0).then_some(amount).ok_or_else(|| self.describe_error("must be positive"))
+    }
+
+    /// Parses a decimal without a sign, with an unambiguous decimal point or comma.
+    pub fn parse_amount_or_zero(self) -> Result<Amount, String> {
         let text = self.require_text()?;
         let mark = text.bytes().find(|byte| b".,".contains(byte));
         self.check_thousands_separator(text, mark)?;
@@ -314,7 +320,7 @@ impl<'a> Field<'a> {
                 "the file has both points and commas in numbers; remove thousands separators",
             ));
         }
-        (amount.0 > 0).then_some(amount).ok_or_else(|| self.describe_error("must be positive"))
+        Ok(amount)
     }
 
     fn check_thousands_separator(self, text: &str, mark: Option<u8>) -> Result<(), String> {

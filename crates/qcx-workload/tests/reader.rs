@@ -181,3 +181,16 @@ fn load_clients_verify_the_committee_changes_of_their_target() {
     let error = run_load(&workload, &target, &LoadOptions::default(), |_| {}).err().unwrap();
     assert!(error.to_string().contains("committee_changes must verify"), "{error}");
 }
+
+#[test]
+fn band_percent_covers_its_documented_range() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (text, expected) in
+        [("0", Some(0)), ("0.00", Some(0)), ("100", Some(1_000_000)), ("101", None), ("-1", None)]
+    {
+        let markets = MARKETS.replace("shard\n", "shard,band_percent\n");
+        std::fs::write(&file, format!("{},{text}\n", markets.trim_end())).unwrap();
+        let listing = qcx_workload::Listing::read(file.path());
+        assert_eq!(listing.ok().map(|listing| listing.bands[0].band_ppm), expected, "{text}");
+    }
+}
