@@ -164,6 +164,7 @@ fn is_same_command(executed: &Action, submitted: &Action) -> bool {
         match &mut action {
             SetRules { expected_rules, .. } => *expected_rules = None,
             SetProtection(change) => change.proposed_at = Timestamp::ZERO,
+            SetFeeTier(change) => change.proposed_at = Timestamp::ZERO,
             SetVenueStatus { proposed_at, .. }
             | SetAdministrators { proposed_at, .. }
             | SetCustodians { proposed_at, .. }

@@ -21,7 +21,12 @@ fn tier_is_shown_paid_exported_and_removed() {
             json!({"maker_fee_ppm": maker, "taker_fee_ppm": taker, "maker_rebate_ppm": rebate});
         workspace.assert_result("fee-rates --pair btc-usd -a 1", json!({"fee_rates": [row]}));
     };
-    workspace.run_command("admin set-fee-tier -a 1 --maker-rebate-ppm 50 --taker-fee-ppm 900");
+    let command = "admin set-fee-tier -a 1 --maker-rebate-ppm 50 --taker-fee-ppm 900 --id 50";
+    for is_resubmission in [false, true] {
+        let result = json!({"status": "applied", "is_resubmission": is_resubmission});
+        workspace.assert_result(command, json!({"results": [result, result]}));
+    }
+    workspace.run_expecting("admin set-fee-tier -a 1 --remove --id 50", 7);
     assert_rates([0, 400, 50]);
     workspace.run_command("order sell 0.1 BTC-USD -p 1000 -a 1");
     workspace.run_command("order buy 0.1 BTC-USD -p 1000 -a 2");
