@@ -48,9 +48,28 @@ impl TableShape {
     /// Returns the group that holds the key and, rarely, others.
     pub fn find_groups(self, bucket: &[u8], key_hash: u64) -> impl Iterator<Item = usize> {
         let mask = self.group_mask();
-        bucket.as_chunks().0.iter().filter_map(move |&[low, middle, high]| {
+        let low_indexes = bucket.as_chunks().0.iter().filter_map(move |&[low, middle, high]| {
             let entry = u32::from_le_bytes([low, middle, high, 0]);
             ((entry ^ key_hash as u32) & ENTRY_MASK & !mask == 0).then_some((entry & mask) as usize)
+        });
+        // An entry has only the low 24 bits of its group's index.
+        low_indexes.flat_map(move |index| {
+            (index..self.group_count as usize).step_by(1 << (8 * ENTRY_SIZE))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn group_whose_index_exceeds_an_entry_is_found() {
+        let (group_index, hash) = ((1 << 24) + 5, 0x1234_5678_9abc_def0);
+        let shape = TableShape::new(1, group_index + 1);
+        let hashes = [hash];
+        let groups = std::iter::repeat_n(&[][..], group_index).chain([&hashes[..]]);
+        let buckets = shape.fill_buckets(groups);
+        assert!(shape.find_groups(buckets[0].as_flattened(), hash).eq([5, group_index]));
     }
 }
