@@ -115,9 +115,18 @@ impl RecordCatalog {
 
     /// Like `HistoryStore::read_record`. It does not hold the lock while it reads.
     pub fn read_record(catalog: &Mutex<Self>, height: u64) -> io::Result<Option<Bytes>> {
+        Self::read_parts(catalog, height, |record| record.read_whole())
+    }
+
+    /// Calls `read` with each copy of the record, until it finds one intact.
+    pub fn read_parts(
+        catalog: &Mutex<Self>,
+        height: u64,
+        read: impl Fn(RecordParts) -> io::Result<Bytes>,
+    ) -> io::Result<Option<Bytes>> {
         loop {
             let Some(location) = catalog.lock().locate_record(height)? else { return Ok(None) };
-            match location.open_record().and_then(|record| record.read_whole()) {
+            match location.open_record().and_then(&read) {
                 Ok(record) => return Ok(Some(record)),
                 Err(error) => catalog.lock().handle_read_error(height, error)?,
             }

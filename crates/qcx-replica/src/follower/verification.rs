@@ -2,7 +2,7 @@
 
 use crate::ReplicaContext;
 use crate::execution::CertifiedBatch;
-use crate::history::{BatchError, decode_batch, verify_batch};
+use crate::history::{BatchError, decode_batch, verify_partial_batch};
 use bytes::Bytes;
 use qcx_protocol::{Height, OperatorId};
 use rayon::prelude::*;
@@ -33,7 +33,7 @@ pub(super) fn verify_records(
     let records = records.par_iter().with_min_len(MIN_RECORDS_PER_THREAD).enumerate();
     let batches = records.map(|(index, record)| {
         let batch = decode_batch(record)?;
-        verify_batch(&batch, &committees, context.group, first_height + index as Height)?;
+        verify_partial_batch(&batch, &committees, context.group, first_height + index as Height)?;
         // The leaves are not needed, because execution computes them again.
         Ok(CertifiedBatch { leaves: Vec::new(), ..batch })
     });

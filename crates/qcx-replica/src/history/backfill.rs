@@ -10,6 +10,7 @@
 
 use super::HistoryMessage;
 use super::header_chain::HeaderChain;
+use super::leaf_copy::LeafCopy;
 use super::{BatchError, record};
 use crate::execution::CertifiedBatch;
 use crate::transfer::RateLimiter;
@@ -87,8 +88,9 @@ pub struct Backfill {
     retired_end_heights: [Height; OPERATOR_COUNT],
     /// By peer: the header digests of its latest batches that `header_chain` does not reach.
     unconfirmed_digests: [BTreeMap<Height, Digest>; OPERATOR_COUNT],
+    leaf_copy: Option<LeafCopy>,
     pending: Option<PendingRequest>,
-    /// The requests that have timed out, newest first. A batch is one message of any size, so their
+    /// The requests that have timed out, newest first. A batch can be one large message, so their
     /// responses are still accepted.
     overdue: VecDeque<PendingRequest>,
     /// In order of priority.
@@ -118,6 +120,7 @@ impl Backfill {
             declared_sizes: Default::default(),
             retired_end_heights: Default::default(),
             unconfirmed_digests: Default::default(),
+            leaf_copy: None,
             pending: None,
             overdue: Default::default(),
             gaps: Vec::new(),
@@ -143,6 +146,7 @@ impl Backfill {
     /// `gaps` is in order of priority. Earlier passes prove nothing about different gaps.
     pub fn set_gaps(&mut self, gaps: Vec<Range<Height>>) {
         if gaps != self.gaps {
+            self.leaf_copy.take_if(|copy| !gaps.iter().any(|gap| gap.contains(&copy.get_height())));
             self.gaps = gaps;
             self.reset_pass_counts();
         }
@@ -245,9 +249,63 @@ impl Backfill {
         let candidates = (self.list_included_peers())
             .filter(|&peer| self.get_skip_end(peer, first_height) == first_height);
         let peer = self.select_peer(candidates.collect(), now)?;
-        let (heights, absent_heights) = (first_height..end_height, gap.clone());
+        let (heights, mut absent_heights) = (first_height..end_height, gap.clone());
+        let message = match &self.leaf_copy {
+            Some(copy) if copy.get_height() == first_height && copy.is_source[peer.index()] => {
+                absent_heights.end = first_height + 1;
+                HistoryMessage::LeafRequest {
+                    height: first_height,
+                    leaf_index: copy.get_next_leaf_index(),
+                }
+            }
+            _ => HistoryMessage::BatchRequest { first_height, end_height },
+        };
         self.pending = Some(PendingRequest { peer, heights, absent_heights, sent_at: now });
-        Some((peer, HistoryMessage::BatchRequest { first_height, end_height }))
+        Some((peer, message))
+    }
+
+    /// `batch` is authenticated and lacks its leaves. Only a complete batch counts as a success, so
+    /// that a faulty peer cannot prolong a backfill by starting copies.
+    pub fn start_leaf_copy(&mut self, peer: OperatorId, batch: CertifiedBatch) {
+        self.leaf_copy.take_if(|copy| copy.get_height() != batch.certificate.header.height);
+        let copy = self.leaf_copy.get_or_insert_with(|| LeafCopy::new(batch));
+        if std::mem::replace(&mut copy.is_source[peer.index()], true) {
+            self.record_useless_response(peer);
+        }
+    }
+
+    /// Handles a `HistoryMessage::Leaves`, and returns its batch once that is complete.
+    pub fn accept_leaves(
+        &mut self,
+        peer: OperatorId,
+        (height, leaf_index): (Height, u32),
+        groups: &[Bytes],
+        now: Timestamp,
+    ) -> Result<Option<CertifiedBatch>, BatchError> {
+        let Some(request) = self.accept_response(peer, height, now) else { return Ok(None) };
+        let is_awaited = |copy: &&mut LeafCopy| {
+            (copy.get_height(), copy.get_next_leaf_index()) == (height, leaf_index)
+        };
+        let Some(copy) = self.leaf_copy.as_mut().filter(is_awaited) else {
+            self.record_useless_response(peer);
+            return Ok(None);
+        };
+        if groups.is_empty() {
+            self.record_empty_response(&request);
+            return Ok(None);
+        }
+        let result = copy.append_groups(groups);
+        let byte_count = groups.iter().map(Bytes::len).sum();
+        match result {
+            Ok(Some(_)) => {
+                self.leaf_copy = None;
+                self.header_chain.remove_digest(height);
+                self.record_success(byte_count, now);
+            }
+            Ok(None) => self.limiter.charge_bytes(byte_count, now),
+            Err(_) => self.record_rejected_response(&request, height, now),
+        }
+        result
     }
 
     /// Whether a peer other than `peer` has sent an empty response since the last success.

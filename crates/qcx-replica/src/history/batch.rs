@@ -26,6 +26,9 @@ pub enum BatchError {
     HeaderCertificate(CertificateError),
     #[error("invalid quorum certificate: {0}")]
     QuorumCertificate(CertificateError),
+    /// The rest of the batch is valid. A peer sends a batch above the frame limit like this.
+    #[error("the record has none of the batch's leaves")]
+    MissingLeaves,
     #[error("the batch's {0} does not match")]
     Mismatch(&'static str),
 }
@@ -69,12 +72,26 @@ pub fn verify_batch(
     let indexes = batch.invalid_indexes.iter().copied().chain([block.requests.len() as u32]);
     require_match("list of invalid requests", indexes.is_sorted_by(|left, right| left < right))?;
     require_match("requests_digest", requests_digest == header.requests_digest)?;
-    let outcomes_root = build_outcome_tree(&batch.leaves).root();
-    require_match("outcomes_root", outcomes_root == header.outcomes_root)?;
+    let is_complete = build_outcome_tree(&batch.leaves).root() == header.outcomes_root;
+    require_match("outcomes_root", is_complete || batch.leaves.is_empty())?;
     require_match("epoch", vote.epoch == header.epoch)?;
     let signatures = &block.certificate.signatures;
     committees
         .get_committee(vote.epoch)
         .and_then(|committee| committee.verify_quorum(vote, signatures))
-        .map_err(BatchError::QuorumCertificate)
+        .map_err(BatchError::QuorumCertificate)?;
+    is_complete.then_some(()).ok_or(BatchError::MissingLeaves)
+}
+
+/// Like `verify_batch`, but also accepts a batch that has none of its leaves.
+pub(crate) fn verify_partial_batch(
+    batch: &CertifiedBatch,
+    committees: &CommitteeChain,
+    group: GroupId,
+    height: Height,
+) -> Result<(), BatchError> {
+    match verify_batch(batch, committees, group, height) {
+        Err(BatchError::MissingLeaves) => Ok(()),
+        result => result,
+    }
 }

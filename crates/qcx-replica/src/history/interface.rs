@@ -81,6 +81,7 @@ pub enum HistoryMessage {
     /// Asks for the batches from `first_height` up to, but excluding, `end_height`.
     BatchRequest { first_height: Height, end_height: Height },
     /// A prefix of the requested batches, from `encode_batch`. Empty if the sender lacks the first.
+    /// A record above `HistoryConfig::max_sent_record_bytes` has no leaves.
     Batches { first_height: Height, records: Vec<Bytes> },
     /// Asks for the headers from `last_height` down to `first_height`.
     HeaderRequest { first_height: Height, last_height: Height },
@@ -95,6 +96,11 @@ pub enum HistoryMessage {
     StreamCredit { end_height: Height },
     /// Like `Batches`. An empty one ends the stream, and proves nothing.
     StreamBatches { first_height: Height, records: Vec<Bytes> },
+    /// Asks a peer that has sent a batch without its leaves for those from `leaf_index` on.
+    LeafRequest { height: Height, leaf_index: u32 },
+    /// The groups of the batch's record from the one with `leaf_index`, with at least 1 MiB unless
+    /// they include the last one. Empty if the sender lacks the batch.
+    Leaves { height: Height, leaf_index: u32, groups: Vec<Bytes> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +124,9 @@ pub struct HistoryConfig {
     /// A shorter gap is fetched one request at a time. It is not a setting: the simulator lowers it.
     #[serde(skip)]
     pub min_stream_batch_count: u64,
+    /// A larger record is sent in several messages. It is not a setting: tests lower it.
+    #[serde(skip)]
+    pub max_sent_record_bytes: usize,
     /// From an append to its fsync. It is not a setting: a node scales it by its group count.
     #[serde(skip)]
     pub sync_delay_ms: u64,
@@ -140,6 +149,9 @@ impl Default for HistoryConfig {
             chain_bytes_per_second: convert_mebibytes(400),
             backfill_bytes_per_second: convert_mebibytes(48),
             min_stream_batch_count: 256,
+            // Its response can already have `MAX_READ_BYTES`, and needs as much at most for framing.
+            max_sent_record_bytes: crate::stage::MAX_PEER_FRAME_BYTES
+                - 2 * super::store::MAX_READ_BYTES,
             sync_delay_ms: 50,
             max_sync_delay_ms: 500,
             final_index_page_count: None,

@@ -7,6 +7,7 @@ mod header_chain;
 mod index_maintenance;
 mod interface;
 mod keys;
+mod leaf_copy;
 mod lookup;
 mod lookup_queue;
 mod lookup_stage;
@@ -20,6 +21,7 @@ mod store;
 mod stream_copy;
 mod stream_server;
 
+pub(crate) use batch::verify_partial_batch;
 pub use batch::{BatchError, verify_batch};
 pub use interface::*;
 pub use keys::list_outcomes;

@@ -20,48 +20,46 @@ pub const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_millis(4);
 pub const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Requests that wait for archive fetches, because an empty response means that a batch is absent.
-pub struct BackfillQueues {
-    queues: RequestQueues<Range<Height>>,
+pub struct BackfillQueues<R = Range<Height>> {
+    queues: RequestQueues<R>,
     /// By peer: the request whose read would have blocked, and when to repeat the read.
-    retries: [Option<(Range<Height>, Timestamp)>; OPERATOR_COUNT],
+    retries: [Option<(R, Timestamp)>; OPERATOR_COUNT],
     /// By peer: when its latest request first blocked.
     blocked_since: [Option<Timestamp>; OPERATOR_COUNT],
 }
 
-impl BackfillQueues {
+impl<R: Clone + PartialEq> BackfillQueues<R> {
     fn new(bytes_per_second: NonZeroU64) -> Self {
         let (retries, blocked_since) = Default::default();
         Self { queues: RequestQueues::new(bytes_per_second), retries, blocked_since }
     }
 
     /// Replaces the blocked request of `peer`, if any.
-    pub fn push_request(&mut self, peer: OperatorId, heights: Range<Height>) {
+    pub fn push_request(&mut self, peer: OperatorId, request: R) {
         (self.retries[peer.index()], self.blocked_since[peer.index()]) = (None, None);
-        self.queues.push_request(peer, heights);
+        self.queues.push_request(peer, request);
     }
 
-    /// `send_response` receives the first requested height, and returns the bytes that were read.
+    /// `send_response` returns the bytes that were read.
     fn serve_requests<T>(
         &mut self,
         now: Timestamp,
-        read_range: impl Fn(Range<Height>) -> io::Result<T>,
-        mut send_response: impl FnMut(OperatorId, Height, T) -> usize,
+        read_response: impl Fn(R) -> io::Result<T>,
+        mut send_response: impl FnMut(OperatorId, R, T) -> usize,
     ) {
         for (peer, retry) in OperatorId::ALL.into_iter().zip(&mut self.retries) {
-            if let Some((heights, _)) = retry.take_if(|(_, retry_at)| *retry_at <= now) {
-                self.queues.push_request(peer, heights);
+            if let Some((request, _)) = retry.take_if(|(_, retry_at)| *retry_at <= now) {
+                self.queues.push_request(peer, request);
             }
         }
-        self.queues.serve_requests(now, |peer, heights| match read_range(heights.clone()) {
+        self.queues.serve_requests(now, |peer, request| match read_response(request.clone()) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 if now < *self.blocked_since[peer.index()].get_or_insert(now) + ARCHIVE_TIMEOUT {
-                    self.retries[peer.index()] = Some((heights, now + ARCHIVE_RETRY_INTERVAL));
+                    self.retries[peer.index()] = Some((request, now + ARCHIVE_RETRY_INTERVAL));
                 }
                 0
             }
-            result => {
-                ignore_read_error(result.map(|value| send_response(peer, heights.start, value)))
-            }
+            result => ignore_read_error(result.map(|value| send_response(peer, request, value))),
         });
     }
 
@@ -79,6 +77,8 @@ pub struct PeerServer {
     batch_requests: BackfillQueues,
     streams: [StreamServer; OPERATOR_COUNT],
     header_requests: BackfillQueues,
+    /// Each with a height and a leaf index.
+    leaf_requests: BackfillQueues<(Height, u32)>,
     pub certificate_requests: RequestQueues<Range<Height>>,
 }
 
@@ -92,6 +92,7 @@ impl PeerServer {
             batch_requests: BackfillQueues::new(config.backfill_bytes_per_second),
             streams: std::array::from_fn(|_| StreamServer::new(config.backfill_bytes_per_second)),
             header_requests: BackfillQueues::new(config.backfill_bytes_per_second),
+            leaf_requests: BackfillQueues::new(config.backfill_bytes_per_second),
             certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
         }
     }
@@ -106,6 +107,9 @@ impl PeerServer {
             HistoryMessage::HeaderRequest { first_height, last_height } => {
                 let heights = first_height..last_height.saturating_add(1);
                 self.header_requests.push_request(peer, heights);
+            }
+            HistoryMessage::LeafRequest { height, leaf_index } => {
+                self.leaf_requests.push_request(peer, (height, leaf_index));
             }
             HistoryMessage::StreamRequest { first_height, end_height } => {
                 stream.open_stream(first_height..end_height);
@@ -143,6 +147,7 @@ impl PeerServer {
             self.streams.iter().filter_map(StreamServer::get_deadline).min(),
             self.batch_requests.get_deadline(),
             self.header_requests.get_deadline(),
+            self.leaf_requests.get_deadline(),
             self.certificate_requests.get_deadline(),
             self.chain_requests.get_deadline(),
         ];
@@ -199,15 +204,32 @@ impl PeerServer {
             byte_count
         });
         let read_headers = |heights: Range<Height>| store.read_certificates(heights.rev());
-        self.header_requests.serve_requests(now, read_headers, |peer, first_height, result| {
-            let (certificates, byte_count) = result;
+        self.header_requests.serve_requests(now, read_headers, |peer, heights, result| {
+            let (first_height, (certificates, byte_count)) = (heights.start, result);
             let headers = certificates.iter().map(|signed| signed.header).collect();
             let message = HistoryMessage::Headers { first_height, headers };
             outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
             byte_count
         });
-        let read_records = |heights| store.history.read_records(heights);
-        self.batch_requests.serve_requests(now, read_records, |peer, first_height, records| {
+        let read_groups = |(height, leaf_index)| {
+            store
+                .history
+                .read_parts(height, |reader, _| reader.read_groups(leaf_index, MAX_READ_BYTES))
+        };
+        self.leaf_requests.serve_requests(
+            now,
+            read_groups,
+            |peer, (height, leaf_index), groups| {
+                let groups = groups.unwrap_or_default();
+                let byte_count = groups.iter().map(Bytes::len).sum();
+                let message = HistoryMessage::Leaves { height, leaf_index, groups };
+                outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
+                byte_count
+            },
+        );
+        let read_records = |heights| store.history.read_sendable_records(heights);
+        self.batch_requests.serve_requests(now, read_records, |peer, heights, records| {
+            let first_height = heights.start;
             if records.is_empty()
                 && let Some(next) =
                     store.records.stored_heights().iter().find(|next| next.start > first_height)

@@ -20,7 +20,7 @@ use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use qcx_protocol::{Digest, Epoch, Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use qcx_storage::Disk;
 use qcx_storage::gap_markers::GapMarkers;
 use std::collections::BTreeMap;
@@ -229,6 +229,13 @@ impl HistoryStage {
                     self.store_backfill(peer, &request, &records, now)?;
                 }
             }
+            HistoryInput::Peer(peer, HistoryMessage::Leaves { height, leaf_index, groups }) => {
+                match self.backfill.accept_leaves(peer, (height, leaf_index), &groups, now) {
+                    Ok(Some(batch)) => self.store_backfilled_batch(&batch, now)?,
+                    Ok(None) => {}
+                    Err(error) => self.record_invalid_batch(peer, height, &error),
+                }
+            }
             HistoryInput::Peer(peer, HistoryMessage::Headers { first_height, headers }) => {
                 if headers.is_empty() && self.backfill.record_gap_end(peer, first_height) {
                     return Ok(());
@@ -326,11 +333,16 @@ impl HistoryStage {
             if height != stored_end {
                 break;
             }
-            self.store.append_batch(&batch)?;
+            if batch.leaves.is_empty() && batch.certificate.header.outcomes_root != Digest::ZERO {
+                self.backfill.start_leaf_copy(peer, batch);
+                if stored_end == first_height {
+                    return Ok(());
+                }
+                break;
+            }
+            self.store_backfilled_batch(&batch, now)?;
             self.backfill.header_chain.remove_digest(height);
             stored_end += 1;
-            self.status.backfilled_batch_count += 1;
-            self.schedule_sync(height, now);
         }
         if stored_end > first_height {
             self.backfill.record_success((self.store.appended_bytes - initial_bytes) as usize, now);
@@ -344,6 +356,13 @@ impl HistoryStage {
         Ok(())
     }
 
+    fn store_backfilled_batch(&mut self, batch: &CertifiedBatch, now: Timestamp) -> io::Result<()> {
+        self.store.append_batch(batch)?;
+        self.status.backfilled_batch_count += 1;
+        self.schedule_sync(batch.certificate.header.height, now);
+        Ok(())
+    }
+
     /// Returns `None` if the batch is so large that it needs a second peer's record.
     fn verify_record(
         &mut self,
@@ -354,7 +373,12 @@ impl HistoryStage {
         let Some(batch) = self.backfill.decode_record(peer, height, record)? else {
             return Ok(None);
         };
-        verify_batch(&batch, &self.context.committees.get_chain(), self.context.group, height)?;
+        verify_partial_batch(
+            &batch,
+            &self.context.committees.get_chain(),
+            self.context.group,
+            height,
+        )?;
         match self.backfill.header_chain.get_digest(height) {
             Some(digest) if digest != batch.certificate.header.compute_digest() => {
                 Err(BatchError::Mismatch("header digest"))

@@ -41,6 +41,7 @@ pub struct StoredHistory {
     pub progress: Mutex<AppendProgress>,
     conversions: ConversionCache,
     retention_height: AtomicU64,
+    max_sent_record_bytes: usize,
 }
 
 #[derive(Default)]
@@ -80,6 +81,21 @@ impl StoredHistory {
 
     fn read_record(&self, height: Height) -> io::Result<Option<(Bytes, usize)>> {
         let record = RecordCatalog::read_record(&self.records, height)?;
+        Ok(record.map(|record| (record.clone(), record.len())))
+    }
+
+    /// Like `read_records`, but the result fits in one message, because a large record loses its leaves.
+    pub fn read_sendable_records(&self, heights: Range<Height>) -> io::Result<Vec<Bytes>> {
+        Ok(read_prefix(heights, MAX_READ_BYTES, |height| self.read_sendable_record(height))?.0)
+    }
+
+    fn read_sendable_record(&self, height: Height) -> io::Result<Option<(Bytes, usize)>> {
+        let record = RecordCatalog::read_parts(&self.records, height, |record| {
+            match record.size() > self.max_sent_record_bytes {
+                true => record::remove_leaves(record),
+                false => record.read_whole(),
+            }
+        })?;
         Ok(record.map(|record| (record.clone(), record.len())))
     }
 
@@ -148,6 +164,7 @@ impl BatchStore {
             index: index.create_reader(),
             progress: Mutex::default(),
             retention_height: 1.into(),
+            max_sent_record_bytes: config.max_sent_record_bytes,
             conversions: ConversionCache::new(config.lookup_cache_bytes - summary_bytes),
         });
         let mut store = Self { records, index, history, appended_bytes: 0 };
@@ -184,7 +201,7 @@ impl BatchStore {
     /// Returns consecutive blocks from `first_height`, up to the record that reaches `max_bytes`.
     pub fn read_chain(&self, first_height: Height, max_bytes: usize) -> io::Result<StoredChain> {
         let (records, byte_count) = read_prefix(first_height..Height::MAX, max_bytes, |height| {
-            self.history.read_record(height)
+            self.history.read_sendable_record(height)
         })?;
         let batches = records.par_iter().with_min_len(16).map(|record| {
             let CertifiedBatch { certificate, block, invalid_indexes, .. } = decode_record(record)?;

@@ -46,8 +46,12 @@ impl std::fmt::Debug for VerifiedResponse {
 impl VerifiedResponse {
     /// Returns the sender, the height and the error of a batch that no honest peer sends.
     pub fn find_invalid_batch(&self) -> Option<(OperatorId, Height, &BatchError)> {
-        let is_invalid =
-            |error: &&BatchError| !matches!(error, BatchError::Decode(DecodeError::TooLarge(_)));
+        let is_invalid = |error: &&BatchError| {
+            !matches!(
+                error,
+                BatchError::Decode(DecodeError::TooLarge(_)) | BatchError::MissingLeaves
+            )
+        };
         let error = self.error.as_ref().filter(is_invalid)?;
         Some((self.peer, self.first_height + self.batches.len() as Height, error))
     }

@@ -55,7 +55,7 @@ impl StreamServer {
 
     pub fn read_response(&mut self, store: &BatchStore, now: Timestamp) -> Option<HistoryMessage> {
         self.get_deadline().filter(|&deadline| deadline <= now)?;
-        let result = store.history.read_records(self.unsent_heights.clone());
+        let result = store.history.read_sendable_records(self.unsent_heights.clone());
         let blocked_since = self.retry.take().map_or(now, |(blocked_since, _)| blocked_since);
         if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
             && now < blocked_since + ARCHIVE_TIMEOUT

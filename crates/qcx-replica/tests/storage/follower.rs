@@ -95,6 +95,14 @@ fn overlapping_streams_store_each_batch_once_and_a_forgery_delays_nothing() {
 }
 
 #[test]
+fn batch_above_the_frame_limit_needs_no_leaves() {
+    let (mut chain, mut follower) = (Chain::new(3), Follower::new());
+    chain.batches[1].leaves.clear();
+    follower.receive_batches(1, &chain.batches);
+    assert_eq!((follower.stored_heights, follower.halt_cause), (vec![1, 2, 3], None));
+}
+
+#[test]
 fn certified_batch_with_a_wrong_state_or_order_halts_the_follower() {
     let (mut wrong_state, mut unfair) = (Chain::new(3), Chain::new(2));
     let certificate = &mut wrong_state.batches[2].certificate;

@@ -18,7 +18,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const ACTION: Action = Action::CollectFees { asset: AssetId(0) };
 
 /// Leaf `n` belongs to account `n`. Every 150th leaf exceeds the size of a group.
-fn create_batch(leaf_count: u64) -> CertifiedBatch {
+pub fn create_batch(leaf_count: u64) -> CertifiedBatch {
     let mut batch = Chain::new(1).batches.remove(0);
     let leaves = (0..leaf_count).map(|index| {
         let records = (0..if index % 150 == 149 { 2000 } else { 1 + index % 20 }).map(|number| {

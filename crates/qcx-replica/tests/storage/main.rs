@@ -9,5 +9,6 @@ mod driver;
 mod follower;
 mod history;
 mod history_records;
+mod large_batches;
 mod recovered_history;
 mod stream_copy;

@@ -2,7 +2,10 @@
 //!
 //! Hashing its leaves again takes a few microseconds. Storing their nodes would double history.
 
+use crate::history::BatchError;
+use crate::history::batch::build_outcome_tree;
 use bytes::Bytes;
+use qcx_protocol::decode_limit::decode_with_limit;
 use qcx_protocol::merkle::{MerkleProof, MerkleTree};
 use qcx_protocol::{Digest, codec};
 use serde::Deserialize;
@@ -11,6 +14,8 @@ use std::ops::Range;
 const MAX_LEAF_COUNT: usize = 16;
 /// Only a group of one leaf is larger.
 const MAX_GROUP_BYTES: usize = 4096;
+/// Covers the siblings and the references to the leaves.
+const MAX_DECODED_GROUP_BYTES: usize = 16 << 10;
 
 #[derive(Deserialize)]
 pub struct LeafGroup<'a> {
@@ -21,7 +26,7 @@ pub struct LeafGroup<'a> {
 
 #[derive(Deserialize)]
 pub struct GroupPath {
-    first_leaf_index: u32,
+    pub first_leaf_index: u32,
     siblings: Vec<Digest>,
 }
 
@@ -32,6 +37,32 @@ impl GroupPath {
         proof.siblings.extend(&self.siblings);
         proof
     }
+}
+
+/// Consecutive leaves of a certified batch.
+pub struct VerifiedGroup {
+    pub first_leaf_index: usize,
+    pub leaves: Vec<Bytes>,
+    /// Whether the batch has no later leaf.
+    pub is_last: bool,
+}
+
+/// Decodes a `LeafGroup` from an untrusted source, and checks its leaves and their indexes.
+pub fn verify_group(part: &Bytes, outcomes_root: &Digest) -> Result<VerifiedGroup, BatchError> {
+    let (LeafGroup { path, leaves }, _) = decode_with_limit(part, MAX_DECODED_GROUP_BYTES)?;
+    let leaves = Vec::from_iter(leaves.into_iter().map(|leaf| part.slice_ref(leaf)));
+    let first_leaf_index = path.first_leaf_index as usize;
+    let is_subtree = first_leaf_index.is_multiple_of(leaves.len().next_power_of_two());
+    let last_leaf =
+        leaves.last().filter(|_| is_subtree).ok_or(BatchError::Mismatch("leaf index"))?;
+    // Every leaf of the group contributes to this proof.
+    let proof = path.extend_proof(build_outcome_tree(&leaves).prove_leaf(leaves.len() as u32 - 1));
+    if !proof.verify(last_leaf, outcomes_root) {
+        return Err(BatchError::Mismatch("outcomes_root"));
+    }
+    let is_last = (proof.siblings.iter().enumerate())
+        .all(|(depth, sibling)| proof.leaf_index >> depth & 1 == 1 || *sibling == Digest::ZERO);
+    Ok(VerifiedGroup { first_leaf_index, leaves, is_last })
 }
 
 /// Returns the leaf indexes of each group.

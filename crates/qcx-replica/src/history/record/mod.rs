@@ -15,6 +15,7 @@ mod parts;
 mod reader;
 mod version_1;
 
+pub use leaf_group::{VerifiedGroup, verify_group};
 pub use reader::RecordReader;
 pub use version_1::ConversionCache;
 
@@ -31,8 +32,10 @@ use qcx_protocol::codec;
 use qcx_protocol::decode_limit::decode_with_limit;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::merkle::MerkleTree;
+use qcx_storage::RecordParts;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -109,6 +112,21 @@ fn write_results(
         writer.append_part(|bytes| leaf_group::encode_group(leaves, group, tree, bytes));
     }
     writer
+}
+
+/// Returns a record of the same certificate and block, without reading the leaves.
+pub fn remove_leaves(record: RecordParts) -> io::Result<Bytes> {
+    let Some(reader) = PartReader::open(record.clone())? else {
+        let batch = version_1::decode_batch(&record.read_whole()?, usize::MAX)?;
+        return Ok(encode_batch(&CertifiedBatch { leaves: Vec::new(), ..batch }).into());
+    };
+    let summary: Summary =
+        codec::decode(&reader.read_part(Summary::PART_INDEX)?).map_err(BatchError::from)?;
+    let block = reader.read_part(summary.block_part())?;
+    let (tree, keys) = (MerkleTree::new([]), BatchKeys::new(&[], &[]));
+    let mut writer = write_results(summary.certificate, &[], &tree, &keys, block.len());
+    writer.append_part(|bytes| bytes.extend_from_slice(&block));
+    Ok(writer.into_record().into())
 }
 
 pub fn decode_batch(record: &[u8]) -> Result<CertifiedBatch, BatchError> {

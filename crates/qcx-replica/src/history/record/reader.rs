@@ -52,6 +52,29 @@ impl RecordReader {
         self.summary.certificate
     }
 
+    /// Returns the encoded groups from the one with `leaf_index`, up to the one that reaches `max_bytes`.
+    pub fn read_groups(&self, leaf_index: u32, max_bytes: usize) -> io::Result<Vec<Bytes>> {
+        let mut candidates = self.summary.group_parts();
+        while candidates.len() > 1 {
+            let middle = candidates.start.midpoint(candidates.end);
+            if decode_group(self.parts.read_part(middle)?)?.path.first_leaf_index <= leaf_index {
+                candidates.start = middle;
+            } else {
+                candidates.end = middle;
+            }
+        }
+        let (mut groups, mut byte_count) = (Vec::new(), 0);
+        for index in candidates.start..self.summary.group_parts().end {
+            let group = self.parts.read_part(index)?;
+            byte_count += group.len();
+            groups.push(group);
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        Ok(groups)
+    }
+
     pub fn find_leaf(&mut self, key: IndexKey) -> io::Result<Option<ProvenLeaf>> {
         let Self { parts, summary, buckets, groups } = self;
         let (hash, shape) = (key.compute_hash(), summary.shape);
