@@ -82,6 +82,8 @@ pub enum Capability {
     CreditedBeforeOverflow,
     /// A request does not wait for a stream that the shard may have evicted.
     NoWaitForEvictedStream,
+    /// An added group executes no request that expired before the last of its shards was frozen.
+    GroupStartTime,
 }
 
 impl Capability {
@@ -122,7 +124,8 @@ impl Capability {
             | Self::WholeBandWindow
             | Self::BandIgnoresTarget
             | Self::CreditedBeforeOverflow
-            | Self::NoWaitForEvictedStream => V6,
+            | Self::NoWaitForEvictedStream
+            | Self::GroupStartTime => V6,
         }
     }
 }

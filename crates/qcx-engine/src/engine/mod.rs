@@ -97,6 +97,8 @@ pub struct ShardEngine {
     is_frozen: bool,
     /// The group that runs this engine. It is not part of a snapshot.
     host_group: GroupId,
+    /// See `set_group_time`. It is not part of a snapshot.
+    group_time: Timestamp,
     missing_rules: Option<RulesNumber>,
 }
 
@@ -146,6 +148,7 @@ impl ShardEngine {
             streams: state.streams,
             is_frozen: state.destination.is_some(),
             host_group: venue.genesis.shard_groups[usize::from(state.shard.0)],
+            group_time: Timestamp::ZERO,
             missing_rules: None,
             destination: state.destination,
             controls: state.controls,

@@ -132,7 +132,11 @@ impl ShardEngine {
 
     /// The first batch after a stall holds the requests that arrived during it, however old.
     fn is_expired(&self, request: &Request) -> bool {
-        request.expires_at < self.time && self.has_capability(Capability::RequestExpiry)
+        let time = match self.has_capability(Capability::GroupStartTime) {
+            true => self.time.max(self.group_time),
+            false => self.time,
+        };
+        request.expires_at < time && self.has_capability(Capability::RequestExpiry)
     }
 
     /// Meters every signature that can authorize an event, so that the count does not depend on how

@@ -59,6 +59,12 @@ impl ShardEngine {
         self.is_frozen = self.has_left_host_group();
     }
 
+    /// Sets the latest `time` of the group's engines, at its start or at any later block. An added
+    /// group commits blocks while it waits for its shards, so only those blocks have an earlier time.
+    pub fn set_group_time(&mut self, time: Timestamp) {
+        self.group_time = time;
+    }
+
     /// It is fast after `share_snapshot`.
     pub fn get_history_extent(&self) -> HistoryExtent {
         HistoryExtent {

@@ -43,6 +43,8 @@ pub struct GroupState {
     router: ShardRouter,
     /// In shard order.
     lanes: Vec<Lane>,
+    /// The argument of `ShardEngine::set_group_time`.
+    start_time: Timestamp,
     /// The consecutive blocks that lack a header, or that some lane has not executed.
     blocks: VecDeque<Arc<RoutedBlock>>,
     snapshots: VecDeque<PartialSnapshot>,
@@ -96,6 +98,7 @@ impl GroupState {
         let mut approved_heights = ApprovedHeights::default();
         approved_heights
             .raise_heights(engines.iter().flat_map(|(engine, _)| engine.iter_released_prefixes()));
+        let (lanes, start_time) = create_lanes(engines, group, 0);
         Self {
             approved_heights,
             venue: Venue::new(genesis),
@@ -103,7 +106,8 @@ impl GroupState {
             header: None,
             committees: Arc::default(),
             router: ShardRouter::new(genesis, &shards),
-            lanes: create_lanes(engines, group, 0),
+            lanes,
+            start_time,
             blocks: VecDeque::new(),
             snapshots: VecDeque::new(),
             generation: 0,
@@ -366,7 +370,8 @@ impl GroupState {
             (snapshot, &self.venue);
         let engines =
             shards.into_par_iter().with_max_len(1).map(|shard| ShardEngine::restore(venue, shard));
-        let mut lanes = create_lanes(engines.map(add_tree).collect(), header.group, header.height);
+        let (mut lanes, start_time) =
+            create_lanes(engines.map(add_tree).collect(), header.group, header.height);
         for lane in &mut lanes {
             if let Some(lagging) = lagging_shards.remove(&lane.shard) {
                 lane.restore_lag(lagging);
@@ -378,7 +383,7 @@ impl GroupState {
         }
         let engines = lanes.iter().filter_map(Lane::get_engine);
         self.approved_heights.raise_heights(engines.flat_map(ShardEngine::iter_released_prefixes));
-        (self.header, self.lanes) = (Some(header), lanes);
+        (self.header, self.lanes, self.start_time) = (Some(header), lanes, start_time);
         self.generation += 1;
         self.blocks.clear();
         self.snapshots.clear();
@@ -445,11 +450,17 @@ impl GroupState {
     pub fn list_source_blocks(&self, height: Height, shards: &[ShardId]) -> Vec<SourceBlock> {
         let blocks = self.blocks.iter().filter(|block| block.height > height).map(|block| {
             let lanes = shards.iter().filter_map(|&shard| self.router.find_lane(shard));
-            let parts = lanes.flat_map(|lane| block.list_parts(lane));
-            let mut indexes = Vec::from_iter(parts.map(|&(index, _)| index as usize));
+            let requests = &block.block.certified().requests;
+            let mut indexes = Vec::from_iter(lanes.flat_map(|lane| {
+                // A mirror does not know `start_time`.
+                let rules = self.lanes[lane].status.rules_version;
+                let min_expiry =
+                    rules.has_capability(Capability::GroupStartTime).then_some(self.start_time);
+                let indexes = block.list_parts(lane).iter().map(|&(index, _)| index as usize);
+                indexes.filter(move |&index| Some(requests[index].expires_at) >= min_expiry)
+            }));
             indexes.sort_unstable();
             indexes.dedup();
-            let requests = &block.block.certified().requests;
             SourceBlock {
                 height: block.height,
                 epoch: block.committees.last().map_or(0, |latest| latest.epoch),
@@ -500,16 +511,19 @@ fn add_tree(engine: ShardEngine) -> (ShardEngine, StateTree) {
     (engine, tree)
 }
 
+/// Also returns the latest time of `engines`.
 fn create_lanes(
     engines: Vec<(ShardEngine, StateTree)>,
     group: GroupId,
     height: Height,
-) -> Vec<Lane> {
+) -> (Vec<Lane>, Timestamp) {
+    let time = engines.iter().map(|(engine, _)| engine.time()).max().unwrap_or_default();
     let lanes = engines.into_iter().enumerate().map(|(index, (mut engine, tree))| {
         engine.set_host_group(group);
+        engine.set_group_time(time);
         Lane::new(index, engine, tree, height)
     });
-    lanes.collect()
+    (lanes.collect(), time)
 }
 
 /// Divides lanes, which are listed with their event counts in descending order, into jobs of equal size.

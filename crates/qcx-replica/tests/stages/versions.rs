@@ -8,8 +8,11 @@ use qcx_protocol::message::{ClientMessage, NodeMessage, NodeVersions, PROTOCOL_V
 use qcx_protocol::request::Request;
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::*;
+use qcx_replica::execution::GroupState;
 use qcx_replica::frontend::*;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput};
+use std::sync::Arc;
+use std::time::Duration;
 
 #[test]
 fn replica_stops_before_it_signs_a_block_that_activates_rules_that_it_lacks() {
@@ -157,5 +160,39 @@ fn activation_is_admitted_only_if_a_quorum_with_this_node_has_its_version() {
         let expected = if is_admitted { Ok(()) } else { Err(message::RefusalCause::Unavailable) };
         let verdicts = harness.submit_requests(connection, &[request]);
         assert_eq!(verdicts, [expected], "version {version}, peers {peer_versions:?}");
+    }
+}
+
+/// Shard 0 was frozen 10 s before shard 1, and the group committed its blocks in between.
+#[test]
+fn added_group_executes_no_request_that_expired_before_its_last_shard_was_frozen() {
+    let start_time = START_TIME + Duration::from_secs(10);
+    for (format_version, expires_at, is_executed) in [
+        (5, start_time - Duration::from_nanos(1), true),
+        (6, start_time - Duration::from_nanos(1), false),
+        (6, start_time, true),
+    ] {
+        let mut venue = TestVenue::new(2, 1);
+        Arc::make_mut(&mut venue.genesis).format_version = format_version;
+        venue.committee = Committee::from_genesis(&venue.genesis);
+        let engine_venue = qcx_engine::Venue::new(&venue.genesis);
+        let engines = [(0, START_TIME), (1, start_time)].map(|(shard, time)| {
+            let mut engine = qcx_engine::ShardEngine::new(&engine_venue, ShardId(shard));
+            engine.execute_request(&venue.sign_registration(shard, 1).decode_part(0), START_TIME);
+            engine.finish_batch(time, &mut Default::default());
+            engine
+        });
+        let mut state = GroupState::from_engines(&venue.genesis, GROUP, engines.into());
+        // The second block follows a restart.
+        for height in [1, 2] {
+            let request = Request { expires_at, ..create_request(0, 1, height, [create_place()]) };
+            let block =
+                create_block(height, vec![venue.sign_request(request, &derive_account_key(1))]);
+            assert_eq!(
+                execute_block(&venue, &mut state, &block).outcomes.len(),
+                is_executed.into()
+            );
+            state = GroupState::restore(&venue.genesis, state.create_snapshot()).unwrap();
+        }
     }
 }

@@ -36,6 +36,10 @@ impl LagModel {
         Self { engine, unpublished: VecDeque::new(), queue_end: Timestamp::ZERO }
     }
 
+    pub fn get_engine_mut(&mut self) -> &mut ShardEngine {
+        &mut self.engine
+    }
+
     /// Executes the next block, and returns the batches that its header must cover.
     pub fn execute_block(
         &mut self,

@@ -84,6 +84,11 @@ impl<'a> Replay<'a> {
             shard_leaves[usize::from(shard.0)].push(leaf);
         }
         let (group, time) = (batch.certificate.header.group, batch.certificate.header.time);
+        let models = self.lag_models.iter_mut().zip(&self.shard_groups);
+        let models = models.filter(|&(_, &host_group)| host_group == group);
+        let engines = Vec::from_iter(models.map(|(model, _)| model.get_engine_mut()));
+        let group_time = engines.iter().map(|engine| engine.time()).max().unwrap_or_default();
+        engines.into_iter().for_each(|engine| engine.set_group_time(group_time));
         for (shard, leaves) in (0..).map(ShardId).zip(shard_leaves) {
             if self.shard_groups[usize::from(shard.0)] != group {
                 require!(
