@@ -47,7 +47,7 @@ fn incremental_root_matches_its_documented_definition() {
         let roots = [compute_tree_root(&orders), compute_tree_root(&[balance])].concat();
         let counts = [order_count, 1].map(u32::to_le_bytes).concat();
         let input = concatenate_padded(
-            &[&roots, &markets_digest.0, &sequence.to_le_bytes(), &counts, &[0, 0, 4]],
+            &[&roots, &markets_digest.0, &sequence.to_le_bytes(), &counts, &[0, 0, 5]],
             128,
         );
         assert_eq!(shard.tree.root(), HashDomain::new("qcx/1/state-root").hash_bytes(&input));
