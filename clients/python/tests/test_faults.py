@@ -1,6 +1,7 @@
 """Trading on real nodes that are killed, paused and restarted."""
 
 import asyncio
+import time
 from contextlib import suppress
 from decimal import Decimal
 from signal import SIGCONT, SIGKILL, SIGSTOP
@@ -67,6 +68,18 @@ async def test_timeout_is_unknown_and_the_retry_executes_once(cluster, maker):
     execution = await maker.place_order(PAIR, "sell", 1, price=100, number=unknown.value.number)
     assert execution.open_quantity == 1
     assert (await maker.get_balances(PAIR))["BTC"] == qcx.Balance(9, 1)
+
+
+async def test_blocked_event_loop_does_not_extend_the_timeout(cluster, maker):
+    async with qcx.Client.from_directory(cluster.directory, timeout=1) as other_client:
+        account = cluster.open_account(other_client, 1)
+        await read_listing(other_client)
+        call = asyncio.create_task(account.place_order(PAIR, "sell", 1, price=100, number=1))
+        # This runs after the call has queued its event, and before the queue is flushed.
+        asyncio.get_running_loop().call_soon(time.sleep, 1.5)
+        with pytest.raises(qcx.QcxError):
+            await call
+    assert await maker.get_order_status(PAIR, 1) == "unused"
 
 
 async def test_slow_consumer_loses_no_update(maker):

@@ -19,12 +19,20 @@ use qcx_protocol::{AccountId, Amount, AssetId, OrderNumber, PairId, ShardId};
 use std::collections::HashMap;
 use std::num::NonZeroU8;
 use std::os::fd::RawFd;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+static CLOCK_START: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// Returns the time in seconds on the clock to which deadlines refer.
+#[pyfunction]
+pub fn read_clock() -> f64 {
+    LazyLock::force(&CLOCK_START).elapsed().as_secs_f64()
+}
 
 /// An account's index, the shard, the encoded action, the number unless it is automatic, the bot
-/// or 0, and the timeout in seconds.
+/// or 0, and the deadline.
 type Submission = (usize, u16, Vec<u8>, Option<u64>, u8, f64);
 
 #[pyclass(frozen, module = "qcx._native")]
@@ -51,9 +59,9 @@ impl State {
         token
     }
 
-    /// `timeout` is in seconds, and covers all steps of the call.
-    fn start_account_call(&self, account_index: usize, timeout: f64) -> Account {
-        self.accounts[account_index].with_timeout(Duration::from_secs_f64(timeout)).start_timeout()
+    /// `deadline` is a time of `read_clock`, and covers all steps of the call.
+    fn start_account_call(&self, account_index: usize, deadline: f64) -> Account {
+        self.accounts[account_index].with_deadline(*CLOCK_START + Duration::from_secs_f64(deadline))
     }
 
     fn get_book(&self, token: Token) -> PyResult<&LocalBook> {
@@ -224,10 +232,10 @@ impl Client {
         let actions: Vec<Action> = actions.collect::<PyResult<_>>()?;
         self.with_state(|state| {
             let mut started = Vec::with_capacity(actions.len());
-            for (&(account_index, shard, _, number, bot, timeout), action) in
+            for (&(account_index, shard, _, number, bot, deadline), action) in
                 submissions.iter().zip(actions)
             {
-                let account = state.start_account_call(account_index, timeout);
+                let account = state.start_account_call(account_index, deadline);
                 let (shard, bot) = (ShardId(shard), NonZeroU8::new(bot));
                 let account = bot.map(|bot| account.with_bot(bot)).unwrap_or(account);
                 let authorizer = action.authorizer();
@@ -246,10 +254,10 @@ impl Client {
 
     /// Like `start_events` for one order, which first gets what it lacks from other shards.
     fn start_funded_event(&self, submission: Submission) -> PyResult<(Token, u64)> {
-        let (account_index, shard, action, number, bot, timeout) = submission;
+        let (account_index, shard, action, number, bot, deadline) = submission;
         let action: Action = decode_argument(&action)?;
         self.with_state(|state| {
-            let account = state.start_account_call(account_index, timeout);
+            let account = state.start_account_call(account_index, deadline);
             let (shard, bot) = (ShardId(shard), NonZeroU8::new(bot));
             let account = bot.map(|bot| account.with_bot(bot)).unwrap_or(account);
             let number = number.map_or_else(|| state.client.allocate_number(), OrderNumber);
@@ -260,9 +268,9 @@ impl Client {
         })
     }
 
-    fn start_totals_read(&self, account_index: usize, timeout: f64) -> PyResult<Token> {
+    fn start_totals_read(&self, account_index: usize, deadline: f64) -> PyResult<Token> {
         self.start_operation(|state| {
-            let account = state.start_account_call(account_index, timeout);
+            let account = state.start_account_call(account_index, deadline);
             Operation::from_call(async move {
                 let rows = account.get_total_balances().await?.into_iter().map(|row| {
                     let amounts = [row.available, row.reserved, row.in_transit, row.total];
@@ -280,7 +288,7 @@ impl Client {
         shards: (u16, u16),
         asset: u32,
         amount: u128,
-        timeout: f64,
+        deadline: f64,
     ) -> PyResult<Token> {
         let (source, destination) = shards;
         let transfer = Transfer {
@@ -291,7 +299,7 @@ impl Client {
             amount: Amount(amount),
         };
         self.start_operation(|state| {
-            let account = state.start_account_call(account_index, timeout);
+            let account = state.start_account_call(account_index, deadline);
             Operation::from_call(async move {
                 let (shard, authorizer) = (transfer.source, Authorizer::AccountManagement);
                 let (debit, credit) = match account.execute_transfer(transfer).await {
@@ -310,10 +318,10 @@ impl Client {
         account_index: usize,
         source: u16,
         number: u64,
-        timeout: f64,
+        deadline: f64,
     ) -> PyResult<Token> {
         self.start_operation(|state| {
-            let account = state.start_account_call(account_index, timeout);
+            let account = state.start_account_call(account_index, deadline);
             Operation::from_call(async move {
                 let lookup = account.get_outcome(
                     ShardId(source),
@@ -368,10 +376,10 @@ impl Client {
         shard: u16,
         number: u64,
         bot: u8,
-        timeout: f64,
+        deadline: f64,
     ) -> PyResult<Token> {
         self.start_operation(|state| {
-            let account = state.start_account_call(account_index, timeout);
+            let account = state.start_account_call(account_index, deadline);
             Operation::from_call(async move {
                 let lookup =
                     account.get_outcome(ShardId(shard), Authorizer::Account, OrderNumber(number));

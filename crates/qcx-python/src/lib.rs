@@ -16,7 +16,7 @@ mod values;
 mod _native {
     #[pymodule_export]
     use crate::{
-        client::Client, directory::Directory, error::NativeError, key::SigningKey, values::Update,
-        values::format_trade_id,
+        client::Client, client::read_clock, directory::Directory, error::NativeError,
+        key::SigningKey, values::Update, values::format_trade_id,
     };
 }

@@ -10,7 +10,7 @@ from typing import Literal, Self, TypeAlias, TypeVar
 
 from . import wire
 from ._bridge import Call, ExecutionLocation
-from ._native import SigningKey
+from ._native import SigningKey, read_clock
 from ._session import Session
 from .amounts import DecimalLike, from_units, to_units
 from .codec import decode, encode
@@ -33,6 +33,11 @@ _TIME_IN_FORCE_BY_NAME: dict[str, wire.TimeInForce] = {
     "fok": wire.TimeInForceFok(),
     "post_only": wire.TimeInForcePostOnly(),
 }
+
+
+def _compute_deadline(get_timeout: Callable[[], float]) -> float:
+    """A duration would grow by the time until the extension module receives it."""
+    return read_clock() + get_timeout()
 
 
 class Account:
@@ -222,7 +227,7 @@ class Account:
                 (market.shard, destination),
                 asset_id,
                 units,
-                get_timeout(),
+                _compute_deadline(get_timeout),
             )
             return bridge.start_call(token, number), action
 
@@ -245,7 +250,7 @@ class Account:
         session = self._session
         get_timeout, shard = session.start_timeout(), await session.find_shard(source_pair)
         token = session.bridge.client.start_refund(
-            self._account_index, shard, number, get_timeout()
+            self._account_index, shard, number, _compute_deadline(get_timeout)
         )
         location, _ = await session.complete_call(
             session.bridge.start_call(token, number), self._describe_shard(shard)
@@ -266,7 +271,7 @@ class Account:
         """Reads the funds in all shards and in transit between them, by asset name."""
         session = self._session
         token = session.bridge.client.start_totals_read(
-            self._account_index, session.start_timeout()()
+            self._account_index, _compute_deadline(session.start_timeout())
         )
         rows = await session.complete_call(
             session.bridge.start_call(token), f"account {self.account_id}"
@@ -390,7 +395,8 @@ class Account:
         def queue_event(market: Market) -> tuple[Call[tuple[ExecutionLocation, bool]], wire.Action]:
             action = build_action(market)
             encoded = encode(action, wire.Action)
-            submission = (self._account_index, market.shard, encoded, number, bot, get_timeout())
+            deadline = _compute_deadline(get_timeout)
+            submission = (self._account_index, market.shard, encoded, number, bot, deadline)
             if auto_fund:
                 bridge.flush_events()  # Earlier calls precede the order.
                 return bridge.start_call(*bridge.client.start_funded_event(submission)), action
@@ -400,7 +406,7 @@ class Account:
             market, call, action = await self._start_in_order(pair, queue_event)
         except ValueError:
             if number is not None and (
-                original := await self._find_original(pair, build_action, number, get_timeout())
+                original := await self._find_original(pair, build_action, number, get_timeout)
             ):
                 return original
             raise
@@ -434,14 +440,14 @@ class Account:
         return actions
 
     async def _find_original(
-        self, pair: str, build_action: _ActionBuilder, number: int, timeout: float
+        self, pair: str, build_action: _ActionBuilder, number: int, get_timeout: Callable[[], float]
     ) -> Execution | None:
         """Looks up a call that is invalid now, but may have executed under an earlier listing."""
         session, market = self._session, self._session.catalog.get_current_market(pair)
         if not market or not (variants := self._list_variants(market, build_action)):
             return None
         token = session.bridge.client.start_outcome_lookup(
-            self._account_index, market.shard, number, self._bot or 0, timeout
+            self._account_index, market.shard, number, self._bot or 0, _compute_deadline(get_timeout)
         )
         (result,) = await session.complete_call(
             session.bridge.start_call(token, number), self._describe_shard(market.shard)

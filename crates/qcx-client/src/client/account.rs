@@ -20,7 +20,7 @@ use std::num::NonZeroU8;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// An event that is on its way. Dropping this future does not cancel the event.
 #[must_use = "the event's outcome is unknown until this future completes"]
@@ -92,6 +92,12 @@ impl Account {
         Self { client: self.client.with_timeout(timeout), ..self.clone() }
     }
 
+    /// See `Client::with_deadline`.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        Self { client: self.client.with_deadline(deadline), ..self.clone() }
+    }
+
     /// Returns a handle whose calls share one timeout, which starts now.
     #[must_use]
     pub fn start_timeout(&self) -> Self {
@@ -129,12 +135,11 @@ impl Account {
         shard: ShardId,
         command: impl FnOnce(&mut Worker, Origin, SubmitOptions) + Send + 'static,
     ) {
-        let (account, key, options, timeout) =
-            (self.id, self.key.clone(), self.options, self.client.get_remaining_timeout());
+        let (account, key) = (self.id, self.key.clone());
+        let options = SubmitOptions { deadline: Some(self.client.get_deadline()), ..self.options };
         self.client.shared.worker.send_command(move |worker| {
             let key = worker.core_mut().add_key(SecretKey::clone(&key));
-            let deadline = Some(worker.driver.now() + timeout);
-            command(worker, Origin { shard, account, key }, SubmitOptions { deadline, ..options });
+            command(worker, Origin { shard, account, key }, options);
         });
     }
 
@@ -473,5 +478,37 @@ impl Account {
         let value = page.value.first().copied().filter(|first| first.order.number == number);
         let Verified { height, time, sequence, .. } = page;
         Ok(Verified { value, height, time, sequence })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::worker::tests::create_offline_venue;
+    use super::*;
+    use qcx_protocol::testing::derive_test_key;
+    use std::sync::mpsc::channel;
+
+    #[test]
+    fn time_in_the_queue_of_the_worker_does_not_extend_a_deadline() {
+        let ((genesis, topology), timeout) = (create_offline_venue(), Duration::from_secs(60));
+        let client = Client::new(&genesis, &topology, Default::default()).unwrap();
+        let account = client.open_account(AccountId(1), derive_test_key("api", 0));
+        let ((resume_sender, resume_receiver), (sender, deadlines)) = (channel(), channel());
+        client.shared.worker.send_command(move |_| resume_receiver.recv().unwrap());
+        for handle in [
+            account.with_timeout(timeout),
+            account.with_timeout(timeout).start_timeout(),
+            account.with_deadline(Instant::now() + timeout),
+            account.with_deadline(Instant::now() + timeout).start_timeout(),
+        ] {
+            let sender = sender.clone();
+            handle.send_command(ShardId(0), move |_, _, options| {
+                sender.send(options.deadline.unwrap()).unwrap();
+            });
+        }
+        let max_deadline = client.shared.worker.clock.now() + timeout;
+        drop(sender);
+        resume_sender.send(()).unwrap();
+        assert_eq!(deadlines.iter().filter(|&deadline| deadline <= max_deadline).count(), 4);
     }
 }

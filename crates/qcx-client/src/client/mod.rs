@@ -106,8 +106,8 @@ struct Shared {
 pub struct Client {
     shared: Arc<Shared>,
     timeout: Duration,
-    /// Set if `timeout` counts from this time instead of from each call.
-    started_at: Option<Instant>,
+    /// Replaces `timeout`. It is a time of the worker's clock.
+    deadline: Option<Timestamp>,
     has_passive_reads: bool,
 }
 
@@ -133,7 +133,7 @@ impl Client {
         Ok(Self {
             shared: Arc::new(shared),
             timeout: DEFAULT_TIMEOUT,
-            started_at: None,
+            deadline: None,
             has_passive_reads: false,
         })
     }
@@ -142,7 +142,18 @@ impl Client {
     /// A submission takes up to `ClientConfig::expiry_check_timeout` longer to report its result.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, started_at: None, ..self.clone() }
+        Self { timeout, deadline: None, ..self.clone() }
+    }
+
+    /// Returns a handle whose calls time out at `deadline`, whenever they start. Its requests expire
+    /// by then, even if the process is paused before it has signed them.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        // In this order, a pause between the two readings can only make the deadline earlier.
+        let (now, instant) = (self.shared.worker.clock.now(), Instant::now());
+        let deadline = now + deadline.saturating_duration_since(instant)
+            - instant.saturating_duration_since(deadline);
+        Self { deadline: Some(deadline), ..self.clone() }
     }
 
     /// Returns a handle for monitoring, whose reads make no idle group commit a block. Three nodes
@@ -155,11 +166,16 @@ impl Client {
 
     /// Returns a handle for a call with several steps, which share one timeout.
     fn start_timeout(&self) -> Self {
-        Self { started_at: Some(self.started_at.unwrap_or_else(Instant::now)), ..self.clone() }
+        Self { deadline: Some(self.get_deadline()), ..self.clone() }
+    }
+
+    /// The deadline of a call that starts now.
+    fn get_deadline(&self) -> Timestamp {
+        self.deadline.unwrap_or_else(|| self.shared.worker.clock.now() + self.timeout)
     }
 
     fn get_remaining_timeout(&self) -> Duration {
-        self.timeout.saturating_sub(self.started_at.map_or(Duration::ZERO, |time| time.elapsed()))
+        self.get_deadline() - self.shared.worker.clock.now()
     }
 
     /// Returns a handle that acts for `account` with `key`. It sends nothing.
@@ -257,13 +273,13 @@ impl Client {
 
     /// Blocks until three nodes of every shard are connected. Otherwise it names each failure.
     pub fn wait_until_ready(&self) -> Result<(), ClientError> {
-        let started_at = Instant::now();
+        let deadline = self.get_deadline();
         loop {
             let status = self.get_status().wait()?;
             if status.is_ready {
                 return Ok(());
             }
-            if started_at.elapsed() >= self.timeout {
+            if self.shared.worker.clock.now() >= deadline {
                 let causes = status.disconnected_nodes.iter().map(|(node, cause)| {
                     format!("operator {} at {}: {cause}", node.operator, node.client_address)
                 });
@@ -327,9 +343,9 @@ impl Client {
         shard: ShardId,
         query: Query,
     ) -> Result<Verified<QueryResult>, ClientError> {
-        let (timeout, is_passive) = (self.get_remaining_timeout(), self.has_passive_reads);
+        let (deadline, is_passive) = (self.get_deadline(), self.has_passive_reads);
         let answer = self.call_worker(move |worker, reply| {
-            worker.start_read(shard, query, timeout, is_passive, reply)
+            worker.start_read(shard, query, deadline, is_passive, reply)
         });
         let ReadAnswer { height, time, sequence, result, .. } = *answer.await?;
         Ok(Verified { value: result?, height, time, sequence })

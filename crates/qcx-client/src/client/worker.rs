@@ -8,6 +8,7 @@ use qcx_protocol::event::Event;
 use qcx_protocol::query::{Query, QueryError, ReadAnswer};
 use qcx_protocol::request::Approval;
 use qcx_protocol::{AccountId, Epoch, OrderNumber, ShardId, Timestamp};
+use qcx_transport::Clock;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,6 +30,8 @@ pub(super) type Reply<T> = oneshot::Sender<Result<T, ClientError>>;
 /// Dropping the handle stops and joins the thread. AWS-LC aborts the process if a thread begins its
 /// first handshake while the process exits.
 pub(super) struct WorkerHandle {
+    /// Callers fix their deadlines with it, so the time in `commands` counts towards them.
+    pub clock: Clock,
     commands: Sender<Command>,
     waker: Arc<mio::Waker>,
     /// Set by the first command after the worker last emptied the queue. Saves system calls.
@@ -38,11 +41,13 @@ pub(super) struct WorkerHandle {
 
 impl WorkerHandle {
     pub fn spawn(core: ClientCore) -> io::Result<Self> {
-        let mut driver = Driver::new()?;
+        let clock = Clock::start();
+        let mut driver = Driver::with_clock(clock)?;
         let core_index = driver.add_core(core);
         let (commands, receiver) = channel();
         let is_notified = Arc::new(AtomicBool::new(false));
         let mut handle = Self {
+            clock,
             commands,
             waker: driver.waker(),
             is_notified: is_notified.clone(),
@@ -210,11 +215,10 @@ impl Worker {
         &mut self,
         shard: ShardId,
         query: Query,
-        timeout: Duration,
+        deadline: Timestamp,
         is_passive: bool,
         reply: Reply<Box<ReadAnswer>>,
     ) {
-        let deadline = self.driver.now() + timeout;
         let start_read =
             if is_passive { ClientCore::start_passive_read } else { ClientCore::start_read };
         match start_read(self.core_mut(), shard, query, Some(deadline)) {
@@ -405,26 +409,31 @@ impl Worker {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use qcx_protocol::testing::{create_test_genesis, derive_test_key};
     use qcx_protocol::topology::{NodeAddress, Topology};
-    use qcx_protocol::{GroupId, OperatorId};
+    use qcx_protocol::{Genesis, GroupId, OperatorId};
     use std::cell::Cell;
     use std::sync::mpsc::TryRecvError;
 
     const TIMEOUT: Duration = Duration::from_secs(30);
 
-    /// The receiver disconnects when the thread exits. No node has an address.
-    fn spawn_worker() -> (WorkerHandle, Receiver<()>) {
-        thread_local!(static EXIT_SENDER: Cell<Option<Sender<()>>> = const { Cell::new(None) });
+    /// No node has an address.
+    pub fn create_offline_venue() -> (Genesis, Topology) {
         let nodes = OperatorId::ALL.map(|operator| NodeAddress {
             operator,
             groups: vec![GroupId(0)],
             client_address: String::new(),
             peer_address: String::new(),
         });
-        let (genesis, topology) = (create_test_genesis(1, 1), Topology::new(nodes.into()));
+        (create_test_genesis(1, 1), Topology::new(nodes.into()))
+    }
+
+    /// The receiver disconnects when the thread exits.
+    fn spawn_worker() -> (WorkerHandle, Receiver<()>) {
+        thread_local!(static EXIT_SENDER: Cell<Option<Sender<()>>> = const { Cell::new(None) });
+        let (genesis, topology) = create_offline_venue();
         let core = ClientCore::new(&genesis, &topology, ClientConfig::default()).unwrap();
         let (handle, (sender, receiver)) = (WorkerHandle::spawn(core).unwrap(), channel());
         handle.send_command(|_| EXIT_SENDER.set(Some(sender)));
@@ -465,7 +474,7 @@ mod tests {
     fn drop_inside_a_future_joins_the_thread_and_cancels_pending_calls() {
         let ((handle, exit), (reply, answer)) = (spawn_worker(), oneshot::channel());
         handle.send_command(|worker| {
-            worker.start_read(ShardId(0), Query::Markets, TIMEOUT, false, reply)
+            worker.start_read(ShardId(0), Query::Markets, Timestamp::MAX, false, reply)
         });
         let task = async {
             drop(handle);

@@ -7,7 +7,7 @@ use mio::{Registry, Token};
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::message::{MAX_NODE_FRAME_BYTES, NodeMessage};
 use qcx_protocol::{PublicKey, Timestamp};
-use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
+use qcx_transport::{Clock, Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
 use std::time::Duration;
 
 const LIMITS: ConnectionLimits =
@@ -120,11 +120,15 @@ impl Link {
 
     pub fn receive_messages(
         &mut self,
-        now: Timestamp,
+        clock: &Clock,
+        mut now: Timestamp,
         core: &mut ClientCore,
     ) -> Result<(), ConnectionError> {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         if connection.is_readable() && connection.receive(MAX_READ_BYTES)? > 0 {
+            // A reading from before the arrival would overestimate the node's clock, and so extend
+            // the deadlines of later requests.
+            now = clock.now();
             let remote_key =
                 (!self.is_authenticated).then(|| connection.get_remote_key()).flatten();
             core.on_bytes_received(self.node);

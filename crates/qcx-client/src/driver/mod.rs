@@ -188,7 +188,7 @@ impl Driver {
         }
         for position in 0..self.active_cores.len() {
             let index = self.active_cores[position];
-            self.cores[index].receive_messages(self.clock.now());
+            self.cores[index].receive_messages(&self.clock);
             if let Some(topology) = self.cores[index].core.take_served_topology() {
                 // The core keeps its topology if this one lacks a group that it uses.
                 _ = self.set_topology(index, &topology);
@@ -251,9 +251,10 @@ impl DrivenCore {
         }
     }
 
-    fn receive_messages(&mut self, now: Timestamp) {
+    fn receive_messages(&mut self, clock: &Clock) {
+        let now = clock.now();
         for link in &mut self.links {
-            if let Err(error) = link.receive_messages(now, &mut self.core) {
+            if let Err(error) = link.receive_messages(clock, now, &mut self.core) {
                 link.close(now, &mut self.core, error);
             }
         }

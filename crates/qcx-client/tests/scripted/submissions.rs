@@ -338,6 +338,20 @@ fn deadline_in_a_stalled_venue_ends_as_unknown() {
 }
 
 #[test]
+fn overdue_event_gets_no_new_lifetime() {
+    let mut venue = Venue::new();
+    let (deadline, max_expires_at) = (Some(venue.get_client_time()), venue.time);
+    venue.run_milliseconds(1000);
+    // This flush runs the tick, so the next one signs before it looks for overdue events.
+    venue.flush_client();
+    let options = SubmitOptions { deadline, ..Default::default() };
+    venue.core.submit_event(venue.origin, create_buy(1), options).unwrap();
+    venue.flush_client();
+    let requests = &venue.replicas[0].received_originals;
+    assert!(requests.iter().all(|request| request.expires_at <= max_expires_at));
+}
+
+#[test]
 fn event_behind_a_full_window_is_not_sent() {
     let mut venue =
         Venue::with_config(ClientConfig { max_requests_in_flight: 1, ..Default::default() });

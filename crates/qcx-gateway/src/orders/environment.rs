@@ -171,6 +171,6 @@ impl OrderEntry {
 
     /// Returns a handle whose events expire at `deadline`.
     pub(super) fn create_sender(&self, id: AccountId, deadline: Instant) -> qcx_client::Account {
-        self.get_account(id).with_timeout(deadline.saturating_duration_since(Instant::now()))
+        self.get_account(id).with_deadline(deadline)
     }
 }

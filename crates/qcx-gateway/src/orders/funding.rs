@@ -66,7 +66,7 @@ impl OrderEntry {
         let position =
             listing.map(|pair| self.get_account(id).reserve_funding_position(pair.shard));
         Preparation::new(position, move |position| {
-            let account = orders.create_sender(id, deadline).start_timeout();
+            let account = orders.create_sender(id, deadline);
             Box::pin(orders.clone().fund_order(account, request.clone(), position))
         })
     }

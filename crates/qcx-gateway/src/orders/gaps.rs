@@ -128,7 +128,7 @@ impl OrderEntry {
             }
             UntrackedAction::Cancel(id, stated_pair) => (id, stated_pair),
         };
-        let (sdk, sender) = (self.sdk.clone(), sender.start_timeout().without_chaining());
+        let (sdk, sender) = (self.sdk.clone(), sender.without_chaining());
         Box::pin(async move {
             let read =
                 sender.find_open_order(shard, id.number).await.map_err(

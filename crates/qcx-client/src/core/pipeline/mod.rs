@@ -488,11 +488,10 @@ fn create_request(
     after: Option<Predecessor>,
 ) -> Request {
     let first = &submissions[0];
-    let lifetime = (submissions.iter().map(Submission::get_deadline))
-        .fold(context.config.request_lifetime, |lifetime, deadline| {
-            lifetime.min(deadline - context.now)
-        });
-    let expires_at = shard_time + lifetime;
+    let deadline = (submissions.iter().map(Submission::get_deadline))
+        .fold(context.now + context.config.request_lifetime, Ord::min);
+    // Overdue submissions are removed only at the next tick, so `deadline` can be in the past.
+    let expires_at = shard_time + (deadline - context.now) - (context.now - deadline);
     let (mut events, approvals) = match &first.approved {
         Some(approved) => (approved.events.clone(), approved.approvals.clone()),
         None => {
