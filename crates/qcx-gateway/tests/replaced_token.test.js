@@ -27,3 +27,17 @@ test("a replaced token reads no outcome of a later order", async (context) => {
   assert.equal(answer.statusCode, 504);
   assertIncludes(await json(answer), { error: { code: "unknown", receipt_id: undefined } });
 });
+
+test("no log filter reveals a token", async (context) => {
+  const venue = await Venue.start(context);
+  await venue.gateway.sendSignal("SIGKILL");
+  const [logPath, token] = [venue.getPath("gateway.log"), venue.getToken(SELLER)];
+  await venue.startGateway("env", "QCX_LOG=trace", "sh", "-c", `exec "$0" "$@" 2>${logPath}`);
+  const stream = await venue.openStream();
+  assert.equal((await stream.callMethod("authenticate", { token })).type, "result");
+  await venue.openStream(SELLER);
+  await venue.gateway.sendSignal("SIGTERM");
+  const log = fs.readFileSync(logPath, "utf8");
+  assert.match(log, /DEBUG/);
+  for (const text of [token, Buffer.from(token).toString("hex")]) assert(!log.includes(text));
+});

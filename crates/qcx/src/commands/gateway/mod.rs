@@ -11,6 +11,8 @@ use serde_json::json;
 use std::io::{IsTerminal, stderr};
 use std::path::{Path, PathBuf};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 const DEFAULT_CONFIG_PATH: &str = "gateway/gateway.toml";
 const DEFAULT_LOG_FILTER: &str = "warn,qcx_gateway=info";
@@ -63,8 +65,13 @@ fn start_gateway(context: &Context, config_path: &Path) -> Result<Gateway> {
     );
     let filter = std::env::var("QCX_LOG").unwrap_or(DEFAULT_LOG_FILTER.to_owned());
     let filter = EnvFilter::try_new(filter).context("QCX_LOG is not a valid log filter")?;
+    // The trace records of libraries have whole frames, and so the clients' tokens.
+    let limit =
+        Targets::new().with_default(LevelFilter::DEBUG).with_target("qcx", LevelFilter::TRACE);
     (tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr))
         .with_ansi(stderr().is_terminal())
+        .finish()
+        .with(limit)
         .init();
     let (config, committees) =
         (GatewayConfig::load(config_path)?, context.load_committees(&genesis)?);
