@@ -20,6 +20,7 @@ mod quota;
 mod rate_limiter;
 mod reload;
 mod services;
+mod shared_read;
 mod shutdown;
 mod switch_renewals;
 mod tasks;

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { addProxiedGateway } from "./proxy.js";
 
 async function readHistory(venue) {
   const readMarket = (target) => venue.sendRequest(BUYER, "GET", `markets/BTC-USD/${target}`);
@@ -150,4 +152,18 @@ test("a name that is listed again keeps its history only with the same assets", 
   await venue.gateway.sendSignal("SIGKILL");
   await venue.startGateway();
   await assertPrices(["4"]);
+});
+
+test("a ticker is no older than its request", async (context) => {
+  const venue = await Venue.start(context);
+  const other = await addProxiedGateway(context, venue);
+  const readTickers = () => other.sendRequest(SELLER, "GET", "tickers?pair=BTC-USD");
+  await readTickers();
+  other.proxy.setState("stalled");
+  await venue.placeOrder("ask", "sell", "100", "1");
+  const answer = readTickers();
+  await Promise.race([answer, sleep(300)]);
+  other.proxy.setState("open");
+  const { tickers, unavailable_shards } = await answer;
+  if (unavailable_shards.length === 0) assertIncludes(tickers, [{ ask: ["100", "1"] }]);
 });

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import fs from "node:fs";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
@@ -12,11 +13,19 @@ async function restartNodes(venue) {
   venue.runCommand("cluster up");
 }
 
+function startVenue(context) {
+  return Venue.start(context, undefined, undefined, "--groups 1 --checkpoint-interval 200");
+}
+
 /** Returns a venue whose nodes have deleted the batch of the order `old`. */
 async function startPrunedVenue(context) {
-  const options = "--groups 1 --checkpoint-interval 200";
-  const venue = await Venue.start(context, undefined, undefined, options);
+  const venue = await startVenue(context);
   assertIncludes(await venue.placeOrder("old", "sell", "100", "1"), { httpStatus: 200 });
+  await pruneHistory(venue);
+  return venue;
+}
+
+async function pruneHistory(venue) {
   const deposit = () => venue.runCommand("deposit 1 BTC -a 3").height;
   const runPrune = (index, step = "") =>
     venue.runCommand(`prune --config qcx-local/nodes/node-${index}/node.toml${step}`).groups[0];
@@ -31,8 +40,29 @@ async function startPrunedVenue(context) {
   );
   NODES.forEach((index) => assert.notEqual(runPrune(index, " --delete").file_count, 0));
   await restartNodes(venue);
-  return venue;
 }
+
+test("a pruned market update stops no book and deletes no trade", async (context) => {
+  const venue = await startVenue(context);
+  const other = await addProxiedGateway(context, venue);
+  const readTrades = () => other.sendRequest(SELLER, "GET", "markets/BTC-USD/trades");
+  await venue.placeOrder("ask", "sell", "100", "1");
+  await venue.placeOrder("bid", "buy", "100", "1");
+  const { trades } = await readTrades();
+  other.proxy.setState("closed");
+  await venue.placeOrder("missed", "sell", "101", "1");
+  await pruneHistory(venue);
+  other.proxy.setState("open");
+  const list = await readTrades();
+  assertIncludes(list, { trades });
+  assert(list.complete_since > trades[0].time);
+  const book = await other.sendRequest(SELLER, "GET", "markets/BTC-USD/book");
+  assertIncludes(book, { asks: [["101", "1"]] });
+  await waitUntil(() => fs.statSync(other.getPath("gateway/data/trades/shard-0")).size > 200);
+  await other.gateway.sendSignal("SIGTERM");
+  await other.startGateway();
+  assertIncludes(await readTrades(), { trades });
+});
 
 test("a client order ID of pruned history executes on no gateway", async (context) => {
   const venue = await startPrunedVenue(context);

@@ -100,11 +100,8 @@ impl Subscriber {
                 (quota.reserve_output(text).await, position)
             }
             BookChannel::Trades => {
-                let (header, position, ()) = snapshot.read_book(|_| ());
-                let Market { history, name, .. } = &*snapshot.market;
-                history.wait_for_update(header.sequence).await;
-                let trades = history.list_trades(name, header.sequence, SNAPSHOT_TRADE_COUNT);
-                (quota.reserve_output(header.encode_snapshot([("trades", trades)])).await, position)
+                let (text, position) = snapshot.encode_trades().await;
+                (quota.reserve_output(text).await, position)
             }
         };
         let byte_count = output.text.len();
@@ -131,9 +128,27 @@ impl SnapshotReader {
             pair: &market.name,
             sequence,
             gap_after_sequence,
+            complete_since: None,
             time: None,
         };
         (header, LogPosition { log, cursor }, read(&book))
+    }
+
+    async fn encode_trades(&self) -> (String, LogPosition) {
+        let Market { history, name, .. } = &*self.market;
+        loop {
+            let (mut header, position, ()) = self.read_book(|_| ());
+            history.wait_for_update(header.sequence).await;
+            let TradeList { trades, complete_since, evicting_index } =
+                history.list_trades(name, header.sequence, SNAPSHOT_TRADE_COUNT);
+            if let Some(index) = evicting_index {
+                self.market.wait_for_update(index).await;
+                continue;
+            }
+            let oldest_time = trades.get(SNAPSHOT_TRADE_COUNT - 1).map(|trade| trade.time);
+            header.complete_since = complete_since.filter(|&time| Some(time) > oldest_time);
+            return (header.encode_snapshot([("trades", trades)]), position);
+        }
     }
 
     fn encode_sides<T: serde::Serialize>(

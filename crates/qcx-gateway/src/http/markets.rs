@@ -6,7 +6,7 @@ use super::extractors::*;
 use crate::clients::Reader;
 use crate::error::ApiResult;
 use crate::listings::read_listings;
-use crate::market_data::{Freshness, SECONDS_PER_DAY};
+use crate::market_data::{Freshness, SECONDS_PER_DAY, TradeList};
 use crate::quota::Quota;
 use crate::values::Time;
 use axum::body::Bytes;
@@ -66,10 +66,12 @@ pub async fn list_tickers(
     Query(filter): Query<PairFilter>,
 ) -> ApiResult<Response> {
     // An unknown pair is an error.
-    filter.list_shards(&services, Freshness::from(&reader)).await?;
-    services.market_data.load_tickers(filter.pair.as_deref()).await;
-    let (markets, unavailable_shards) =
-        services.market_data.list_current_markets(filter.pair.as_deref());
+    let (market_data, freshness) = (&services.market_data, Freshness::from(&reader));
+    filter.list_shards(&services, freshness).await?;
+    let mut failed_shards = market_data.load_tickers(filter.pair.as_deref(), freshness).await;
+    let (markets, mut unavailable_shards) =
+        market_data.list_current_markets(filter.pair.as_deref());
+    unavailable_shards.append(&mut failed_shards);
     let create_list = move || {
         let tickers: Vec<_> = markets.iter().map(|market| market.get_ticker()).collect();
         json!({"tickers": tickers, "unavailable_shards": unavailable_shards})
@@ -157,10 +159,10 @@ pub async fn list_trades(
     let market = services.market_data.get_market(&pair, Freshness::from(&reader)).await?;
     market.history.wait_for_trades(&market.name, selection.candidate_count).await;
     let last_index = market.lock_book().sequence;
-    market.history.wait_for_update(last_index).await;
+    services.market_data.wait_for_update(&market, last_index).await?;
     // Trades after `last_index` evict older ones, so a list without them could be too short.
-    let (mut trades, complete_since) =
-        market.history.list_latest_trades(&market.name, selection.candidate_count);
+    let TradeList { mut trades, complete_since, .. } =
+        market.history.list_trades(&market.name, u64::MAX, selection.candidate_count);
     trades.reverse();
     selection.retain_rows(&mut trades, |trade| trade.time);
     trades.reverse();

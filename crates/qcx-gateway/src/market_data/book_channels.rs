@@ -43,6 +43,9 @@ pub struct SnapshotHeader<'a> {
     /// The subscription has omitted the updates from after this sequence up to the snapshot.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gap_after_sequence: Option<u64>,
+    /// A snapshot of trades may lack those before this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub complete_since: Option<Time>,
     /// When the book last changed. Only a sample has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time: Option<Time>,

@@ -6,6 +6,7 @@ use qcx_protocol::market_data::BookChange;
 use qcx_protocol::{Amount, Timestamp, WideAmount};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 const MAX_CANDLE_COUNT: usize = 3600;
 pub const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
@@ -25,7 +26,7 @@ pub struct Candle {
 #[derive(Serialize)]
 pub struct CandleList {
     pub candles: Vec<Candle>,
-    /// Candles that start earlier are omitted. `None` if the pair's first trade is covered.
+    /// Candles that start earlier may be omitted. `None` if the pair's first trade is covered.
     pub complete_since: Option<Time>,
 }
 
@@ -135,6 +136,13 @@ impl CandleSeries {
     pub fn append_series(&mut self, newer: &Self, convert: impl Fn(CandleRecord) -> CandleRecord) {
         newer.candles.iter().for_each(|&candle| self.append_candle(convert(candle)));
         self.evicted_until_s = self.evicted_until_s.max(newer.evicted_until_s);
+    }
+
+    /// Removes the candles that include any of `times_s`.
+    pub fn remove_candles(&mut self, times_s: &Range<u64>) {
+        self.candles.retain(|candle| {
+            candle.start_s + self.interval_s <= times_s.start || candle.start_s >= times_s.end
+        });
     }
 
     pub fn merge_since(&self, since_s: u64) -> Option<CandleRecord> {

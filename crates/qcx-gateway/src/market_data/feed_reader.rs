@@ -3,7 +3,8 @@
 use super::history_files::HistoryFiles;
 use super::trades::TradeHistory;
 use crate::error::{ApiResult, ErrorCode, GatewayError};
-use qcx_client::{Client, ClientConfig, ClientError};
+use crate::shared_read::LatestRead;
+use qcx_client::{Client, ClientConfig, ClientError, Pair};
 use qcx_protocol::ShardId;
 use qcx_protocol::topology::Topology;
 use std::ops::Range;
@@ -23,6 +24,8 @@ pub struct FeedReader {
     pub files: HistoryFiles,
     pub timeout: Duration,
     range_permits: Semaphore,
+    /// By shard.
+    index_reads: Vec<LatestRead<ApiResult<u64>>>,
 }
 
 impl FeedReader {
@@ -39,6 +42,7 @@ impl FeedReader {
                 .with_timeout(timeout),
             sdk_config,
             files: HistoryFiles::open(data_directory, sdk.cluster_id())?,
+            index_reads: sdk.genesis().shard_groups.iter().map(|_| Default::default()).collect(),
             sdk,
             timeout,
             range_permits: Semaphore::new(MAX_CONCURRENT_RANGES),
@@ -47,6 +51,14 @@ impl FeedReader {
 
     pub async fn set_topology(&self, topology: Topology) -> Result<(), ClientError> {
         self.live_sdk.set_topology(topology).await
+    }
+
+    /// Reads the index of the latest update in the shard of `pair`. All of the shard's readers share
+    /// one read at a time, so that their number delays no order.
+    pub async fn read_latest_index(&self, pair: &Pair) -> ApiResult<u64> {
+        let read = async { Ok(self.sdk.get_depth(pair, 1).await?.value.feed_index) };
+        let read = self.index_reads[usize::from(pair.shard.0)].join_next_read(read);
+        timeout(self.timeout, read).await.unwrap_or(Err(super::describe_outage(pair.shard)))
     }
 
     pub async fn read_range(&self, shard: ShardId, indexes: Range<u64>) -> ApiResult<TradeHistory> {

@@ -37,7 +37,7 @@ impl HistoryFiles {
     ) -> io::Result<()> {
         let (path, content) = (
             self.get_path(shard),
-            codec::encode(&(history, recovery_epoch, history.list_header_times())),
+            codec::encode(&(history, recovery_epoch, history.list_header_times(), &history.gaps)),
         );
         let temporary_path = path.with_extension("tmp");
         fs::write(
@@ -48,9 +48,22 @@ impl HistoryFiles {
         fs::rename(temporary_path, path)
     }
 
+    /// Renames a file that does not load, so that the next save does not overwrite it.
+    pub fn load_or_set_aside(&self, shard: ShardId, recovery_epoch: u64) -> Option<TradeHistory> {
+        let result = self.load_history(shard, recovery_epoch);
+        if let Err(error) = &result
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            let path = self.get_path(shard);
+            let is_kept = fs::rename(&path, path.with_extension("ignored")).is_ok();
+            tracing::warn!(%shard, %error, is_kept, "ignoring the stored trades and candles");
+        }
+        result.ok()
+    }
+
     /// A file of release 0.2.0 has no recovery epoch, and counts as current. One of 0.3.0 ends
-    /// before the header times.
-    pub fn load_history(&self, shard: ShardId, recovery_epoch: u64) -> io::Result<TradeHistory> {
+    /// before the header times, and one of 0.4.0 before the gaps.
+    fn load_history(&self, shard: ShardId, recovery_epoch: u64) -> io::Result<TradeHistory> {
         match fs::read(self.get_path(shard))?.split_first_chunk() {
             Some((checksum, content)) if *checksum == self.compute_checksum(shard, content) => {
                 let (mut history, suffix): (TradeHistory, _) =
@@ -62,9 +75,14 @@ impl HistoryFiles {
                         ));
                     }
                     None | Some([]) => {}
-                    Some(bytes) => history.restore_header_times(
-                        postcard::from_bytes(bytes).map_err(io::Error::other)?,
-                    ),
+                    Some(bytes) => {
+                        let (times, bytes) =
+                            postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
+                        history.restore_header_times(times);
+                        if !bytes.is_empty() {
+                            history.gaps = postcard::from_bytes(bytes).map_err(io::Error::other)?;
+                        }
+                    }
                 }
                 Ok(history)
             }
@@ -89,16 +107,33 @@ mod tests {
         let mut bytes = fs::read(files.get_path(shard)).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(files.get_path(shard), bytes).unwrap();
-        assert!(files.load_history(shard, 0).is_err());
+        assert!(files.load_or_set_aside(shard, 0).is_none());
+        assert!(files.get_path(shard).with_extension("ignored").exists());
     }
 
     #[test]
-    fn file_without_a_recovery_epoch_loads() {
+    fn gaps_are_stored() {
         let (directory, shard) = (tempfile::tempdir().unwrap(), ShardId(1));
         let files = HistoryFiles::open(directory.path(), Digest::ZERO).unwrap();
-        let content = codec::encode(&TradeHistory::new(7, Timestamp::ZERO));
-        let bytes = [&files.compute_checksum(shard, &content)[..], &content].concat();
-        fs::write(files.get_path(shard), bytes).unwrap();
-        assert_eq!(files.load_history(shard, 1).unwrap().indexes, 7..7);
+        let mut history = TradeHistory::new(7, Timestamp::ZERO);
+        history.prepend_range(TradeHistory::new(3, Timestamp::ZERO));
+        files.save_history(shard, 0, &history).unwrap();
+        assert_eq!(files.load_history(shard, 0).unwrap().gaps.len(), 1);
+    }
+
+    #[test]
+    fn files_of_earlier_releases_load() {
+        let (directory, shard) = (tempfile::tempdir().unwrap(), ShardId(1));
+        let files = HistoryFiles::open(directory.path(), Digest::ZERO).unwrap();
+        let history = TradeHistory::new(7, Timestamp::ZERO);
+        for content in [
+            codec::encode(&history),
+            codec::encode(&(&history, 1_u64)),
+            codec::encode(&(&history, 1_u64, history.list_header_times())),
+        ] {
+            let bytes = [&files.compute_checksum(shard, &content)[..], &content].concat();
+            fs::write(files.get_path(shard), bytes).unwrap();
+            assert_eq!(files.load_history(shard, 1).unwrap().indexes, 7..7);
+        }
     }
 }

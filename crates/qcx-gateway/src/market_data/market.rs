@@ -4,12 +4,12 @@ use super::book::{Book, BookUpdate, Level};
 use super::book_channels::BookChannel;
 use super::candles::Statistics;
 use super::feed_reader::FeedReader;
-use super::history::{RETRY_INTERVAL, ShardHistory};
+use super::history::ShardHistory;
 use super::message_log::MessageLog;
 use super::status::StatusTracker;
 use crate::values::Time;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use qcx_client::{ClientError, Pair};
+use qcx_client::ClientError;
 use serde::Serialize;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ pub struct Market {
     logs: [watch::Sender<MessageLog>; BookChannel::ALL.len()],
     pub history: Arc<ShardHistory>,
     book: Mutex<Option<Book>>,
-    /// The shard's feed index that `book` has reached.
+    /// The shard's feed index that `book` has reached. `None` while `book` is not being updated.
     pub(super) position: watch::Sender<Option<u64>>,
 }
 
@@ -44,6 +44,13 @@ impl Market {
 
     pub(super) fn is_loaded(&self) -> bool {
         self.position.borrow().is_some() && self.history.is_loaded()
+    }
+
+    /// Returns once the book and the trades include the update `feed_index`.
+    pub async fn wait_for_update(&self, feed_index: u64) {
+        self.history.wait_for_update(feed_index).await;
+        // The sender is in `self`, so the channel cannot close.
+        let _ = self.position.subscribe().wait_for(|&index| index >= Some(feed_index)).await;
     }
 
     /// Call it while the book is locked, so that the log continues that state.
@@ -85,20 +92,18 @@ impl Market {
         Ticker { pair: &self.name, bid, ask, statistics }
     }
 
-    pub(super) async fn follow_book(self: Arc<Self>, reader: Arc<FeedReader>) {
-        while let Ok(pair) = reader.sdk.get_directory().find_pair(&self.name) {
-            let Err(error) = self.apply_updates(&reader, pair).await;
-            tracing::warn!(pair = self.name, %error, "cannot follow the book");
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
+    pub(super) async fn follow_book(
+        self: Arc<Self>,
+        reader: Arc<FeedReader>,
+    ) -> Result<Infallible, ClientError> {
+        let result = self.apply_updates(&reader).await;
+        self.position.send_replace(None);
+        result
     }
 
-    async fn apply_updates(
-        &self,
-        reader: &FeedReader,
-        pair: &Pair,
-    ) -> Result<Infallible, ClientError> {
+    async fn apply_updates(&self, reader: &FeedReader) -> Result<Infallible, ClientError> {
         let (sdk, mut directory) = (&reader.live_sdk, reader.sdk.get_directory());
+        let pair = &directory.find_pair(&self.name)?.clone();
         let orders = sdk.subscribe_book(pair).await?.book().clone();
         let mut feed = sdk.subscribe_market(
             pair.shard,

@@ -21,10 +21,12 @@ pub use market::Market;
 pub use message_log::{LogCursor, MessageLog};
 pub use sampling::Topic;
 pub use topics::matches_pair;
+pub use trades::TradeList;
 
 use crate::clients::Reader;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::health::HealthMonitor;
+use crate::tasks::spawn_supervised_task;
 use history::ShardHistory;
 use parking_lot::Mutex;
 use qcx_client::Pair;
@@ -92,15 +94,18 @@ impl MarketData {
     }
 
     fn follow_history(&self, pair: &Pair) -> Arc<ShardHistory> {
-        let _runtime_guard = self.runtime.enter();
-        let start_history = || ShardHistory::start(self.reader.clone(), pair.clone());
+        let start_history =
+            || ShardHistory::start(&self.runtime, self.reader.clone(), pair.clone());
         self.histories.lock().entry(pair.shard).or_insert_with(start_history).clone()
     }
 
     fn follow_pair(&self, pair: &Pair) -> Arc<Market> {
         let create_market = || {
             let market = Arc::new(Market::new(pair.name.clone(), self.follow_history(pair)));
-            self.runtime.spawn(market.clone().follow_book(self.reader.clone()));
+            let (follower, reader) = (market.clone(), self.reader.clone());
+            spawn_supervised_task(&self.runtime, format!("book of {}", pair.name), move || {
+                follower.clone().follow_book(reader.clone())
+            });
             market
         };
         self.markets.lock().entry(pair.name.clone()).or_insert_with(create_market).clone()
@@ -114,7 +119,7 @@ impl MarketData {
             }
             return Ok(0);
         }
-        Ok(self.reader.sdk.get_depth(pair, 1).await?.value.feed_index)
+        self.reader.read_latest_index(pair).await
     }
 
     /// Fails with `UnknownPair` only if every shard has answered. It relies on the health probes,
@@ -146,15 +151,15 @@ impl MarketData {
         let pair = &self.find_pair(name, freshness).await?;
         let market = self.follow_pair(pair);
         let min_index = self.find_min_index(pair, freshness).await?;
-        let mut position = market.position.subscribe();
-        let catch_up = async {
-            market.history.wait_for_update(min_index).await;
-            position.wait_for(|&position| position >= Some(min_index)).await.map(drop)
-        };
-        if tokio::time::timeout(self.reader.timeout, catch_up).await.is_err() {
-            let message = format!("the gateway is still reading the book of {name}");
-            return Err(ErrorCode::Unavailable.with_message(message));
-        }
-        Ok(market)
+        self.wait_for_update(&market, min_index).await.map(|()| market)
+    }
+
+    /// Like `Market::wait_for_update`, with the request timeout.
+    pub async fn wait_for_update(&self, market: &Market, feed_index: u64) -> ApiResult<()> {
+        let catch_up = market.wait_for_update(feed_index);
+        tokio::time::timeout(self.reader.timeout, catch_up).await.map_err(|_| {
+            let message = format!("the gateway is still reading the book of {}", market.name);
+            ErrorCode::Unavailable.with_message(message)
+        })
     }
 }

@@ -5,6 +5,7 @@ use super::sampling::{LatestSample, ListEncoder, Sample, Topic};
 use super::{Freshness, Market, MarketData};
 use crate::error::ApiResult;
 use crate::values::iter_shards;
+use qcx_client::Pair;
 use qcx_protocol::ShardId;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -34,7 +35,14 @@ fn create_depth_sampler(market: Arc<Market>, level_count: usize) -> impl FnMut()
             (book.list_levels(level_count), book.sequence, book.changed_at);
         drop(book);
         let (channel, pair) = (BookChannel::Depth, &market.name);
-        let header = SnapshotHeader { channel, pair, sequence, gap_after_sequence: None, time };
+        let header = SnapshotHeader {
+            channel,
+            pair,
+            sequence,
+            gap_after_sequence: None,
+            complete_since: None,
+            time,
+        };
         Some(Sample { snapshot: header.encode_snapshot(name_sides(sides)), update: None })
     }
 }
@@ -68,7 +76,7 @@ impl MarketData {
                 if let Some(name) = &pair {
                     self.get_market(name, freshness).await?;
                 }
-                self.load_tickers(pair.as_deref()).await;
+                self.load_tickers(pair.as_deref(), freshness).await;
                 let mut encoder = ListEncoder::new("tickers");
                 sampler.subscribe(topic, STATISTICS_INTERVAL, move || {
                     let (markets, unavailable_shards) = data.list_current_markets(pair.as_deref());
@@ -99,20 +107,30 @@ impl MarketData {
         })
     }
 
-    /// Follows the selected pairs, and waits for their books and statistics. It skips a pair that
-    /// is unavailable, whose shard `list_current_markets` then reports.
-    pub async fn load_tickers(&self, filter: Option<&str>) {
+    /// Follows the selected pairs, and waits for their books and statistics. Returns the shards of
+    /// the pairs that are unavailable.
+    pub async fn load_tickers(
+        &self,
+        filter: Option<&str>,
+        freshness: Freshness,
+    ) -> BTreeSet<ShardId> {
         self.health.list_unread_shards().await;
         let directory = self.reader.sdk.get_directory();
         let mut loads = Vec::new();
         for pair in directory.iter_pairs().filter(|pair| matches_pair(filter, &pair.name)) {
-            loads.push(async move {
-                if let Ok(market) = self.get_market(&pair.name, Freshness::Cached).await {
-                    market.history.wait_for_statistics().await;
-                }
-            });
+            loads.push(
+                async move { self.load_ticker(pair, freshness).await.err().map(|_| pair.shard) },
+            );
         }
-        futures_util::future::join_all(loads).await;
+        futures_util::future::join_all(loads).await.into_iter().flatten().collect()
+    }
+
+    async fn load_ticker(&self, pair: &Pair, freshness: Freshness) -> ApiResult<()> {
+        self.follow_pair(pair);
+        // A known outage must not delay the other shards' tickers by a timeout.
+        self.find_min_index(pair, Freshness::Cached).await?;
+        self.get_market(&pair.name, freshness).await?.history.wait_for_statistics().await;
+        Ok(())
     }
 
     /// Returns the selected markets whose books the gateway has, and the shards of the others.

@@ -1,4 +1,4 @@
-//! The trades and candles of a contiguous range of one shard's market feed.
+//! The trades and candles of a range of one shard's market feed.
 
 use super::candles::*;
 use crate::values::Time;
@@ -103,12 +103,32 @@ impl PairHistory {
 /// The `header_time` of each pair's trades, oldest first.
 pub type HeaderTimes = HashMap<PairId, Vec<Option<Timestamp>>>;
 
+/// Updates within a range that the gateway could not read, because the venue had pruned them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Gap {
+    end_index: u64,
+    /// Includes the second of each such update.
+    times_s: Range<u64>,
+}
+
+pub struct TradeList {
+    /// Newest first.
+    pub trades: Vec<Trade>,
+    /// The time from which the gateway has every trade, if it lacks earlier ones.
+    pub complete_since: Option<Time>,
+    /// The update of the newest trade, if trades after `last_index` have evicted requested ones.
+    pub evicting_index: Option<u64>,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct TradeHistory {
     pub indexes: Range<u64>,
     pairs: HashMap<PairId, PairHistory>,
     /// No update before the range has this or a later time. `None` if no update precedes it.
     pub complete_since_s: Option<u64>,
+    /// Oldest first. Files store them apart, and those of 0.4.0 and earlier have none.
+    #[serde(skip)]
+    pub gaps: Vec<Gap>,
 }
 
 impl TradeHistory {
@@ -119,6 +139,7 @@ impl TradeHistory {
             indexes: first_index..first_index,
             pairs: HashMap::new(),
             complete_since_s: (first_index > 1).then_some(next_second),
+            gaps: Vec::new(),
         }
     }
 
@@ -150,8 +171,15 @@ impl TradeHistory {
         }
     }
 
-    /// The range of `older` must end where this range starts.
-    pub fn prepend_range(&mut self, older: Self) {
+    /// The range of `older` must not end after the start of this one.
+    pub fn prepend_range(&mut self, mut older: Self) {
+        if older.indexes.end < self.indexes.start {
+            let last_trades = older.pairs.values().filter_map(|history| history.trades.back());
+            let start_s = last_trades.map(|trade| trade.time.0 / NANOSECONDS_PER_SECOND).max();
+            let times_s = start_s.unwrap_or(0)..self.complete_since_s.unwrap_or(0);
+            older.gaps.push(Gap { end_index: self.indexes.start, times_s });
+        }
+        older.gaps.append(&mut self.gaps);
         let older = Self { indexes: older.indexes.start..self.indexes.end, ..older };
         for (pair, newer) in std::mem::replace(self, older).pairs {
             let history = self.pairs.entry(pair).or_default();
@@ -173,7 +201,7 @@ impl TradeHistory {
         listings.sort_by_key(|(_, history)| {
             history.trades.back().map(|trade| (trade.feed_index, trade.change_index))
         });
-        PairView { listings, complete_since_s: self.complete_since_s }
+        PairView { listings, complete_since_s: self.complete_since_s, gaps: &self.gaps }
     }
 }
 
@@ -182,29 +210,41 @@ pub struct PairView<'a> {
     /// Oldest first.
     listings: Vec<(&'a Pair, &'a PairHistory)>,
     complete_since_s: Option<u64>,
+    gaps: &'a [Gap],
 }
 
 impl PairView<'_> {
+    /// The second from which the gateway has read every update, if it lacks earlier ones.
+    fn find_complete_second(&self) -> Option<u64> {
+        self.complete_since_s.max(self.gaps.last().map(|gap| gap.times_s.end))
+    }
+
+    /// Yields the latest trades, newest first.
+    fn iter_trades(&self) -> impl Iterator<Item = (&Pair, &TradeRecord)> {
+        let trades = (self.listings.iter())
+            .flat_map(|&(pair, history)| history.trades.iter().map(move |trade| (pair, trade)));
+        // Beyond this count, a listing's evicted trades would be missing between two listings.
+        trades.rev().take(MAX_TRADE_COUNT)
+    }
+
     pub fn count_trades(&self) -> usize {
         self.listings.iter().map(|(_, history)| history.trades.len()).sum()
     }
 
-    /// Returns the latest trades up to the update `last_index`, newest first.
-    pub fn list_trades(&self, last_index: u64, max_count: usize) -> Vec<Trade> {
-        let trades = (self.listings.iter())
-            .flat_map(|(pair, history)| history.trades.iter().map(move |trade| (pair, trade)));
-        // Beyond this count, a listing's evicted trades would be missing between two listings.
-        let trades = trades.rev().take(MAX_TRADE_COUNT);
-        let trades = trades.skip_while(|(_, trade)| trade.feed_index > last_index);
-        trades.take(max_count).map(|(pair, trade)| trade.to_trade(pair)).collect()
-    }
-
-    /// Returns the time from which `list_trades` can list every trade, if it lacks earlier ones.
-    pub fn find_complete_time(&self) -> Option<Time> {
-        let trades = self.listings.iter().flat_map(|(_, history)| &history.trades);
-        let oldest = trades.rev().nth(MAX_TRADE_COUNT - 1);
-        let evicted_until_s = oldest.map(|trade| trade.time.0 / NANOSECONDS_PER_SECOND + 1);
-        evicted_until_s.max(self.complete_since_s).map(convert_seconds)
+    /// Returns the latest trades up to the update `last_index`.
+    pub fn list_trades(&self, last_index: u64, max_count: usize) -> TradeList {
+        let trades = self.iter_trades().skip_while(|(_, trade)| trade.feed_index > last_index);
+        let trades =
+            Vec::from_iter(trades.take(max_count).map(|(pair, trade)| trade.to_trade(pair)));
+        let oldest = self.iter_trades().nth(MAX_TRADE_COUNT - 1);
+        let evicted_until_s = oldest.map(|(_, trade)| trade.time.0 / NANOSECONDS_PER_SECOND + 1);
+        let newest_index = self.iter_trades().next().map(|(_, trade)| trade.feed_index);
+        let is_short = oldest.is_some() && trades.len() < max_count;
+        TradeList {
+            trades,
+            complete_since: evicted_until_s.max(self.find_complete_second()).map(convert_seconds),
+            evicting_index: newest_index.filter(|&index| is_short && index > last_index),
+        }
     }
 
     /// Returns the latest candles that lack no trade, oldest first.
@@ -215,17 +255,26 @@ impl PairView<'_> {
                 candle.to_decimals(pair)
             });
         }
-        merged.into_list(self.complete_since_s, max_count)
+        self.gaps.iter().for_each(|gap| merged.remove_candles(&gap.times_s));
+        let mut list = merged.into_list(self.complete_since_s, max_count);
+        let gap_end_s = self.gaps.last().map(|gap| gap.times_s.end);
+        let gap_end_s = gap_end_s.map(|end_s| end_s.next_multiple_of(interval_s.get().into()));
+        list.complete_since = list.complete_since.max(gap_end_s.map(convert_seconds));
+        list
     }
 
     /// Covers the minutes from `start_s` on that lack no trade.
     pub fn compute_statistics(&self, start_s: u64) -> Statistics {
-        let since_s =
-            start_s.max(self.complete_since_s.unwrap_or(0)).next_multiple_of(STATISTICS_INTERVAL_S);
+        let since_s = start_s
+            .max(self.find_complete_second().unwrap_or(0))
+            .next_multiple_of(STATISTICS_INTERVAL_S);
         let totals = self.listings.iter().filter_map(|(pair, history)| {
             Some(history.get_series(STATISTICS_INTERVAL_S).merge_since(since_s)?.to_decimals(pair))
         });
-        let last_price = self.list_trades(u64::MAX, 1).pop().map(|trade| trade.price);
+        // A gap may have a later trade.
+        let min_index = self.gaps.last().map_or(0, |gap| gap.end_index);
+        let last = self.iter_trades().next().filter(|(_, trade)| trade.feed_index >= min_index);
+        let last_price = last.map(|(pair, trade)| trade.to_trade(pair).price);
         Statistics::new(last_price, since_s, totals.reduce(CandleRecord::merge_next))
     }
 }
@@ -282,7 +331,7 @@ mod tests {
             let intervals =
                 [1, 7, 60, 3600, 86_400].map(|seconds| NonZeroU32::new(seconds).unwrap());
             let candles = intervals.map(|seconds| view.list_candles(seconds, usize::MAX));
-            json!([history.indexes, candles, view.list_trades(u64::MAX, usize::MAX)])
+            json!([history.indexes, candles, view.list_trades(u64::MAX, usize::MAX).trades])
         };
         assert_eq!(describe_history(actual), describe_history(expected));
     }
@@ -306,6 +355,36 @@ mod tests {
             assert_eq!(json!(list)["complete_since"], json!(convert_seconds(since_s)));
             assert_eq!(list.candles.len(), candle_count);
             assert!(list.candles.iter().all(|candle| json!(candle)["volume"] == json!(volume)));
+        }
+    }
+
+    #[test]
+    fn gap_keeps_earlier_rows_and_omits_those_that_may_lack_a_trade() {
+        let pair = create_pair();
+        let mut history = create_history(&pair, 610..960);
+        history.prepend_range(create_history(&pair, 1..370));
+        let view = history.select_pair(|_| Some(&pair));
+        let list = view.list_trades(u64::MAX, usize::MAX);
+        assert_eq!((list.trades.len(), list.complete_since), (719, Some(convert_seconds(306))));
+        let list = view.list_candles(NonZeroU32::new(60).unwrap(), usize::MAX);
+        let times = Vec::from_iter(list.candles.iter().map(|candle| candle.time));
+        assert_eq!(times, [0, 60, 120, 360, 420].map(convert_seconds));
+        assert_eq!(list.complete_since, Some(convert_seconds(360)));
+        assert_eq!(json!(view.compute_statistics(0))["since"], json!(convert_seconds(360)));
+
+        let mut history = create_history(&pair, 610..610);
+        history.prepend_range(create_history(&pair, 1..370));
+        let statistics = history.select_pair(|_| Some(&pair)).compute_statistics(0);
+        assert_eq!(json!(statistics)["last"], json!(null));
+    }
+
+    #[test]
+    fn list_says_if_later_trades_have_evicted_its_own() {
+        let pair = create_pair();
+        let history = create_history(&pair, 1..1501);
+        for (last_index, expected) in [(600, (100, None)), (599, (99, Some(1500)))] {
+            let list = history.select_pair(|_| Some(&pair)).list_trades(last_index, 100);
+            assert_eq!((list.trades.len(), list.evicting_index), expected);
         }
     }
 

@@ -10,6 +10,7 @@ use super::report::FeedUpdate;
 use super::state::State;
 use crate::error::{ApiResult, StoreError};
 use crate::metrics::METRICS;
+use crate::shared_read::LatestRead;
 use parking_lot::{Mutex, MutexGuard};
 use qcx_client::{Account, CertifiedUpdate, Client};
 use qcx_protocol::query::AccountSummary;
@@ -20,12 +21,11 @@ use serde::de::DeserializeOwned;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, broadcast, mpsc, watch};
 
 /// The consensus time of a read, and the account's summary if it was registered by then.
 pub(super) type TimedSummary = (Timestamp, Option<AccountSummary>);
-type SummaryRead = (Instant, ApiResult<TimedSummary>);
 
 /// One account's feed in one shard.
 #[derive(Default)]
@@ -43,8 +43,7 @@ pub struct ShardFeed {
     /// Ends the wait between two attempts to subscribe.
     pub activity: Notify,
     pub recent_receipts: Mutex<VecDeque<Arc<CertifiedUpdate>>>,
-    /// The start time and result of the latest read of the summary. Concurrent callers share it.
-    pub summary_read: tokio::sync::Mutex<Option<Box<SummaryRead>>>,
+    pub summary_read: LatestRead<ApiResult<TimedSummary>>,
 }
 
 impl ShardFeed {
@@ -144,7 +143,7 @@ pub struct OrderEntry {
     pub(super) commits: CommitRounds,
     /// One for each account whose transfers are being completed in the background.
     pub(super) completion_permits: Semaphore,
-    pub(super) timeout: Duration,
+    pub timeout: Duration,
     /// Holds the lock on the data directory.
     pub(super) _disk: Arc<DirectoryDisk>,
 }

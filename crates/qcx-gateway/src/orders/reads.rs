@@ -14,7 +14,6 @@ use qcx_protocol::event::Order;
 use qcx_protocol::query::AccountSummary;
 use qcx_protocol::{AccountId, ShardId};
 use std::ops::Bound;
-use std::time::Instant;
 
 impl OrderEntry {
     /// Reads the account's summary, and waits until the order states are at least as new.
@@ -74,17 +73,11 @@ impl OrderEntry {
         {
             return Ok((status.time, None));
         }
-        let called_at = Instant::now();
-        let mut last_read = self.get_feed(account, shard).summary_read.lock().await;
-        if let Some((started_at, result)) = last_read.as_deref()
-            && *started_at > called_at
-        {
-            return result.clone();
-        }
-        let started_at = Instant::now();
-        let result = self.get_account(account).get_summary(shard).await;
-        let result = result.map(|summary| (summary.time, Some(summary.value))).map_err(Into::into);
-        last_read.insert(Box::new((started_at, result))).1.clone()
+        let read = async {
+            let summary = self.get_account(account).get_summary(shard).await?;
+            Ok((summary.time, Some(summary.value)))
+        };
+        self.get_feed(account, shard).summary_read.join_next_read(read).await
     }
 
     /// A gap fails the read only once the other feeds are current.
