@@ -144,7 +144,7 @@ impl Gateway {
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
             }
-            self.services.shutdown.close_connections().await;
+            self.services.shutdown.close_connections(self.services.orders.timeout).await;
             // The next start cannot read the latest updates again from a stalled shard.
             self.services.orders.flush_store().await;
         };

@@ -7,7 +7,15 @@ use tokio::sync::watch;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Shutdown(watch::Sender<bool>);
+pub struct Shutdown {
+    is_stopping: watch::Sender<bool>,
+    exit_delays: watch::Sender<()>,
+}
+
+/// Held by work that a stopping gateway must try to finish.
+pub struct ExitDelay {
+    _receiver: watch::Receiver<()>,
+}
 
 /// A connection holds this until it has sent its last message.
 #[derive(Clone)]
@@ -15,7 +23,11 @@ pub struct ShutdownSignal(watch::Receiver<bool>);
 
 impl Shutdown {
     pub fn subscribe(&self) -> ShutdownSignal {
-        ShutdownSignal(self.0.subscribe())
+        ShutdownSignal(self.is_stopping.subscribe())
+    }
+
+    pub fn delay_exit(&self) -> ExitDelay {
+        ExitDelay { _receiver: self.exit_delays.subscribe() }
     }
 
     /// Drops `accept_loop`, and with it the listening socket, when the shutdown begins.
@@ -31,10 +43,12 @@ impl Shutdown {
         }
     }
 
-    /// Returns once every `ShutdownSignal` has been dropped, or after `SHUTDOWN_TIMEOUT`.
-    pub async fn close_connections(&self) {
-        self.0.send_replace(true);
-        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, self.0.closed()).await;
+    /// Returns once every `ShutdownSignal` has been dropped, or after `SHUTDOWN_TIMEOUT`. Each
+    /// `ExitDelay` extends that by up to `max_delay`.
+    pub async fn close_connections(&self, max_delay: Duration) {
+        self.is_stopping.send_replace(true);
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, self.is_stopping.closed()).await;
+        let _ = tokio::time::timeout(max_delay, self.exit_delays.closed()).await;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::application::Application;
 use super::builder::SessionId;
-use super::disconnect::cancel_account_orders;
+use super::disconnect::Canceller;
 use super::framing::Decoder;
 use super::message::Message;
 use super::message_store::MessageStore;
@@ -21,7 +21,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,6 +28,8 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 16 * 1024;
 const OUTPUT_QUEUE_CAPACITY: usize = 64;
 const OUTPUT_BATCH_BYTES: usize = 16 * 1024;
+/// The connection is not read while this much output waits for the full queue.
+const MAX_UNQUEUED_BYTES: usize = 1 << 20;
 
 /// An authenticated connection.
 pub struct Connection {
@@ -78,9 +79,10 @@ pub async fn serve_client(
         let connection = next_connection.filter(is_current);
         next_connection = match principal {
             Some(principal) => {
+                let canceller = Canceller::open(services.clone(), principal.clone())?;
                 let successor = Application::new(&services, principal, application.take())?;
-                serve_principal(&id, application.insert(successor), connection, &mut connections)
-                    .await?
+                let application = application.insert(successor);
+                serve_principal(&id, application, canceller, connection, &mut connections).await?
             }
             None => tokio::select! {
                 connection = connections.recv() => connection,
@@ -94,18 +96,18 @@ pub async fn serve_client(
 async fn serve_principal(
     id: &SessionId,
     application: &mut Application,
+    mut canceller: Canceller,
     mut next_connection: Option<Connection>,
     connections: &mut mpsc::Receiver<Connection>,
 ) -> Result<Option<Connection>, StoreError> {
     let principal = application.principal.clone();
     let mut store = MessageStore::open(application.orders.clone(), principal.clone())?;
-    let mut cancellation = JoinSet::new();
     loop {
         if let Some(connection) = next_connection {
             if !Arc::ptr_eq(&connection.principal, &principal) {
                 return Ok(Some(connection));
             }
-            serve_connection(id, &mut store, application, &mut cancellation, connection).await?;
+            serve_connection(id, &mut store, application, &mut canceller, connection).await?;
         }
         // The feed position advances without a connection too, so that updates can be pruned.
         next_connection = tokio::select! {
@@ -120,7 +122,7 @@ async fn serve_connection(
     id: &SessionId,
     store: &mut MessageStore,
     application: &mut Application,
-    cancellation: &mut JoinSet<()>,
+    canceller: &mut Canceller,
     Connection { socket, decoder, logon, permit, mut shutdown, .. }: Connection,
 ) -> Result<(), StoreError> {
     let (mut reader, writer) = tokio::io::split(socket);
@@ -131,20 +133,25 @@ async fn serve_connection(
     let cancels_on_disconnect = logon.has_flag(CANCEL_ON_DISCONNECT);
     let mut driver = Driver { session, application, decoder, output };
     tracing::info!(client = id.client, "a FIX client connected");
-    driver.process_message(logon).await?;
+    driver.process_message(logon)?;
     let is_logged_on = matches!(driver.session.get_phase(), Phase::LoggedOn);
     if is_logged_on {
-        // Another attempt would cancel the orders of this connection.
-        cancellation.shutdown().await;
+        canceller.stop_cancellation().await;
     }
     let cause = driver.run_session(&mut reader, &mut shutdown).await?;
+    let Driver { mut session, output, .. } = driver;
+    let last_output = (session.take_output(), session.store.flush_changes());
     if is_logged_on && cancels_on_disconnect {
-        let (orders, principal) = (application.orders.clone(), application.principal.clone());
-        cancellation.spawn(cancel_account_orders(orders, principal, shutdown.clone()));
+        canceller.start_cancellation();
     }
     tracing::info!(client = id.client, cause, "a FIX client disconnected");
     drop(permit);
     tokio::spawn(async move {
+        if !last_output.0.is_empty() {
+            // This fails only if a write has failed.
+            let _ = output.send(last_output).await;
+        }
+        drop(output);
         // Closing a socket with unread input would reset it and could discard the Logout.
         if let Ok(Ok(())) = writer.await {
             let mut sink = tokio::io::sink();
@@ -165,7 +172,7 @@ struct Driver<'a> {
 impl Driver<'_> {
     /// Returns why the connection ended.
     async fn run_session(
-        mut self,
+        &mut self,
         reader: &mut ReadHalf<Socket>,
         shutdown: &mut ShutdownSignal,
     ) -> Result<String, StoreError> {
@@ -174,23 +181,28 @@ impl Driver<'_> {
         let principal = self.application.principal.clone();
         let mut revocation = std::pin::pin!(principal.wait_for_revocation());
         let mut shutdown = std::pin::pin!(shutdown.wait_for_shutdown());
-        self.process_input().await?;
+        let mut has_input = true;
         loop {
-            self.flush_output().await;
+            let is_flushed = self.flush_output();
             if let Phase::Closed { cause } = self.session.get_phase() {
                 return Ok(cause.clone());
             }
-            let (is_resending, is_reading) =
-                (self.session.is_resending(), self.application.has_capacity());
+            // Input continues while the output waits, because it shows whether the client is alive.
+            let is_reading = self.has_output_capacity() && self.application.has_capacity();
+            let is_resending = self.session.is_resending();
             let event = tokio::select! {
-                is_open = read_input(reader, &mut self.decoder), if is_reading => match is_open {
-                    true => Event::Input,
-                    false => return Ok("the client closed the connection".into()),
-                },
-                result = self.application.wait_for_messages(), if !is_resending => {
+                () = std::future::ready(()), if is_reading && has_input => Event::Input,
+                is_open = read_input(reader, &mut self.decoder), if is_reading && !has_input => {
+                    if !is_open {
+                        return Ok("the client closed the connection".into());
+                    }
+                    Event::Input
+                }
+                result = self.application.wait_for_messages(), if is_flushed && !is_resending => {
                     result.map(|()| Event::Reports)?
                 }
-                () = tokio::task::yield_now(), if is_resending => Event::ResendStep,
+                () = tokio::task::yield_now(), if is_flushed && is_resending => Event::ResendStep,
+                Ok(_) = self.output.reserve(), if !is_flushed => Event::Tick,
                 _ = ticks.tick() => Event::Tick,
                 () = &mut revocation => Event::Tick,
                 () = &mut shutdown => Event::Shutdown,
@@ -205,7 +217,7 @@ impl Driver<'_> {
                 self.session.reset_receive_timeout();
             }
             match event {
-                Event::Input => self.process_input().await?,
+                Event::Input => has_input = self.process_input().await?,
                 Event::Reports => self.deliver_messages()?,
                 Event::ResendStep => self.session.continue_resend()?,
                 Event::Tick => self.session.check_timeouts(),
@@ -230,11 +242,16 @@ impl Driver<'_> {
         }
     }
 
-    async fn process_input(&mut self) -> Result<(), StoreError> {
-        loop {
+    fn has_output_capacity(&self) -> bool {
+        self.session.count_output_bytes() < MAX_UNQUEUED_BYTES
+    }
+
+    /// Returns whether the decoder may have further messages.
+    async fn process_input(&mut self) -> Result<bool, StoreError> {
+        while self.has_output_capacity() {
             match self.decoder.decode_message() {
-                Ok(Some(message)) => self.process_message(message).await?,
-                Ok(None) => return Ok(()),
+                Ok(Some(message)) => self.process_message(message)?,
+                Ok(None) => return Ok(false),
                 Err(error) => {
                     let client = &*self.application.principal.name;
                     tracing::warn!(client, %error, "skipped FIX input");
@@ -242,9 +259,10 @@ impl Driver<'_> {
             }
             tokio::task::coop::consume_budget().await;
         }
+        Ok(true)
     }
 
-    async fn process_message(&mut self, message: Message) -> Result<(), StoreError> {
+    fn process_message(&mut self, message: Message) -> Result<(), StoreError> {
         let was_resending = self.session.is_resending();
         self.session.receive_message(message);
         while let Some(request) = self.session.poll_request() {
@@ -257,19 +275,17 @@ impl Driver<'_> {
         // A short resend thereby precedes the answers to later messages.
         if self.session.is_resending() && !was_resending {
             self.session.continue_resend()?;
-            self.flush_output().await;
         }
         Ok(())
     }
 
-    /// Waits while the queue is full, which also stops the input.
-    async fn flush_output(&mut self) {
-        let (bytes, wal_sequence) =
-            (self.session.take_output(), self.session.store.flush_changes());
-        if !bytes.is_empty() {
-            // `run_session` notices a closed queue.
-            let _ = self.output.send((bytes, wal_sequence)).await;
-        }
+    /// Returns false if output remains because the queue is full or closed.
+    fn flush_output(&mut self) -> bool {
+        let wal_sequence = self.session.store.flush_changes();
+        self.session.count_output_bytes() == 0
+            || (self.output.try_reserve())
+                .map(|slot| slot.send((self.session.take_output(), wal_sequence)))
+                .is_ok()
     }
 }
 

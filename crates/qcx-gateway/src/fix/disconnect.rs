@@ -1,96 +1,178 @@
 //! Cancel on disconnect.
+//!
+//! The client may fail over at once, so only the first attempt cancels whole pairs, and it expires
+//! soon. Further attempts name each order that precedes the disconnection.
 
 use crate::clients::{Principal, Protocol};
-use crate::error::ErrorCode;
-use crate::orders::{Command, OrderEntry, OrderState, Request, create_mass_cancel_id};
-use crate::shutdown::ShutdownSignal;
-use futures_util::future::join_all;
-use qcx_protocol::ShardId;
+use crate::error::{ApiResult, ErrorCode, StoreError};
+use crate::orders::{
+    Command, Completion, Cutoff, EarlierOrders, OrderEntry, OrderReference, Request, RequestOptions,
+};
+use crate::services::Services;
+use crate::shutdown::ExitDelay;
+use crate::values::{OrderId, iter_shards};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, join_all};
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::rules::MarketStatus;
-use std::collections::{BTreeMap, BTreeSet};
+use qcx_protocol::{PairId, ShardId};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const HALT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const FIRST_ATTEMPT_LIFETIME: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// During a halt, the orders are listed again at this interval, because a delisting removes them.
+const MAX_HALT_WAIT: Duration = Duration::from_secs(5);
+/// Keeps the cancellations of 64 shards within the account's limit on pending requests.
+const MAX_PENDING_COUNT_PER_SHARD: usize = 1024;
 
-/// Queues a mass cancel behind the session's requests. The future repeats it until it is final, and
-/// delays a shutdown during the first attempt.
-pub fn cancel_account_orders(
+type Attempt = BoxFuture<'static, ApiResult<Completion>>;
+
+/// A client's cancel on disconnect. Dropping it leaves a running one to the next process or principal.
+pub struct Canceller {
+    services: Arc<Services>,
+    principal: Arc<Principal>,
+    task: JoinSet<()>,
+}
+
+impl Canceller {
+    /// Resumes a cancellation that has not ended.
+    pub fn open(services: Arc<Services>, principal: Arc<Principal>) -> Result<Self, StoreError> {
+        let mut canceller = Self { services, principal, task: JoinSet::new() };
+        if let Some(cutoff) = canceller.services.orders.load_cutoff(&canceller.principal)? {
+            canceller.spawn_task(cutoff, None);
+        }
+        Ok(canceller)
+    }
+
+    /// Queues the first attempt behind the connection's requests.
+    pub fn start_cancellation(&mut self) {
+        if self.principal.check_not_revoked().is_ok() && !self.principal.is_read_only {
+            let deadline = jiff::Timestamp::now() + FIRST_ATTEMPT_LIFETIME;
+            self.spawn_task(self.services.orders.create_cutoff(&self.principal), Some(deadline));
+        }
+    }
+
+    pub async fn stop_cancellation(&mut self) {
+        if !self.task.is_empty() {
+            self.task.shutdown().await;
+            self.services.orders.remove_cutoff(&self.principal);
+        }
+    }
+
+    /// Without `deadline`, it makes no first attempt.
+    fn spawn_task(&mut self, cutoff: Cutoff, deadline: Option<jiff::Timestamp>) {
+        let (orders, principal) = (self.services.orders.clone(), self.principal.clone());
+        let cancellation = Cancellation { orders, principal, cutoff };
+        let start_shard = |shard| {
+            let attempts = deadline.map(|deadline| cancellation.cancel_pairs(shard, deadline));
+            (shard, attempts.unwrap_or_default(), self.services.shutdown.delay_exit())
+        };
+        let shards = Vec::from_iter(iter_shards(&self.services.sdk).map(start_shard));
+        self.task.spawn(async move {
+            let cancellation = &cancellation;
+            let complete_shard = |(shard, attempts, exit_delay)| async move {
+                join_all::<Vec<Attempt>>(attempts).await;
+                cancellation.cancel_earlier_orders(shard, exit_delay).await;
+            };
+            join_all(shards.into_iter().map(complete_shard)).await;
+            if cancellation.principal.check_not_revoked().is_ok() {
+                cancellation.orders.remove_cutoff(&cancellation.principal);
+            }
+        });
+    }
+}
+
+struct Cancellation {
     orders: Arc<OrderEntry>,
     principal: Arc<Principal>,
-    shutdown: ShutdownSignal,
-) -> impl Future<Output = ()> {
-    let (client, mut id) = (principal.name.clone(), Some(create_mass_cancel_id()));
-    let disconnected_at = jiff::Timestamp::now();
-    let first_attempt = orders.execute_mass_cancel(principal.clone(), Protocol::Fix, id.clone());
-    async move {
-        let mut result = first_attempt.await;
-        drop(shutdown);
-        while let Err(error) = result {
-            tracing::warn!(%client, error = error.message, "cancel on disconnect is incomplete");
-            match error.code {
-                ErrorCode::Unknown => tokio::time::sleep(RETRY_INTERVAL).await,
-                ErrorCode::Rejected => {
-                    return cancel_remaining_pairs(&orders, &principal, disconnected_at).await;
-                }
-                ErrorCode::Pruned if id.is_some() => id = None,
-                _ => return,
-            }
-            result = orders.execute_mass_cancel(principal.clone(), Protocol::Fix, id.clone()).await;
-        }
-    }
+    cutoff: Cutoff,
 }
 
-/// A halt rejects cancellations. Another mass cancel would also reach the orders that the account's
-/// other clients place during the halt, so only the pairs with remaining orders are cancelled.
-async fn cancel_remaining_pairs(
-    orders: &Arc<OrderEntry>,
-    principal: &Arc<Principal>,
-    disconnected_at: jiff::Timestamp,
-) {
-    let is_remaining = |order: &OrderState| {
-        order.created_at.to_utc() <= disconnected_at
-            || order.source.as_ref().is_some_and(|source| source.client == principal.name)
-    };
-    let mut pairs = BTreeMap::<ShardId, BTreeSet<String>>::new();
-    for order in orders.list_open_orders(principal.account, None, usize::MAX, is_remaining) {
-        pairs.entry(order.order_id.shard).or_default().insert(order.pair.to_string());
+impl Cancellation {
+    /// Submits before the future is polled.
+    fn submit_command(&self, command: Command, deadline: Option<jiff::Timestamp>) -> Attempt {
+        let request = Request { deadline, ..Request::new(None, command) };
+        let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
+        self.orders.execute_request(&self.principal, Protocol::Fix, request, options).boxed()
     }
-    let cancel_in_shard = |(shard, mut names): (ShardId, BTreeSet<String>)| async move {
-        while !names.is_empty() {
-            if let Ok(markets) = orders.sdk.get_markets(shard).await {
-                let halted = (markets.value.listings.iter())
-                    .filter(|listing| listing.rules.status == MarketStatus::Halted);
-                let halted = BTreeSet::from_iter(halted.map(|listing| listing.market.name.clone()));
-                let attempts = names
-                    .difference(&halted)
-                    .map(|name| cancel_pair(orders, principal, name.clone()));
-                for name in join_all(attempts).await.into_iter().flatten() {
-                    names.remove(&name);
+
+    fn cancel_pairs(&self, shard: ShardId, deadline: jiff::Timestamp) -> Vec<Attempt> {
+        let may_have_orders = self.orders.may_have_orders(self.principal.account, shard);
+        let directory = self.orders.sdk.get_directory();
+        let pairs = directory.iter_pairs().filter(|pair| may_have_orders && pair.shard == shard);
+        let commands = pairs.map(|pair| Command::CancelAll { pair: pair.name.clone() });
+        commands.map(|command| self.submit_command(command, Some(deadline))).collect()
+    }
+
+    /// Returns once `shard` has no earlier order that this client could cancel.
+    async fn cancel_earlier_orders(&self, shard: ShardId, exit_delay: ExitDelay) {
+        let (mut exit_delay, mut failed_ids) = (Some(exit_delay), BTreeSet::new());
+        let client = &*self.principal.name;
+        loop {
+            match self.run_round(shard, &mut failed_ids, &mut exit_delay).await {
+                Ok(true) => return,
+                Ok(false) => continue,
+                Err(error) => {
+                    tracing::warn!(client, %shard, error = error.message, "cancel on disconnect is incomplete");
+                    if matches!(error.code, ErrorCode::Forbidden | ErrorCode::Unauthenticated) {
+                        return;
+                    }
                 }
             }
-            tokio::time::sleep(HALT_POLL_INTERVAL).await;
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
-    };
-    join_all(pairs.into_iter().map(cancel_in_shard)).await;
-}
+    }
 
-/// Returns `pair` unless a further attempt is needed.
-async fn cancel_pair(
-    orders: &Arc<OrderEntry>,
-    principal: &Arc<Principal>,
-    pair: String,
-) -> Option<String> {
-    use ErrorCode::{NotExecuted, Overloaded, Unknown};
-    let request =
-        Request::new(Some(create_mass_cancel_id()), Command::CancelAll { pair: pair.clone() });
-    let result =
-        orders.execute_request(principal, Protocol::Fix, request, Default::default()).await;
-    let is_transient = result.is_err_and(|error| {
-        matches!(error.code, Unknown | NotExecuted | Overloaded)
-            || error.reason == Some(RejectReason::MarketHalted)
-    });
-    (!is_transient).then_some(pair)
+    /// Returns whether the cancellation in `shard` has ended. Adds to `failed_ids` the orders whose
+    /// cancellation would fail again. A halt has no time limit, so waiting for it ends `exit_delay`.
+    async fn run_round(
+        &self,
+        shard: ShardId,
+        failed_ids: &mut BTreeSet<OrderId>,
+        exit_delay: &mut Option<ExitDelay>,
+    ) -> ApiResult<bool> {
+        let EarlierOrders { mut orders, is_final } =
+            self.orders.read_earlier_orders(&self.principal, shard, &self.cutoff).await?;
+        orders.retain(|(id, _)| !failed_ids.contains(id));
+        if orders.is_empty() && is_final {
+            return Ok(true);
+        }
+        let halted_pairs = self.read_halted_pairs(shard).await?;
+        orders.retain(|(_, pair)| !halted_pairs.contains(pair));
+        if orders.is_empty() {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            exit_delay.take_if(|_| is_final);
+            let end = Instant::now() + MAX_HALT_WAIT;
+            while is_final
+                && Instant::now() < end
+                && self.read_halted_pairs(shard).await? == halted_pairs
+            {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+        for chunk in orders.chunks(MAX_PENDING_COUNT_PER_SHARD) {
+            let commands =
+                chunk.iter().map(|&(id, _)| Command::Cancel(OrderReference::OrderId(id)));
+            let results =
+                join_all(commands.map(|command| self.submit_command(command, None))).await;
+            for (&(id, _), result) in chunk.iter().zip(results) {
+                let Err(error) = result else { continue };
+                match (error.code, error.reason) {
+                    (_, Some(RejectReason::MarketHalted)) => {}
+                    (ErrorCode::Rejected | ErrorCode::Pruned, _) => _ = failed_ids.insert(id),
+                    _ => return Err(error),
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn read_halted_pairs(&self, shard: ShardId) -> ApiResult<BTreeSet<PairId>> {
+        let listings = self.orders.sdk.get_markets(shard).await?.value.listings;
+        let halted = listings.iter().filter(|listing| listing.rules.status == MarketStatus::Halted);
+        Ok(halted.map(|listing| listing.market.pair).collect())
+    }
 }

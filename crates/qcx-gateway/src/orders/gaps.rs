@@ -155,6 +155,11 @@ impl OrderEntry {
             .try_for_each(|shard| self.get_feed(account, shard).check_no_gap(shard))
     }
 
+    pub fn may_have_orders(&self, account: AccountId, shard: ShardId) -> bool {
+        let feed = self.get_feed(account, shard);
+        feed.get_index() > 0 || feed.start_index.get() != Some(&0) || feed.has_gap()
+    }
+
     /// Cancels in each pair of the account's shards with a request that has no ID. It submits before
     /// the future is polled.
     pub(super) fn cancel_pairs_without_ids(
@@ -169,11 +174,9 @@ impl OrderEntry {
                 RequestOptions { admission: Some(admission.clone()), ..Default::default() };
             self.execute_request(principal, protocol, request, options).map(|result| (name, result))
         };
-        let may_have_orders = |shard| {
-            let feed = self.get_feed(principal.account, shard);
-            feed.get_index() > 0 || feed.start_index.get() != Some(&0) || feed.has_gap()
-        };
-        let pairs = directory.iter_pairs().filter(|pair| may_have_orders(pair.shard));
+        let pairs = directory
+            .iter_pairs()
+            .filter(|pair| self.may_have_orders(principal.account, pair.shard));
         let cancellations = join_all(pairs.map(|pair| cancel_pair(pair.name.clone())));
         let (entry, account) = (self.clone(), principal.account);
         async move {

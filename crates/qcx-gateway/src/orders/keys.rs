@@ -68,6 +68,8 @@ pub enum Key<'a> {
     /// The index of the first FIX message that the client has not confirmed, and the end of the
     /// messages from there that must be sent again: `(u64, Option<u64>)`.
     FixDelivery(AccountId, &'a str),
+    /// `Cutoff`: a client's cancel on disconnect that has not ended.
+    FixCutoff(AccountId, &'a str),
     /// The index of the client's last FIX message pruned.
     PrunedFixIndex(AccountId, &'a str),
     /// The highest number of a pruned order.
@@ -114,6 +116,7 @@ impl<'a> Key<'a> {
             Self::ImportedOrder(account, id) => (0x06, account, id.shard, id.number.0, ""),
             Self::ReturnedTransfer(account, shard, debit) => (0x0a, account, shard, debit, ""),
             Self::CatchUpIndex(account, shard) => (0x0b, account, shard, 0, ""),
+            Self::FixCutoff(account, client) => (0x0d, account, no_shard, 0, client),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::TagCount(account, shard) => (0x12, account, shard, 0, ""),

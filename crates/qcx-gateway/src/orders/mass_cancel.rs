@@ -35,7 +35,7 @@ const MAX_START_DELAY: Duration = Duration::from_millis(1500);
 /// A longer rejection does not fit in a tag, so the end marker has only the number of its pairs.
 const MAX_RECORDED_REJECTION_BYTES: usize = 160;
 
-pub fn create_mass_cancel_id() -> Arc<str> {
+fn create_mass_cancel_id() -> Arc<str> {
     format!("cancel-all-{:032x}", rand::random::<u128>()).into()
 }
 

@@ -153,6 +153,18 @@ impl Queues {
         self.active_count + self.refused.len()
     }
 
+    /// Yields the calls of `source` that can still execute.
+    pub fn iter_calls(&self, source: &Source) -> impl Iterator<Item = &Call> {
+        let clients = self.clients.iter().filter(move |((other, _), _)| other == source);
+        clients.flat_map(|(_, client)| {
+            let calls = client
+                .shards
+                .values()
+                .flat_map(|queue| queue.sent.iter().map(|sent| &sent.call).chain(&queue.waiting));
+            calls.chain(&client.unrouted)
+        })
+    }
+
     pub fn register_call(&mut self, call: &Call) {
         self.active_count += 1;
         self.set_call_shard(call, None);

@@ -1,0 +1,61 @@
+/** Cancel on disconnect starts on time, reaches every earlier order, and no later one. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { FixClient } from "./fix_client.js";
+import { SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { addProxiedGateway } from "./proxy.js";
+
+const formatAsk = (id) => `11=${id}|55=BTC-USD|54=2|40=2|44=100|38=1`;
+const countOrders = (venue) => venue.runCommand(`orders -a ${SELLER}`).open_orders.length;
+
+async function placeCoveredAsk(venue) {
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y|8013=Y", "35=A");
+  await client.assertExchange("D", formatAsk("old"), "150=0");
+  return client;
+}
+
+test("SIGTERM cancels the orders of a client that reads no output", async (context) => {
+  const venue = await Venue.start(context);
+  const client = await placeCoveredAsk(venue);
+  client.socket.pause();
+  // The Heartbeats exceed the socket's buffers and the gateway's queue.
+  for (let index = 0; index < 8000; index++) client.sendMessage("1", `112=${"x".repeat(3000)}`);
+  let unsentCount;
+  await waitUntil(async () => {
+    unsentCount = client.socket.writableLength;
+    await sleep(500);
+    return unsentCount === client.socket.writableLength;
+  });
+  await venue.gateway.sendSignal("SIGTERM");
+  assert.equal(countOrders(venue), 0);
+});
+
+test("a gateway that returns after a failover cancels only earlier orders", async (context) => {
+  const venue = await Venue.start(context);
+  const proxied = await addProxiedGateway(context, venue);
+  const client = await placeCoveredAsk(proxied);
+  proxied.proxy.setState("closed");
+  await client.assertExchange("5", "58=failover", "35=5");
+  await client.waitUntilClosed();
+  await sleep(1100);
+  await venue.placeOrder("new", "sell", "100", "1");
+  proxied.proxy.setState("open");
+  const readOrder = (id) => venue.sendRequest(SELLER, "GET", `orders/client:${id}`);
+  await waitUntil(async () => (await readOrder("old")).status === "cancelled");
+  assertIncludes(await readOrder("new"), { status: "open" });
+});
+
+test("a cancellation that waits for a halt survives a tick change and a restart", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand("admin set-tick-size BTC-USD 0.5");
+  await placeCoveredAsk(venue);
+  venue.runCommand("admin halt");
+  await venue.gateway.sendSignal("SIGTERM");
+  await venue.startGateway();
+  assert.equal(countOrders(venue), 1);
+  venue.runCommand("admin resume");
+  await waitUntil(() => countOrders(venue) === 0);
+});
