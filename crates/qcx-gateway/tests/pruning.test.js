@@ -58,7 +58,8 @@ test("a pruned market update stops no book and deletes no trade", async (context
   assert(list.complete_since > trades[0].time);
   const book = await other.sendRequest(SELLER, "GET", "markets/BTC-USD/book");
   assertIncludes(book, { asks: [["101", "1"]] });
-  await waitUntil(() => fs.statSync(other.getPath("gateway/data/trades/shard-0")).size > 200);
+  // A file without a trade is shorter.
+  await waitUntil(() => fs.statSync(other.getPath("gateway/data/trades/shard-0")).size > 80);
   await other.gateway.sendSignal("SIGTERM");
   await other.startGateway();
   assertIncludes(await readTrades(), { trades });
