@@ -447,7 +447,11 @@ class Account:
         if not market or not (variants := self._list_variants(market, build_action)):
             return None
         token = session.bridge.client.start_outcome_lookup(
-            self._account_index, market.shard, number, self._bot or 0, _compute_deadline(get_timeout)
+            self._account_index,
+            market.shard,
+            number,
+            self._bot or 0,
+            _compute_deadline(get_timeout),
         )
         (result,) = await session.complete_call(
             session.bridge.start_call(token, number), self._describe_shard(market.shard)
