@@ -2,6 +2,7 @@
 
 use crate::*;
 use qcx_protocol::event::{Action, Event};
+use qcx_protocol::message::ClientMessage;
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::topology::AddedGroup;
 use qcx_protocol::{AccountId, GroupId, PairId, ShardId};
@@ -315,4 +316,37 @@ fn outcome_from_before_the_move_is_found_while_its_shard_is_ahead_of_the_header(
         assert_eq!(execution.update().header().group, GroupId(0));
     }
     simulation.finish().map(drop)
+}
+
+/// The announcements leave more copies in the waiting group than a replica fetches ahead of execution.
+#[test]
+fn waiting_group_with_many_copies_votes_again_after_a_power_loss() -> TestResult {
+    let (replica, checkpoint_interval) = (Default::default(), 1 << 30);
+    let config =
+        SimulationConfig { is_sealed: false, replica, checkpoint_interval, ..create_config() };
+    let mut simulation = Simulation::start(config, None)?;
+    commit_orders(&mut simulation, 1)?;
+    for index in 0..1000 {
+        if index % 100 == 0 {
+            simulation.announce_shard_move();
+            simulation.run_for(SECOND / 10)?;
+        }
+        simulation.run_for(SECOND / 200)?;
+        let request = crate::split_load::sign_full_request(&mut simulation, 0);
+        for node in 4..8 {
+            let message =
+                ClientMessage::SubmitCopy { group: ADDED_GROUP, request: request.clone() };
+            simulation.send_client_message(0, node, &message);
+        }
+    }
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(Fault::LosePower((4..8).collect()), SECOND / 10);
+    simulation.run_for(SECOND + LIVENESS_LIMIT)?;
+    assert!((4..8).all(|node| get_status(&simulation, node).ordering.is_voting));
+    commit_orders_across_move(&mut simulation)?;
+    let has_executed_copies = |simulation: &Simulation| {
+        get_status(simulation, 4).execution.executed_event_count > 200_000
+    };
+    assert!(simulation.run_until(LIVENESS_LIMIT, has_executed_copies)?);
+    Ok(())
 }

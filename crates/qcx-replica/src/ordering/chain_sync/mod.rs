@@ -162,7 +162,10 @@ impl ChainSync {
         chain: &CommittedChain,
         consensus: &Consensus,
     ) -> Option<ChainReply> {
-        if chain.count_unexecuted_events() > MAX_UNEXECUTED_EVENTS {
+        // A waiting group executes its copies only after the move, which needs its votes.
+        if chain.count_unexecuted_events() > MAX_UNEXECUTED_EVENTS
+            && !chain.is_awaiting_final_state(env)
+        {
             return None;
         }
         let cursor = if chain.has_incomplete_block() { 0 } else { self.cursor };
