@@ -267,7 +267,7 @@ impl ClientCore {
         if epoch != previous_epoch {
             for certified in &self.context.verifier.committees.changes()[previous_epoch as usize..]
             {
-                self.context.sessions.forget_retired_clocks(certified.change.seat);
+                self.context.sessions.forget_retired_operator(certified.change.seat);
             }
             self.context.sealing.set_committees(&self.context.verifier.committees);
             self.context.events.push_back(ClientEvent::CommitteeChanged(epoch));

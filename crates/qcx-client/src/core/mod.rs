@@ -61,7 +61,7 @@ use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::message::NodeVersions;
 use qcx_protocol::query::{Query, Read};
 use qcx_protocol::request::*;
-use qcx_protocol::topology::{ServedTopology, Topology};
+use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use reads::{ReadPurpose, Reads};
 use sessions::Sessions;
@@ -87,11 +87,8 @@ pub struct ClientCore {
     context: Context,
     genesis: Arc<Genesis>,
     topology: Topology,
-    /// The latest that each operator has served, if its version is above that of `topology`.
-    served_topologies: [Option<ServedTopology>; OPERATOR_COUNT],
     /// The version that `take_served_topology` last returned, or 0.
     served_topology_version: u64,
-    readiness_reports: BTreeMap<NodeIndex, Vec<shard_move::SourceReport>>,
     assembler: Assembler,
     delivery_modes: DeliveryModes,
     login_checks: LoginChecks,
@@ -153,9 +150,7 @@ impl ClientCore {
             context,
             genesis: Arc::new(genesis.clone()),
             topology: topology.clone(),
-            served_topologies: Default::default(),
             served_topology_version: 0,
-            readiness_reports: BTreeMap::new(),
             assembler: Assembler::new(topology.nodes.len()),
             delivery_modes: DeliveryModes::default(),
             submissions,

@@ -71,6 +71,10 @@ impl Sealing {
         self.node_epochs.insert(node, epoch as Epoch);
     }
 
+    pub fn has_latest_epoch(&self, node: NodeIndex) -> bool {
+        self.node_epochs.get(&node) == Some(&self.latest_epoch)
+    }
+
     /// Whether the orders for `shard` must be sealed. An existing venue starts to seal one machine at
     /// a time, so they need not be while two of the group's nodes, and thus an honest one, do not seal.
     pub fn is_required(&self, sessions: &Sessions, shard: ShardId) -> bool {
@@ -101,8 +105,7 @@ impl Sealing {
     /// Saves every key a round trip to the nodes of `group`, once its shards have moved there.
     pub fn inherit_subkeys(&mut self, sessions: &Sessions, group: GroupId) {
         let nodes = sessions.get_group_nodes(group);
-        let is_current = |node: &&NodeIndex| self.node_epochs.get(node) == Some(&self.latest_epoch);
-        if nodes.iter().flatten().filter(is_current).count() < QUORUM {
+        if nodes.iter().flatten().filter(|&&node| self.has_latest_epoch(node)).count() < QUORUM {
             return;
         }
         let set_index = self.find_node_set(nodes);

@@ -10,7 +10,8 @@ use qcx_protocol::message::{
     CallId, ClientMessage, LoginStatement, NodeVersions, PROTOCOL_VERSION, RefusalCause,
     SharedLoginStatement,
 };
-use qcx_protocol::topology::Topology;
+use qcx_protocol::shard_move::SourceReport;
+use qcx_protocol::topology::{ServedTopology, Topology};
 use qcx_protocol::*;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
@@ -68,6 +69,17 @@ impl Session {
     }
 }
 
+/// What a node has stated on its current connection. It counts towards a quorum only while that lasts,
+/// so that the statements of operators that were faulty at different times never add up.
+#[derive(Default)]
+pub(super) struct NodeClaims {
+    /// The latest one, if its version is above the client's.
+    pub topology: Option<ServedTopology>,
+    pub readiness_reports: Vec<SourceReport>,
+    /// The groups that it has announced and that the topology does not list for it yet.
+    pub unlisted_starts: BTreeSet<GroupId>,
+}
+
 struct Node {
     operator: OperatorId,
     groups: Vec<GroupId>,
@@ -80,8 +92,7 @@ struct Node {
     versions: Option<NodeVersions>,
     /// Whether the node has failed to decode a `Hello`, and has answered none since.
     is_outdated: bool,
-    /// The groups that it has announced and that the topology does not list for it yet.
-    unlisted_starts: BTreeSet<GroupId>,
+    claims: NodeClaims,
     has_reported_fault: bool,
     /// Since its last valid `Welcome`.
     has_sent_invalid_proof: bool,
@@ -198,7 +209,7 @@ impl Sessions {
             paced_logins: None,
             versions: None,
             is_outdated: false,
-            unlisted_starts: BTreeSet::new(),
+            claims: NodeClaims::default(),
             has_reported_fault: false,
             has_sent_invalid_proof: false,
             has_disconnected: false,
@@ -295,7 +306,7 @@ impl Sessions {
         if !self.has_received_welcome(node) {
             return Vec::new();
         } else if !self.hosts_group(node, group) {
-            self.nodes[node].unlisted_starts.insert(group);
+            self.nodes[node].claims.unlisted_starts.insert(group);
             return Vec::new();
         }
         let state = &mut self.groups[group];
@@ -315,8 +326,28 @@ impl Sessions {
         moved_shards
     }
 
-    pub fn take_unlisted_starts(&mut self, node: NodeIndex) -> BTreeSet<GroupId> {
-        std::mem::take(&mut self.nodes[node].unlisted_starts)
+    /// Returns `None` without a connection that has received its `Welcome`.
+    pub fn get_claims_mut(&mut self, node: NodeIndex) -> Option<&mut NodeClaims> {
+        self.has_received_welcome(node).then(|| &mut self.nodes[node].claims)
+    }
+
+    pub fn iter_claims(&self) -> impl Iterator<Item = (NodeIndex, &NodeClaims)> {
+        self.nodes.iter().map(|node| &node.claims).enumerate()
+    }
+
+    pub fn discard_topology_offers(&mut self, max_version: u64) {
+        for node in &mut self.nodes {
+            node.claims.topology.take_if(|served| served.version <= max_version);
+        }
+    }
+
+    fn discard_claims(&mut self, node: NodeIndex) {
+        let Node { operator, groups, claims, .. } = &mut self.nodes[node];
+        *claims = NodeClaims::default();
+        for &group in groups.iter() {
+            self.groups[group].announcers.remove(*operator);
+            self.groups[group].notice_times[operator.index()] = None;
+        }
     }
 
     pub fn record_move_notice(&mut self, now: Timestamp, node: NodeIndex, group: GroupId) {
@@ -630,6 +661,7 @@ impl Sessions {
     }
 
     fn close_session(&mut self, node: NodeIndex) {
+        self.discard_claims(node);
         let Node { session, paced_logins, versions, .. } = &mut self.nodes[node];
         *versions = None;
         if session.take().is_some() || paced_logins.take().is_some() {
@@ -774,10 +806,14 @@ impl Sessions {
         is_first
     }
 
-    /// Drops the clock samples of the nodes of `seat`, which its former operator may have given.
-    pub fn forget_retired_clocks(&mut self, seat: OperatorId) {
-        for node in self.nodes.iter_mut().filter(|node| node.operator == seat) {
-            (node.clock_offset, node.max_clock_offset) = (None, None);
+    /// Drops the clock samples and claims of the nodes of `seat`, which may be its former operator's.
+    pub fn forget_retired_operator(&mut self, seat: OperatorId) {
+        for index in 0..self.nodes.len() {
+            let node = &mut self.nodes[index];
+            if node.operator == seat {
+                (node.clock_offset, node.max_clock_offset) = (None, None);
+                self.discard_claims(index);
+            }
         }
         self.update_groups();
     }

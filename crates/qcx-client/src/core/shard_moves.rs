@@ -53,11 +53,16 @@ impl ClientCore {
     }
 
     pub(super) fn on_readiness(&mut self, node: NodeIndex, reports: Vec<SourceReport>) {
-        self.readiness_reports.insert(node, reports);
+        if let Some(claims) = self.context.sessions.get_claims_mut(node) {
+            claims.readiness_reports = reports;
+        }
     }
 
     /// Returns the certificate if three operators' nodes of every source group have reported the
     /// added group as ready. Otherwise it returns the source groups and operators without a report.
+    ///
+    /// A node that lacks the latest committee does not count. Its group would reject the certificate
+    /// for good, while the plan freezes the shards of the other source groups.
     pub fn find_readiness_certificate(
         &self,
         definition: &GroupDefinition,
@@ -66,9 +71,12 @@ impl ClientCore {
         let (mut signatures, mut missing) = (BTreeMap::new(), Vec::new());
         for source in definition.list_sources() {
             let mut operators = OperatorId::ALL.to_vec();
-            for (&node, reports) in &self.readiness_reports {
+            for (node, claims) in sessions.iter_claims().filter(|&(node, _)| {
+                sessions.hosts_group(node, source) && self.context.sealing.has_latest_epoch(node)
+            }) {
                 let operator = sessions.get_operator(node);
-                let reports = reports.iter().filter(|other| other.source == source);
+                let reports =
+                    claims.readiness_reports.iter().filter(|other| other.source == source);
                 let mut reports = reports.map(|other| &other.report);
                 if let Some(ReadinessReport { signature, .. }) =
                     reports.find(|report| report.definition == *definition)

@@ -1,6 +1,6 @@
 //! Changes the topology of a running client.
 
-use super::{ClientCore, InputError, NodeIndex};
+use super::{ClientCore, InputError, NodeIndex, OperatorSet};
 use qcx_protocol::topology::{NodeAddress, ServedTopology, Topology};
 use qcx_protocol::{GroupId, WEAK_QUORUM};
 use std::collections::BTreeSet;
@@ -25,13 +25,16 @@ impl ClientCore {
             .filter(|&node| current.nodes.get(node) != merged.nodes.get(node))
             .collect();
         changed_nodes.iter().for_each(|&node| self.on_disconnected(node));
+        self.context.sessions.discard_topology_offers(merged.version);
         if merged.followers != self.topology.followers {
             self.replace_followers(&merged.followers);
         }
         self.topology = merged;
         for node in extended_nodes {
             self.context.sessions.send_missing_logins(node);
-            for group in self.context.sessions.take_unlisted_starts(node) {
+            let claims = self.context.sessions.get_claims_mut(node);
+            let starts = claims.map(|claims| std::mem::take(&mut claims.unlisted_starts));
+            for group in starts.unwrap_or_default() {
                 self.on_group_started(node, group);
             }
         }
@@ -39,36 +42,31 @@ impl ClientCore {
     }
 
     pub(super) fn on_served_topology(&mut self, node: NodeIndex, served: ServedTopology) {
-        let sessions = &self.context.sessions;
-        if served.version <= self.topology.version || !sessions.has_received_welcome(node) {
-            return;
-        }
-        let latest = &mut self.served_topologies[sessions.get_operator(node).index()];
-        // An operator's nodes reload one after another.
-        if latest.as_ref().is_none_or(|latest| latest.version <= served.version) {
-            *latest = Some(served);
+        if let Some(claims) = self.context.sessions.get_claims_mut(node) {
+            claims.topology = (served.version > self.topology.version).then_some(served);
         }
     }
 
     /// Returns a later topology once two operators serve it, because one of them is honest. Their TLS
     /// keys authenticate it. The driver passes it to `set_topology`.
     pub fn take_served_topology(&mut self) -> Option<Topology> {
-        let offers = || self.served_topologies.iter().flatten();
-        let is_confirmed = |served: &&ServedTopology| {
-            offers().filter(|other| other == served).count() >= WEAK_QUORUM
+        let sessions = &self.context.sessions;
+        let offers = || {
+            let claims = sessions.iter_claims();
+            claims.filter_map(|(node, claims)| Some((node, claims.topology.as_ref()?)))
         };
-        let ServedTopology { version, nodes, added_groups } = offers().find(is_confirmed)?.clone();
-        for served in &mut self.served_topologies {
-            served.take_if(|served| served.version <= version);
-        }
+        let is_confirmed = |served: &&ServedTopology| {
+            let equal_offers = offers().filter(|(_, other)| other == served);
+            let operators = equal_offers.map(|(node, _)| sessions.get_operator(node));
+            OperatorSet::from_iter(operators).len() >= WEAK_QUORUM
+        };
+        let confirmed = offers().map(|(_, served)| served).filter(is_confirmed);
+        let ServedTopology { version, nodes, added_groups } =
+            confirmed.max_by_key(|served| served.version)?.clone();
+        self.context.sessions.discard_topology_offers(version);
         self.served_topology_version = version;
         let followers = self.topology.followers.clone();
-        (version > self.topology.version).then_some(Topology {
-            version,
-            nodes,
-            added_groups,
-            followers,
-        })
+        Some(Topology { version, nodes, added_groups, followers })
     }
 }
 

@@ -2,6 +2,8 @@
 
 use crate::group_isolation::{NOW, connect_nodes, create_two_group_topology};
 use crate::venue::*;
+use qcx_protocol::shard_move::{GroupDefinition, MovedShard, ReadinessReport, SourceReport};
+use qcx_protocol::testing::{append_test_change, derive_test_key};
 use qcx_protocol::topology::{AddedGroup, FollowerAddress, Topology};
 
 const ADDED_GROUP: GroupId = GroupId(20_000);
@@ -48,6 +50,64 @@ fn client_keeps_its_own_addresses_unless_the_served_version_is_higher() {
         assert_eq!(serve_topology(&mut core, 4, &create_later_topology(version)), None);
         assert_eq!(serve_topology(&mut core, 1, &create_later_topology(version)), expected);
     }
+}
+
+fn change_seat(seat: usize) -> NodeMessage {
+    let mut chain = CommitteeChain::from_genesis(&create_test_genesis(2, 1));
+    append_test_change(&mut chain, OperatorId::ALL[seat]);
+    NodeMessage::CommitteeChanged(chain.changes().to_vec())
+}
+
+#[test]
+fn claim_of_a_retired_or_disconnected_operator_confirms_no_later_one() {
+    let claims = [
+        NodeMessage::Topology(create_later_topology(2).to_served()),
+        NodeMessage::GroupStarted(ADDED_GROUP),
+    ];
+    let endings: [fn(&mut ClientCore); 3] =
+        [|_| {}, |core| core.on_disconnected(7), |core| core.on_message(NOW, 0, change_seat(3))];
+    for claim in claims {
+        for (index, end_claim) in endings.into_iter().enumerate() {
+            let mut core = connect_core(&create_later_topology(1));
+            core.on_message(NOW, 7, claim.clone());
+            end_claim(&mut core);
+            core.on_message(NOW, 6, claim.clone());
+            let is_confirmed =
+                core.take_served_topology().is_some() || core.list_shard_groups()[1] == ADDED_GROUP;
+            assert_eq!(is_confirmed, index == 0, "ending {index} of {claim:?}");
+        }
+    }
+}
+
+#[test]
+fn later_topology_of_a_node_withdraws_its_earlier_one() {
+    for version in [0, 1] {
+        let mut core = connect_core(&create_topology());
+        assert_eq!(serve_topology(&mut core, 3, &create_later_topology(9)), None);
+        assert_eq!(serve_topology(&mut core, 3, &create_later_topology(version)), None);
+        assert_eq!(serve_topology(&mut core, 2, &create_later_topology(9)), None);
+    }
+}
+
+#[test]
+fn readiness_certificate_waits_until_the_source_group_has_its_committee() {
+    let mut core = connect_core(&create_later_topology(1));
+    let (source, change) = (GroupId(0), change_seat(3));
+    let shards = vec![MovedShard { shard: ShardId(1), source }];
+    let definition = GroupDefinition { group: ADDED_GROUP, shards };
+    core.on_message(NOW, 4, change.clone());
+    for node in 0..3 {
+        let key = derive_test_key("operator", node as u64);
+        let signature = key.sign(&core.committee().cluster_id, &definition);
+        let report = ReadinessReport { definition: definition.clone(), signature };
+        core.on_message(NOW, node, NodeMessage::Readiness(vec![SourceReport { source, report }]));
+    }
+    for node in 0..3 {
+        let missing = core.find_readiness_certificate(&definition).unwrap_err();
+        assert_eq!(missing.len(), OPERATOR_COUNT - node);
+        core.on_message(NOW, node, change.clone());
+    }
+    assert_eq!(core.find_readiness_certificate(&definition).unwrap().signer_epoch, 1);
 }
 
 #[test]

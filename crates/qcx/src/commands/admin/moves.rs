@@ -70,7 +70,8 @@ fn collect_certificates(
             let message = format!(
                 "three operators must report each group as ready:{causes}\nA node reports a group \
                  that is `awaiting_shard` and has the same entry in added_groups, if its shards \
-                 are in the source group and have rules version 5"
+                 are in the source group and have rules version 5, if it has the latest committee \
+                 change, and if no removed or changed group has had that ID"
             );
             bail!(Failure::new(FailureKind::Unavailable, message));
         }
