@@ -22,6 +22,7 @@ mod committee_watcher;
 mod config;
 mod data_directory;
 mod error;
+mod group_record;
 mod handshake_table;
 mod heap;
 mod identity;

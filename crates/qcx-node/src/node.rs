@@ -6,6 +6,7 @@ use crate::clients::FrontendCommand;
 use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
 use crate::committee_watcher::run_committee_watcher;
 use crate::data_directory::{lock_data_directory, open_replicas};
+use crate::group_record::record_added_groups;
 use crate::identity::NodeIdentity;
 use crate::mailbox::{Inbox, WakeList};
 use crate::monitoring::disk_probe::run_disk_probe;
@@ -116,7 +117,7 @@ impl Node {
         }
 
         let node = Self { shared: Arc::new(shared), _directory_lock: directory_lock };
-        node.apply_topology(topology);
+        node.apply_topology(topology)?;
         node.spawn_replicas(replicas, channel_inboxes, wal_inbox)?;
         let context = node.shared.identity.create_frontend_context();
         for (inbox, index) in frontend_inboxes.into_iter().zip(0..) {
@@ -226,11 +227,13 @@ impl Node {
     /// Reads the topology file again, and reconnects to the peers whose address changed. After an
     /// error, the previous topology stays in effect.
     pub fn reload_topology(&self) -> Result<(), NodeError> {
-        self.apply_topology(self.shared.identity.load_topology(&self.shared.config.topology_file)?);
-        Ok(())
+        self.apply_topology(self.shared.identity.load_topology(&self.shared.config.topology_file)?)
     }
 
-    fn apply_topology(&self, topology: Topology) {
+    fn apply_topology(&self, topology: Topology) -> Result<(), NodeError> {
+        let Shared { config, identity, .. } = &*self.shared;
+        let definitions = topology.define_groups(&identity.genesis).expect("load_topology did so");
+        let retired_groups = record_added_groups(&config.data_directory, definitions)?;
         let (topology, mut wake_list) = (Arc::new(topology), WakeList::default());
         for (&(_, source), mailbox) in &self.shared.sources {
             let node = topology.find_node(source, self.shared.identity.operator);
@@ -239,7 +242,8 @@ impl Node {
         }
         let served = Arc::new(topology.to_served());
         for frontend in &self.shared.frontends {
-            frontend.mailbox.push(FrontendCommand::SetTopology(served.clone()), &mut wake_list);
+            let command = FrontendCommand::SetTopology(served.clone(), retired_groups.clone());
+            frontend.mailbox.push(command, &mut wake_list);
         }
         for channel in &self.shared.channels {
             for lane in [Lane::Consensus, Lane::Bulk] {
@@ -247,6 +251,7 @@ impl Node {
                 channel.send_link_command(lane, command, &mut wake_list);
             }
         }
+        Ok(())
     }
 
     pub fn get_status(&self) -> NodeStatus {

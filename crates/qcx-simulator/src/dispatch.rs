@@ -62,7 +62,10 @@ impl Simulation {
         let mut frontend =
             Frontend::new(frontend_context, FrontendConfig::default(), self.rng.random());
         let topology = crate::shard_move::create_topology(&self.config.added_groups).to_served();
-        let input = qcx_replica::frontend::FrontendInput::Topology(Arc::new(topology));
+        let input = qcx_replica::frontend::FrontendInput::Topology {
+            served: Arc::new(topology),
+            retired_groups: Default::default(),
+        };
         frontend.handle(input, Timestamp::ZERO, &mut Outbox::new());
         let mut stages = NodeStages { replica, frontend: Box::new(frontend) };
         if let Some(Adversary::Wrapped(operator, wrap_stages)) = &mut self.adversary

@@ -28,7 +28,11 @@ pub(crate) enum FrontendCommand {
     /// A connection that has completed its handshake.
     Adopt(Connection, AddressPermit),
     Notice(GroupId, FrontendNotice),
-    SetTopology(std::sync::Arc<qcx_protocol::topology::ServedTopology>),
+    /// With the retired IDs of added groups.
+    SetTopology(
+        std::sync::Arc<qcx_protocol::topology::ServedTopology>,
+        std::collections::BTreeSet<GroupId>,
+    ),
     /// An encoded `NodeMessage`.
     Send(ConnectionId, Vec<u8>),
     DeliverAfterWrite(ConnectionId, GroupId, Box<ReplicaInput>),
@@ -158,7 +162,9 @@ impl<'a> FrontendThread<'a> {
                 FrontendInput::Connected(self.clients.add_client(connection, permit))
             }
             FrontendCommand::Notice(group, notice) => FrontendInput::Notice(group, notice),
-            FrontendCommand::SetTopology(topology) => FrontendInput::Topology(topology),
+            FrontendCommand::SetTopology(served, retired_groups) => {
+                FrontendInput::Topology { served, retired_groups }
+            }
             FrontendCommand::Send(id, payload) => {
                 return self.clients.queue_output(id.serial, |client| client.queue_frame(&payload));
             }

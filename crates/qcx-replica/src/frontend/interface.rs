@@ -36,8 +36,11 @@ pub enum FrontendInput {
     /// The `now` of the `handle` call is when the frame's last byte was read.
     Message(ConnectionId, ClientMessage),
     Notice(GroupId, FrontendNotice),
-    /// The node has read its topology file.
-    Topology(Arc<ServedTopology>),
+    /// The node has read its topology file. No shard may move to one of the `retired_groups`.
+    Topology {
+        served: Arc<ServedTopology>,
+        retired_groups: std::collections::BTreeSet<GroupId>,
+    },
 }
 
 #[derive(Clone, Debug)]

@@ -22,6 +22,8 @@ pub struct Routes {
     notice_ends: BTreeMap<GroupId, Timestamp>,
     /// By source group and added group, with the time of arrival.
     reports: BTreeMap<(GroupId, GroupId), (ReadinessReport, Timestamp)>,
+    /// The IDs that an abandoned group has had. Their reports do not count.
+    pub retired_groups: BTreeSet<GroupId>,
 }
 
 impl Routes {
@@ -39,6 +41,7 @@ impl Routes {
             started_groups: BTreeSet::new(),
             notice_ends: BTreeMap::new(),
             reports: BTreeMap::new(),
+            retired_groups: BTreeSet::new(),
         }
     }
 
@@ -123,7 +126,9 @@ impl Routes {
         now: Timestamp,
     ) -> impl Iterator<Item = (GroupId, &ReadinessReport)> {
         let reports = self.reports.iter();
-        let recent = reports.filter(move |(_, (_, time))| now <= *time + MAX_READINESS_AGE);
+        let recent = reports.filter(move |((_, group), (_, time))| {
+            now <= *time + MAX_READINESS_AGE && !self.retired_groups.contains(group)
+        });
         recent.map(|(&(source, _), (report, _))| (source, report))
     }
 

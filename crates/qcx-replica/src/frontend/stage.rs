@@ -350,7 +350,10 @@ impl Stage for Frontend {
             FrontendInput::Connected(connection) => self.open_connection(connection, now, outbox),
             FrontendInput::Disconnected(connection) => self.closed_connections.push(connection),
             FrontendInput::Notice(group, notice) => self.handle_notice(group, notice, now, outbox),
-            FrontendInput::Topology(topology) => self.set_topology(topology, outbox),
+            FrontendInput::Topology { served, retired_groups } => {
+                self.admission.routes.retired_groups = retired_groups;
+                self.set_topology(served, outbox);
+            }
             FrontendInput::Message(connection, message) => match message {
                 ClientMessage::Login { key, signature } => {
                     self.queued_logins.push((connection, key, signature, None));

@@ -489,6 +489,21 @@ fn node_that_gains_a_group_is_ready_until_the_move_and_then_needs_that_group() {
 }
 
 #[test]
+fn no_shard_moves_to_the_id_of_an_abandoned_group() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.define_group(vec![ShardId(1)]).unwrap();
+    crate::retention::restart_nodes(&mut cluster.nodes);
+    cluster.topology.added_groups.clear();
+    start_cell(&workspace, &mut cluster, &[0, 1]);
+    for node in &cluster.nodes[4..] {
+        wait_for_status(node, |status| status.state == qcx_node::ReplicaState::AwaitingShard);
+    }
+    workspace.assert_error("admin move-shards --timeout 2s", 6, "has had that ID");
+    assert_eq!(get_receipt_group(&workspace, SELL_ORDER), 0);
+}
+
+#[test]
 fn node_refuses_a_topology_that_changes_a_started_group() {
     let mut workspace = Workspace::start_funded_cluster();
     let mut cluster = workspace.cluster.take().unwrap();
