@@ -337,6 +337,8 @@ fn open_replica(
     // About five blocks of each group share a verification, a message and a history write.
     replica_config.execution.certification_interval *=
         (identity.groups.len() as u32 / 5).clamp(1, 12);
+    replica_config.execution.is_successor =
+        identity.follower.as_ref().is_some_and(|follower| follower.is_successor);
     replica_config.ordering.lost_peer = lost_peer;
     replica_config.history.lookup_cache_bytes /= identity.groups.len();
     replica_config.history.sync_delay_ms *= identity.groups.len().min(8) as u64;

@@ -235,7 +235,13 @@ impl OrderingThread<'_> {
             if message.select_lane().select_for_size(self.payload.len()) == Lane::Consensus {
                 self.links.queue_frame(group, recipients, &self.payload, None);
             } else {
-                router.send_to_peers(group, recipients, std::mem::take(&mut self.payload), None);
+                router.send_to_peers(
+                    group,
+                    Lane::Bulk,
+                    recipients,
+                    std::mem::take(&mut self.payload),
+                    None,
+                );
             }
         }
         Ok(())

@@ -57,12 +57,7 @@ impl<'a> Router<'a> {
             }
             Effect::NotifyFrontends(group, notice) => self.notify_frontends(group, &notice),
             Effect::SendToPeer(group, peer, message) => {
-                self.send_to_peers(
-                    group,
-                    Recipients::One(peer),
-                    codec::encode(&(group, message)),
-                    None,
-                );
+                self.send_message(group, Recipients::One(peer), &message, None);
             }
             Effect::Broadcast(group, message) => {
                 let max_delay = match message {
@@ -73,12 +68,7 @@ impl<'a> Router<'a> {
                     _ => None,
                 };
                 let deadline = max_delay.map(|delay| self.shared.clock.now() + delay);
-                self.send_to_peers(
-                    group,
-                    Recipients::All,
-                    codec::encode(&(group, message)),
-                    deadline,
-                );
+                self.send_message(group, Recipients::All, &message, deadline);
             }
             Effect::SendToFollower(group, reply) => {
                 let (follower, message) = *reply;
@@ -198,15 +188,27 @@ impl<'a> Router<'a> {
         self.shared.clock.now() + Duration::from_micros(max_delay_us)
     }
 
+    fn send_message(
+        &mut self,
+        group: GroupId,
+        recipients: Recipients,
+        message: &PeerMessage,
+        deadline: Option<Timestamp>,
+    ) {
+        let lane = if self.lane == Lane::Bulk { self.lane } else { message.select_lane() };
+        self.send_to_peers(group, lane, recipients, codec::encode(&(group, message)), deadline);
+    }
+
     /// A payload that is too large for the consensus lane takes the bulk lane.
     pub fn send_to_peers(
         &mut self,
         group: GroupId,
+        lane: Lane,
         recipients: Recipients,
         payload: Vec<u8>,
         deadline: Option<Timestamp>,
     ) {
-        let lane = self.lane.select_for_size(payload.len());
+        let lane = lane.select_for_size(payload.len());
         let command = LinkCommand::Send(group, recipients, payload, deadline);
         let channel = &self.shared.channels[self.shared.get_group(group).channel_index];
         channel.send_link_command(lane, command, &mut self.wake_list);

@@ -12,6 +12,7 @@ use crate::follower::{FollowerId, FollowerInput, FollowerMessage};
 use crate::frontend::FrontendNotice;
 use crate::history::{HistoryInput, HistoryMessage, LookupInput};
 use crate::ordering::{OrderingInput, OrderingMessage};
+use crate::shard_move::DestinationInput;
 use crate::verification::VerificationInput;
 use crate::wal_writer::WalInput;
 use qcx_protocol::message::NodeMessage;
@@ -201,7 +202,7 @@ impl PeerMessage {
         }
     }
 
-    /// The lane of a message that the ordering stage sends.
+    /// The lane of a message that the ordering or the execution stage sends.
     pub fn select_lane(&self) -> Lane {
         match self {
             Self::Ordering(OrderingMessage::ProbeReply { lane, .. }) => *lane,
@@ -247,6 +248,9 @@ impl PeerMessage {
             Self::Checkpoint(message) => {
                 ReplicaInput::Checkpoint(CheckpointInput::Peer(sender, message))
             }
+            Self::Follower(FollowerMessage::FinalStateDigest(digest)) => {
+                DestinationInput::SourceDigest(sender, digest).into()
+            }
             Self::Follower(message) => ReplicaInput::Ordering(OrderingInput::Follower(
                 FollowerInput::Message(sender, message),
             )),
@@ -258,6 +262,9 @@ impl PeerMessage {
         match self {
             Self::Checkpoint(message) => {
                 ReplicaInput::Checkpoint(CheckpointInput::Follower(follower, message))
+            }
+            Self::Follower(FollowerMessage::RequestFinalStateDigest) => {
+                DestinationInput::DigestRequested(follower).into()
             }
             message => ReplicaInput::History(HistoryInput::Follower(Box::new((follower, message)))),
         }

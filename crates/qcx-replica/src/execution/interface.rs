@@ -131,6 +131,9 @@ pub struct ExecutionConfig {
     /// A node lengthens it with its number of groups, whose blocks are further apart.
     #[serde(skip)]
     pub certification_interval: std::time::Duration,
+    /// Whether the replica is a follower that will take a seat.
+    #[serde(skip)]
+    pub is_successor: bool,
 }
 
 impl Default for ExecutionConfig {
@@ -141,6 +144,7 @@ impl Default for ExecutionConfig {
             max_waiting_reads_per_connection: 4_096,
             verification_time: qcx_protocol::signature::MIN_VERIFICATION_TIME,
             certification_interval: std::time::Duration::from_millis(8),
+            is_successor: false,
         }
     }
 }

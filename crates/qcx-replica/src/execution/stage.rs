@@ -272,7 +272,8 @@ impl Execution {
                 self.lookups.remove_connection(connection, outbox);
             }
             ExecutionInput::Source(input) => self.serve_added_group(input, outbox),
-            ExecutionInput::Destination(_) => unreachable!("DestinationExecution handles these"),
+            // A group of the genesis has no final states, whatever a peer or a follower sends.
+            ExecutionInput::Destination(_) => {}
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Stored(last_header) => {
                 if last_header.height > self.state.height() {

@@ -4,7 +4,7 @@ use super::VerifiedRecords;
 use crate::{Effect, Outbox};
 use bytes::Bytes;
 use qcx_protocol::committee::CertifiedCommitteeChange;
-use qcx_protocol::{Epoch, Height, OperatorId, PublicKey};
+use qcx_protocol::{Digest, Epoch, Height, OperatorId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 /// The follower's TLS key.
@@ -22,6 +22,10 @@ pub enum FollowerMessage {
     Credit { next_height: Height },
     /// Consecutive records. An empty list ends the subscription: the source lacks `first_height`.
     Batches { first_height: Height, records: Vec<Bytes> },
+    /// Asks a replica of an added group for `FinalStateDigest`. It is silent without the states.
+    RequestFinalStateDigest,
+    /// Of the snapshots from which the source's replica has started.
+    FinalStateDigest(Digest),
 }
 
 #[derive(Debug)]

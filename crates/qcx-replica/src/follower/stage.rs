@@ -152,7 +152,9 @@ impl Following {
             }
             FollowerMessage::Probe { .. }
             | FollowerMessage::Subscribe { .. }
-            | FollowerMessage::Credit { .. } => {}
+            | FollowerMessage::Credit { .. }
+            | FollowerMessage::RequestFinalStateDigest
+            | FollowerMessage::FinalStateDigest(_) => {}
         }
         Ok(())
     }

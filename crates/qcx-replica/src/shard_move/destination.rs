@@ -1,7 +1,8 @@
 //! The execution stage of an added group. Consensus runs from the node's start, and execution
 //! starts when the states of all its shards have arrived.
 
-use super::final_state::{check_destination, restore_stored_engines};
+use super::confirmation::{Confirmation, UNCONFIRMED_MARKER};
+use super::final_state::{check_destination, restore_engines};
 use super::mirror::{FinalShard, Mirror};
 use super::source_link::{SourceLink, refuse_call};
 use super::transfer::Transfer;
@@ -10,14 +11,15 @@ use crate::checkpoints::CheckpointInput;
 use crate::execution::{
     Execution, ExecutionConfig, ExecutionError, ExecutionInput, ExecutionSnapshot, GroupState,
 };
+use crate::follower::FollowerMessage;
 use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
 use crate::stage::StageReport;
-use crate::{Effect, Job, Outbox, ReplicaContext, ReplicaError, ReplicaInput, Stage};
+use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaError, ReplicaInput, Stage};
 use qcx_engine::HistoryExtent;
 use qcx_protocol::message::{FeedRange, Lookup, RefusalCause};
 use qcx_protocol::shard_move::{GroupDefinition, ReadinessReport, SourceRequest};
-use qcx_protocol::{GroupId, ShardId, Timestamp};
+use qcx_protocol::{Digest, GroupId, OperatorId, ShardId, Timestamp};
 use qcx_storage::Disk;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,7 +46,9 @@ pub struct DestinationExecution {
     transfers: BTreeMap<GroupId, Transfer>,
     /// Whether the frontends have the keys of all mirrors, and so can admit copies of requests.
     has_published_keys: bool,
-    is_final_state_stored: bool,
+    /// Of the final states' snapshots, once they are stored and trusted.
+    stored_digest: Option<Digest>,
+    confirmation: Option<Confirmation>,
     /// By source group.
     links: BTreeMap<GroupId, SourceLink>,
     /// The last value of `StageReport::AwaitingMove`.
@@ -72,7 +76,8 @@ impl DestinationExecution {
             final_shards: BTreeMap::new(),
             transfers: BTreeMap::new(),
             has_published_keys: false,
-            is_final_state_stored: false,
+            stored_digest: None,
+            confirmation: None,
             links: definition.list_sources().into_iter().map(create_link).collect(),
             is_reported_waiting: false,
             has_started: false,
@@ -92,24 +97,29 @@ impl DestinationExecution {
         compute_input: impl FnOnce() -> DestinationInput + Send + 'static,
         outbox: &mut Outbox,
     ) {
-        let job = Job::new_blocking(|| {
-            ReplicaInput::Execution(ExecutionInput::Destination(compute_input()))
-        });
+        let job = Job::new_blocking(|| compute_input().into());
         outbox.push(Effect::Spawn(self.context.group, job));
     }
 
     fn read_stored_states(&self, outbox: &mut Outbox) {
         let (context, disk, definition) =
             (self.context.clone(), self.disk.clone(), self.definition.clone());
+        let is_successor = self.config.is_successor;
         let read = move || {
-            let committees = context.committees.get_chain();
-            let engines =
-                restore_stored_engines(&*disk, &context.genesis, &committees, context.group)?;
+            if is_successor {
+                disk.open_writer(UNCONFIRMED_MARKER)?;
+            } else if disk.list_files()?.iter().any(|name| name == UNCONFIRMED_MARKER) {
+                return Err(FinalStateError::Missing);
+            }
+            let states = FinalState::read_all(&*disk, context.group)?;
+            let (digest, committees) =
+                (FinalState::hash_snapshots(&states), context.committees.get_chain());
+            let engines = restore_engines(states, &context.genesis, &committees, context.group)?;
             let shards = engines.into_iter().map(|(engine, tree)| {
                 check_destination(&engine, &definition)?;
                 Ok(LoadedShard { extent: engine.get_history_extent(), engine, tree })
             });
-            shards.collect()
+            Ok((shards.collect::<Result<_, FinalStateError>>()?, digest))
         };
         self.spawn_job(move || DestinationInput::Read(read()), outbox);
     }
@@ -202,9 +212,34 @@ impl DestinationExecution {
                 let states = states.into_iter().map(|(snapshot, (certificate, proof))| {
                     FinalState { certificate, proof, snapshot: snapshot.encode().into() }
                 });
-                FinalState::write_all(&*disk, group, &Vec::from_iter(states))
+                let states = Vec::from_iter(states);
+                FinalState::write_all(&*disk, group, &states)?;
+                disk.remove_file(UNCONFIRMED_MARKER)?;
+                Ok(FinalState::hash_snapshots(&states))
             };
         self.spawn_job(move || DestinationInput::Stored(write()), outbox);
+    }
+
+    fn record_source_digest(
+        &mut self,
+        (source, digest): (OperatorId, Digest),
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) {
+        let Some(mut confirmation) = self.confirmation.take() else { return };
+        match confirmation.record_digest(source, digest) {
+            Ok(false) => self.confirmation = Some(confirmation),
+            Ok(true) => {
+                self.accept_shards(confirmation.shards, now, outbox);
+                let disk = self.disk.clone();
+                let confirm =
+                    move || disk.remove_file(UNCONFIRMED_MARKER).map(|()| confirmation.digest);
+                self.spawn_job(move || DestinationInput::Stored(confirm()), outbox);
+            }
+            Err(cause) => {
+                outbox.push(Effect::Halt(format!("group {}: {cause}", self.context.group)))
+            }
+        }
     }
 
     /// The report is this operator's signature of the readiness certificate.
@@ -258,9 +293,22 @@ impl DestinationExecution {
                     .into_iter()
                     .for_each(Transfer::handle_disconnection);
             }
-            DestinationInput::Read(Ok(shards)) => {
+            DestinationInput::Read(Ok((shards, digest))) if self.config.is_successor => {
+                tracing::info!(%group, "waiting for two sources to confirm the final states");
+                self.confirmation = Some(Confirmation::new(shards, digest));
+            }
+            DestinationInput::Read(Ok((shards, digest))) => {
                 self.accept_shards(shards, now, outbox);
-                self.is_final_state_stored = true;
+                self.stored_digest = Some(digest);
+            }
+            DestinationInput::SourceDigest(source, digest) => {
+                self.record_source_digest((source, digest), now, outbox);
+            }
+            DestinationInput::DigestRequested(follower) => {
+                if let Some(digest) = self.stored_digest {
+                    let message = PeerMessage::Follower(FollowerMessage::FinalStateDigest(digest));
+                    outbox.push(Effect::SendToFollower(group, Box::new((follower, message))));
+                }
             }
             DestinationInput::Read(Err(error @ FinalStateError::WrongGroup { .. })) => {
                 outbox.push(Effect::Halt(format!("group {group}: {error}")));
@@ -300,7 +348,7 @@ impl DestinationExecution {
                     self.notify_frontends(notice, outbox);
                 }
             }
-            DestinationInput::Stored(Ok(())) => self.is_final_state_stored = true,
+            DestinationInput::Stored(Ok(digest)) => self.stored_digest = Some(digest),
             DestinationInput::Stored(Err(error)) => {
                 let cause = format!("cannot store the final states of group {group}: {error}");
                 outbox.push(Effect::Halt(cause));
@@ -422,7 +470,7 @@ impl Stage for DestinationExecution {
         let transfer_deadline = self.advance_transfers(now, outbox);
         let first_index = outbox.len();
         let deadline = self.execution.as_mut().and_then(|execution| {
-            execution.set_final_state_missing(!self.is_final_state_stored);
+            execution.set_final_state_missing(self.stored_digest.is_none());
             execution.poll(now, outbox)
         });
         self.redirect_lookups(first_index, outbox);
@@ -438,6 +486,11 @@ impl Stage for DestinationExecution {
             }
         }
         self.report_waiting(outbox);
-        [deadline, transfer_deadline, self.checkpoint_fetch_at].into_iter().flatten().min()
+        let request_deadline = (self.confirmation.as_mut())
+            .map(|confirmation| confirmation.request_digests(self.context.group, now, outbox));
+        [deadline, transfer_deadline, self.checkpoint_fetch_at, request_deadline]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

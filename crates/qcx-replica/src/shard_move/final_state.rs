@@ -4,14 +4,18 @@ use bytes::Bytes;
 use qcx_engine::{ShardEngine, ShardSnapshot, SnapshotError, StateTree, Venue};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::committee::CertificateError;
+use qcx_protocol::hash::HashDomain;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::shard_move::GroupDefinition;
-use qcx_protocol::{CommitteeChain, Genesis, GroupId, ShardId};
+use qcx_protocol::{CommitteeChain, Digest, Genesis, GroupId, ShardId};
 use qcx_storage::Disk;
 use qcx_storage::final_state::{read_final_state_file, write_final_state_file};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+
+const SNAPSHOT_DOMAIN: HashDomain = HashDomain::new("qcx/1/final-snapshot");
+const SNAPSHOT_LIST_DOMAIN: HashDomain = HashDomain::new("qcx/1/final-snapshots");
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinalState {
@@ -63,6 +67,12 @@ impl FinalState {
         write_final_state_file(disk, &bytes)
     }
 
+    /// Honest operators agree on it, although their certificates may be of different heights.
+    pub(super) fn hash_snapshots(states: &[Self]) -> Digest {
+        let digests = states.iter().map(|state| SNAPSHOT_DOMAIN.hash_bytes(&state.snapshot));
+        SNAPSHOT_LIST_DOMAIN.hash_value(&Vec::from_iter(digests))
+    }
+
     /// Returns the frozen engine, if a quorum of its source group certified its state root.
     fn restore_engine(
         &self,
@@ -107,7 +117,16 @@ pub fn restore_stored_engines(
     committees: &CommitteeChain,
     group: GroupId,
 ) -> Result<Vec<(ShardEngine, StateTree)>, FinalStateError> {
-    let states = FinalState::read_all(disk, group)?.into_par_iter().with_max_len(1);
+    restore_engines(FinalState::read_all(disk, group)?, genesis, committees, group)
+}
+
+pub(super) fn restore_engines(
+    states: Vec<FinalState>,
+    genesis: &Genesis,
+    committees: &CommitteeChain,
+    group: GroupId,
+) -> Result<Vec<(ShardEngine, StateTree)>, FinalStateError> {
+    let states = states.into_par_iter().with_max_len(1);
     let engines: Vec<_> =
         states.map(|state| state.restore_engine(genesis, committees)).collect::<Result<_, _>>()?;
     let actual = engines.first().and_then(|(engine, _)| engine.get_destination());

@@ -4,6 +4,7 @@
 //! added group connects as a client to the same operator's replica of each source group. It mirrors
 //! the shards until their final states are certified, and forwards the lookups of the earlier history.
 
+mod confirmation;
 mod destination;
 mod exports;
 mod final_state;
@@ -15,12 +16,14 @@ pub use destination::DestinationExecution;
 pub(crate) use exports::Exports;
 pub use final_state::{FinalState, FinalStateError, restore_stored_engines};
 
-use crate::ConnectionId;
+use crate::execution::ExecutionInput;
+use crate::follower::FollowerId;
+use crate::{ConnectionId, ReplicaInput};
 use bytes::Bytes;
 use qcx_engine::{HistoryExtent, ShardEngine, StateTree};
 use qcx_protocol::message::{CallId, NodeMessage};
 use qcx_protocol::shard_move::SourceRequest;
-use qcx_protocol::{GroupId, ShardId};
+use qcx_protocol::{Digest, GroupId, OperatorId, ShardId};
 
 /// For the execution stage of a source group.
 #[derive(Debug)]
@@ -41,14 +44,23 @@ pub enum DestinationInput {
     Disconnected(GroupId),
     /// From the link to the source node, through a frontend.
     Written(GroupId, crate::Acknowledgement),
-    /// From this stage's job.
-    Read(Result<Vec<LoadedShard>, FinalStateError>),
+    /// From this stage's job, with the digest of the snapshots.
+    Read(Result<(Vec<LoadedShard>, Digest), FinalStateError>),
     /// From a job of the mirror whose `SourceRequest::StreamBlocks` had this call.
     Mirrored(GroupId, CallId, Result<mirror::MirrorProgress, FinalStateError>),
     /// From the driver, four times a second while the group has a quorum and awaits its shards.
     Awaiting(GroupId),
-    /// From this stage's job.
-    Stored(std::io::Result<()>),
+    /// From this stage's job, with the digest of the snapshots.
+    Stored(std::io::Result<Digest>),
+    DigestRequested(FollowerId),
+    /// From a follower's source.
+    SourceDigest(OperatorId, Digest),
+}
+
+impl From<DestinationInput> for ReplicaInput {
+    fn from(input: DestinationInput) -> Self {
+        Self::Execution(ExecutionInput::Destination(input))
+    }
 }
 
 /// A verified `FinalState`.

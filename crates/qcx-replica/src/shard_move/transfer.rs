@@ -3,7 +3,6 @@
 use super::mirror::{FinalShard, Mirror, MirrorProgress, load_snapshot};
 use super::source_link::SourceLink;
 use super::{DestinationInput, FinalStateError};
-use crate::execution::ExecutionInput;
 use crate::frontend::KeyChange;
 use crate::{Effect, Job, Outbox, ReplicaContext, ReplicaInput};
 use qcx_protocol::message::{CallId, NodeMessage};
@@ -202,7 +201,5 @@ fn create_input(
     call: CallId,
     result: Result<MirrorProgress, FinalStateError>,
 ) -> ReplicaInput {
-    ReplicaInput::Execution(ExecutionInput::Destination(DestinationInput::Mirrored(
-        source, call, result,
-    )))
+    DestinationInput::Mirrored(source, call, result).into()
 }

@@ -7,8 +7,10 @@ use crate::harness::*;
 use crate::history::{resume_backfill, wait_for_status};
 use crate::reports::export_rows;
 use qcx_cluster::{Cluster, Node};
-use qcx_protocol::GroupId;
 use qcx_protocol::topology::FollowerAddress;
+use qcx_protocol::{GroupId, codec};
+use qcx_replica::shard_move::FinalState;
+use qcx_storage::DirectoryDisk;
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
 
@@ -295,6 +297,49 @@ fn follower_of_an_added_group_starts_from_a_copy_of_its_final_states() {
     follower.start().unwrap();
     wait_for_height(&follower, &deposit_coin(&workspace));
     workspace.assert_result(&format!("audit {config}"), json!({"groups": [{"event_count": 2}]}));
+}
+
+#[test]
+fn successor_starts_only_from_final_states_that_two_sources_confirm() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    let (group, number) = (GroupId(20_000), 987_654_321_u64);
+    workspace.run_command(&format!(
+        "order sell 1 BTC-USD -p 100 -a 1 --id {number} --time-in-force ioc"
+    ));
+    crate::shard_move::start_cell(&workspace, &mut cluster, &[0]);
+    workspace.run_command("admin move-shards");
+    deposit_coin(&workspace);
+    cluster.start().unwrap();
+    let mut successor = create_follower(&workspace, &mut cluster, "seat = 3");
+    authorize_follower(&workspace, "follower.key");
+    successor.override_config(&"groups = [20000]".parse().unwrap()).unwrap();
+    let get_directory = |node: &Node| node.data_directory().join("group-20000");
+    let source_disk = DirectoryDisk::open_unlocked(get_directory(&cluster.nodes[4])).unwrap();
+    let states = FinalState::read_all(&source_disk, group).unwrap();
+    let directory = get_directory(&successor);
+    let write_states = |states: &[FinalState]| {
+        FinalState::write_all(&DirectoryDisk::open(&directory).unwrap(), group, states).unwrap();
+    };
+
+    // The state root does not cover the used numbers.
+    let mut snapshot = states[0].snapshot.to_vec();
+    let [from, to] = [number, number + 1000].map(|value| codec::encode(&value));
+    for index in 0..snapshot.len() {
+        if snapshot[index..].starts_with(&from) {
+            snapshot[index..][..to.len()].copy_from_slice(&to);
+        }
+    }
+    assert_ne!(snapshot, states[0].snapshot);
+    write_states(&[FinalState { snapshot: snapshot.into(), ..states[0].clone() }]);
+    let command = format!("node --config {}", successor.config_path().display());
+    workspace.assert_error(&command, 1, "differs from the files of two sources");
+    assert!(directory.join("final-state.unconfirmed").exists());
+
+    write_states(&states);
+    successor.start().unwrap();
+    wait_for_height(&successor, &deposit_coin(&workspace));
+    assert!(!directory.join("final-state.unconfirmed").exists());
 }
 
 #[test]
