@@ -96,7 +96,7 @@ def test_funded_orders_fills_and_market_data(cluster, gateway):
     assert select_fields(seller.cancel_order(edited["id"]), "status remaining") == ["canceled", 2]
     seller.cancel_all_orders()
     statuses = [order["status"] for order in seller.fetch_closed_orders(since=start_time)]
-    assert statuses == ["rejected", "closed", "canceled", "canceled", "canceled"]
+    assert statuses == ["closed", "canceled", "rejected", "canceled", "canceled"]
 
 
 def test_errors_have_ccxt_types(gateway):
@@ -177,3 +177,84 @@ async def test_streams_and_fills_across_a_gateway_restart(cluster, gateway):
         cluster.run_command("order buy 2 BTC-USD -p 100 -a 2")
         gateway.start_process()
         assert [fill["amount"] for fill in await seller.watch_my_trades("BTC/USD")] == [2]
+
+
+def test_edit_honours_or_refuses_each_argument(gateway):
+    seller = ccxt.qcx(gateway.create_config(1))
+    stop = seller.create_order("BTC/USD", "market", "sell", 1, 100, {"triggerPrice": 90})
+    for key, stop_price in [("triggerPrice", 91), ("stopPrice", 92), ("stopLossPrice", 93)]:
+        stop = seller.edit_order(stop["id"], "BTC/USD", "market", "sell", 1, 100, {key: stop_price})
+        assert select_fields(stop, "type price triggerPrice") == ["market", None, stop_price]
+    stop = seller.edit_order(stop["id"], "BTC/USD", "limit", "sell", 1, 80)
+    assert select_fields(stop, "type price triggerPrice") == ["limit", 80, 93]
+
+    params = {"clientOrderId": "ask", "postOnly": True}
+    ask = seller.create_limit_sell_order("BTC/USD", 1, 200, params)
+    for arguments in [
+        ("BTC/USD", "limit", "buy", 1, 80),
+        ("BTC/USD", "market", "sell", 1, 80),
+        ("BTC/USD", "limit", "sell", 1, 80, {"timeInForce": "IOC"}),
+        ("BTC/USD", "limit", "sell", 1, 80, {"postOnly": False}),
+    ]:
+        with pytest.raises(ccxt.InvalidOrder, match="cannot edit"):
+            seller.edit_order(ask["id"], *arguments)
+    ask = seller.edit_order(ask["id"], "BTC/USD", "limit", "sell", 2, None, params)
+    assert select_fields(ask, "amount price postOnly") == [2, 200, True]
+    edits = [
+        seller.edit_order(ask["id"], "BTC/USD", "limit", "sell", 3, 201, {"clientOrderId": "next"})
+        for _ in range(2)
+    ]
+    assert edits[0]["id"] == edits[1]["id"] == seller.fetch_order_with_client_order_id("next")["id"]
+
+    ask = seller.edit_order_with_client_order_id("next", "BTC/USD", "limit", "sell", 1, 202)
+    cancelled = seller.cancel_order(ask["id"], None, {"clientOrderId": ask["clientOrderId"]})
+    assert select_fields(cancelled, "price status") == [202, "canceled"]
+    assert seller.cancel_order_with_client_order_id(stop["clientOrderId"])["id"] == stop["id"]
+
+
+def test_order_parameters_are_converted_or_refused(gateway):
+    seller, buyer = (ccxt.qcx(gateway.create_config(account_id)) for account_id in (1, 2))
+    for params in [
+        {"postOnly": True, "timeInForce": "IOC"},
+        {"postOnly": True, "timeInForce": "GTD"},
+        {"triggerPrice": 90, "stopLossPrice": 80},
+    ]:
+        with pytest.raises(ccxt.InvalidOrder):
+            seller.create_limit_sell_order("BTC/USD", 1, 100, params)
+    order = {"symbol": "BTC/USD", "type": "limit", "side": "sell", "amount": 1, "price": 1}
+    params = {"timeInForce": "po", "reduceOnly": False, "triggerPrice": None}
+    [ask] = seller.create_orders([order], params)
+    assert seller.fetch_open_orders() == [ask]
+    assert ask["postOnly"]
+    order = buyer.create_market_buy_order_with_cost("BTC/USD", 0.01 / 3)
+    assert order["info"]["quote_amount"] == "0.003333333333333333"
+    assert order["filled"] == 0.0033
+
+
+def test_trading_fee_follows_the_rules(cluster, gateway):
+    seller = ccxt.qcx(gateway.create_config(1))
+    cluster.run_command("admin set-fee-tier -a 1 --maker-rebate-ppm 500 --taker-fee-ppm 3000")
+    assert select_fields(seller.fetch_trading_fee("BTC/USD"), "maker taker") == [0, 0]
+    cluster.run_command("admin set-rules BTC-USD --maker-fee-ppm 1000 --taker-fee-ppm 2000")
+    assert select_fields(seller.fetch_trading_fee("BTC/USD"), "maker taker") == [-0.0005, 0.002]
+
+
+def test_history_ranges_include_both_ends(gateway):
+    seller, buyer = (ccxt.qcx(gateway.create_config(account_id)) for account_id in (1, 2))
+    ask = seller.create_limit_sell_order("BTC/USD", 1, 100)
+    buyer.create_market_buy_order("BTC/USD", 1)
+    [fill] = seller.fetch_my_trades(params={"paginate": True})
+    for method, timestamp in [
+        (seller.fetch_my_trades, fill["timestamp"]),
+        (seller.fetch_trades, fill["timestamp"]),
+        (seller.fetch_closed_orders, ask["timestamp"]),
+    ]:
+        counts = [
+            len(method("BTC/USD", since, None, {"until": until, "paginate": True}))
+            for since, until in [
+                (timestamp, timestamp),
+                (None, timestamp - 1),
+                (timestamp + 1, None),
+            ]
+        ]
+        assert counts == [1, 0, 0]

@@ -13,6 +13,13 @@ ORDER_STATUSES = {
     "replaced": "canceled",
 }
 TIMES_IN_FORCE = {"post_only": "PO", "gtt": "GTD"}
+# With these codes, the request may have executed.
+UNKNOWN_OUTCOME_CODES = {"unknown", "pruned", "expired"}
+
+
+class HistoryPruned(ccxt.OperationFailed):
+    """The gateway lacks the history that would show whether the request has executed."""
+
 
 ERRORS_BY_CODE = {
     "invalid_request": ccxt.BadRequest,
@@ -21,6 +28,7 @@ ERRORS_BY_CODE = {
     "unknown_pair": ccxt.BadSymbol,
     "unknown_order": ccxt.OrderNotFound,
     "client_order_id_conflict": ccxt.DuplicateOrderId,
+    "pruned": HistoryPruned,
     "rejected": ccxt.InvalidOrder,
     "overloaded": ccxt.RateLimitExceeded,
     "not_executed": ccxt.ExchangeNotAvailable,

@@ -4,16 +4,26 @@
 
 import functools
 import json
+import math
 import urllib.parse
-import uuid
 
 import ccxt
 
-from ._formats import PARTS_PER_MILLION, Parsers, convert_error
+from ._formats import (
+    PARTS_PER_MILLION,
+    UNKNOWN_OUTCOME_CODES,
+    HistoryPruned,
+    Parsers,
+    convert_error,
+)
+from ._order_fields import OrderFields, identify_request, identify_target
 
 MAX_PAGE_SIZE = 10_000
 MAX_PUBLIC_ROWS = 1_000
+MAX_BATCH_SIZE = 100
 DEFAULT_LIMIT = 100
+# The `params` that `_select_orders` applies.
+ORDER_FILTERS = ["until", "trigger", "stop"]
 TIMEFRAMES = {name: name for name in ["1s", "1m", "5m", "15m", "30m", "1h", "4h", "1d"]}
 CAPABILITIES = [
     "spot", "cancelAllOrders", "cancelOrder", "createLimitOrder", "createMarketBuyOrderWithCost",
@@ -35,7 +45,14 @@ def adapt_generator(generator_function):
     return run_method
 
 
-class RestMethods(Parsers):
+def convert_paging(params, limit, default_limit=None):
+    """Returns a copy of `params` without CCXT's `paginate`, and the limit that it implies."""
+    params = dict(params or {})
+    is_paginated = params.pop("paginate", False)
+    return params, limit or (None if is_paginated else default_limit)
+
+
+class RestMethods(OrderFields, Parsers):
     def describe(self):
         return self.deep_extend(
             super().describe(),
@@ -48,10 +65,16 @@ class RestMethods(Parsers):
                 "timeout": 20_000,
                 "urls": {"api": "http://127.0.0.1:8080"},
                 "requiredCredentials": {"apiKey": True, "secret": False},
-                "has": dict.fromkeys(CAPABILITIES, True) | {"fetchCurrencies": False},
+                "has": dict.fromkeys(CAPABILITIES, True)
+                | dict.fromkeys(["fetchCurrencies", "fetchCurrenciesWs"], False),
                 "timeframes": TIMEFRAMES,
                 "precisionMode": ccxt.TICK_SIZE,
-                "features": {"spot": {"fetchOHLCV": {"limit": MAX_PUBLIC_ROWS}}},
+                "features": {
+                    "spot": {
+                        "createOrders": {"max": MAX_BATCH_SIZE},
+                        "fetchOHLCV": {"limit": MAX_PUBLIC_ROWS},
+                    }
+                },
                 # A repetition has the same client order ID, so it cannot execute twice.
                 "options": {
                     "autoFund": True,
@@ -84,57 +107,57 @@ class RestMethods(Parsers):
     def _get_pair(self, symbol):
         return symbol and self.market(symbol)["id"]
 
-    def _identify_request(self, params):
-        """Returns a copy of `params` with a `client_order_id`."""
-        fields = dict(params or {})
-        return {"client_order_id": fields.pop("clientOrderId", None) or uuid.uuid4().hex} | fields
-
-    def _create_placement(self, symbol, type, side, amount, price=None, params=None):
-        params = self._identify_request(params)
-        fields = {"pair": self._get_pair(symbol), "type": type, "side": side}
-        fields["auto_fund"] = self.options["autoFund"]
-        if (cost := params.pop("cost", None)) is None:
-            fields["quantity"] = self.amount_to_precision(symbol, amount)
-        else:
-            fields["quote_amount"] = self.number_to_string(cost)
-        if type == "limit":
-            fields["price"] = self.price_to_precision(symbol, price)
-        for key in ("triggerPrice", "stopPrice", "stopLossPrice"):
-            if (stop_price := params.pop(key, None)) is not None:
-                fields["type"] = f"stop_{type}"
-                fields["stop_price"] = self.price_to_precision(symbol, stop_price)
-        if time_in_force := params.pop("timeInForce", None):
-            names = {"PO": "post_only", "GTD": "gtt"}
-            # Bots send their default, GTC, with market orders too.
-            if (type, time_in_force) != ("market", "GTC"):
-                fields["time_in_force"] = names.get(time_in_force, time_in_force.lower())
-        if params.pop("postOnly", False):
-            fields["time_in_force"] = "post_only"
-        return fields | params
-
-    def _list_history(self, path, key, symbol, since, limit, params):
-        """Returns rows oldest first: the first `limit` from `since` on, or else the last."""
-        yield self.load_markets()
-        limit = limit or (DEFAULT_LIMIT if since is None else MAX_PAGE_SIZE)
-        fields = {"pair": self._get_pair(symbol), "limit": min(limit, MAX_PAGE_SIZE)}
-        fields["sort"] = "descending" if since is None else "ascending"
-        fields |= self._convert_range(since, params)
-        rows = yield from self._read_pages(path, key, fields, limit)
-        return rows[::-1] if since is None else rows
-
-    def _read_pages(self, path, key, fields, limit=None):
-        rows, cursor = [], None
-        while limit is None or len(rows) < limit:
+    def _read_pages(self, path, key, fields, add_rows):
+        """Passes each page's rows to `add_rows`, until that returns true."""
+        cursor = None
+        while True:
             page = yield self._send_request("GET", [path], fields, {"after": cursor})
-            rows += page[key]
-            if not (cursor := page.get("next")):
-                break
-        return rows[:limit]
+            if add_rows(page[key]) or not (cursor := page.get("next")):
+                return
 
     def _convert_range(self, since, params):
         fields = dict(params or {})
-        until = fields.pop("until", None)
-        return {"start_time": self.iso8601(since), "end_time": self.iso8601(until)} | fields
+        # CCXT's `until` is inclusive, and the gateway's `end_time` is exclusive.
+        until = self.safe_integer(fields, "until")
+        fields.pop("until", None)
+        end_time = None if until is None else self.iso8601(until + 1)
+        return {"start_time": self.iso8601(since and int(since)), "end_time": end_time} | fields
+
+    def _create_history_query(self, symbol, since, page_size, params):
+        return {
+            "pair": self._get_pair(symbol),
+            "limit": min(page_size or MAX_PAGE_SIZE, MAX_PAGE_SIZE),
+            "sort": "descending" if since is None else "ascending",
+        } | self._convert_range(since, params)
+
+    def _read_public_rows(self, symbol, key, fields, since, limit, params):
+        yield self.load_markets()
+        params, limit = convert_paging(params, limit, DEFAULT_LIMIT)
+        # The gateway keeps fewer rows than `MAX_PAGE_SIZE`.
+        fields = fields | {"limit": limit or MAX_PAGE_SIZE} | self._convert_range(since, params)
+        response = yield self._send_request("GET", ["markets", self._get_pair(symbol), key], fields)
+        return response[key]
+
+    def _select_orders(self, rows, since, limit, params):
+        """Returns rows by creation time: the first `limit` from `since` on, or else the last."""
+        until = self.safe_integer(params, "until", math.inf)
+        is_trigger = self.safe_bool_2(params, "trigger", "stop")
+        rows = [
+            row
+            for row in rows
+            if (since or 0) <= self.parse8601(row["created_at"]) <= until
+            and (row["stop_price"] or not is_trigger)
+        ]
+        rows.sort(key=lambda row: (row["created_at"], row["order_id"]))
+        return rows[-limit:] if limit and since is None else rows[:limit]
+
+    def _send_cancellation(self, segments, symbol, params):
+        fields = {"pair": self._get_pair(symbol)} | identify_request(params)
+        try:
+            return (yield self._send_request("DELETE", segments, fields))
+        except HistoryPruned:
+            # Such a gateway cannot check an ID, but cancels without one.
+            return (yield self._send_request("DELETE", segments, fields, {"client_order_id": None}))
 
     @adapt_generator
     def fetch_time(self, params=None):
@@ -160,7 +183,11 @@ class RestMethods(Parsers):
     def fetch_tickers(self, symbols=None, params=None):
         yield self.load_markets()
         response = yield self._send_request("GET", ["tickers"], params)
-        return self.parse_tickers(response["tickers"], symbols)
+        tickers = self.parse_tickers(response["tickers"], symbols or None)
+        missing_symbols = set(self.market_symbols(symbols) or []) - set(tickers)
+        if missing_symbols and response["unavailable_shards"]:
+            raise ccxt.ExchangeNotAvailable(f"qcx has no ticker of {sorted(missing_symbols)}")
+        return tickers
 
     @adapt_generator
     def fetch_ticker(self, symbol, params=None):
@@ -181,20 +208,14 @@ class RestMethods(Parsers):
 
     @adapt_generator
     def fetch_trades(self, symbol, since=None, limit=None, params=None):
-        yield self.load_markets()
-        path = ["markets", self._get_pair(symbol), "trades"]
-        response = yield self._send_request(
-            "GET", path, {"limit": limit}, self._convert_range(since, params)
-        )
-        return [self.parse_trade(row, self.market(symbol)) for row in response["trades"][::-1]]
+        rows = yield from self._read_public_rows(symbol, "trades", {}, since, limit, params)
+        return [self.parse_trade(row, self.market(symbol)) for row in rows[::-1]]
 
     @adapt_generator
     def fetch_ohlcv(self, symbol, timeframe="1m", since=None, limit=None, params=None):
-        yield self.load_markets()
-        path = ["markets", self._get_pair(symbol), "candles"]
-        fields = {"interval_seconds": self.parse_timeframe(timeframe), "limit": limit}
-        response = yield self._send_request("GET", path, fields, self._convert_range(since, params))
-        return [self.parse_ohlcv(row) for row in response["candles"]]
+        fields = {"interval_seconds": self.parse_timeframe(timeframe)}
+        rows = yield from self._read_public_rows(symbol, "candles", fields, since, limit, params)
+        return [self.parse_ohlcv(row) for row in rows]
 
     @adapt_generator
     def fetch_balance(self, params=None):
@@ -203,16 +224,25 @@ class RestMethods(Parsers):
     @adapt_generator
     def fetch_trading_fee(self, symbol, params=None):
         yield self.load_markets()
-        market = self.market(symbol)
-        response = yield self._send_request("GET", ["account"], {"pair": market["id"]}, params)
-        tier = next((shard["fee_tier"] for shard in response["shards"]), None)
-        maker, taker = market["maker"], market["taker"]
-        if tier:
-            maker = min(maker, tier["maker_fee_ppm"] / PARTS_PER_MILLION)
-            maker -= tier["maker_rebate_ppm"] / PARTS_PER_MILLION
-            taker = min(taker, tier["taker_fee_ppm"] / PARTS_PER_MILLION)
-        fees = {"maker": maker, "taker": taker, "percentage": True, "tierBased": True}
-        return fees | {"symbol": market["symbol"], "info": response}
+        fields = {"pair": self._get_pair(symbol)}
+        # The rates of the loaded markets may have changed since.
+        listings = (yield self._send_request("GET", ["markets"], fields))["markets"]
+        if not (listing := next((row for row in listings if not row["is_delisted"]), None)):
+            raise ccxt.ExchangeNotAvailable(f"qcx has no current listing of {symbol}")
+        response = yield self._send_request("GET", ["account"], fields, params)
+        maker, taker = listing["maker_fee_ppm"], listing["taker_fee_ppm"]
+        if tier := next((shard["fee_tier"] for shard in response["shards"]), None):
+            # A rebate never exceeds the taker's fee.
+            maker = min(maker, tier["maker_fee_ppm"]) - min(taker, tier["maker_rebate_ppm"])
+            taker = min(taker, tier["taker_fee_ppm"])
+        return {
+            "symbol": self.symbol(symbol),
+            "maker": maker / PARTS_PER_MILLION,
+            "taker": taker / PARTS_PER_MILLION,
+            "percentage": True,
+            "tierBased": True,
+            "info": response,
+        }
 
     @adapt_generator
     def create_order(self, symbol, type, side, amount, price=None, params=None):
@@ -227,18 +257,29 @@ class RestMethods(Parsers):
 
     @adapt_generator
     def create_orders(self, orders, params=None):
-        """An order that failed has the status `rejected`, or None if its outcome is unknown."""
+        """An order that failed has the status `rejected`, or None if it may have executed.
+
+        `params` has the defaults of each order's `params`.
+        """
         yield self.load_markets()
-        placements = [self._create_placement(**order) for order in orders]
+        placements = [
+            self._create_placement(
+                **order | {"params": (params or {}) | (order.get("params") or {})}
+            )
+            for order in orders
+        ]
         calls = [{"method": "place_order", "params": fields} for fields in placements]
-        response = yield self._send_request("POST", ["batch"], {"calls": calls}, params)
+        response = yield self._send_request("POST", ["batch"], {"calls": calls})
         return [
             self.parse_order(entry["result"]["order"])
             if "result" in entry
             else self.safe_order(
                 {
                     "clientOrderId": fields["client_order_id"],
-                    "status": None if entry["error"]["code"] == "unknown" else "rejected",
+                    "symbol": self.symbol(fields["pair"]),
+                    "status": None
+                    if entry["error"]["code"] in UNKNOWN_OUTCOME_CODES
+                    else "rejected",
                     "info": entry,
                 }
             )
@@ -250,58 +291,90 @@ class RestMethods(Parsers):
         """Replaces the order atomically. The new order has a new ID, and `amount` open."""
         if amount is None:
             raise ccxt.ArgumentsRequired("qcx edit_order requires amount")
-        yield self.load_markets()
-        params = self._identify_request(params)
-        prices = {"price": price, "stop_price": params.pop("triggerPrice", None)}
-        fields = {
-            key: value and self.price_to_precision(symbol, value) for key, value in prices.items()
-        }
-        fields |= {
-            "pair": self._get_pair(symbol),
-            "quantity": self.amount_to_precision(symbol, amount),
-        }
-        response = yield self._send_request("POST", ["orders", id, "replace"], fields, params)
+        params = dict(params or {})
+        # A replace takes its side and time in force from the target, which never changes them.
+        target = yield self.fetch_order(id, symbol, {"clientOrderId": params.get("clientOrderId")})
+        if params.get("clientOrderId") == target["clientOrderId"]:
+            params.pop("clientOrderId", None)
+        fields = self._create_replacement(target, type, side, amount, price, params)
+        response = yield self._send_request("POST", ["orders", target["id"], "replace"], fields)
         return self.parse_order(response["order"])
 
     @adapt_generator
     def cancel_order(self, id, symbol=None, params=None):
         yield self.load_markets()
-        fields = {"pair": self._get_pair(symbol)} | self._identify_request(params)
-        return self.parse_order(
-            (yield self._send_request("DELETE", ["orders", id], fields))["order"]
-        )
+        reference, params = identify_target(id, params)
+        response = yield from self._send_cancellation(["orders", reference], symbol, params)
+        if response["order"]:
+            return self.parse_order(response["order"])
+        symbol = symbol and self.symbol(symbol)
+        return self.safe_order({"id": id, "symbol": symbol, "status": "canceled", "info": response})
 
     @adapt_generator
     def cancel_all_orders(self, symbol=None, params=None):
         yield self.load_markets()
-        fields = {"pair": self._get_pair(symbol)} | self._identify_request(params)
-        return [self.safe_order({"info": (yield self._send_request("DELETE", ["orders"], fields))})]
+        response = yield from self._send_cancellation(["orders"], symbol, params)
+        return [self.safe_order({"info": response})]
 
     @adapt_generator
     def fetch_order(self, id, symbol=None, params=None):
         yield self.load_markets()
-        fields = {"pair": self._get_pair(symbol)}
-        return self.parse_order((yield self._send_request("GET", ["orders", id], fields, params)))
+        reference, params = identify_target(id, params)
+        fields = {"pair": self._get_pair(symbol)} | params
+        return self.parse_order((yield self._send_request("GET", ["orders", reference], fields)))
 
     @adapt_generator
     def fetch_open_orders(self, symbol=None, since=None, limit=None, params=None):
         yield self.load_markets()
-        fields = {"pair": self._get_pair(symbol), "limit": MAX_PAGE_SIZE} | (params or {})
-        rows = yield from self._read_pages("orders", "orders", fields)
-        return self.parse_orders(rows, None, since, limit)
+        params, limit = convert_paging(params, limit)
+        fields = {"pair": self._get_pair(symbol), "limit": MAX_PAGE_SIZE}
+        fields |= self.omit(params, ORDER_FILTERS)
+        rows = []
+        yield from self._read_pages("orders", "orders", fields, rows.extend)
+        return [self.parse_order(row) for row in self._select_orders(rows, since, limit, params)]
 
     @adapt_generator
     def fetch_closed_orders(self, symbol=None, since=None, limit=None, params=None):
-        """Includes cancelled orders. `since` refers to the time of the closing."""
-        rows = yield from self._list_history(
-            "closed-orders", "orders", symbol, since, limit, params
-        )
-        return [self.parse_order(row) for row in rows]
+        """Includes cancelled orders.
+
+        The gateway lists them by closing time, and CCXT by creation time. An order can close at any
+        later time, so a call with `since` reads all that have closed since.
+        """
+        yield self.load_markets()
+        default_limit = DEFAULT_LIMIT if since is None else MAX_PAGE_SIZE
+        params, limit = convert_paging(params, limit, default_limit)
+        # The orders that closed last are rarely just those that were created last.
+        page_size = limit and since is None and max(2 * limit, MAX_PUBLIC_ROWS)
+        query = self.omit(params, ORDER_FILTERS)
+        fields = self._create_history_query(symbol, since, page_size, query)
+        rows = []
+
+        def add_rows(page):
+            rows.extend(self._select_orders(page, since, limit, params))
+            if not page or not limit or len(rows) < limit:
+                return False
+            rows[:] = self._select_orders(rows, since, limit, {})
+            return since is None and page[-1]["updated_at"] < rows[0]["created_at"]
+
+        yield from self._read_pages("closed-orders", "orders", fields, add_rows)
+        return [self.parse_order(row) for row in self._select_orders(rows, since, limit, {})]
 
     @adapt_generator
     def fetch_my_trades(self, symbol=None, since=None, limit=None, params=None):
-        rows = yield from self._list_history("fills", "fills", symbol, since, limit, params)
-        return [self.parse_trade(row) for row in rows]
+        """Returns fills oldest first: the first `limit` from `since` on, or else the last."""
+        yield self.load_markets()
+        default_limit = DEFAULT_LIMIT if since is None else MAX_PAGE_SIZE
+        params, limit = convert_paging(params, limit, default_limit)
+        rows = []
+
+        def add_rows(page):
+            rows.extend(page)
+            return limit and len(rows) >= limit
+
+        fields = self._create_history_query(symbol, since, limit, params)
+        yield from self._read_pages("fills", "fills", fields, add_rows)
+        trades = [self.parse_trade(row) for row in rows[:limit]]
+        return trades[::-1] if since is None else trades
 
 
 class Exchange(RestMethods, ccxt.Exchange):
