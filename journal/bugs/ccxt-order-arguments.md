@@ -19,4 +19,4 @@ A comparison with CCXT's base class also showed that `until` was exclusive, and 
 let a retried cancel-all hit later orders on every gateway. `fetch_closed_orders` with `since` reads all orders that closed since, because
 the gateway has no index by creation time, and an old order can close last. Reporting the closing time as `timestamp` would be cheap, but wrong.
 
-**Tests.** The last four of `test_ccxt.py`, and the last three of `test_ccxt_scripted.py`, of which one compares 40 random ranges with a model.
+**Tests.** The tests of edits, parameters, fees and ranges in `test_ccxt.py`, and the last three of `test_ccxt_scripted.py`, of which one compares 40 random ranges with a model.

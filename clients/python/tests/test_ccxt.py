@@ -258,3 +258,33 @@ def test_history_ranges_include_both_ends(gateway):
             ]
         ]
         assert counts == [1, 0, 0]
+
+
+def test_edit_moves_only_the_funds_that_it_lacks(cluster, gateway):
+    cluster.run_command("admin set-rules SOL-USD --maker-fee-ppm 1000 --taker-fee-ppm 2000")
+    cluster.run_command("deposit 10 BTC --shard 1 -a 1")
+    api_key = json.loads(cluster.run_command("keygen --json", gateway.directory / "api.key"))
+    cluster.run_command(f"api-key add {api_key['public_key']} --scopes read,trade -a 2")
+    gateway.kill_process()
+    config = gateway.config_path.read_text()
+    gateway.config_path.write_text(config.replace("account-2.key", "api.key"))
+    gateway.set_port(0)
+    gateway.start_process()
+    seller, buyer = (ccxt.qcx(gateway.create_config(account_id)) for account_id in (1, 2))
+    ask = seller.create_limit_sell_order("BTC/USD", 10, 100)
+    assert seller.edit_order(ask["id"], "BTC/USD", "limit", "sell", 15, 100)["remaining"] == 15
+
+    bid = buyer.create_limit_buy_order("SOL/USD", 10, 100)
+    with pytest.raises(ccxt.InsufficientFunds):
+        buyer.edit_order(bid["id"], "SOL/USD", "limit", "buy", 20, 100, {"auto_fund": False})
+    with pytest.raises(ccxt.InsufficientFunds):
+        buyer.edit_order(bid["id"], "SOL/USD", "limit", "buy", 200, 100)
+    for amount, price in [(10, 100.01), (20, 100), (5, 90)]:
+        bid = buyer.edit_order(bid["id"], "SOL/USD", "limit", "buy", amount, price)
+        assert select_fields(bid, "status amount price") == ["open", amount, price]
+    assert 7990 < float(buyer.fetch_balance({"pair": "BTC-USD"})["USD"]["free"]) < 8000
+
+    stop = buyer.create_stop_market_order("SOL/USD", "buy", 1, 200)
+    stop = buyer.edit_order(stop["id"], "SOL/USD", "market", "buy", 20, None, {"triggerPrice": 300})
+    assert select_fields(stop, "status amount") == ["open", 20]
+    assert buyer.fetch_balance()["USD"]["total"] == 10000

@@ -166,8 +166,12 @@ class Parsers:
         )
 
     def parse_balance(self, response):
+        # With a `pair`, the answer has one shard and no totals.
         totals = {
-            row["asset"]: {"free": row["available"], "total": row["total"]}
-            for row in response["totals"]
+            row["asset"]: {
+                "free": row["available"],
+                "total": row.get("total") or Precise.string_add(row["available"], row["reserved"]),
+            }
+            for row in response.get("totals", response.get("balances"))
         }
         return self.safe_balance(totals | {"info": response})

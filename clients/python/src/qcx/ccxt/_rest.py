@@ -16,6 +16,7 @@ from ._formats import (
     Parsers,
     convert_error,
 )
+from ._funding import Funding
 from ._order_fields import OrderFields, identify_request, identify_target
 
 MAX_PAGE_SIZE = 10_000
@@ -52,7 +53,7 @@ def convert_paging(params, limit, default_limit=None):
     return params, limit or (None if is_paginated else default_limit)
 
 
-class RestMethods(OrderFields, Parsers):
+class RestMethods(Funding, OrderFields, Parsers):
     def describe(self):
         return self.deep_extend(
             super().describe(),
@@ -151,6 +152,14 @@ class RestMethods(OrderFields, Parsers):
         rows.sort(key=lambda row: (row["created_at"], row["order_id"]))
         return rows[-limit:] if limit and since is None else rows[:limit]
 
+    def _read_listing(self, pair):
+        """Returns the pair's current rules, which may differ from those of the loaded markets."""
+        listings = (yield self._send_request("GET", ["markets"], {"pair": pair}))["markets"]
+        if not listings:
+            raise ccxt.ExchangeNotAvailable(f"qcx cannot read the listing of {pair}")
+        # A change of the tick size leaves a delisted pair of the same name.
+        return min(listings, key=lambda row: row["is_delisted"])
+
     def _send_cancellation(self, segments, symbol, params):
         fields = {"pair": self._get_pair(symbol)} | identify_request(params)
         try:
@@ -225,10 +234,7 @@ class RestMethods(OrderFields, Parsers):
     def fetch_trading_fee(self, symbol, params=None):
         yield self.load_markets()
         fields = {"pair": self._get_pair(symbol)}
-        # The rates of the loaded markets may have changed since.
-        listings = (yield self._send_request("GET", ["markets"], fields))["markets"]
-        if not (listing := next((row for row in listings if not row["is_delisted"]), None)):
-            raise ccxt.ExchangeNotAvailable(f"qcx has no current listing of {symbol}")
+        listing = yield from self._read_listing(fields["pair"])
         response = yield self._send_request("GET", ["account"], fields, params)
         maker, taker = listing["maker_fee_ppm"], listing["taker_fee_ppm"]
         if tier := next((shard["fee_tier"] for shard in response["shards"]), None):
@@ -297,6 +303,8 @@ class RestMethods(OrderFields, Parsers):
         if params.get("clientOrderId") == target["clientOrderId"]:
             params.pop("clientOrderId", None)
         fields = self._create_replacement(target, type, side, amount, price, params)
+        if fields.pop("auto_fund", self.options["autoFund"]):
+            yield from self._fund_replacement(target["info"], fields)
         response = yield self._send_request("POST", ["orders", target["id"], "replace"], fields)
         return self.parse_order(response["order"])
 

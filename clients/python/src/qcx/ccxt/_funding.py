@@ -1,0 +1,67 @@
+# CCXT has no type information.
+# mypy: ignore-errors
+"""Funds a replace, for which the gateway has no `auto_fund`."""
+
+import functools
+
+import ccxt
+from ccxt.base.precise import Precise
+
+from ._order_fields import MAX_DECIMAL_PLACES, identify_request
+
+STOP_MARKET_FACTOR = "1.1"
+
+
+def calculate_buy_value(order, quantity):
+    """Returns what a buy reserves, without its fee. `order` has the gateway's fields."""
+    price = order["price"] or Precise.string_mul(order["stop_price"], STOP_MARKET_FACTOR)
+    if not order["triggered_at"]:
+        price = Precise.string_max(price, order["take_profit_price"] or "0")
+    return Precise.string_mul(price, quantity)
+
+
+def calculate_added_escrow(target, fields, listing):
+    """Returns the asset, the amount beyond the target's, and an upper bound of the added fee."""
+    if target["side"] == "sell":
+        return listing["base"], Precise.string_sub(fields["quantity"], target["open_quantity"]), "0"
+    fee_ppm = max(listing["maker_fee_ppm"], listing["taker_fee_ppm"])
+    value = calculate_buy_value(target | fields, fields["quantity"])
+    fee = Precise.string_div(Precise.string_mul(value, str(fee_ppm)), "1e6", MAX_DECIMAL_PLACES)
+    added_value = Precise.string_sub(value, calculate_buy_value(target, target["open_quantity"]))
+    return listing["quote"], added_value, fee
+
+
+class Funding:
+    def _read_available_amounts(self, asset, pair=None):
+        rows = (yield self._send_request("GET", ["balances"], {"pair": pair}))["balances"]
+        return {row["shard"]: row["available"] for row in rows if row["asset"] == asset}
+
+    def _fund_replacement(self, target, fields):
+        """Moves what the replace lacks, starting with the largest available balance."""
+        if target["open_quantity"] == "0":
+            return
+        listing = yield from self._read_listing(target["pair"])
+        shard = listing["shard"]
+        asset, added_amount, fee = calculate_added_escrow(target, fields, listing)
+        shortfall = Precise.string_add(added_amount, fee)
+        if Precise.string_gt(shortfall, "0"):
+            amounts = yield from self._read_available_amounts(asset, target["pair"])
+            shortfall = Precise.string_sub(shortfall, amounts.get(shard, "0"))
+        if Precise.string_le(shortfall, "0"):
+            return
+        try:
+            amounts = yield from self._read_available_amounts(asset)
+            total = functools.reduce(Precise.string_add, amounts.values(), "0")
+            if Precise.string_lt(total, added_amount):
+                return
+            for source in sorted(amounts.keys() - {shard}, key=lambda key: -float(amounts[key])):
+                amount = Precise.string_min(shortfall, amounts[source])
+                if Precise.string_le(amount, "0"):
+                    break
+                transfer = {"source_shard": source, "destination_shard": shard}
+                transfer |= {"asset": asset, "amount": amount}
+                yield self._send_request("POST", ["transfers"], identify_request(transfer))
+                shortfall = Precise.string_sub(shortfall, amount)
+        except (ccxt.PermissionDenied, ccxt.InsufficientFunds):
+            # The key cannot move funds, or another order has spent them. The venue decides.
+            return
