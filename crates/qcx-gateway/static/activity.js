@@ -61,7 +61,9 @@ function createEntryRow({ update, index, order, quantity }) {
   const button = createButton("Receipt", () => showReceipt(update.receipt_id));
   const part = { ...order, quantity, ...(fill && { ...fill, stop_price: null }) };
   const row = createOrderRow(update.time, kind, part, button);
-  row.title = `${row.title}\n${describeDetail(kind, order, fill)}`.trim();
+  const detail = describeDetail(kind, order, fill);
+  if (fill) row.title = `${row.title}\n${detail}`;
+  else if (detail) row.append(createSpan("cause degraded", detail));
   return row;
 }
 
@@ -189,12 +191,15 @@ export class ActivityView {
     /** @type {Map<string, string>} The open quantity in each order's last report, by order ID. */
     const openQuantities = new Map();
     for (const entry of this.#entries) {
-      const { order_id, quantity, open_quantity } = entry.order;
+      const { order_id, quantity, open_quantity, triggered_at } = entry.order;
       const previous = openQuantities.get(order_id);
       openQuantities.set(order_id, open_quantity);
       if (entry.quantity) continue;
-      const isRemoval = REMOVAL_KINDS.includes(entry.update.reports[entry.index].kind);
-      entry.quantity = isRemoval ? previous && subtractDecimals(previous, open_quantity) : quantity;
+      const { kind } = entry.update.reports[entry.index];
+      // A bracket may have traded before its trigger.
+      if (REMOVAL_KINDS.includes(kind) || (kind === "rejected" && triggered_at))
+        entry.quantity = previous && subtractDecimals(previous, open_quantity);
+      else entry.quantity = kind === "triggered" ? open_quantity : quantity;
       if (!entry.quantity) continue;
       entry.row?.remove();
       entry.row = undefined;

@@ -11,10 +11,11 @@ const PROBE_ID = "probe";
 let clockOffsetMs = 0;
 
 export class ApiError extends Error {
-  /** @param {{code: string, message: string, receipt_id?: string}} body */
-  constructor({ code, message, receipt_id }) {
+  /** @param {{code: string, message: string, reason?: string, receipt_id?: string}} body */
+  constructor({ code, message, reason, receipt_id }) {
     super(message);
     this.code = code;
+    this.reason = reason;
     this.receiptId = receipt_id;
   }
 }

@@ -4,16 +4,14 @@ import { formatDecimal, formatRounded } from "./format.js";
 
 const LARGE_ORDER_PERCENT = 25;
 const LARGE_SLIPPAGE_PERCENT = 2;
+/** A stop-market buy reserves this multiple of its value at the stop price. */
+const STOP_RESERVATION_FACTOR = 1.1;
 
-/** @typedef {{side: Side, quantity: number, price?: number}} OrderTerms */
+/** @typedef {{side: Side, quantity: number, price?: number, stopPrice?: number, takeProfitPrice?: number}} OrderTerms */
+/** @typedef {{levels: Level[], ownLevels: Map<string, number>}} Book The opposite side, best first, and the account's quantity by price, which it cannot trade with. */
 
-/**
- * @param {OrderTerms} order
- * @param {Level[]} levels The opposite side of the book, best first.
- * @param {Map<string, number>} ownLevels
- * @param {number} lotSize
- */
-function simulateFills({ side, quantity, price }, levels, ownLevels, lotSize) {
+/** @type {(order: OrderTerms, book: Book, lotSize: number) => {remainder: number, value: number, slippagePercent: number}} */
+function simulateFills({ side, quantity, price }, { levels, ownLevels }, lotSize) {
   let [remainingLots, value, slippagePercent] = [Math.round(quantity / lotSize), 0, 0];
   for (const level of levels) {
     const [levelPrice, levelQuantity] = level.map(Number);
@@ -31,46 +29,90 @@ function simulateFills({ side, quantity, price }, levels, ownLevels, lotSize) {
 }
 
 /**
- * Returns the estimate's text, and the reasons for which the order needs a confirmation.
- * @param {OrderTerms} order
- * @param {Market} market
- * @param {Level[] | undefined} levels The opposite side of the book, best first, if it is current.
- * @param {Map<string, number>} ownLevels The account's quantity by price, which it cannot trade with.
- * @param {Map<string, string> | undefined} balances The available amounts by asset, if loaded.
+ * Returns the value of an order that executes now, and the warnings about its fills.
+ * @type {(order: OrderTerms, market: Market, book: Book) => {value: number, warnings: string[]}}
  */
-export function estimateOrder(order, market, levels, ownLevels, balances) {
-  if (!levels || !balances) {
-    const summary = `No estimate: the ${levels ? "available balance" : "book"} is not loaded.`;
-    return { summary, warnings: ["The order's size and price have not been checked."] };
-  }
-  const { side, quantity, price } = order;
-  const [isBuy, isMarket] = [side === "buy", price === undefined];
-  const { remainder, value, slippagePercent } = simulateFills(
-    order,
-    levels,
-    ownLevels,
-    Number(market.lot_size),
-  );
-  const feeFactor = 1 + ((isBuy ? 1 : -1) * market.taker_fee_ppm) / 1e6;
-  const total = (value + remainder * (price ?? 0)) * feeFactor;
-  const summary = `Estimated ${isBuy ? "cost" : "proceeds"}: ${formatRounded(total, market.tick_size)} ${market.quote} after fees.`;
-
+function checkFills(order, market, book) {
+  const { quantity, price } = order;
+  const { remainder, value, slippagePercent } = simulateFills(order, book, Number(market.lot_size));
   const warnings = [];
-  const [asset, debit] = isBuy ? [market.quote, total] : [market.base, quantity];
-  const available = balances.get(asset) ?? "0";
-  const balance = `your available ${formatDecimal(available)} ${asset}`;
-  const balancePercent = (100 * debit) / Number(available);
-  if (balancePercent > 100 && isMarket) {
-    warnings.push(`The order exceeds ${balance}${isBuy ? " and can spend all of it" : ""}.`);
-  } else if (balancePercent >= LARGE_ORDER_PERCENT && Math.round(balancePercent) <= 100) {
-    // The venue rejects a limit order above the balance, so it needs no confirmation.
-    warnings.push(`The order uses ${Math.round(balancePercent)}% of ${balance}.`);
-  }
-  if (isMarket && remainder > 0) {
+  if (price === undefined && remainder > 0) {
     const depth = formatRounded(Math.max(0, quantity - remainder), market.lot_size);
-    warnings.push(`The book has only ${depth} ${market.base}; the estimate omits the remainder.`);
+    const omission = order.stopPrice === undefined ? "; the estimate omits the remainder" : "";
+    warnings.push(`The book has only ${depth} ${market.base}${omission}.`);
   }
   if (slippagePercent >= LARGE_SLIPPAGE_PERCENT)
     warnings.push(`The last fill is ${slippagePercent.toFixed(1)}% worse than the best price.`);
-  return { summary, warnings };
+  return { value: value + remainder * (price ?? 0), warnings };
+}
+
+/**
+ * Like `checkFills`. At the trigger, the best price is near the stop price, and the current book is
+ * the only evidence of the depth.
+ * @type {(order: OrderTerms, stopPrice: number, market: Market, book: Book) => ReturnType<typeof checkFills>}
+ */
+function checkStopFills(order, stopPrice, market, book) {
+  const { side, quantity, price, takeProfitPrice } = order;
+  const warnings = [];
+  if (price === undefined) {
+    warnings.push("It can fill at any price within the price band.");
+    warnings.push(...checkFills(order, market, book).warnings);
+  } else {
+    const percent = (side === "buy" ? 100 : -100) * (price / stopPrice - 1);
+    if (percent >= LARGE_SLIPPAGE_PERCENT)
+      warnings.push(`Its limit price is ${percent.toFixed(1)}% worse than its stop price.`);
+  }
+  if (takeProfitPrice !== undefined) {
+    warnings.push("Its take-profit order can trade at once.");
+    warnings.push(...checkFills({ side, quantity, price: takeProfitPrice }, market, book).warnings);
+  }
+  return { value: quantity * (price ?? stopPrice), warnings: [...new Set(warnings)] };
+}
+
+/** @type {(order: OrderTerms, debit: number, available: string, asset: string) => string[]} */
+function checkBalance({ side, price, stopPrice }, debit, available, asset) {
+  const balance = `your available ${formatDecimal(available)} ${asset}`;
+  const percent = (100 * debit) / Number(available);
+  // The venue rejects any other order above the balance, so that needs no confirmation.
+  if (percent > 100 && price === undefined) {
+    const canSpendAll = side === "buy" && stopPrice === undefined;
+    return [`The order exceeds ${balance}${canSpendAll ? " and can spend all of it" : ""}.`];
+  }
+  const isLarge = percent >= LARGE_ORDER_PERCENT && Math.round(percent) <= 100;
+  return isLarge ? [`The order uses ${Math.round(percent)}% of ${balance}.`] : [];
+}
+
+/** @type {(side: Side, market: Market) => string} */
+export function getSpentAsset(side, { base, quote }) {
+  return side === "buy" ? quote : base;
+}
+
+/**
+ * Returns the estimate's text, the reasons for which the order needs a confirmation, and the amount
+ * of the spent asset that it needs.
+ * @param {OrderTerms} order
+ * @param {Market} market
+ * @param {Book | undefined} book If it is current.
+ * @param {string | undefined} available The amount that the order can spend, if it is loaded.
+ * @returns {{summary: string, warnings: string[], debit?: number}}
+ */
+export function estimateOrder(order, market, book, available) {
+  if (!book || available === undefined) {
+    const summary = `No estimate: the ${book ? "available balance" : "book"} is not loaded.`;
+    return { summary, warnings: ["The order's size and price have not been checked."] };
+  }
+  const { side, quantity, price, stopPrice } = order;
+  const isBuy = side === "buy";
+  const { value, warnings } =
+    stopPrice === undefined
+      ? checkFills(order, market, book)
+      : checkStopFills(order, stopPrice, market, book);
+  const total = value * (1 + ((isBuy ? 1 : -1) * market.taker_fee_ppm) / 1e6);
+  let summary = `Estimated ${isBuy ? "cost" : "proceeds"}: ${formatRounded(total, market.tick_size)} ${market.quote} after fees.`;
+  if (stopPrice !== undefined)
+    summary += ` A trade at or ${isBuy ? "above" : "below"} ${formatRounded(stopPrice, market.tick_size)} triggers it.`;
+  const isStopMarket = stopPrice !== undefined && price === undefined;
+  const debit = isBuy ? total * (isStopMarket ? STOP_RESERVATION_FACTOR : 1) : quantity;
+  warnings.unshift(...checkBalance(order, debit, available, getSpentAsset(side, market)));
+  return { summary, warnings, debit };
 }

@@ -75,14 +75,31 @@ export function describeOrder(part) {
 }
 
 /**
+ * Returns why the venue closed an order, or "" if it is open or its account closed it.
+ * @param {Order} order
+ */
+export function describeCause(order) {
+  const { status, side, price, time_in_force, removal_cause, reject_reason } = order;
+  if (removal_cause === "dynamic_band") return "The remainder was cancelled at the price band.";
+  if (!["cancelled", "rejected"].includes(status)) return "";
+  const reason = removal_cause ?? reject_reason;
+  if (reason) return `${formatLabel(reason)}.`;
+  // The venue records no cause for the remainder of an order that cannot rest.
+  const isWaiting = order.stop_price && !order.triggered_at;
+  if (isWaiting || (price && time_in_force !== "ioc")) return "";
+  const balance = side === "buy" && !price ? "the available balance was spent or " : "";
+  const bound = price ? "the limit price" : "the price band";
+  return `The remainder was cancelled because ${balance}the book had no more orders within ${bound}.`;
+}
+
+/**
  * Returns the trade of a fill, or the reason for which the venue closed an order.
  * @type {(kind: string, order: Order, fill: OrderReport["fill"]) => string}
  */
-export function describeDetail(kind, { removal_cause, reject_reason }, fill) {
+export function describeDetail(kind, order, fill) {
   if (fill) {
     const [label, amount] = fill.rebate === "0" ? ["fee", fill.fee] : ["rebate", fill.rebate];
     return `Trade ${fill.trade_id} at ${fill.time}${amount === "0" ? "" : `, ${label} ${amount}`}`;
   }
-  const reason = ["cancelled", "rejected"].includes(kind) && (removal_cause ?? reject_reason);
-  return reason ? formatLabel(reason) : "";
+  return ["cancelled", "rejected"].includes(kind) ? describeCause(order) : "";
 }

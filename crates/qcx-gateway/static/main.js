@@ -67,7 +67,7 @@ function selectMarket(market) {
   marketView = new MarketView(market);
   changeMarketSubscriptions("subscribe");
   accountView.selectMarket(market);
-  prepareTicket(marketView, accountView);
+  prepareTicket({ marketView, accountView, totalsView });
   clearResult();
   clearReceipt();
   updateConnection({ shard: market.shard });
@@ -78,7 +78,7 @@ function selectMarket(market) {
 
 function renderMarket() {
   marketView.renderChanges(accountView.ownLevels);
-  renderEstimate(marketView, accountView);
+  renderEstimate({ marketView, accountView, totalsView });
 }
 
 /** @param {CandleMessage} message */

@@ -1,21 +1,9 @@
 /** Describes the outcomes of trading requests. */
 
 import { createSpan } from "./dom.js";
-import { describeOrder, formatLabel } from "./format.js";
+import { describeCause, describeOrder, formatLabel } from "./format.js";
 
 const MAX_SELF_TRADE_COUNT = 3;
-
-/**
- * The venue records no other cause than its dynamic band for the remainder of a new order.
- * @param {Order} order
- */
-function explainCancellation({ status, side, price, time_in_force, removal_cause }) {
-  if (removal_cause === "dynamic_band") return " The remainder was cancelled at the price band.";
-  if (status !== "cancelled" || time_in_force !== "ioc") return "";
-  const balance = side === "buy" && !price ? "the available balance was spent or " : "";
-  const bound = price ? "the limit price" : "the price band";
-  return ` The remainder was cancelled because ${balance}the book had no more orders within ${bound}.`;
-}
 
 /** @param {Outcome} outcome */
 export function describeOutcome({ order, cancelled_count, reject_reason }) {
@@ -26,7 +14,7 @@ export function describeOutcome({ order, cancelled_count, reject_reason }) {
     status === "cancelled" && filled_quantity !== "0"
       ? "Partially filled, then cancelled"
       : formatLabel(status);
-  const text = `${label}: ${filled_quantity} of ${quantity} traded.${explainCancellation(order)}`;
+  const text = `${label}: ${filled_quantity} of ${quantity} traded. ${describeCause(order)}`.trim();
   return createSpan(status === "rejected" ? "error" : "", text);
 }
 

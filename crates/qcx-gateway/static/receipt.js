@@ -52,7 +52,8 @@ function describeRecord(record) {
 /** @param {OrderReport} report */
 function describeReport({ kind, order, fill }) {
   if (!order) return [];
-  const terms = describeOrder({ ...order, ...fill }).join(" ");
+  const quantity = kind === "triggered" ? order.open_quantity : order.quantity;
+  const terms = describeOrder({ ...order, quantity, ...fill }).join(" ");
   const state = ["accepted", "fill", "rejected"].includes(kind)
     ? ""
     : ` (${order.filled_quantity} traded, ${order.open_quantity} open)`;

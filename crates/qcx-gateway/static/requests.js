@@ -9,7 +9,7 @@ import { estimateGatewayTime, fetchJson, getToken, toApiError } from "./api.js";
 import { createSpan } from "./dom.js";
 import { formatLabel } from "./format.js";
 import { describeClosedTarget, describeOutcome, describeSelfTrades } from "./outcomes.js";
-import { showReceipt } from "./receipt.js";
+import { clearReceipt, showReceipt } from "./receipt.js";
 import { addNotice, hasNotice, isDisplayed, selectResult, showStatus } from "./results.js";
 
 /** The gateway's default `request_timeout_ms`. */
@@ -74,6 +74,8 @@ function showOutcome(request, changes) {
   const result = { request, ...results.get(request.id), ...changes };
   results.set(request.id, result);
   const status = describeOutcome(result.outcome);
+  if (result.outcome.reject_reason === "insufficient_escrow")
+    status.append(request.fundingHint ?? "");
   if (result.selfTrades?.length) status.append(describeSelfTrades(result.selfTrades));
   if (result.durationMs !== undefined)
     status.append(createSpan("muted", ` Final after ${result.durationMs} ms.`));
@@ -91,11 +93,13 @@ function sendAttempt({ id, method, path, parameters, deadline = 0 }) {
  * Shows an error that is the last word on `request`.
  * @type {(request: TradingRequest, error: import("./api.js").ApiError) => Promise<void>}
  */
-async function showFinalError(request, { code, message, receiptId }) {
-  const isExpired = code === "deadline_exceeded";
-  const text = isExpired
-    ? "Not executed: its deadline has passed."
-    : `${formatLabel(code)}: ${message}.`;
+async function showFinalError(request, { code, message, reason, receiptId }) {
+  let text = `${formatLabel(code)}: ${message}.`;
+  if (code === "deadline_exceeded") text = "Not executed: its deadline has passed.";
+  else if (reason === "insufficient_escrow") text += request.fundingHint ?? "";
+  // An account's first funds in a shard register it there.
+  else if (code === "forbidden" && request.fundingHint)
+    text = `Not executed: ${message}.${request.fundingHint}`;
   /** @type {Order | undefined} */
   const target =
     request.targetId && receiptId
@@ -133,7 +137,9 @@ async function executeRequest(request) {
     if (!receiptId && (!unresolvedRequests.has(request.id) || request.deadline !== deadline))
       return false;
     selectResult(request);
+    // An earlier request's receipt would look like the outcome of this one.
     if (receiptId) showReceipt(receiptId);
+    else clearReceipt();
     if (code === "unknown") showUnknown(request, "it may have executed.");
     else if (receiptId || isFirstAttempt || code === "deadline_exceeded")
       await showFinalError(request, error);
@@ -148,9 +154,9 @@ function executeNewRequest(request) {
   return executeRequest({ id: `console-${crypto.randomUUID()}`, ...request });
 }
 
-/** @type {(label: string, parameters: TradingRequest["parameters"]) => Promise<boolean>} */
-export function placeOrder(label, parameters) {
-  return executeNewRequest({ label, method: "POST", path: "orders", parameters });
+/** @type {(label: string, parameters: TradingRequest["parameters"], fundingHint: string) => Promise<boolean>} */
+export function placeOrder(label, parameters, fundingHint) {
+  return executeNewRequest({ label, method: "POST", path: "orders", parameters, fundingHint });
 }
 
 /** @type {(label: string, pair: string) => Promise<boolean>} */

@@ -1,13 +1,18 @@
 /** The order ticket. */
 
 import { confirmAction, createSpan, getElement, getTypedElement, setContent } from "./dom.js";
-import { estimateOrder } from "./estimate.js";
+import { estimateOrder, getSpentAsset } from "./estimate.js";
 import { describeStop, formatDecimal, formatLabel } from "./format.js";
+import { clearReceipt } from "./receipt.js";
 import { placeOrder } from "./requests.js";
 import { clearResult } from "./results.js";
 
-/** @typedef {import("./market.js").MarketView} MarketView */
-/** @typedef {import("./account.js").AccountView} AccountView */
+/**
+ * @typedef {object} Views
+ * @property {import("./market.js").MarketView} marketView
+ * @property {import("./account.js").AccountView} accountView
+ * @property {import("./totals.js").TotalsView} totalsView
+ */
 
 const DECIMAL_PATTERN = /^\d{1,20}(\.\d{1,18})?$/;
 
@@ -17,6 +22,7 @@ const price = getTypedElement("price", HTMLInputElement);
 const stopPrice = getTypedElement("stop-price", HTMLInputElement);
 const takeProfitPrice = getTypedElement("take-profit-price", HTMLInputElement);
 const quantity = getTypedElement("quantity", HTMLInputElement);
+const autoFund = getTypedElement("auto-fund", HTMLInputElement);
 const submitButton = getTypedElement("submit-order", HTMLButtonElement);
 
 /** @param {Market} market */
@@ -31,9 +37,9 @@ export function renderRules(market) {
   setContent("market-rules", `${label} · taker fee ${taker_fee_ppm / 10_000}%`);
 }
 
-/** @type {(marketView: MarketView, accountView: AccountView) => void} */
-export function prepareTicket(marketView, accountView) {
-  const { market } = marketView;
+/** @param {Views} views */
+export function prepareTicket(views) {
+  const { market } = views.marketView;
   price.value = stopPrice.value = takeProfitPrice.value = quantity.value = "";
   setContent("price-unit", market.quote);
   setContent("quantity-unit", market.base);
@@ -49,7 +55,7 @@ export function prepareTicket(marketView, accountView) {
   updatePriceInput();
   form.onsubmit = (event) => {
     event.preventDefault();
-    submitOrder(marketView, accountView);
+    submitOrder(views);
   };
   submitButton.disabled = false;
 }
@@ -71,15 +77,6 @@ function readSide() {
   return /** @type {Side} */ (new FormData(form).get("side"));
 }
 
-/** The current book says nothing about the fills of a stop order. */
-function describeStopOrder() {
-  const direction = readSide() === "buy" ? "above" : "below";
-  const summary = `Its funds are reserved until a trade at or ${direction} ${stopPrice.value} triggers it.`;
-  const warnings = price.disabled ? ["It can fill at any price within the price band."] : [];
-  if (takeProfitPrice.value) warnings.push("Its take-profit order can trade at once.");
-  return { summary, warnings };
-}
-
 function readTerms() {
   const limit = price.disabled ? undefined : readDecimal(price);
   if (!stopPrice.disabled) {
@@ -89,65 +86,99 @@ function readTerms() {
   return limit ? { price: limit, time_in_force: orderType.value } : { type: "market" };
 }
 
-/** @type {(marketView: MarketView, accountView: AccountView) => ReturnType<typeof estimateOrder>} */
-function estimateTicket(marketView, { availableBalances, ownLevels, feeTier }) {
-  if (!stopPrice.disabled) return describeStopOrder();
+/**
+ * Returns the available amounts of the spent asset. Each is undefined unless it is loaded.
+ * @param {Views} views
+ */
+function readFunds({ marketView, accountView: { availableBalances }, totalsView: { totals } }) {
+  const asset = getSpentAsset(readSide(), marketView.market);
+  return {
+    asset,
+    inShard: availableBalances && (availableBalances.get(asset) ?? "0"),
+    inAllShards: totals && (totals.get(asset)?.available ?? "0"),
+    inTransit: totals?.get(asset)?.in_transit ?? "0",
+  };
+}
+
+/** @param {HTMLInputElement} input */
+function readNumber(input) {
+  return input.disabled || !readDecimal(input) ? undefined : Number(input.value);
+}
+
+/** @param {Views} views */
+function estimateTicket(views) {
+  const { marketView, accountView } = views;
   const order = {
     side: readSide(),
     quantity: Number(quantity.value),
-    price: price.disabled ? undefined : Number(price.value),
+    price: readNumber(price),
+    stopPrice: readNumber(stopPrice),
+    takeProfitPrice: readNumber(takeProfitPrice),
   };
-  const bookSide = order.side === "buy" ? "asks" : "bids";
-  const levels = marketView.hasCurrentBook ? marketView.listLevels(bookSide) : undefined;
+  const levels = marketView.listLevels(order.side === "buy" ? "asks" : "bids");
+  const book = marketView.hasCurrentBook ? { levels, ownLevels: accountView.ownLevels } : undefined;
   const taker_fee_ppm = Math.min(
     marketView.market.taker_fee_ppm,
-    feeTier?.taker_fee_ppm ?? Infinity,
+    accountView.feeTier?.taker_fee_ppm ?? Infinity,
   );
-  return estimateOrder(
-    order,
-    { ...marketView.market, taker_fee_ppm },
-    levels,
-    ownLevels,
-    availableBalances,
-  );
+  const { inShard, inAllShards } = readFunds(views);
+  const available = autoFund.checked ? inAllShards : inShard;
+  return estimateOrder(order, { ...marketView.market, taker_fee_ppm }, book, available);
 }
 
-/** @type {(marketView: MarketView, accountView: AccountView) => void} */
-export function renderEstimate(marketView, accountView) {
-  setContent("estimate", findInvalidInput() ? "" : estimateTicket(marketView, accountView).summary);
+/** @param {ReturnType<typeof readFunds>} funds */
+function describeFunding({ asset, inAllShards, inTransit }) {
+  const text = "The order can also spend the funds in your other shards";
+  if (inAllShards === undefined) return `${text}, whose total is unavailable.`;
+  const transit = inTransit === "0" ? "" : `, and ${formatDecimal(inTransit)} more in transit`;
+  return `${text}. All shards have ${formatDecimal(inAllShards)} ${asset} available${transit}.`;
+}
+
+/**
+ * Returns the advice for a refusal, if the pair's shard seems to lack the funds.
+ * @type {(funds: ReturnType<typeof readFunds>, debit?: number) => string}
+ */
+function createFundingHint({ asset, inShard, inAllShards }, debit = 0) {
+  if (autoFund.checked || (Number(inShard) > 0 && Number(inShard) >= debit)) return "";
+  if (inAllShards === "0") return ` Deposit ${asset} first.`;
+  if (inAllShards !== undefined && inAllShards === inShard) return "";
+  return ` To use your ${asset} in other shards, select "Fund from other shards".`;
+}
+
+/** @param {Views} views */
+export function renderEstimate(views) {
+  setContent("estimate", findInvalidInput() ? "" : estimateTicket(views).summary);
 }
 
 /** @param {HTMLInputElement} input */
 function showInputError(input) {
   const message = `${input === quantity ? "Size" : "Price"} "${input.value}" is invalid. Use digits and a decimal point, such as 1234.5, with no commas and at most 18 decimal places.`;
   clearResult();
+  clearReceipt();
   setContent("ticket-result", createSpan("error", message));
   input.focus();
+  getElement("ticket-result").scrollIntoView({ block: "nearest" });
 }
 
-/** @type {(marketView: MarketView, accountView: AccountView) => Promise<void>} */
-async function submitOrder(marketView, accountView) {
+/** @param {Views} views */
+async function submitOrder(views) {
   const invalidInput = findInvalidInput();
   if (invalidInput) return showInputError(invalidInput);
-  const [{ pair }, side, size] = [marketView.market, readSide(), readDecimal(quantity)];
+  const [{ pair }, side, size] = [views.marketView.market, readSide(), readDecimal(quantity)];
   const terms = readTerms();
   const label = `${formatLabel(side)} ${size} ${pair} at ${terms.price ?? "market"}${describeStop(terms)}`;
-  const { summary, warnings } = estimateTicket(marketView, accountView);
-  const isAutoFunded = new FormData(form).has("auto_fund");
-  // The estimate knows only this shard's balance.
-  if (isAutoFunded) warnings.push("The order can also spend the funds in your other shards.");
+  const { summary, warnings, debit } = estimateTicket(views);
+  const [funds, isAutoFunded] = [readFunds(views), autoFund.checked];
+  if (isAutoFunded) warnings.push(describeFunding(funds));
   if (warnings.length > 0 && !(await confirmAction(label, [summary, ...warnings]))) return;
   // The size is required, so a repeated click, tap or key press cannot submit a second order.
   quantity.value = "";
   const hadFocus = document.activeElement === submitButton;
   submitButton.disabled = true;
-  await placeOrder(label, {
-    pair,
-    side,
-    quantity: size,
-    ...terms,
-    ...(isAutoFunded && { auto_fund: true }),
-  });
+  const fields = { pair, side, quantity: size, ...terms, ...(isAutoFunded && { auto_fund: true }) };
+  const isAccepted = await placeOrder(label, fields, createFundingHint(funds, debit));
+  // A narrow window scrolls as a whole.
+  if (!isAccepted) getElement("ticket-result").scrollIntoView({ block: "nearest" });
   submitButton.disabled = false;
   if (hadFocus && document.activeElement === document.body)
     submitButton.focus({ preventScroll: true });

@@ -9,6 +9,8 @@ const READ_TIMEOUT_MS = 5000;
 
 /** It reads apart from `AccountView`, which must not depend on the other pairs' shards. */
 export class TotalsView {
+  /** @type {Map<string, Total> | undefined} By asset, while all shards answer. */
+  totals;
   #isDirty = true;
   #areShardsAvailable = true;
 
@@ -25,6 +27,7 @@ export class TotalsView {
   /** @param {string} cause */
   #showFailure(cause) {
     this.#isDirty = true;
+    this.totals = undefined;
     getElement("totals").dataset.empty = `Totals are unavailable: ${cause}.`;
     setContent("totals");
   }
@@ -34,15 +37,18 @@ export class TotalsView {
     this.#isDirty = false;
     try {
       const signal = AbortSignal.timeout(READ_TIMEOUT_MS);
-      /** @type {{totals: Record<string, string>[]}} */
+      /** @type {{totals: Total[]}} */
       const { totals } = await fetchJson("balances", "GET", undefined, signal);
+      if (!this.#areShardsAvailable) return;
+      this.totals = new Map(totals.map((total) => [total.asset, total]));
       const rows = totals.map(({ asset, total, in_transit }) =>
         createRow(asset, formatDecimal(total), formatDecimal(in_transit)),
       );
       getElement("totals").dataset.empty = "No funds.";
       setContent("totals", ...rows);
     } catch (error) {
-      this.#showFailure(toApiError(error).message);
+      // An outage that began during the read is the better explanation.
+      if (this.#areShardsAvailable) this.#showFailure(toApiError(error).message);
     }
   }
 }

@@ -19,6 +19,8 @@ interface Market {
 
 type FeeTier = Record<"maker_fee_ppm" | "taker_fee_ppm" | "maker_rebate_ppm", number>;
 
+type Total = Record<"asset" | "available" | "in_transit" | "total", string>;
+
 interface Trade {
   trade_id: string;
   price: string;
@@ -78,6 +80,8 @@ interface TradingRequest {
   parameters: Record<string, string | boolean | undefined>;
   /** The `order_id` of the order that the request cancels. */
   targetId?: string;
+  /** What to do if the order's shard lacks the funds. */
+  fundingHint?: string;
   /** The deadline of the latest attempt, in Unix milliseconds by the gateway's clock. */
   deadline?: number;
 }

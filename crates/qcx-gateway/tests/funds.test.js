@@ -122,7 +122,8 @@ test("the console shows each asset's total and the amount in transit", async (co
   const { venue, transferEscrow, endOverflow } = await startIncompleteTransfer(context);
   endOverflow();
   venue.runCommand(`deposit 2.5 BTC -a ${BUYER}`);
-  const { page, saveScreenshot } = await openConsole(context, venue, undefined, BUYER);
+  const view = await openConsole(context, venue, undefined, BUYER);
+  const { page, placeOrder, waitForText, saveScreenshot } = view;
   const waitForTotals = (inTransit) => {
     const expected = `BTC 2.5 0 USD 340,282,366,920,939,462,463 ${inTransit}`;
     const readCells = () => page.locator("#totals span").allTextContents();
@@ -131,6 +132,9 @@ test("the console shows each asset's total and the amount in transit", async (co
   await waitForTotals("10");
   await page.locator("#totals").scrollIntoViewIfNeeded();
   await saveScreenshot("totals.png");
+  await page.check("#auto-fund");
+  await placeOrder("Buy", "100", "1");
+  await waitForText("#confirmation", "939,462,453 USD available, and 10 more in transit");
   assertIncludes(await transferEscrow(), { httpStatus: 200 });
   await waitForTotals("0");
 });
