@@ -9,7 +9,7 @@
 - A shard rejects a version above max(active, 5) + 1 with `unsupported_action`, in this and every later release. That needs no rules version, because 0.4.0 exits before it signs such a block. An upgrade therefore restarts a venue that 99 has stopped.
 - A frontend refuses an activation unless its own release and two of its peers have the version. The peer handshake already carried it. Requiring all peers would give one faulty operator a veto.
 
-**Left.** A faulty operator can relay an approved activation of exactly the next version, and the venue then stops until a release has that. It takes a threshold of the administrators too. A frontend of 0.4.0 still admits any version.
+**Left.** A faulty operator can relay an approved activation of exactly the next version, and the venue then stops until a release has that. It takes a threshold of the administrators too. Honest replicas would have to decline to log such a request, which changes the ordering rules; `known_issue_relayed_activation_of_the_next_version_stops_the_nodes` shows it. A frontend of 0.4.0 still admits any version.
 
 **Cost.** A venue that skips a release activates each version in turn.
 

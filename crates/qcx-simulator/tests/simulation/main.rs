@@ -1,5 +1,6 @@
 //! Tests of the whole system in the simulator.
 
+mod activation;
 mod availability;
 mod bandwidth;
 mod checkpoints;
