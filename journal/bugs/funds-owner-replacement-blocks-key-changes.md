@@ -1,6 +1,6 @@
 # Different replacements of one owner key blocked all grants and revocations
 
-**Found** by two model-run tests. One ran `set-owner-key` for shard 0 and then for shard 1. The other replaced the key while shard 0 was still under rules version 4.
+**Found** by three model-run tests. One ran `set-owner-key` for shard 0 and then for shard 1, and one renewed a half-executed proposal under its ID. The third replaced the key while shard 0 was still under rules version 4.
 Both shards had the same owner, yet shard 1 answered every entry with `wrong_owner`, so `api-key add` and `revoke` failed at each repetition.
 
 **Cause.** A proof had to name exactly the shard's last replacement.

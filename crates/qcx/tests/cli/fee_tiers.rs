@@ -1,5 +1,6 @@
 //! Fee tiers and maker rebates, from the command line.
 
+use crate::controls::{ADMINISTRATORS, approve_proposal};
 use crate::harness::*;
 use crate::reports::{export_rows, format_current_time};
 use serde_json::json;
@@ -31,6 +32,12 @@ fn tier_is_shown_paid_exported_and_removed() {
     workspace.run_command("order sell 0.1 BTC-USD -p 1000 -a 1");
     workspace.run_command("order buy 0.1 BTC-USD -p 1000 -a 2");
     workspace.run_command("admin set-fee-tier -a 1 --remove");
+    let command = "admin set-fee-tier -a 1 --maker-rebate-ppm 9 --taker-fee-ppm 0 --id 51";
+    let submission = approve_proposal(&workspace, command, "tier.json", &ADMINISTRATORS);
+    let revocation = "admin activate-rules --rules-version 1 --id 51";
+    workspace.assert_error(revocation, 2, "--account");
+    workspace.run_expecting(&format!("{revocation} --account 1"), 3);
+    workspace.run_expecting(&submission, 7);
     assert_rates([100, 400, 0]);
 
     let options = format!("trades --to {}", format_current_time());

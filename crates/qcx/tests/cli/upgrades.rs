@@ -74,7 +74,8 @@ fn proposal_is_revoked_with_rules_version_1_while_a_node_is_down() {
         approve_proposal(&workspace, "admin activate-rules --id 9", "rules.json", &ADMINISTRATORS);
     cluster.nodes[2].stop().unwrap();
     let reason = json!({"reason": "rules_already_active"});
-    let revocation = workspace.run_expecting("admin activate-rules --rules-version 1 --id 9", 3);
+    let revocation =
+        workspace.run_expecting("admin activate-rules --rules-version 1 -a 0 --id 9", 3);
     assert_includes(&revocation["results"], json!([reason, reason]));
     cluster.start().unwrap();
     workspace.run_expecting(&submission, 7);

@@ -8,6 +8,7 @@ mod rules;
 
 use crate::arguments::ShardArguments;
 use crate::context::Context;
+use crate::failure::{Failure, FailureKind};
 use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
@@ -71,6 +72,9 @@ enum Command {
         #[arg(long, value_name = "N", default_value_t = LATEST_RULES_VERSION)]
         #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(LATEST_RULES_VERSION)))]
         rules_version: u32,
+        /// For a revocation with version 1: the account of the revoked event, as `qcx approve` shows it
+        #[arg(long, short)]
+        account: Option<AccountId>,
         #[command(flatten)]
         shard: ShardArguments,
         #[command(flatten)]
@@ -157,12 +161,17 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         Command::SetRules { pair, rules, proposal } => {
             propose_rules(session, &pair, &rules, &proposal)
         }
-        Command::ActivateRules { rules_version, shard, proposal } => {
+        Command::ActivateRules { rules_version, account, shard, proposal } => {
+            if rules_version == 1 && proposal.event.id.is_some() && account.is_none() {
+                let message = "a revocation needs --account, because each account has its own IDs. \
+                    It is 0, except for set-fee-tier and collect-fees";
+                return Err(Failure::new(FailureKind::Usage, message).into());
+            }
             let action = Action::ActivateRules { version: RulesNumber(rules_version) };
             proposal.propose_in_shards(
                 session,
                 &shard.resolve_shards(session)?,
-                VENUE_ACCOUNT,
+                account.unwrap_or(VENUE_ACCOUNT),
                 action,
             )
         }
