@@ -3,6 +3,7 @@
 //! A request is charged to its account only if its key belongs to that account and is logged in on
 //! the connection. A forged request or a foreign key therefore costs the named account nothing.
 
+use super::entries::hash_entry;
 use super::overload::{Backlog, OverloadController};
 use super::rate::RateEstimator;
 use super::routes::Routes;
@@ -102,7 +103,7 @@ impl GroupAdmission {
 
     fn get_unreported_count_mut(&mut self, sender: Sender) -> &mut u64 {
         match sender {
-            Sender::Approved(_) => &mut self.unreported_approved_event_count,
+            Sender::Approved(_) | Sender::Entrant(_) => &mut self.unreported_approved_event_count,
             Sender::Account(_) | Sender::Anonymous => &mut self.unreported_event_count,
         }
     }
@@ -299,6 +300,10 @@ impl Admission {
             let slot = self.senders.find_or_insert_account(request.account);
             self.senders.get_account_mut(slot).authorization.insert(login, state.bit);
             Sender::Account(slot)
+        } else if sessions.is_logged_in(connection, &request.key)
+            && let Some(hash) = hash_entry(request, &self.committees)
+        {
+            Sender::Entrant(hash)
         } else {
             Sender::Anonymous
         };
@@ -393,7 +398,7 @@ impl Admission {
 
         let score = offered_rate * hash_to_unit_interval(request);
         let mut unreported_count = state.unreported_event_count;
-        if matches!(sender, Sender::Approved(_)) {
+        if matches!(sender, Sender::Approved(_) | Sender::Entrant(_)) {
             unreported_count += state.unreported_approved_event_count;
         }
         let (min_balance, max_balance) = ORDER_BALANCE_RANGE;
@@ -429,7 +434,7 @@ impl Admission {
     /// can copy approvals into a request with an invalid signature, so their tokens are refunded.
     pub fn revoke_admission(&mut self, request: &SignedRequest, group: GroupId, sender: Sender) {
         let Some(state) = self.groups.get_mut(&group) else { return };
-        if let Sender::Approved(_) = sender {
+        if let Sender::Approved(_) | Sender::Entrant(_) = sender {
             let (usage, cost) = (self.senders.get_usage_mut(sender), compute_cost(request));
             usage.bucket.refund_tokens(cost);
             if state.is_disk_full {
@@ -447,7 +452,7 @@ fn is_allowed_on_full_disk(request: &SignedRequest, sender: Sender) -> bool {
     let is_funding =
         |event: &Event| matches!(event.action, Action::Register { .. } | Action::Deposit { .. });
     match sender {
-        Sender::Account(_) => request.lowers_risk(),
+        Sender::Account(_) | Sender::Entrant(_) => request.lowers_risk(),
         Sender::Approved(_) => !request.decode_part(0).events.iter().any(is_funding),
         Sender::Anonymous => false,
     }

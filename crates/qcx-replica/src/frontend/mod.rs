@@ -5,6 +5,7 @@ mod admission;
 mod config;
 mod deferral;
 mod delivery;
+mod entries;
 mod interface;
 mod overload;
 mod peer_rules;

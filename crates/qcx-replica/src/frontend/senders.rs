@@ -35,6 +35,8 @@ pub enum Sender {
     /// The hash of a request's approvals and of what they approve. Approvals outlive it, so
     /// their replays need a limit. A forgery has another hash, and is charged to nobody else.
     Approved(u64),
+    /// An entry into a group that lacks its key. See `hash_entry`.
+    Entrant(u64),
     Anonymous,
 }
 
@@ -42,7 +44,7 @@ impl Sender {
     pub fn get_limit(self, config: &FrontendConfig) -> RateLimit {
         match self {
             Self::Account(_) => config.account_limit,
-            Self::Approved(_) => config.approved_limit,
+            Self::Approved(_) | Self::Entrant(_) => config.approved_limit,
             Self::Anonymous => config.anonymous_limit,
         }
     }
@@ -177,7 +179,9 @@ impl Senders {
     pub fn get_usage_mut(&mut self, sender: Sender) -> &mut SenderUsage {
         match sender {
             Sender::Account(slot) => &mut self.get_account_mut(slot).usage,
-            Sender::Approved(hash) => self.approved.entry(hash).or_default(),
+            Sender::Approved(hash) | Sender::Entrant(hash) => {
+                self.approved.entry(hash).or_default()
+            }
             Sender::Anonymous => &mut self.anonymous,
         }
     }

@@ -392,6 +392,7 @@ impl Stage for Frontend {
         self.shed_load(&mut submissions, now, outbox);
         self.defer_verifications(&mut submissions, outbox);
         self.verify_approvals(&mut submissions, outbox);
+        self.verify_entries(&mut submissions, outbox);
         self.verify_requests(&mut submissions);
         self.forward_requests(submissions, outbox);
         for connection in self.closed_connections.drain(..) {

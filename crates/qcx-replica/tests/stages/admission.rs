@@ -167,6 +167,60 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
     assert_eq!(harness.submit_requests(custodian, &requests), [Ok(()), Err(RateLimited), Ok(())]);
 }
 
+/// Returns a certified entry of account 1 into shard 1, with the key of account 2 as a grant.
+fn create_entry(harness: &FrontendHarness) -> entry::EntryProof {
+    use qcx_protocol::event::{ApiKey, Event, Scopes};
+    use qcx_protocol::outcome::{AccountUpdate, Leaf, Outcome, Record};
+    let api_key = ApiKey { key: derive_account_key(2).public_key(), scopes: Scopes::ALL };
+    let keys = entry::RegistryKeys {
+        owner_key: derive_account_key(1).public_key(),
+        owner_proposed_at: Timestamp::ZERO,
+        owner_replacement: None,
+        grants: vec![entry::Grant { api_key, version: 1 }],
+    };
+    let (number, sequence, feed_index) = (OrderNumber(1), 2, 2);
+    let event = Event::new(number, Action::AuthorizeEntry(ShardId(1)));
+    let outcome = Outcome::EntryAuthorized(keys.clone().into());
+    let leaf = Leaf::Account(AccountUpdate {
+        shard: ShardId::REGISTRY,
+        account: AccountId(1),
+        feed_index: Some(feed_index),
+        records: vec![Record::Executed { sequence, event, outcome }],
+        time: None,
+    });
+    let tree = merkle::MerkleTree::new([merkle::hash_leaf(&codec::encode(&leaf))]);
+    let header =
+        header::Header { outcomes_root: tree.root(), ..testing::create_test_header(0, 0, 1) };
+    let chain = CommitteeChain::from_genesis(&harness.venue.genesis);
+    let signatures = testing::sign_as_test_committee(&chain, &OperatorId::ALL[..3], &header);
+    let (proof, certificate) = (tree.prove_leaf(0), header::SignedHeader { header, signatures });
+    entry::EntryProof { keys, number, sequence, feed_index, proof, certificate, signer_epoch: 0 }
+}
+
+#[test]
+fn entry_is_admitted_despite_anonymous_forged_and_granted_traffic() {
+    let mut harness = create_limited_harness();
+    let (proof, mut number) = (create_entry(&harness), 0);
+    let mut forged = proof.clone();
+    forged.keys.grants[0].api_key.key = derive_account_key(9).public_key();
+    let flooder = harness.log_in_accounts([]);
+    assert_eq!(harness.submit_orders(flooder, 9, 10), 5);
+    // Each case has the account whose key signs.
+    for (signer, proof, expected) in [
+        (9, &proof, Err(RateLimited)),
+        (9, &forged, Err(InvalidSignature)),
+        (2, &proof, Ok(())),
+        (2, &proof, Err(RateLimited)),
+        (1, &proof, Ok(())),
+    ] {
+        number += 1;
+        let request = create_request(1, 1, number, vec![Action::EnterShard(proof.clone().into())]);
+        let request = harness.venue.sign_request(request, &derive_account_key(signer));
+        let connection = harness.log_in_accounts([signer]);
+        assert_eq!(harness.submit_requests(connection, &[request]), [expected], "case {number}");
+    }
+}
+
 #[test]
 fn only_the_current_authority_of_a_shard_bypasses_the_anonymous_limit() {
     let mut harness = create_limited_harness();

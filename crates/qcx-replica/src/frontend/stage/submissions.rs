@@ -1,6 +1,7 @@
 //! The steps from a classified request to ordering or to its refusal.
 
 use super::*;
+use crate::frontend::entries::verify_entry;
 
 impl Frontend {
     /// Removes the submissions with a forged approval, which would bypass `anonymous_limit`.
@@ -34,6 +35,27 @@ impl Frontend {
                 self.revoke_admission(submission, RefusalCause::InvalidSignature, outbox);
             }
             valid_count == approval_count
+        });
+    }
+
+    /// Removes the entries with a forged proof, which counts as an invalid signature of the connection.
+    pub(super) fn verify_entries(
+        &mut self,
+        submissions: &mut Vec<Submission>,
+        outbox: &mut Outbox,
+    ) {
+        submissions.retain(|submission| {
+            let Sender::Entrant(_) = submission.sender else { return true };
+            let is_valid = self.sessions.get_mut(submission.connection).is_some_and(|session| {
+                let is_valid = !self.verifier.is_over_limit(session.invalid_signature_count)
+                    && verify_entry(&submission.request, &self.admission.committees);
+                session.invalid_signature_count += u32::from(!is_valid);
+                is_valid
+            });
+            if !is_valid {
+                self.revoke_admission(submission, RefusalCause::InvalidSignature, outbox);
+            }
+            is_valid
         });
     }
 
@@ -99,7 +121,7 @@ impl Frontend {
                     slot,
                     senders,
                 ),
-                Sender::Approved(_) | Sender::Anonymous => false,
+                Sender::Approved(_) | Sender::Entrant(_) | Sender::Anonymous => false,
             };
             *verdict = (!is_deferred).then_some(false);
         }
