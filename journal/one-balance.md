@@ -47,7 +47,7 @@ One gap remains during an upgrade. A shard that replaces an owner key by itself 
 | Derive them from the gateway's feeds | Exact, but the SDKs and the command line would need a second mechanism. |
 | **List the last 128 debits and credits** | Chosen. It also gives the numbers with which anyone of the account can complete a transfer. |
 
-A credit whose debit is newer than the read of its source makes the client read that source again. A debit without a listed credit is looked up in the destination's permanent set.
+A debit without a listed credit is looked up in the destination's permanent set. At first, a credit whose debit was newer than the read of its source made the client read that source again, which [need not end](bugs/funds-totals-miss-transfers.md). It is now subtracted.
 
 ## Funding
 
@@ -147,6 +147,22 @@ the levels. At 3% and 20%, and spread over 0.4 s instead of 0.1 s, 18 of 400 wer
 | Funded orders and replaces from three Python clients, 36 accounts, with paused nodes | not run | No payable order was rejected, no call passed another, and no surplus moved. |
 
 **Cost.** In the SDKs, a call that follows a funded order waits one more round trip, for its receipt. A batch of market buys also reads the account's open orders. Neither was timed.
+
+### Rounds without a lock
+
+One lock per account and asset kept a client's orders in different shards from taking each other's moves. It also made them [serial, even behind a stalled shard](bugs/funds-funding-lock-spans-shards.md).
+
+| option | result |
+| --- | --- |
+| Release a covered order without the lock, and bound the wait | Orders that need a move stay serial. |
+| No coordination | Two shards that compete for the last funds can move them back and forth until the timeout. |
+| Also subtract the planned debits from their sources | A read may or may not include them, so they would count twice. A debit that comes too late is only rejected. |
+| **A plan is one synchronous step that claims its orders' escrow in the destination** | Chosen. |
+
+A claim now starts with the plan, not with the order's release. An order that cannot be paid ends the claims of later calls and plans again, so an order only ever waits for earlier ones.
+If it lacks only funds in transit, or funds that earlier orders of other shards claim, it reads again instead of being sent and skipped. A round no longer asks other shards whether their claimants have executed.
+
+Funding needs no exact total. A credit that is newer than the read of its source counts twice, which can only cause a rejected debit or a skip, never a rejected order.
 
 ## Completion after a gateway's start
 

@@ -51,6 +51,17 @@ pub enum ClientError {
     FundingIncomplete { number: OrderNumber, cause: Box<ClientError> },
     #[error("the shards that answer cannot pay for the order, and shard {0} does not answer")]
     UnreadFunds(ShardId),
+    #[error("the nodes of shard {0} have not applied the latest change of the operators' keys")]
+    PendingCommitteeChange(ShardId),
+    #[error("a later call in its shard, such as its cancellation, could not wait for the funding")]
+    FundingAborted,
+    #[error("funds have moved for the order, but the key may not move the rest ({0})")]
+    PartialFunding(Box<ClientError>),
+    #[error(
+        "the key is a trading grant, so the withdraw scope in shard {0} would reach the funds of all \
+         shards; use another key for that shard"
+    )]
+    WidenedGrant(ShardId),
     #[error("shard {shard} rejected the change of the account's keys: {reason}")]
     KeysRejected { shard: ShardId, reason: RejectReason },
     /// Has the cause for each shard.

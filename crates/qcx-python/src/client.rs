@@ -200,9 +200,9 @@ impl Client {
         })
     }
 
-    fn expire_dropped_events(&self) -> PyResult<()> {
+    fn stop_dropped_events(&self) -> PyResult<()> {
         self.with_state(|state| {
-            state.client.expire_dropped_events();
+            state.client.stop_dropped_events();
             Ok(())
         })
     }

@@ -17,9 +17,9 @@ pub fn convert_error(error: ClientError) -> PyErr {
         | ClientError::Query(QueryError::Unauthorized) => "unauthorized",
         // An earlier call with the same number may have executed.
         ClientError::Submission { .. } => "unknown",
-        ClientError::ReadTimeout(_) | ClientError::Input(InputError::TooManyPending(_)) => {
-            "unavailable"
-        }
+        ClientError::ReadTimeout(_)
+        | ClientError::PendingCommitteeChange(_)
+        | ClientError::Input(InputError::TooManyPending(_)) => "unavailable",
         ClientError::Input(_)
         | ClientError::Genesis(_)
         | ClientError::UnknownPair(_)

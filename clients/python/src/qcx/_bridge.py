@@ -145,7 +145,7 @@ class Bridge:
             return
         if self._has_dropped_events:
             self._has_dropped_events = False
-            self._client.expire_dropped_events()
+            self._client.stop_dropped_events()
         events = [(event, call) for event, call in self._queued_events if not call.future.done()]
         self._queued_events.clear()
         started = self._client.start_events([submission for submission, _ in events])

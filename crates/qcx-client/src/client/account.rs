@@ -10,7 +10,7 @@ use crate::{
 use futures_channel::oneshot;
 use qcx_protocol::controls::AccountControls;
 use qcx_protocol::envelope::Instruction;
-use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Order, Scopes};
+use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::fees::FeeRates;
 use qcx_protocol::query::*;
 use qcx_protocol::request::{Approval, ApprovalStatement};
@@ -28,6 +28,8 @@ pub struct PendingEvent {
     number: OrderNumber,
     is_number_automatic: bool,
     receiver: oneshot::Receiver<Result<Execution, ClientError>>,
+    /// What to send again if another event has used the automatic number.
+    cancellation: Option<Box<(Account, ShardId, Instruction)>>,
     /// Keeps the background thread running.
     _client: Client,
 }
@@ -45,7 +47,12 @@ impl Future for PendingEvent {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         Poll::Ready(match ready!(Pin::new(&mut self.receiver).poll(context)) {
             Ok(Ok(execution)) if self.is_number_automatic && execution.is_resubmission => {
-                Err(ClientError::NumberConflict(self.number))
+                let Some(cancellation) = self.cancellation.take() else {
+                    return Poll::Ready(Err(ClientError::NumberConflict(self.number)));
+                };
+                let (account, shard, instruction) = *cancellation;
+                *self = account.submit_action(shard, instruction);
+                return self.poll(context);
             }
             Ok(result) => result,
             Err(oneshot::Canceled) => Err(ClientError::Stopped),
@@ -104,6 +111,13 @@ impl Account {
         Self { client: self.client.start_timeout(), ..self.clone() }
     }
 
+    /// Returns a handle whose calls end `timeout` from now, or at this handle's deadline.
+    pub(super) fn limit_timeout(&self, timeout: Duration) -> Self {
+        let deadline =
+            self.client.get_deadline().min(self.client.shared.worker.clock.now() + timeout);
+        Self { client: Client { deadline: Some(deadline), ..self.client.clone() }, ..self.clone() }
+    }
+
     /// See `SubmitOptions::is_chained`.
     #[must_use]
     pub fn without_chaining(&self) -> Self {
@@ -150,6 +164,7 @@ impl Account {
             PendingEvent {
                 number,
                 is_number_automatic: false,
+                cancellation: None,
                 receiver,
                 _client: self.client.clone(),
             },
@@ -190,10 +205,15 @@ impl Account {
         (command, pending)
     }
 
-    /// Submits an action under a number from `Client::allocate_number`.
+    /// Submits an action under a number from `Client::allocate_number`. If another event has used
+    /// that number, an `Action::Cancel` gets a new one, and any other action fails.
     pub fn submit_action(&self, shard: ShardId, action: impl Into<Instruction>) -> PendingEvent {
-        let event = Event::new(self.client.allocate_number(), action);
-        PendingEvent { is_number_automatic: true, ..self.submit_event(shard, event) }
+        let instruction = action.into();
+        // A later execution of any other action could concern the calls that have passed it.
+        let cancellation = matches!(instruction.action, Action::Cancel { .. })
+            .then(|| Box::new((self.start_timeout(), shard, instruction.clone())));
+        let event = Event::new(self.client.allocate_number(), instruction);
+        PendingEvent { is_number_automatic: true, cancellation, ..self.submit_event(shard, event) }
     }
 
     /// Signs one custodian's or administrator's approval of `events` for this account.
@@ -285,16 +305,6 @@ impl Account {
         address: String,
     ) -> PendingEvent {
         self.submit_event(shard, Event::new(number, Action::Withdraw { asset, amount, address }))
-    }
-
-    /// Adds an API key in one shard, or replaces its scopes. Requires the owner key.
-    pub fn set_api_key(&self, shard: ShardId, key: PublicKey, scopes: Scopes) -> PendingEvent {
-        self.submit_action(shard, Action::SetKey(ApiKey { key, scopes }))
-    }
-
-    /// Revokes an API key in one shard. `revoke_granted_key` covers all shards.
-    pub fn revoke_api_key(&self, shard: ShardId, key: PublicKey) -> PendingEvent {
-        self.submit_action(shard, Action::RevokeKey { key })
     }
 
     /// Cancels the account's orders in the shard after `timeout_ms`, unless it is called again

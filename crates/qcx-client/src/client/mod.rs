@@ -9,6 +9,7 @@ mod numbers;
 mod pair_feed;
 mod pair_names;
 mod refund;
+mod snapshot;
 mod subscription;
 mod totals;
 mod transfer;
@@ -219,6 +220,19 @@ impl Client {
         self.shared.worker.send_command(Worker::expire_dropped_events);
     }
 
+    /// Like `expire_dropped_events`, but keeps call order: an event that was sent holds back later
+    /// ones until it has executed or its request has expired.
+    pub fn stop_dropped_events(&self) {
+        self.shared.worker.send_command(Worker::stop_dropped_events);
+    }
+
+    /// Completes when the timeout ends, or the client stops.
+    async fn wait_for_deadline(&self) {
+        let (deadline, (sender, receiver)) = (self.get_deadline(), oneshot::channel());
+        self.shared.worker.send_command(move |worker| worker.add_timer(deadline, sender));
+        _ = receiver.await;
+    }
+
     /// Follows moved groups and changed addresses. Pending calls and subscriptions continue.
     pub async fn set_topology(&self, topology: Topology) -> Result<(), ClientError> {
         self.call_worker(move |Worker { driver, core_index, .. }, reply| {
@@ -343,12 +357,26 @@ impl Client {
         shard: ShardId,
         query: Query,
     ) -> Result<Verified<QueryResult>, ClientError> {
+        let ReadAnswer { height, time, sequence, result, .. } =
+            *self.read_answer(shard, query).await?;
+        Ok(Verified { value: result?, height, time, sequence })
+    }
+
+    async fn read_answer(
+        &self,
+        shard: ShardId,
+        query: Query,
+    ) -> Result<Box<ReadAnswer>, ClientError> {
         let (deadline, is_passive) = (self.get_deadline(), self.has_passive_reads);
         let answer = self.call_worker(move |worker, reply| {
             worker.start_read(shard, query, deadline, is_passive, reply)
         });
-        let ReadAnswer { height, time, sequence, result, .. } = *answer.await?;
-        Ok(Verified { value: result?, height, time, sequence })
+        answer.await
+    }
+
+    /// Reads the epoch of the committee that runs `shard`.
+    async fn read_epoch(&self, shard: ShardId) -> Result<Epoch, ClientError> {
+        Ok(self.read_answer(shard, Query::Registrations(Vec::new())).await?.epoch)
     }
 
     pub async fn get_depth(

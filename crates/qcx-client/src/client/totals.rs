@@ -1,14 +1,21 @@
 //! An account's funds in all shards, with each transfer counted exactly once.
 
+use super::snapshot::*;
 use super::{Account, Verified, extract_result};
 use crate::ClientError;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use qcx_protocol::event::Authorizer;
-use qcx_protocol::funds::{RecentDebit, ShardFunds, TransferId};
+use qcx_protocol::funds::{RECENT_TRANSFER_COUNT, TransferId};
 use qcx_protocol::outcome::RejectReason;
-use qcx_protocol::query::{AccountQuery, QueryResult};
+use qcx_protocol::query::{AccountQuery, Balance, QueryResult};
 use qcx_protocol::{Amount, AssetId, ShardId, WideAmount};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A shard that takes longer to answer is awaited only by a call that needs it.
+pub(super) const FAST_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// Limits the completion of other calls' transfers, which the present call does not need.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One asset of an account, summed over the shards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -21,83 +28,13 @@ pub struct TotalBalance {
     pub total: WideAmount,
 }
 
-/// States of several shards, in which every credit has its debit.
-pub(super) struct FundsSnapshot {
-    pub shards: BTreeMap<ShardId, Verified<ShardFunds>>,
-    /// Each with its source.
-    pub uncredited_debits: Vec<(ShardId, RecentDebit)>,
-}
-
-fn has_credit(funds: &ShardFunds, (source, debit): &(ShardId, RecentDebit)) -> bool {
-    let mut credits = funds.transfers.credits.iter();
-    credits.any(|credit| (credit.source, credit.debit_sequence) == (*source, debit.sequence))
-}
-
-/// Returns a shard that was read before a debit whose credit another shard shows.
-fn find_stale_source(shards: &BTreeMap<ShardId, Verified<ShardFunds>>) -> Option<ShardId> {
-    let mut credits = shards.values().flat_map(|funds| &funds.value.transfers.credits);
-    let credit = credits.find(|credit| {
-        shards.get(&credit.source).is_some_and(|source| source.sequence < credit.debit_sequence)
-    });
-    credit.map(|credit| credit.source)
-}
-
 impl Account {
     pub(super) async fn read_funds(
         &self,
         shard: ShardId,
         transfers: Vec<TransferId>,
-    ) -> Result<Verified<ShardFunds>, ClientError> {
+    ) -> ReadResult {
         extract_result!(self.read_state(shard, AccountQuery::Funds(transfers)).await?, Funds)
-    }
-
-    /// Reads again what `shards` leave undecided. A transfer to any other shard is omitted.
-    pub(super) async fn complete_snapshot(
-        &self,
-        mut shards: BTreeMap<ShardId, Verified<ShardFunds>>,
-    ) -> Result<FundsSnapshot, ClientError> {
-        while let Some(source) = find_stale_source(&shards) {
-            shards.insert(source, self.read_funds(source, Vec::new()).await?);
-        }
-        let debits = Vec::from_iter(shards.iter().flat_map(|(&source, funds)| {
-            funds.value.transfers.debits.iter().map(move |&debit| (source, debit))
-        }));
-        let mut reads = Vec::new();
-        for (&destination, funds) in &shards {
-            let mut candidates = debits.clone();
-            candidates.retain(|debit| {
-                debit.1.destination == destination && !has_credit(&funds.value, debit)
-            });
-            reads.push(self.select_uncredited(destination, candidates));
-        }
-        Ok(FundsSnapshot { shards, uncredited_debits: try_join_all(reads).await?.concat() })
-    }
-
-    /// An earlier read of `destination` listed no credit of `debits`. One that it lists now has
-    /// executed since that read. One that it has but does not list is older than the list.
-    async fn select_uncredited(
-        &self,
-        destination: ShardId,
-        debits: Vec<(ShardId, RecentDebit)>,
-    ) -> Result<Vec<(ShardId, RecentDebit)>, ClientError> {
-        if debits.is_empty() {
-            return Ok(debits);
-        }
-        let ids = (debits.iter()).map(|&(source, RecentDebit { transfer_index, .. })| TransferId {
-            source,
-            transfer_index,
-        });
-        let funds = self.read_funds(destination, ids.collect()).await?.value;
-        let flagged = debits.into_iter().zip(&funds.credited_flags);
-        let uncredited =
-            flagged.filter(|(debit, is_credited)| !**is_credited || has_credit(&funds, debit));
-        Ok(uncredited.map(|(debit, _)| debit).collect())
-    }
-
-    async fn read_snapshot(&self, shards: &[ShardId]) -> Result<FundsSnapshot, ClientError> {
-        let reads = shards.iter().map(|&shard| self.read_funds(shard, Vec::new()));
-        let funds = try_join_all(reads).await?;
-        self.complete_snapshot(shards.iter().copied().zip(funds).collect()).await
     }
 
     /// Returns the name, which identifies an asset across shards.
@@ -115,34 +52,48 @@ impl Account {
     /// Reads the account's funds in all shards, by asset name. No transfer changes a `total`.
     /// The key needs the read scope in every shard in which the account is registered.
     pub async fn get_total_balances(&self) -> Result<Vec<TotalBalance>, ClientError> {
-        let account = self.start_timeout();
-        let FundsSnapshot { shards, uncredited_debits } =
-            account.read_snapshot(&Vec::from_iter(self.client.iter_shards())).await?;
-        let mut parts = Vec::new();
+        let (account, shards) = (&self.start_timeout(), Vec::from_iter(self.client.iter_shards()));
+        // A registration by the custodians installs no grants.
+        let read = |shard, transfers: Vec<_>| {
+            account.read_with_entry(shard, move || account.read_funds(shard, transfers.clone()))
+        };
+        loop {
+            if let Some(totals) = account.sum_snapshot(read_snapshot(&shards, read).await?).await? {
+                return Ok(totals);
+            }
+        }
+    }
+
+    /// Returns `None` if the early credits exceed what the snapshot shows as available.
+    async fn sum_snapshot(
+        &self,
+        FundsSnapshot { shards, uncredited_debits, early_credits }: FundsSnapshot,
+    ) -> Result<Option<Vec<TotalBalance>>, ClientError> {
+        let (mut parts, zero) = (Vec::new(), Amount::ZERO);
         for (&shard, funds) in &shards {
-            for balance in &funds.value.balances {
-                parts.push((
-                    shard,
-                    balance.asset,
-                    [balance.available, balance.reserved, Amount::ZERO],
-                ));
+            for &Balance { asset, available, reserved } in &funds.value.balances {
+                parts.push((shard, asset, [available, reserved, zero, zero]));
             }
         }
         for (source, debit) in uncredited_debits {
-            parts.push((source, debit.asset, [Amount::ZERO, Amount::ZERO, debit.amount]));
+            parts.push((source, debit.asset, [zero, zero, debit.amount, zero]));
         }
-        let mut totals = BTreeMap::new();
+        for (destination, credit) in early_credits {
+            parts.push((destination, credit.asset, [zero, zero, zero, credit.amount]));
+        }
+        let mut sums = BTreeMap::new();
         for (shard, asset, amounts) in parts {
-            let asset = account.get_asset_name(shard, asset).await?;
-            let sum = (totals.entry(asset.to_ascii_uppercase()))
-                .or_insert(TotalBalance { asset, ..TotalBalance::default() });
-            let [available, reserved, in_transit] = amounts.map(WideAmount::from);
-            sum.available = sum.available + available;
-            sum.reserved = sum.reserved + reserved;
-            sum.in_transit = sum.in_transit + in_transit;
-            sum.total = sum.available + sum.reserved + sum.in_transit;
+            let name = self.get_asset_name(shard, asset).await?;
+            let entry = sums.entry(name.to_ascii_uppercase());
+            let (_, sum) = entry.or_insert((name, [WideAmount::ZERO; 4]));
+            *sum = std::array::from_fn(|index| sum[index] + amounts[index].into());
         }
-        Ok(totals.into_values().collect())
+        let totals = sums.into_values().map(|(asset, [available, reserved, in_transit, early])| {
+            let available = available.checked_sub(early)?;
+            let total = available + reserved + in_transit;
+            Some(TotalBalance { asset, available, reserved, in_transit, total })
+        });
+        Ok(totals.collect())
     }
 
     /// Credits every transfer in transit, whoever started it, or completes its refund if its
@@ -154,15 +105,56 @@ impl Account {
     /// Like `complete_transfers`, for those whose source and destination are both in `shards`.
     pub async fn complete_transfers_between(&self, shards: &[ShardId]) -> Result<(), ClientError> {
         let account = self.start_timeout();
-        let debits = account.read_snapshot(shards).await?.uncredited_debits;
-        let results = join_all(debits.into_iter().map(|debit| account.complete_transfer(debit)));
-        results.await.into_iter().collect()
+        let reads = read_shards(shards, &|shard, ids| account.read_funds(shard, ids)).await?;
+        let debits = Vec::from_iter(iter_debits(&reads));
+        let complete_incoming = async |shard| {
+            account.complete_debits(account.list_incoming_debits(shard, &debits).await?).await
+        };
+        join_all(shards.iter().copied().map(complete_incoming)).await.into_iter().collect()
     }
 
-    pub(super) async fn complete_transfer(
+    /// Returns those of `debits` to `destination` that it has not credited.
+    async fn list_incoming_debits(
         &self,
-        (source, debit): (ShardId, RecentDebit),
-    ) -> Result<(), ClientError> {
+        destination: ShardId,
+        debits: &[Debit],
+    ) -> Result<Vec<Debit>, ClientError> {
+        let mut debits = debits.to_vec();
+        debits.retain(|(_, debit)| debit.destination == destination);
+        if debits.is_empty() {
+            return Ok(debits);
+        }
+        let funds = self.read_funds(destination, list_transfer_ids(&debits)).await?.value;
+        let flagged = debits.into_iter().zip(funds.credited_flags);
+        Ok(flagged.filter_map(|(debit, is_credited)| (!is_credited).then_some(debit)).collect())
+    }
+
+    /// Completes those of `debits` that go to `destination`, for a call that does not depend on them.
+    /// A stalled shard or a failure is therefore ignored.
+    pub(super) async fn try_complete_incoming(&self, destination: ShardId, debits: &[Debit]) {
+        let reader = self.limit_timeout(FAST_READ_TIMEOUT);
+        if let Ok(debits) = reader.list_incoming_debits(destination, debits).await {
+            _ = self.limit_timeout(COMPLETION_TIMEOUT).complete_debits(debits).await;
+        }
+    }
+
+    /// Completes the debits that `source` will soon stop listing, because no total would then count them.
+    pub(super) async fn complete_oldest_debits(&self, source: ShardId) {
+        let Ok(funds) = self.read_funds(source, Vec::new()).await else { return };
+        let debits = funds.value.transfers.debits;
+        let old_count = debits.len().saturating_sub(RECENT_TRANSFER_COUNT / 2);
+        let debits = Vec::from_iter(debits[..old_count].iter().map(|&debit| (source, debit)));
+        let destinations = BTreeSet::from_iter(debits.iter().map(|(_, debit)| debit.destination));
+        join_all(destinations.into_iter().map(|shard| self.try_complete_incoming(shard, &debits)))
+            .await;
+    }
+
+    pub(super) async fn complete_debits(&self, debits: Vec<Debit>) -> Result<(), ClientError> {
+        let completions = debits.into_iter().map(|debit| self.complete_transfer(debit));
+        join_all(completions).await.into_iter().collect()
+    }
+
+    async fn complete_transfer(&self, (source, debit): Debit) -> Result<(), ClientError> {
         let execution =
             self.get_outcome(source, Authorizer::AccountManagement, debit.number).await?;
         let receipt = execution.ok_or(ClientError::InvalidTransferReceipt)?.to_receipt();

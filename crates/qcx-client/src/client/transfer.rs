@@ -9,6 +9,9 @@ use qcx_protocol::receipt::Receipt;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const EPOCH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Store this value before calling `Account::transfer_escrow`, to resume after a crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +88,8 @@ impl Account {
             .get_outcome(transfer.source, Authorizer::AccountManagement, transfer.number)
             .await?;
         if debit.is_none() {
-            self.check_destination(transfer).await?;
+            let completion = self.complete_oldest_debits(transfer.source);
+            join(self.check_destination(transfer), completion).await.0?;
         }
         Ok(debit)
     }
@@ -138,7 +142,26 @@ impl Account {
             .filter(|_| receipt.update.account == self.id())
             .ok_or(ClientError::InvalidTransferReceipt)?;
         // A transfer out of this shard may be waiting for a stalled destination.
-        self.without_chaining().submit_action(shard, Action::TransferIn(Box::new(proof))).await
+        let (account, action) =
+            (self.start_timeout().without_chaining(), Action::TransferIn(Box::new(proof)));
+        loop {
+            let credit = account.submit_action(shard, action.clone()).await?;
+            if *credit.outcome() != Outcome::Rejected(RejectReason::FutureTransferEpoch)
+                || !account.wait_for_epoch_retry().await
+            {
+                return Ok(credit);
+            }
+        }
+    }
+
+    /// Waits before a proof is sent again to a group that lacks the committee change of its signers.
+    /// Returns `false` at once if too little of the timeout remains.
+    pub(super) async fn wait_for_epoch_retry(&self) -> bool {
+        let has_time = self.client.get_remaining_timeout() > 4 * EPOCH_RETRY_INTERVAL;
+        if has_time {
+            self.client.with_timeout(EPOCH_RETRY_INTERVAL).wait_for_deadline().await;
+        }
+        has_time
     }
 }
 

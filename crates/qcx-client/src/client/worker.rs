@@ -9,6 +9,7 @@ use qcx_protocol::query::{Query, QueryError, ReadAnswer};
 use qcx_protocol::request::Approval;
 use qcx_protocol::{AccountId, Epoch, OrderNumber, ShardId, Timestamp};
 use qcx_transport::Clock;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -62,6 +63,7 @@ impl WorkerHandle {
             updates,
             subscribers,
             feed_watchers,
+            timers: BTreeMap::new(),
             stop_sender: None,
         };
         let thread = thread::Builder::new().name("qcx-client".to_owned()).spawn(move || {
@@ -121,6 +123,8 @@ pub(super) struct Worker {
     updates: HashMap<UpdateId, Vec<Reply<Arc<CertifiedUpdate>>>>,
     subscribers: HashMap<FeedId, Vec<Subscriber>>,
     feed_watchers: HashMap<AccountId, Vec<mpsc::Sender<ShardId>>>,
+    /// Each is dropped at its time.
+    timers: BTreeMap<Timestamp, Vec<oneshot::Sender<()>>>,
     /// Makes the loop return. Its channel closes when the worker has been dropped.
     stop_sender: Option<Sender<()>>,
 }
@@ -146,6 +150,7 @@ impl Worker {
             }
             let can_sleep = self.stop_sender.is_none() && command_count < MAX_COMMANDS_PER_POLL;
             let timeout = if can_sleep { KEY_ROTATION_INTERVAL } else { Duration::ZERO };
+            let timeout = self.fire_timers().map_or(timeout, |delay| delay.min(timeout));
             self.driver.poll(timeout, |_, event| events.push(event))?;
             events.drain(..).for_each(|event| self.dispatch_event(event));
             self.publish_announced_feeds();
@@ -180,6 +185,28 @@ impl Worker {
         self.submissions.retain(|_, (_, reply)| !reply.is_canceled());
         let core = self.driver.core_mut(self.core_index);
         core.expire_submissions(|id| !self.submissions.contains_key(&id));
+    }
+
+    pub fn stop_dropped_events(&mut self) {
+        self.submissions.retain(|_, (_, reply)| !reply.is_canceled());
+        let core = self.driver.core_mut(self.core_index);
+        core.stop_submissions(|id| !self.submissions.contains_key(&id));
+    }
+
+    pub fn add_timer(&mut self, time: Timestamp, sender: oneshot::Sender<()>) {
+        self.timers.entry(time).or_default().push(sender);
+    }
+
+    /// Returns the time until the next timer.
+    fn fire_timers(&mut self) -> Option<Duration> {
+        loop {
+            let first = self.timers.first_entry()?;
+            let delay = *first.key() - self.driver.now();
+            if !delay.is_zero() && !first.get().iter().all(oneshot::Sender::is_canceled) {
+                return Some(delay);
+            }
+            first.remove();
+        }
     }
 
     pub fn register_reply(

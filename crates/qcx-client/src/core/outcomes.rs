@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// How far the estimate of shard time is assumed to exceed consensus time at most.
-const MAX_CLOCK_SKEW: Duration = Duration::from_millis(500);
+pub(super) const MAX_CLOCK_SKEW: Duration = Duration::from_millis(500);
 
 /// Why a submission is no longer retried.
 #[derive(Clone, Copy, PartialEq, Eq)]

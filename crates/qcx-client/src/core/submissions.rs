@@ -71,6 +71,17 @@ pub(super) struct Submissions {
     chains_across_authorizers: bool,
 }
 
+impl super::ClientCore {
+    /// Like `expire_submissions`, but one that was sent stays in call order until its result or the
+    /// expiry of its request.
+    pub fn stop_submissions(&mut self, is_match: impl Fn(SubmissionId) -> bool) {
+        for pipeline in self.submissions.pipelines.values_mut() {
+            pipeline.stop_submissions(&self.context, &is_match);
+        }
+        self.next_tick_at = Timestamp::ZERO;
+    }
+}
+
 impl Submissions {
     pub fn new(chains_across_authorizers: bool) -> Self {
         Self { chains_across_authorizers, ..Self::default() }
@@ -93,6 +104,12 @@ impl Submissions {
 
     /// Cancels the held events of `space` that a later event has waited for until its limit.
     fn cancel_overdue_holds(&mut self, now: Timestamp, space: NumberSpace) {
+        if self.pipelines.get(&space).is_some_and(|pipeline| pipeline.is_held()) {
+            self.update_pipeline(space, |pipeline, _| {
+                pipeline.release_independent_events();
+                pipeline.cancel_targeted_holds(now);
+            });
+        }
         if let Some(pipeline) = self.pipelines.get(&space).filter(|pipeline| pipeline.is_held())
             && let linked = self.get_linked_pipeline(space)
             && let linked_id =

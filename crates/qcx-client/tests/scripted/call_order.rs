@@ -146,3 +146,29 @@ fn resubmission_that_arrives_does_not_release_its_successor_before_a_lost_reques
     venue.run_milliseconds(5000);
     assert!(venue.get_execution(lost).sequence() < venue.get_execution(successor).sequence());
 }
+
+#[test]
+fn stopped_event_executes_before_later_calls_or_never() {
+    for delay_ms in [10, 1000, 2800, 3300] {
+        let mut venue = Venue::new();
+        venue.run_milliseconds(20);
+        venue.update_replicas(|replica| replica.is_censoring = true);
+        let stopped = venue.submit_with_timeout(create_buy(1), 10_000);
+        venue.flush_client();
+        venue.update_replicas(|replica| replica.is_censoring = false);
+        let delayed = venue.replicas[0].received_requests.last().unwrap().clone();
+        venue.core.stop_submissions(|id| id == stopped);
+        venue.run_milliseconds(50);
+        let cancellation = Action::Cancel { pair: PAIR, target: OrderNumber(1) };
+        let later = venue.submit_with_timeout(Event::new(OrderNumber(2), cancellation), 10_000);
+        venue.run_milliseconds(delay_ms);
+        if venue.time <= delayed.expires_at {
+            venue.admitted_requests.push(delayed);
+        }
+        venue.run_milliseconds(8000);
+        let sequence = venue.get_execution(later).sequence();
+        let execution = venue.find_result(stopped).unwrap().as_ref().ok();
+        assert_eq!(execution.is_some(), delay_ms < 3000, "delay of {delay_ms} ms");
+        assert!(execution.is_none_or(|execution| execution.sequence() < sequence));
+    }
+}

@@ -88,3 +88,57 @@ fn abandoned_successor_does_not_end_a_hold() {
     venue.run_milliseconds(100);
     venue.get_execution(held);
 }
+
+fn submit_call(venue: &mut Venue, number: u64, action: Action) -> SubmissionId {
+    let deadline = Some(venue.get_client_time() + Duration::from_secs(10));
+    let options = SubmitOptions { can_overtake: true, deadline, ..Default::default() };
+    venue.core.submit_event(venue.origin, Event::new(OrderNumber(number), action), options).unwrap()
+}
+
+fn submit_held_order(venue: &mut Venue, number: u64) -> SubmissionId {
+    let id = submit_call(venue, number, create_buy(number).action);
+    venue.core.set_hold_state(venue.origin, Authorizer::Account, id, HoldState::Held);
+    id
+}
+
+#[test]
+fn reductions_and_renewals_pass_a_held_order_in_their_own_order() {
+    let mut venue = Venue::new();
+    venue.submit_event(create_buy(1));
+    venue.run_milliseconds(20);
+    let held = submit_held_order(&mut venue, 2);
+    let reduction = Action::Reduce { pair: PAIR, target: OrderNumber(1), quantity: Quantity(1) };
+    let renewal = Action::SetDeadManSwitch { timeout_ms: Some(60_000) };
+    let calls = [(3, &reduction), (4, &renewal), (5, &reduction), (6, &renewal)];
+    let ids = calls.map(|(number, action)| submit_call(&mut venue, number, action.clone()));
+    venue.run_milliseconds(2000);
+    assert_call_order(&venue, &[ids[0], ids[2]]);
+    assert_call_order(&venue, &[ids[1], ids[3]]);
+    let _skip = release_event(&mut venue, held, true);
+    venue.run_milliseconds(100);
+    venue.get_execution(held);
+}
+
+#[test]
+fn cancellation_of_an_unsent_order_ends_no_other_hold() {
+    let mut venue = Venue::new();
+    let [other, target] = [1, 2].map(|number| submit_held_order(&mut venue, number));
+    let action = Action::Cancel { pair: PAIR, target: OrderNumber(2) };
+    let cancellation = submit_call(&mut venue, 3, action);
+    venue.run_milliseconds(2000);
+    assert_eq!(venue.get_failure(target), SubmissionFailure::NotSent);
+    venue.get_execution(cancellation);
+    let _skip = release_event(&mut venue, other, true);
+    venue.run_milliseconds(100);
+    venue.get_execution(other);
+}
+
+#[test]
+fn mass_cancellation_ends_the_hold_of_an_order_that_it_covers() {
+    let mut venue = Venue::new();
+    let held = submit_held_order(&mut venue, 1);
+    let cancellation = submit_call(&mut venue, 2, Action::CancelAll { pair: PAIR });
+    venue.run_milliseconds(1500);
+    assert_eq!(venue.get_failure(held), SubmissionFailure::NotSent);
+    venue.get_execution(cancellation);
+}

@@ -8,6 +8,7 @@ use crate::values::iter_shards;
 use futures_util::future::BoxFuture;
 use qcx_client::{Account, ClientError, FundedOrder, FundingPosition, Pair, ReadTimeout};
 use qcx_protocol::event::Action;
+use qcx_protocol::query::QueryError;
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
 use std::time::Instant;
@@ -91,7 +92,12 @@ impl OrderEntry {
         let order = TaggedOrder { orders: self.clone(), request, shard: pair.shard };
         match account.fund_order(position, &action, order).await {
             // No later attempt of this key could move the funds.
-            Err(ClientError::MissingWithdrawScope(_) | ClientError::Query(_)) => Ok(None),
+            Err(
+                error @ (ClientError::MissingWithdrawScope(_)
+                | ClientError::Query(QueryError::Unauthorized)),
+            ) => {
+                Err(ErrorCode::Forbidden.with_message(format!("the order was not funded: {error}")))
+            }
             Err(error @ ClientError::UnreadFunds(_)) => Err(describe_failure(error)),
             Err(error) => {
                 tokio::spawn(async move {

@@ -1,6 +1,7 @@
 //! Tests the Rust SDK against clusters of real node processes.
 
 mod fixture;
+mod funding;
 mod listings;
 mod one_balance;
 mod repeats;

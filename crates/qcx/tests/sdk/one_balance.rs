@@ -5,19 +5,19 @@ use futures_util::future::join_all;
 use qcx_protocol::entry::EntryProof;
 use std::collections::BTreeMap;
 
-const SHARD: ShardId = ShardId(1);
-const TRADE_SCOPES: Scopes = Scopes { read: true, trade: true, withdraw: false };
+pub const SHARD: ShardId = ShardId(1);
+pub const TRADE_SCOPES: Scopes = Scopes { read: true, trade: true, withdraw: false };
 
-fn get_api_key() -> SecretKey {
+pub fn get_api_key() -> SecretKey {
     derive_test_key("api", 0)
 }
 
-fn grant_trading_key(fixture: &Fixture) -> Account {
+pub fn grant_trading_key(fixture: &Fixture) -> Account {
     fixture.taker.grant_api_key(get_api_key().public_key(), TRADE_SCOPES).wait().unwrap();
     fixture.client.open_account(fixture.taker.id(), get_api_key())
 }
 
-fn create_buy(fixture: &Fixture, number: u64, price: &str) -> Event {
+pub fn create_buy(fixture: &Fixture, number: u64, price: &str) -> Event {
     let pair = fixture.client.find_pair("a1-usd").wait().unwrap();
     let order = pair.create_limit_order(Side::Buy, price, "1").unwrap();
     Event::new(OrderNumber(number), Action::Place(order))
@@ -30,7 +30,7 @@ fn create_replacement(fixture: &Fixture, target: u64) -> Action {
 
 /// Returns the reserved amount and the amount in transit, and asserts that the total is unchanged.
 #[track_caller]
-fn read_usd_totals(account: &Account) -> [String; 2] {
+pub fn read_usd_totals(account: &Account) -> [String; 2] {
     let totals = account.get_total_balances().wait().unwrap();
     let usd = totals.iter().find(|total| total.asset.eq_ignore_ascii_case("usd")).unwrap();
     assert_eq!(usd.total, Amount::from_integer(INITIAL_BALANCE).into());
@@ -137,7 +137,7 @@ fn revocation_names_a_pending_shard_and_then_invalidates_an_unused_proof() {
 }
 
 #[track_caller]
-fn assert_placed(result: Result<Execution, ClientError>) {
+pub fn assert_placed(result: Result<Execution, ClientError>) {
     let outcome = result.unwrap().outcome().clone();
     assert!(matches!(outcome, Outcome::Placed { .. }), "the order ended as {outcome:?}");
 }

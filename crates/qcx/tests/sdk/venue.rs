@@ -36,7 +36,7 @@ fn api_key_is_limited_to_its_scopes_until_revoked() {
     let api_key =
         ApiKey { key: key.public_key(), scopes: Scopes { trade: true, ..Scopes::default() } };
     assert_eq!(
-        wait_for_outcome(owner.set_api_key(shard, api_key.key, api_key.scopes)),
+        *owner.set_api_key(shard, api_key.key, api_key.scopes).wait().unwrap().outcome(),
         Outcome::Applied
     );
     assert_eq!(owner.get_settings(shard).wait().unwrap().value.api_keys, [api_key]);
@@ -66,7 +66,8 @@ fn api_key_is_limited_to_its_scopes_until_revoked() {
         Err(ClientError::Query(QueryError::Unauthorized))
     ));
 
-    assert_eq!(wait_for_outcome(owner.revoke_api_key(shard, api_key.key)), Outcome::Applied);
+    let revocation = owner.revoke_api_key(shard, api_key.key).wait().unwrap();
+    assert_eq!(*revocation.outcome(), Outcome::Applied);
     assert_unauthorized(delegate.cancel_all_orders(&fixture.pair));
     assert_eq!(get_available_usd(owner, shard), Amount::from_integer(INITIAL_BALANCE - 5));
 }

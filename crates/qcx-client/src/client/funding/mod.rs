@@ -3,6 +3,8 @@
 //! Each debit and each order has a `FundsGuard`, so the shard skips it if the read from which it
 //! was derived is outdated. Claims only keep one client's orders from causing such skips.
 
+mod moves;
+mod plan;
 mod queue;
 mod requirement;
 mod rounds;
@@ -12,11 +14,13 @@ pub(super) use queue::FundingTables;
 
 use super::Account;
 use super::held_event::HeldEvent;
-use crate::{ClientError, Execution};
-use futures_util::future::{BoxFuture, try_join};
+use super::snapshot::iter_debits;
+use super::totals::FAST_READ_TIMEOUT;
+use crate::{ClientError, Execution, SubmissionFailure};
+use futures_util::future::{BoxFuture, join, join_all, try_join};
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::funds::FundsGuard;
-use qcx_protocol::query::{AccountQuery, OrderStatus, QueryResult};
+use qcx_protocol::query::{AccountQuery, OrderStatus, QueryError, QueryResult};
 use qcx_protocol::{OrderNumber, ShardId};
 use queue::{PricedOrder, Verdict};
 use rounds::Funding;
@@ -91,15 +95,49 @@ impl Account {
         if let Some(bot) = self.bot {
             event = event.with_bot(bot);
         }
+        let (number, tables) = (event.number, &self.client.shared.funding);
+        let may_be_repetition =
+            !self.options.is_number_new && !self.client.lock_numbers().is_unsubmitted(number);
         let mut held_order = HeldEvent::new(&account, shard, event.clone());
-        let mut position = account.reserve_funding_position(shard);
-        while let Some(claim) = account.fund_numbered_order(position, &event).await? {
-            match held_order.send_guarded_event(claim.guard).await {
-                Some(result) => return result,
-                None => position = claim.restore_position(),
+        let position = account.reserve_funding_position(shard);
+        let (queue, index) = (position.queue.clone(), position.index);
+        let mut claim = account.fund_numbered_order(position, &event).await?;
+        let execution = async {
+            while let Some(current) = claim {
+                if let Some(result) = held_order.send_guarded_event(current.guard).await {
+                    return result;
+                }
+                let position = current.restore_position();
+                drop(current);
+                claim = account.fund_numbered_order(position, &event).await?;
             }
+            held_order.send_event().await
+        };
+        // An earlier attempt can have left a debit that this one did not need.
+        let completion = async {
+            if may_be_repetition && tables.start_search(&queue, index) {
+                account.complete_moves(shard).await;
+            }
+        };
+        match join(execution, completion).await.0 {
+            Err(ClientError::Submission { failure: SubmissionFailure::NotSent, .. })
+                if !account.client.get_remaining_timeout().is_zero() =>
+            {
+                let cause = Box::new(ClientError::FundingAborted);
+                Err(ClientError::FundingIncomplete { number, cause })
+            }
+            result => result,
         }
-        held_order.send_event().await
+    }
+
+    /// Completes the debits to `destination` of the shards that answer in time.
+    async fn complete_moves(&self, destination: ShardId) {
+        let reader = &self.limit_timeout(FAST_READ_TIMEOUT);
+        let read =
+            |shard| async move { Some((shard, reader.read_funds(shard, vec![]).await.ok()?)) };
+        let shards = join_all(self.client.iter_shards().map(read)).await.into_iter().flatten();
+        let debits = Vec::from_iter(iter_debits(&shards.collect()));
+        self.try_complete_incoming(destination, &debits).await;
     }
 
     /// The first step of `submit_funded_event`.
@@ -117,8 +155,12 @@ impl Account {
         &Event { number, ref action, .. }: &Event,
     ) -> Result<Option<FundingClaim>, ClientError> {
         let order = NumberedOrder { shard: position.shard, number, id: number.to_string() };
-        (self.fund_order(position, action, order).await)
-            .map_err(|cause| ClientError::FundingIncomplete { number, cause: Box::new(cause) })
+        self.fund_order(position, action, order).await.map_err(|error| match error {
+            ClientError::Query(QueryError::Unauthorized) | ClientError::MissingWithdrawScope(_) => {
+                error
+            }
+            cause => ClientError::FundingIncomplete { number, cause: Box::new(cause) },
+        })
     }
 
     /// Call it in the order in which the orders were submitted to `shard`.
@@ -128,22 +170,17 @@ impl Account {
 
     /// Like `fund_event`, for an order with another kind of ID. It moves nothing if the account
     /// cannot pay for a limit order or a sell in full, and returns `None` if the order needs no guard.
+    /// After `QueryError::Unauthorized` or `MissingWithdrawScope`, this call has moved nothing.
     pub async fn fund_order(
         &self,
-        mut position: FundingPosition,
+        position: FundingPosition,
         action: &Action,
         order: impl FundedOrder + 'static,
     ) -> Result<Option<FundingClaim>, ClientError> {
         let (account, shard) = (self.start_timeout(), position.shard);
-        let entry = async {
-            match account.read_with_entry(shard, || account.get_summary(shard)).await {
-                // The order itself gets the shard's answer.
-                Err(error) if error.is_denial() => Ok(false),
-                result => result.map(|_| true),
-            }
-        };
+        let entry = account.read_with_entry(shard, || account.check_trade_scope(shard));
         let reads = try_join(entry, account.compute_requirement(shard, action)).await?;
-        let (true, Some(requirement)) = reads else { return Ok(None) };
+        let ((), Some(requirement)) = reads else { return Ok(None) };
         let claims = self.client.shared.funding.get_claims(self.id(), &requirement.asset_name);
         let order = Arc::new(PricedOrder {
             shard,
@@ -154,11 +191,18 @@ impl Account {
             claims,
             verdict: OnceLock::new(),
         });
-        position.wait_for_turn(&order).await;
+        position.set_order(&order);
         match Funding::new(&account, &order).run_rounds(&position).await? {
             Verdict::Guarded(guard) => Ok(Some(FundingClaim { order, guard })),
             Verdict::Unguarded => Ok(None),
             Verdict::Unproven(shard) => Err(ClientError::UnreadFunds(shard)),
         }
+    }
+
+    async fn check_trade_scope(&self, shard: ShardId) -> Result<(), ClientError> {
+        let (key, settings) = (self.key.public_key(), self.get_settings(shard).await?.value);
+        let may_trade = settings.owner_key == key
+            || settings.api_keys.iter().any(|api_key| api_key.key == key && api_key.scopes.trade);
+        if may_trade { Ok(()) } else { Err(QueryError::Unauthorized.into()) }
     }
 }

@@ -37,15 +37,31 @@ impl FundingTables {
         FundingPosition::new(shard, queue, self.next_index.fetch_add(1, Ordering::Relaxed))
     }
 
+    /// Returns whether order `index` of `queue` must search for incoming debits, because no search
+    /// has started since its call.
+    pub(super) fn start_search(&self, queue: &ShardQueue, index: u64) -> bool {
+        queue.searched_index.load(Ordering::Relaxed) <= index && {
+            let next_index = self.next_index.load(Ordering::Relaxed);
+            queue.searched_index.fetch_max(next_index, Ordering::Relaxed);
+            true
+        }
+    }
+
     pub(super) fn get_claims(&self, account: AccountId, asset_name: &str) -> Arc<AssetClaims> {
         get_or_create(&self.claims, (account, asset_name.to_ascii_uppercase()))
     }
 }
 
 /// The waiting orders of an account in a shard, in call order.
-pub(super) type ShardQueue = Mutex<BTreeMap<u64, QueueEntry>>;
+#[derive(Default)]
+pub(super) struct ShardQueue {
+    entries: Mutex<BTreeMap<u64, QueueEntry>>,
+    /// The orders below this index precede a search for the shard's incoming debits.
+    searched_index: AtomicU64,
+}
 
-pub(super) struct QueueEntry {
+#[derive(Default)]
+struct QueueEntry {
     /// Dropped when the entry becomes the first.
     turn: Option<oneshot::Sender<()>>,
     /// Empty until the order's requirement is known.
@@ -59,35 +75,37 @@ pub struct FundingPosition {
     pub(super) queue: Arc<ShardQueue>,
     /// It increases in call order, also across shards.
     pub(super) index: u64,
-    turn: oneshot::Receiver<()>,
 }
 
 impl FundingPosition {
     pub(super) fn new(shard: ShardId, queue: Arc<ShardQueue>, index: u64) -> Self {
-        let (sender, turn) = oneshot::channel();
-        let mut entries = lock_mutex(&queue);
-        let sender = entries.range(..index).next().map(|_| sender);
-        entries.insert(index, QueueEntry { turn: sender, order: Weak::new() });
-        drop(entries);
-        Self { shard, queue, index, turn }
+        lock_mutex(&queue.entries).insert(index, QueueEntry::default());
+        Self { shard, queue, index }
     }
 
     pub fn get_shard(&self) -> ShardId {
         self.shard
     }
 
-    /// Lets the first order of the queue fund `order` too, and waits until no order precedes it.
-    pub(super) async fn wait_for_turn(&mut self, order: &Arc<PricedOrder>) {
-        if let Some(entry) = lock_mutex(&self.queue).get_mut(&self.index) {
+    /// Lets the first order of the queue fund `order` too.
+    pub(super) fn set_order(&self, order: &Arc<PricedOrder>) {
+        if let Some(entry) = lock_mutex(&self.queue.entries).get_mut(&self.index) {
             entry.order = Arc::downgrade(order);
         }
-        // Nothing is sent on the channel, so its result is always `Canceled`.
-        let _ = (&mut self.turn).await;
+    }
+
+    /// Returns `None` if no order precedes this one. Otherwise the channel closes once none does.
+    pub(super) fn watch_predecessors(&self) -> Option<oneshot::Receiver<()>> {
+        let mut entries = lock_mutex(&self.queue.entries);
+        entries.range(..self.index).next()?;
+        let (sender, receiver) = oneshot::channel();
+        entries.get_mut(&self.index)?.turn = Some(sender);
+        Some(receiver)
     }
 
     /// Returns the orders from this one on that spend the asset of `claims`, up to an unpriced one.
     pub(super) fn list_batch(&self, claims: &Arc<AssetClaims>) -> Vec<Arc<PricedOrder>> {
-        let entries = lock_mutex(&self.queue);
+        let entries = lock_mutex(&self.queue.entries);
         let orders = entries.range(self.index..).map_while(|(_, entry)| entry.order.upgrade());
         let batch = orders.filter(|order| Arc::ptr_eq(&order.claims, claims) && !order.is_ready());
         batch.take(MAX_BATCH_SIZE).collect()
@@ -96,7 +114,7 @@ impl FundingPosition {
 
 impl Drop for FundingPosition {
     fn drop(&mut self) {
-        let mut entries = lock_mutex(&self.queue);
+        let mut entries = lock_mutex(&self.queue.entries);
         entries.remove(&self.index);
         if let Some(mut first) = entries.first_entry() {
             first.get_mut().turn = None;
@@ -130,35 +148,42 @@ impl PricedOrder {
         self.verdict.get().is_some()
     }
 
+    /// Ends the funding without a claim.
     pub fn set_verdict(&self, verdict: Verdict) {
-        self.verdict.get_or_init(|| verdict);
+        if self.verdict.set(verdict).is_ok() {
+            self.claims.remove_order(self.index);
+        }
     }
 
-    /// Keeps other funded orders from counting on this order's escrow while the order exists.
+    /// Ends the funding, and claims the order's escrow while the order exists.
     pub fn claim_escrow(self: &Arc<Self>, other_funds: Option<u128>) {
-        lock_mutex(&self.claims.orders).push(Arc::downgrade(self));
-        self.set_verdict(Verdict::Guarded(self.requirement.create_guard(other_funds)));
+        if self.verdict.set(Verdict::Guarded(self.requirement.create_guard(other_funds))).is_ok() {
+            self.claims.add_order(self);
+        }
     }
 }
 
-/// Coordinates the funded orders that spend one asset of one account.
+/// Keeps the funded orders that spend one asset of one account from taking each other's escrow.
 #[derive(Default)]
 pub(super) struct AssetClaims {
-    /// Held while orders are being funded. No claim is added without it.
-    pub turn: futures_util::lock::Mutex<()>,
-    /// The orders that have their escrow, and are not known to have executed.
-    orders: Mutex<Vec<Weak<PricedOrder>>>,
+    /// By index: the orders whose escrow is in their shard or on its way there, and that are not
+    /// known to have executed.
+    orders: Mutex<BTreeMap<u64, Weak<PricedOrder>>>,
 }
 
 impl AssetClaims {
     pub fn list_orders(&self) -> Vec<Arc<PricedOrder>> {
         let mut orders = lock_mutex(&self.orders);
-        orders.retain(|order| order.strong_count() > 0);
-        orders.iter().filter_map(Weak::upgrade).collect()
+        orders.retain(|_, order| order.strong_count() > 0);
+        orders.values().filter_map(Weak::upgrade).collect()
     }
 
-    pub fn replace_orders<'a>(&self, orders: impl Iterator<Item = &'a Arc<PricedOrder>>) {
-        *lock_mutex(&self.orders) = orders.map(Arc::downgrade).collect();
+    pub fn add_order(&self, order: &Arc<PricedOrder>) {
+        lock_mutex(&self.orders).insert(order.index, Arc::downgrade(order));
+    }
+
+    pub fn remove_order(&self, index: u64) {
+        lock_mutex(&self.orders).remove(&index);
     }
 }
 
@@ -169,12 +194,13 @@ mod tests {
     #[test]
     fn dropped_position_does_not_let_its_successor_pass_an_earlier_one() {
         let tables = FundingTables::default();
-        let [mut first, second, mut third] =
+        let [first, second, third] =
             [(); 3].map(|()| tables.reserve_position(AccountId(1), ShardId(1)));
+        let mut turn = third.watch_predecessors().unwrap();
         drop(second);
-        assert!(first.turn.try_recv().is_err());
-        assert_eq!(third.turn.try_recv(), Ok(None));
+        assert!(first.watch_predecessors().is_none());
+        assert_eq!(turn.try_recv(), Ok(None));
         drop(first);
-        assert!(third.turn.try_recv().is_err());
+        assert!(turn.try_recv().is_err());
     }
 }

@@ -1,14 +1,15 @@
 //! Computes the escrow that an order needs.
 
+use crate::client::{Verified, extract_result};
 use crate::{Account, ClientError, Pair};
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join_all};
 use qcx_protocol::event::{Action, Side};
 use qcx_protocol::funds::FundsGuard;
 use qcx_protocol::market_data::DepthLevel;
+use qcx_protocol::query::{Query, QueryResult};
 use qcx_protocol::stop::DetailedOrder;
-use qcx_protocol::{Amount, AssetId, ShardId};
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use qcx_protocol::{Amount, AssetId, PairId, Price, ShardId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 const MAX_PRICED_LEVELS: u32 = 1000;
@@ -29,11 +30,29 @@ struct MarketBuy {
     lot_count: u128,
     /// The fee and the margin.
     rate_ppm: u32,
+    /// On a sealed venue: all pairs of the shard, because a read of one book would name the order's.
+    sealed_pairs: Option<Vec<PairId>>,
+    /// On a sealed venue: the upper edge of the pair's dynamic band.
+    max_price: Option<Price>,
 }
 
 impl Requirement {
     pub fn get_amount(&self) -> u128 {
         *self.amount.get().expect("a batch is priced before its amounts are used")
+    }
+
+    /// Returns the amount, or an upper bound of it, if that needs no read of a book.
+    pub fn find_known_amount(&self) -> Option<u128> {
+        self.amount.get().copied().or_else(|| {
+            let buy = self.market_buy.as_ref()?;
+            let level = DepthLevel { price: buy.max_price?, lot_count: buy.lot_count };
+            Some(buy.compute_cost(&[level], 0))
+        })
+    }
+
+    /// Has no effect if the order has an amount.
+    pub fn set_amount(&self, amount: u128) {
+        self.amount.get_or_init(|| amount);
     }
 
     /// Whether less than the amount is of use, as it is to a market buy.
@@ -59,6 +78,18 @@ impl MarketBuy {
     }
 }
 
+/// Returns the pairs whose books `price_market_buys` reads.
+fn list_unpriced_pairs(requirements: &[&Requirement]) -> BTreeSet<PairId> {
+    let mut pairs = BTreeSet::new();
+    for Requirement { amount, market_buy, .. } in requirements {
+        if let (None, Some(buy)) = (amount.get(), market_buy) {
+            pairs.insert(buy.pair.pair);
+            pairs.extend(buy.sealed_pairs.iter().flatten());
+        }
+    }
+    pairs
+}
+
 fn add_rate(amount: u128, rate_ppm: u32) -> u128 {
     let (rate, million) = (u128::from(rate_ppm), 1_000_000);
     amount.saturating_add(amount / million * rate + amount % million * rate / million)
@@ -81,12 +112,13 @@ impl Account {
         action: &Action,
     ) -> Result<Option<Requirement>, ClientError> {
         let Some(operands) = action.get_trading_operands() else { return Ok(None) };
-        let listings = self.client.get_markets(shard).await?.value.listings;
-        let directory = self.client.get_directory();
-        let listing = listings.iter().find(|listing| listing.market.pair == operands.pair);
-        let Some((listing, pair)) = listing.zip(directory.get_pair(shard, operands.pair)) else {
+        let catalog = self.client.get_catalog(shard).await?.value;
+        let (listings, directory) = (&catalog.markets.listings, self.client.get_directory());
+        let index = listings.iter().position(|listing| listing.market.pair == operands.pair);
+        let Some((index, pair)) = index.zip(directory.get_pair(shard, operands.pair)) else {
             return Ok(None);
         };
+        let listing = &listings[index];
         let Pair { market, base_name, quote_name } = pair;
         let (maker_fee_ppm, taker_fee_ppm) =
             (listing.rules.maker_fee_ppm, listing.rules.taker_fee_ppm);
@@ -106,7 +138,16 @@ impl Account {
                 }
                 (Side::Buy, None, lot_count) => {
                     let rate_ppm = taker_fee_ppm + MARKET_BUY_MARGIN_PPM;
-                    market_buy = Some(MarketBuy { pair: pair.clone(), lot_count, rate_ppm });
+                    let is_sealed = self.client.get_status().await?.committee.is_sealing();
+                    let band = catalog.protections.get(index).and_then(|entry| entry.band);
+                    let pairs = listings.iter().map(|listing| listing.market.pair);
+                    market_buy = Some(MarketBuy {
+                        pair: pair.clone(),
+                        lot_count,
+                        rate_ppm,
+                        sealed_pairs: is_sealed.then(|| pairs.collect()),
+                        max_price: band.filter(|_| is_sealed).map(|band| band.max),
+                    });
                     (Side::Buy, None)
                 }
             },
@@ -120,41 +161,83 @@ impl Account {
         Ok(Some(Requirement { asset, asset_name, amount, market_buy }))
     }
 
-    /// An order never trades with its own account.
-    async fn read_foreign_asks(&self, pair: &Pair) -> Result<Vec<DepthLevel>, ClientError> {
-        let depth = self.client.get_depth(pair, MAX_PRICED_LEVELS);
-        let (depth, own_orders) = try_join(depth, self.list_detailed_orders(pair.shard)).await?;
-        let mut asks = depth.value.asks;
+    /// Reads the asks of `pairs` in `shard`, without the account's own, with which it never trades.
+    async fn read_foreign_asks(
+        &self,
+        shard: ShardId,
+        pairs: BTreeSet<PairId>,
+    ) -> Result<BTreeMap<PairId, Vec<DepthLevel>>, ClientError> {
+        let read_asks = |pair| async move {
+            let query = Query::Depth { pair, max_levels: MAX_PRICED_LEVELS };
+            let depth = extract_result!(self.client.read_state(shard, query).await?, Depth)?;
+            Ok((pair, depth.value.asks))
+        };
+        let books = try_join_all(pairs.into_iter().map(read_asks));
+        let (books, own_orders) = try_join(books, self.list_detailed_orders(shard)).await?;
+        let mut books = BTreeMap::from_iter(books);
         for DetailedOrder { order, stop_order } in own_orders.value {
-            if (order.pair, order.side) == (pair.pair, Side::Sell)
+            if order.side == Side::Sell
                 && stop_order.is_none_or(|stop| stop.take_profit_price.is_some())
+                && let Some(asks) = books.get_mut(&order.pair)
                 && let Ok(index) = asks.binary_search_by_key(&order.price, |level| level.price)
             {
                 let lot_count = &mut asks[index].lot_count;
                 *lot_count = lot_count.saturating_sub(order.open_quantity.0.into());
             }
         }
-        Ok(asks)
+        Ok(books)
     }
 
     /// Prices each market buy once, behind the earlier ones of its pair. `requirements` are in call
-    /// order, and include each order of the shard that may not have executed before this call.
+    /// order, and include each order of `shard` that may not have executed before this call.
     pub(super) async fn price_market_buys(
         &self,
+        shard: ShardId,
         requirements: Vec<&Requirement>,
     ) -> Result<(), ClientError> {
-        let (mut lot_counts, mut books) = (BTreeMap::new(), BTreeMap::new());
+        let pairs = list_unpriced_pairs(&requirements);
+        if pairs.is_empty() {
+            return Ok(());
+        }
+        let (books, mut lot_counts) =
+            (self.read_foreign_asks(shard, pairs).await?, BTreeMap::new());
         for Requirement { amount, market_buy, .. } in requirements {
             let Some(buy @ MarketBuy { pair, .. }) = market_buy else { continue };
             let earlier_lot_count = lot_counts.entry(pair.pair).or_insert(0);
-            if amount.get().is_none() {
-                if let Entry::Vacant(entry) = books.entry(pair.pair) {
-                    entry.insert(self.read_foreign_asks(pair).await?);
-                }
-                amount.get_or_init(|| buy.compute_cost(&books[&pair.pair], *earlier_lot_count));
-            }
+            amount.get_or_init(|| buy.compute_cost(&books[&pair.pair], *earlier_lot_count));
             *earlier_lot_count += buy.lot_count;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MarketDirectory;
+    use qcx_protocol::testing::create_test_genesis;
+
+    fn create_sealed_buy(pair: PairId, max_price: Option<Price>) -> Requirement {
+        let directory = MarketDirectory::from_genesis(&create_test_genesis(1, 1));
+        let mut listing = directory.find_pair("a0-usd").unwrap().clone();
+        listing.market.pair = pair;
+        let sealed_pairs = Some(vec![PairId(0), PairId(1)]);
+        let buy = MarketBuy { pair: listing, lot_count: 2, rate_ppm: 0, sealed_pairs, max_price };
+        let (asset_name, amount) = Default::default();
+        Requirement { asset: AssetId(0), asset_name, amount, market_buy: Some(buy) }
+    }
+
+    #[test]
+    fn reads_of_a_sealed_market_buy_do_not_depend_on_its_pair() {
+        let [first, second] =
+            [0, 1].map(|pair| list_unpriced_pairs(&[&create_sealed_buy(PairId(pair), None)]));
+        assert_eq!(first, second);
+    }
+
+    #[test]
+    fn band_prices_a_sealed_market_buy_without_a_read() {
+        assert_eq!(create_sealed_buy(PairId(0), None).find_known_amount(), None);
+        let buy = create_sealed_buy(PairId(0), Some(Price(110)));
+        assert_eq!(buy.find_known_amount(), Some(Amount::from_integer(220).0));
     }
 }

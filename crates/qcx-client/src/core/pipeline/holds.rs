@@ -25,14 +25,10 @@ pub enum HoldState {
     Cancelled,
 }
 
-/// Returns when `submission` stops waiting for a held event whose authorizer is `holder`. It keeps
-/// half of its time for sending. Only an order behind a funded order waits that long to trade.
-fn compute_hold_deadline(submission: &Submission, holder: Authorizer) -> Timestamp {
-    let (action, queued_at) = (&submission.event.action, submission.queued_at);
-    let delay = (submission.send_deadline - queued_at) / 2;
-    let is_urgent = action.authorizer() == Authorizer::Account
-        && (holder != Authorizer::Account || action.is_cancellation());
-    queued_at + if is_urgent { delay.min(MAX_TRADING_DELAY) } else { delay }
+/// Returns when `submission` stops waiting for a held event. It keeps half of its time for sending.
+fn compute_hold_deadline(submission: &Submission, is_urgent: bool) -> Timestamp {
+    let delay = (submission.send_deadline - submission.queued_at) / 2;
+    submission.queued_at + if is_urgent { delay.min(MAX_TRADING_DELAY) } else { delay }
 }
 
 /// Makes each event of a guarded request depend on the previous one.
@@ -88,11 +84,40 @@ impl Pipeline {
         self.chained_queue.iter().next().is_some_and(|submission| submission.is_held)
     }
 
-    /// Returns the last queued event that could be sent and whose hold deadline has passed.
+    fn iter_waiting(&self, now: Timestamp) -> impl Iterator<Item = &Submission> {
+        self.chained_queue.iter().filter(move |item| !item.is_held && now < item.send_deadline)
+    }
+
+    /// Returns the last queued event that could be sent and whose hold deadline has passed. Behind a
+    /// funded order, only a cancellation that can concern a resting order is urgent.
     pub fn find_last_delayed_id(&self, now: Timestamp, holder: Authorizer) -> Option<SubmissionId> {
-        let queued =
-            self.chained_queue.iter().filter(|item| !item.is_held && now < item.send_deadline);
-        queued.filter(|item| compute_hold_deadline(item, holder) <= now).map(|item| item.id).max()
+        let get_target = |item: &Submission| item.event.action.get_operands()?.target;
+        let queued = self.chained_queue.iter().filter(|item| get_target(item).is_none());
+        let unsent_numbers = foldhash::HashSet::from_iter(queued.map(|item| item.event.number));
+        let is_urgent = |item: &Submission| {
+            let concerns_book = item.event.action.is_cancellation()
+                && get_target(item).is_none_or(|target| !unsent_numbers.contains(&target));
+            item.event.action.authorizer() == Authorizer::Account
+                && (holder != Authorizer::Account || concerns_book)
+        };
+        let is_delayed = |item: &&Submission| compute_hold_deadline(item, is_urgent(item)) <= now;
+        self.iter_waiting(now).filter(is_delayed).map(|item| item.id).max()
+    }
+
+    /// Cancels each held order whose own cancellation has waited for `MAX_TRADING_DELAY`.
+    pub fn cancel_targeted_holds(&mut self, now: Timestamp) {
+        let delayed = self.iter_waiting(now).filter(|it| compute_hold_deadline(it, true) <= now);
+        let cancellation_ids =
+            foldhash::HashMap::from_iter(delayed.filter_map(|item| match item.event.action {
+                Action::Cancel { target, .. } => Some((target, item.id)),
+                _ => None,
+            }));
+        let targets = self.chained_queue.iter().filter(|item| {
+            item.is_held && cancellation_ids.get(&item.event.number).is_some_and(|&id| item.id < id)
+        });
+        for id in Vec::from_iter(targets.map(|item| item.id)) {
+            self.set_hold_state(now, id, HoldState::Cancelled);
+        }
     }
 
     pub fn cancel_holds_before(&mut self, now: Timestamp, end_id: SubmissionId) {

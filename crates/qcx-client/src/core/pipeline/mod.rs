@@ -6,6 +6,7 @@ mod holds;
 mod overtaking;
 mod queue;
 mod retries;
+mod stops;
 mod streams;
 mod table;
 mod window;
@@ -54,7 +55,8 @@ pub(super) struct Submission {
     pub is_streamed: bool,
     /// Set by `Pipeline::push` for a chained event.
     pub queued_at: Timestamp,
-    /// Set by `expire_submissions`. Its request can then outlive its deadline.
+    /// Set by `expire_submissions` and `stop_submissions`. No further request carries it, and an
+    /// earlier one can outlive its deadline.
     pub was_expired_early: bool,
     pub approved: Option<Arc<ApprovedEvents>>,
 }
@@ -282,6 +284,9 @@ impl Pipeline {
             self.has_deadline_inversion |= submission.get_deadline() < self.max_chained_deadline;
             self.max_chained_deadline = self.max_chained_deadline.max(submission.get_deadline());
             submission.queued_at = now;
+            if self.is_held() && overtaking::can_pass_hold(&submission) {
+                self.next_scan_at = Timestamp::ZERO;
+            }
             self.chained_queue.push(submission);
         } else {
             self.unchained_queue.push(submission);

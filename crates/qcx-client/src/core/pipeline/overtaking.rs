@@ -1,5 +1,5 @@
 //! Lets a cancellation pass the events of the other authorizer, and the refused or delayed events
-//! that do not concern its target.
+//! that do not concern its target. Whatever lowers risk also passes a held event that it does not concern.
 
 use super::*;
 use std::collections::BTreeSet;
@@ -21,8 +21,10 @@ impl Overtaking {
     }
 
     pub fn record_removal(&mut self, submission: &Submission) {
+        if !submission.options.is_chained {
+            self.pending_ids.remove(&submission.id);
+        }
         let Some(counts) = &mut self.reference_counts else { return };
-        self.pending_ids.remove(&submission.id);
         for number in iter_referenced_numbers(submission) {
             match counts.entry(number) {
                 Entry::Occupied(mut entry) if *entry.get() > 1 => *entry.get_mut() -= 1,
@@ -43,7 +45,60 @@ fn iter_referenced_numbers(submission: &Submission) -> impl Iterator<Item = Orde
     target.into_iter().chain([submission.event.number])
 }
 
+/// What an event changes. Two events with a common subject keep their order.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Subject {
+    Order(OrderNumber),
+    Pair(PairId),
+    Switch,
+}
+
+/// Returns the subjects with which `submission` is ordered, and the pair whose orders it can change.
+fn list_subjects(submission: &Submission) -> (Vec<Subject>, Option<Subject>) {
+    let mut subjects = Vec::from_iter(iter_referenced_numbers(submission).map(Subject::Order));
+    match submission.event.action {
+        Action::SetDeadManSwitch { .. } => subjects.push(Subject::Switch),
+        Action::CancelAll { pair } => subjects.push(Subject::Pair(pair)),
+        _ => {}
+    }
+    (subjects, submission.event.action.get_operands().map(|operands| Subject::Pair(operands.pair)))
+}
+
+pub(super) fn can_pass_hold(submission: &Submission) -> bool {
+    use Action::{Cancel, CancelAll, Reduce, SetDeadManSwitch};
+    submission.options.can_overtake
+        && !submission.is_held
+        && matches!(
+            submission.event.action,
+            Cancel { .. } | CancelAll { .. } | Reduce { .. } | SetDeadManSwitch { .. }
+        )
+}
+
 impl Pipeline {
+    /// Takes the events out of the chain that wait for a held one, and share no subject with any
+    /// earlier event.
+    pub fn release_independent_events(&mut self) {
+        if !self.chained_queue.iter().any(can_pass_hold) {
+            return;
+        }
+        let mut earlier_subjects = foldhash::HashSet::default();
+        let mut add_subjects = |submission: &Submission| {
+            let (subjects, pair) = list_subjects(submission);
+            let is_independent = subjects.iter().all(|subject| !earlier_subjects.contains(subject));
+            earlier_subjects.extend(subjects.into_iter().chain(pair));
+            is_independent
+        };
+        for submission in self.requests.iter_submissions().chain(self.unchained_queue.iter()) {
+            add_subjects(submission);
+        }
+        let released = self.chained_queue.take_matches(|it| add_subjects(it) && can_pass_hold(it));
+        for mut submission in released {
+            (submission.options.is_chained, submission.is_streamed) = (false, false);
+            self.overtaking.pending_ids.insert(submission.id);
+            self.unchained_queue.push(submission);
+        }
+    }
+
     /// Whether a new chained event would wait because of a refusal.
     pub fn is_chain_refused(&self) -> bool {
         self.find_blocking_request().is_some_and(|request| request.last_refusal.is_some())

@@ -85,24 +85,26 @@ impl SubmissionQueue {
 
     pub fn take_overdue(&mut self, now: Timestamp) -> VecDeque<Submission> {
         if self.has_unsorted_deadlines {
-            return extract_overdue(&mut self.submissions, now);
+            let is_overdue = |submission: &Submission| submission.get_deadline() <= now;
+            let has_overdue = self.iter().any(is_overdue);
+            return if has_overdue { self.take_matches(is_overdue) } else { VecDeque::new() };
         }
         let count = self.iter().take_while(|submission| submission.get_deadline() <= now).count();
         self.submissions.drain(..count).collect()
+    }
+
+    /// Calls `is_match` once for each submission, in order.
+    pub fn take_matches(
+        &mut self,
+        is_match: impl FnMut(&Submission) -> bool,
+    ) -> VecDeque<Submission> {
+        let (matches, remaining) = self.submissions.drain(..).partition(is_match);
+        self.submissions = remaining;
+        matches
     }
 
     pub fn find_next_deadline(&self) -> Option<Timestamp> {
         let count = if self.has_unsorted_deadlines { usize::MAX } else { 1 };
         self.iter().take(count).map(Submission::get_deadline).min()
     }
-}
-
-fn extract_overdue(submissions: &mut VecDeque<Submission>, now: Timestamp) -> VecDeque<Submission> {
-    let is_overdue = |submission: &Submission| submission.get_deadline() <= now;
-    if !submissions.iter().any(is_overdue) {
-        return VecDeque::new();
-    }
-    let (overdue, remaining) = submissions.drain(..).partition(is_overdue);
-    *submissions = remaining;
-    overdue
 }

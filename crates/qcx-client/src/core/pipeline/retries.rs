@@ -229,6 +229,7 @@ impl Pipeline {
         while let (request, Some((next_serial, next))) =
             (&self.requests[serial], { self.requests.range(serial + 1..).next() })
             && next.state == request.state
+            && !(request.has_stopped_submission() || next.has_stopped_submission())
             && (next.state == RequestState::Throttled || !next.needs_budget())
             && next.submissions[0].can_share_request(&request.submissions[0])
             && request.submissions.len() + next.submissions.len() <= max_event_count
@@ -250,6 +251,9 @@ impl Pipeline {
         serial: RequestSerial,
         digests: &mut DigestIndex,
     ) {
+        if self.requests[serial].has_stopped_submission() {
+            return;
+        }
         let after = self.find_predecessor(&self.requests[serial].submissions[0], serial);
         let is_chained = self.requests[serial].get_options().is_chained;
         let predecessor = self.find_chained_key(serial).filter(|_| is_chained);
