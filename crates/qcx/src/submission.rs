@@ -369,7 +369,7 @@ impl Submission {
         }
     }
 
-    fn convert_error(&self, error: &ClientError) -> Failure {
+    pub fn convert_error(&self, error: &ClientError) -> Failure {
         use SubmissionFailure::{Expired, NotSent, Unknown};
         let kind = match error {
             ClientError::Submission { failure: Unknown { last_refusal }, .. } => {

@@ -1,7 +1,7 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
 use crate::failure::{Failure, FailureKind};
-use crate::report::Report;
+use crate::report::{Report, print_notice};
 use crate::session::Session;
 use anyhow::Result;
 use qcx_client::{Account, ClientError, Wait};
@@ -42,7 +42,11 @@ pub fn run(context: &Context, Arguments { shard, account }: Arguments) -> Result
     let account = account.open_account(session)?;
     let totals = match account.get_total_balances().wait() {
         Ok(totals) if !totals.is_empty() => totals,
-        Ok(_) | Err(ClientError::Query(QueryError::Unauthorized)) => return Ok(report),
+        Ok(_) => return Ok(report),
+        Err(ClientError::Query(QueryError::Unauthorized)) => {
+            print_notice("The key may not read all of the account's shards, so some are omitted");
+            return Ok(report);
+        }
         Err(error) => return Err(Failure::new(FailureKind::Unavailable, error).into()),
     };
     let rows = totals.iter().map(|total| json!(total)).collect();

@@ -1,0 +1,11 @@
+# A repeated `api-key add --id` restored a revoked key
+
+**Found** by a model-run test of keys. The repetition printed "The ID has executed before", and the revoked key then withdrew 500 USD in a shard that the account had entered since. A model-run record also found that an interrupted `api-key revoke` printed no ID, and that its repetition failed with "is not an API key".
+
+**Cause.** The command was a `SetKey` under the ID in every shard that the account had at that time, plus a `GrantKey` under a new number in each run. Without `--id`, each shard's event had its own ID.
+
+**Fix.** `add` is one `GrantKey` under the ID. The other shards follow by entries, which copy the current keys. A command has one ID in all shards, and prints it when it is pending. The per-shard path remains for revocations, for rules before version 5 and for an account that shard 0 lacks. There, a repetition reaches no further shard if the key has changed in a shard that has executed the ID. A repeated revocation can still remove a key that was later added only to a shard that had lacked it.
+
+**Cost.** `add` needs shard 0, and makes two entries in each shard: the first entry after a separate owner replacement installs no grant.
+
+**Test.** `repeated_change_reaches_no_shard_that_was_entered_since`, and the seeded `key_has_the_scopes_of_its_last_command_whatever_is_repeated`.
