@@ -239,6 +239,13 @@ def test_trading_fee_follows_the_rules(cluster, gateway):
     assert select_fields(seller.fetch_trading_fee("BTC/USD"), "maker taker") == [-0.0005, 0.002]
 
 
+def test_trading_fee_has_the_tier_before_the_first_order_in_a_shard(cluster, gateway):
+    cluster.run_command("admin set-rules SOL-USD --maker-fee-ppm 1000 --taker-fee-ppm 2000")
+    cluster.run_command("admin set-fee-tier -a 2 --maker-fee-ppm 0 --taker-fee-ppm 500")
+    buyer = ccxt.qcx(gateway.create_config(2))
+    assert select_fields(buyer.fetch_trading_fee("SOL/USD"), "maker taker") == [0, 0.0005]
+
+
 def test_history_ranges_include_both_ends(gateway):
     seller, buyer = (ccxt.qcx(gateway.create_config(account_id)) for account_id in (1, 2))
     ask = seller.create_limit_sell_order("BTC/USD", 1, 100)

@@ -236,8 +236,12 @@ class RestMethods(Funding, OrderFields, Parsers):
         fields = {"pair": self._get_pair(symbol)}
         listing = yield from self._read_listing(fields["pair"])
         response = yield self._send_request("GET", ["account"], fields, params)
+        if not response["shards"]:
+            # A shard shows no tier before the account enters it, but by default a tier covers all.
+            response = yield self._send_request("GET", ["account"], params)
+        tiers = [shard["fee_tier"] for shard in response["shards"]]
         maker, taker = listing["maker_fee_ppm"], listing["taker_fee_ppm"]
-        if tier := next((shard["fee_tier"] for shard in response["shards"]), None):
+        if tiers and (tier := tiers[0]) and all(other == tier for other in tiers):
             # A rebate never exceeds the taker's fee.
             maker = min(maker, tier["maker_fee_ppm"]) - min(taker, tier["maker_rebate_ppm"])
             taker = min(taker, tier["taker_fee_ppm"])
