@@ -39,9 +39,9 @@ Heartbeats carry the wall clock beside the log clock, because a log clock that h
 
 | known clocks | initial log clock |
 | --- | --- |
-| Two peers are at most 5 s behind its wall clock. | the wall clock |
+| Two peers' wall clocks are at most 5 s behind its own, or two peers' clocks are not behind it. | the wall clock |
 | All four | the third highest |
-| Three, for 500 ms, of which the lower two are within 2 minutes | the median |
+| Three, for 500 ms, of which the lower two are within 2 minutes; the median is at most a peer's log clock, or 2 minutes above the lowest wall clock | the median |
 
 **Safety.** No rule for votes, locks or commits changes; one more condition delays the first vote.
 

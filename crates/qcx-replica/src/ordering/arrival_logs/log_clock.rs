@@ -155,18 +155,25 @@ impl LogClock {
         wall_offsets: Offsets,
         now: Timestamp,
     ) -> Option<ClockOffset> {
-        // A running peer's log clock has been confirmed, whatever its wall clock says by now.
+        if let Some(wall_offset) = self.confirm_wall_offset(wall_offsets) {
+            return Some(wall_offset);
+        }
+        // A running peer's log clock has been confirmed, whatever its wall clock says by now. It may
+        // already have a lead, so no further one is measured from it.
         let offsets: Offsets =
             std::array::from_fn(|index| self.log_offsets[index].or(wall_offsets[index]));
         let (second, third) = (select_by_rank(offsets, 2)?, select_by_rank(offsets, QUORUM)?);
-        if let Some(wall_offset) = self.confirm_wall_offset(offsets) {
-            return Some(wall_offset);
+        if self.get_wall_offset() <= third {
+            return Some(self.get_wall_offset());
         }
         if offsets.iter().all(Option::is_some) {
             return Some(third);
         }
+        let is_near_median = |offset: ClockOffset| second - offset <= MAX_MEDIAN_LEAD.into();
+        let is_lead_bounded = Some(second) <= select_by_rank(self.log_offsets, 1)
+            || select_by_rank(wall_offsets, QUORUM).is_some_and(is_near_median);
         let is_overdue = now >= *self.unconfirmed_since.get_or_insert(now) + THIRD_PEER_TIMEOUT;
-        (is_overdue && second - third <= MAX_MEDIAN_LEAD.into()).then_some(second)
+        (is_overdue && is_near_median(third) && is_lead_bounded).then_some(second)
     }
 
     /// After a restart with an earlier wall clock, new timestamps must exceed the sequenced ones.
@@ -215,7 +222,15 @@ mod tests {
 
     /// Returns the offset after `reports`, each a peer's index, log clock and wall clock.
     fn synchronize_clock(reports: &[(usize, Option<Timestamp>, Timestamp)]) -> Option<ClockOffset> {
+        synchronize_wrong_clock(Duration::ZERO, reports)
+    }
+
+    fn synchronize_wrong_clock(
+        lead: Duration,
+        reports: &[(usize, Option<Timestamp>, Timestamp)],
+    ) -> Option<ClockOffset> {
         let mut clock = LogClock::new(OperatorId::ALL[0]);
+        clock.record_wall_clock(OperatorId::ALL[0], lead.into(), START_TIME);
         for elapsed in [Duration::ZERO, SECOND] {
             for &(index, log_clock, time) in reports {
                 let is_log_clock_synchronized = log_clock.is_some();
@@ -241,6 +256,30 @@ mod tests {
                     let offset = synchronize_clock(&reports[..2]);
                     assert!(offset.is_none_or(|offset| offset == ClockOffset::ZERO), "{reports:?}");
                 }
+            }
+        }
+    }
+
+    /// This replica's wall clock and that of peer 0 are wrong. The running peers' log clocks have any
+    /// lead from earlier starts, and peer 0 runs or starts too.
+    #[test]
+    fn start_with_two_wrong_wall_clocks_adds_no_lead_to_the_log_clocks() {
+        let leads = [0, 1, 4, 5, 8, 12, 100, 120, 124, 200, 240, 86_400].map(|it| it * SECOND);
+        let pairs = leads.into_iter().flat_map(|first| leads.map(|second| (first, second)));
+        for ((own_lead, peer_lead), log_lead) in pairs.flat_map(|it| leads.map(|lead| (it, lead))) {
+            let log_clock = Some(START_TIME + log_lead);
+            for peer_log_clock in [log_clock, None] {
+                let [first, second] = [1, 2].map(|index| (index, log_clock, START_TIME));
+                let reports = [(0, peer_log_clock, START_TIME + peer_lead), first, second];
+                let offset = synchronize_wrong_clock(own_lead, &reports).unwrap();
+                assert!(
+                    offset <= log_lead.max(MAX_CONFIRMED_LEAD).into(),
+                    "{own_lead:?} {reports:?}"
+                );
+                let offset = synchronize_wrong_clock(own_lead, &reports[..2]);
+                assert!(offset.is_some() || peer_log_clock.is_none(), "{own_lead:?} {reports:?}");
+                let limit = log_lead.max(MAX_MEDIAN_LEAD).into();
+                assert!(offset <= Some(limit), "{own_lead:?} {reports:?}");
             }
         }
     }

@@ -1,0 +1,14 @@
+# Two drifting clocks moved consensus time without a bound
+
+**Found** by a model-run test of the nodes. Two wall clocks gained 4 s between ordinary restarts. After five restarts consensus time was 20 s ahead for good, and an order that expired in 15 s was rejected as expired.
+
+**Cause.** A starting replica confirmed its wall clock against its peers' *log* clocks. Those may already be 5 s ahead, and it allowed 5 s more. The rule for three clocks had the same fault with its 2 minutes.
+
+**Fix.** A lead is measured only from wall clocks. A starting replica still adopts its peers' log clocks, and adds nothing to them; [the rules](../wall-clock.md#two-peers-must-confirm-a-clock) are updated.
+
+**Safety.** With two wrong clocks, the third highest wall clock is at most a right one, so a confirmed clock is at most 5 s ahead. Every other initial value is at most a peer's log clock or a right wall clock, except for the median of three,
+which is at most 2 minutes above the lowest wall clock. By induction over the starts, no log clock exceeds these bounds. A replica with a right clock and two honest peers is still confirmed by their wall clocks.
+
+**Cost.** A node whose wall clock two peers do not confirm, and that reaches only those two, waits 500 ms for the third. Their log clocks used to confirm it at once.
+
+**Test.** `start_with_two_wrong_wall_clocks_adds_no_lead_to_the_log_clocks` tries every combination of twelve leads for the two wall clocks and the log clocks, with three and with four nodes.
