@@ -2,12 +2,14 @@
 
 use crate::{Block, BlockId, QuorumCertificate};
 use qcx_protocol::SignedRequest;
-use qcx_sequencer::Cut;
+use qcx_sequencer::{Cut, Preview, RequestKey, Sequencer};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// Bounds what a lagging replica buffers beyond a gap. Catch-up fetches evicted blocks again.
 const MAX_ORPHAN_COUNT: usize = 512;
+/// A preview searches the tombstones of each ancestor, so a longer path would take quadratic time.
+const MAX_PREVIEW_BLOCK_COUNT: usize = 32;
 
 #[derive(Debug)]
 pub struct StoredBlock {
@@ -18,6 +20,18 @@ pub struct StoredBlock {
     pub wal_sequence: Option<u64>,
     /// Known once the block has been connected to the root.
     cut: Option<Cut>,
+    /// It depends only on the block's chain, so it stays valid whatever commits meanwhile.
+    preview: OnceLock<Preview>,
+}
+
+impl StoredBlock {
+    /// Like `Block::apply_to_sequencer`, but repeats no merge of `BlockTree::preview_block`.
+    pub fn apply_to_sequencer(&mut self, sequencer: &mut Sequencer) -> Vec<RequestKey> {
+        match self.preview.take() {
+            Some(preview) => sequencer.adopt_preview(preview),
+            None => self.block.apply_to_sequencer(sequencer),
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -44,8 +58,8 @@ impl BlockTree {
     }
 
     pub fn insert_block(&mut self, id: BlockId, block: Arc<Block>) -> &mut StoredBlock {
-        let stored =
-            StoredBlock { block, attached_requests: Vec::new(), wal_sequence: None, cut: None };
+        let (attached_requests, wal_sequence, cut, preview) = Default::default();
+        let stored = StoredBlock { block, attached_requests, wal_sequence, cut, preview };
         self.blocks.entry(id).or_insert(stored)
     }
 
@@ -74,6 +88,19 @@ impl BlockTree {
         }
         path.reverse();
         (id == self.root).then_some(path)
+    }
+
+    /// Merges the blocks up to `id` without committing them, and each only once. `sequencer` is the
+    /// state after the root. Returns `None` unless `id` is a near descendant of the root.
+    pub fn preview_block(&self, sequencer: &Sequencer, id: BlockId) -> Option<&Preview> {
+        let path = self.find_path(id).filter(|path| path.len() <= MAX_PREVIEW_BLOCK_COUNT)?;
+        let mut previews = Vec::new();
+        for id in path {
+            let StoredBlock { block, preview, .. } = self.blocks.get(&id)?;
+            let preview = preview.get_or_init(|| block.create_preview(sequencer, &previews));
+            previews.push(preview);
+        }
+        previews.pop()
     }
 
     /// The QCs of the blocks that connect to the root, in view order.

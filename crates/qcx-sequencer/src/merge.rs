@@ -11,22 +11,20 @@
 //! `links` raises the timestamps of a sealed request to the fair time of its predecessor.
 
 mod links;
+mod pending;
 mod preview;
 
 pub use links::{MAX_PREDECESSOR_WAIT, PendingLinks};
 pub use preview::Preview;
 
 use crate::tombstones::Tombstones;
-use crate::{ArrivalMap, Cursor, Entry, RequestKey, Segment};
+use crate::{RequestKey, Segment};
+use pending::{Bucket, PendingRequests, compute_end};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use std::collections::BTreeMap;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 type PerOperator = [Timestamp; OPERATOR_COUNT];
-/// Its order differs after a restore, so no result may depend on that.
-type PendingRequests = ArrivalMap<RequestKey, PerOperator>;
 
 /// Marks a log that does not hold the request. Logged times are capped below it.
 const ABSENT: Timestamp = Timestamp::MAX;
@@ -35,7 +33,8 @@ const MIN_AWAITED_DECREASE: Duration = Duration::from_millis(1);
 /// A log that is further below the horizon is absent, not omitted.
 const MAX_AWAITED_LAG: Duration = Duration::from_millis(250);
 
-/// Replicated state: equal committed logs give an equal order and an equal encoding.
+/// Replicated state: equal committed logs give an equal order and an equal encoding. The encoding omits
+/// the links, which a checkpoint has after the fields of release 0.3.0; see `copy_links`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sequencer {
     watermarks: PerOperator,
@@ -47,25 +46,8 @@ pub struct Sequencer {
     #[serde(skip)]
     max_awaited_time: Timestamp,
     next_deadline: Option<Timestamp>,
-    #[serde(serialize_with = "serialize_pending", deserialize_with = "deserialize_pending")]
     pending: PendingRequests,
     tombstones: Tombstones,
-    /// A checkpoint has them after the fields of release 0.3.0.
-    #[serde(skip)]
-    pub links: PendingLinks,
-}
-
-fn deserialize_pending<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<PendingRequests, D::Error> {
-    BTreeMap::deserialize(deserializer).map(PendingRequests::from_iter)
-}
-
-fn serialize_pending<S: Serializer>(
-    pending: &PendingRequests,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    pending.iter().collect::<BTreeMap<_, _>>().serialize(serializer)
 }
 
 /// Of four values, the second smallest is also the third largest.
@@ -116,48 +98,82 @@ impl Sequencer {
 
     /// Whether a committed log holds the request and it is not settled.
     pub fn is_pending(&self, key: &RequestKey) -> bool {
-        self.pending.get(key).is_some()
+        self.pending.get_times(key).is_some()
     }
 
-    /// The requests that two committed logs hold, and whose fair time is above the horizon.
-    pub fn iter_scheduled_keys(&self) -> impl Iterator<Item = RequestKey> {
-        self.iter_due_keys(LATEST)
+    /// Lists the requests that two committed logs hold and whose fair time is above the horizon, from
+    /// about `min_expiry` on. Once it has examined `max_count` requests, it also returns the `min_expiry`
+    /// with which to continue.
+    pub fn list_scheduled_keys(
+        &self,
+        min_expiry: Timestamp,
+        max_count: usize,
+    ) -> (Vec<RequestKey>, Option<Timestamp>) {
+        let (mut keys, mut examined_count) = (Vec::new(), 0);
+        for Bucket { times, .. } in self.pending.iter_buckets_from(min_expiry) {
+            if examined_count >= max_count {
+                return (keys, times.iter().map(|(key, _)| key.expires_at).min());
+            }
+            examined_count += times.len();
+            let scheduled =
+                times.iter().filter(|(_, times)| select_second_smallest(**times) != ABSENT);
+            keys.extend(scheduled.map(|(&key, _)| key));
+        }
+        (keys, None)
     }
 
     /// The requests that a horizon of `time` would sequence, whether or not their predecessors arrive.
+    /// The latest expiries come first.
     pub fn iter_due_keys(&self, time: Timestamp) -> impl Iterator<Item = RequestKey> {
-        let pending = self.pending.iter();
-        pending
-            .filter(move |(key, times)| self.links.compute_latest_time(key, **times) <= time)
-            .map(|(&key, _)| key)
+        self.pending.iter_due_buckets(time).rev().flat_map(move |bucket| {
+            let due =
+                bucket.times.iter().filter(move |&request| self.is_due_in(bucket, request, time));
+            due.map(|(&key, _)| key)
+        })
     }
 
     /// Whether `iter_due_keys` has `key`.
     pub fn is_due(&self, key: &RequestKey, time: Timestamp) -> bool {
-        let times = self.pending.get(key);
-        times.is_some_and(|&times| self.links.compute_latest_time(key, times) <= time)
+        self.pending.get_bucket(key).is_some_and(|bucket| {
+            bucket.times.get(key).is_some_and(|times| self.is_due_in(bucket, (key, times), time))
+        })
+    }
+
+    fn is_due_in(
+        &self,
+        bucket: &Bucket,
+        request: (&RequestKey, &PerOperator),
+        time: Timestamp,
+    ) -> bool {
+        select_second_smallest(*request.1) <= time
+            && self.compute_raised_time(bucket, request, |_| Timestamp::MAX) <= time
     }
 
     fn get_complete_until(&self) -> Timestamp {
         select_second_smallest(self.watermarks)
     }
 
-    /// The latest horizon at which the slowest log cannot yet correct an overtake.
+    /// The latest horizon, up to `get_complete_until`, at which the slowest log cannot yet correct an overtake.
     fn compute_horizon_limit(&self) -> Timestamp {
         let (watermark, slowest_index) =
             self.watermarks.into_iter().zip(0..).fold((ABSENT, 0), Ord::min);
-        if watermark + MIN_AWAITED_DECREASE >= self.get_complete_until()
-            || watermark + MAX_AWAITED_LAG < self.horizon
-        {
-            return Timestamp::MAX;
+        let mut limit = self.get_complete_until();
+        if watermark + MAX_AWAITED_LAG < self.horizon {
+            return limit;
         }
-        let incomplete = self.pending.iter().filter(|(_, times)| times[slowest_index] == ABSENT);
-        let limits = incomplete.filter_map(|(_, &times)| {
-            let min_fair_time = times.into_iter().fold(ABSENT, Ord::min).max(watermark);
-            Some(min_fair_time + MIN_AWAITED_DECREASE)
-                .filter(|&limit| limit < select_second_smallest(times))
-        });
-        limits.fold(Timestamp::MAX, Ord::min)
+        let compute_limit =
+            |first_time: Timestamp| first_time.max(watermark) + MIN_AWAITED_DECREASE;
+        for Bucket { times, summary, .. } in self.pending.iter_buckets() {
+            if compute_limit(summary.min_incomplete_times[slowest_index]) < limit {
+                let incomplete = times.iter().filter(|(_, times)| times[slowest_index] == ABSENT);
+                let limits = incomplete.filter_map(|(_, &times)| {
+                    Some(compute_limit(times.into_iter().fold(ABSENT, Ord::min)))
+                        .filter(|&limit| limit < select_second_smallest(times))
+                });
+                limit = limits.fold(limit, Ord::min);
+            }
+        }
+        limit
     }
 
     /// Applies one segment of a committed block. A log's first timestamp for a request wins.
@@ -173,25 +189,11 @@ impl Sequencer {
         other_tombstones: &[&Tombstones],
     ) {
         self.previous_complete_until.get_or_insert(self.get_complete_until());
-        let (cursor, mut new_entries) = (&mut Cursor::default(), Vec::new());
-        let record_time = |timestamps: &mut PerOperator, entry: &Entry| {
-            if timestamps[author.index()] == ABSENT {
-                timestamps[author.index()] = entry.timestamp.min(LATEST);
-            }
-        };
-        for entry in segment.entries() {
-            match self.pending.get_next_mut(&entry.key, cursor) {
-                Some(timestamps) => record_time(timestamps, entry),
-                None => new_entries.push(entry),
-            }
-        }
+        let mut new_entries = self.pending.update_entries(author, segment.entries());
         let largest_tombstones = other_tombstones.first().copied().unwrap_or(&self.tombstones);
         largest_tombstones.prefetch_keys(new_entries.iter().map(|entry| entry.key));
-        for entry in new_entries {
-            if !self.is_settled_with(&entry.key, other_tombstones) {
-                record_time(self.pending.get_or_insert_with(entry.key, || [ABSENT; _]), entry);
-            }
-        }
+        new_entries.retain(|entry| !self.is_settled_with(&entry.key, other_tombstones));
+        self.pending.insert_entries(author, &new_entries);
         self.apply_links(author, segment, other_tombstones);
         // A watermark may decrease, so that a seat recovers from a Byzantine replica's far-future value.
         self.watermarks[author.index()] = segment.watermark().min(LATEST);
@@ -199,7 +201,7 @@ impl Sequencer {
 
     /// Forgets the timestamps of the unsequenced requests. Logs can hold those requests again.
     pub fn discard_pending_requests(&mut self) {
-        (self.pending, self.links) = Default::default();
+        self.pending = PendingRequests::default();
     }
 
     /// Ends a block: advances the horizon and returns the sequenced requests in execution order.
@@ -213,13 +215,10 @@ impl Sequencer {
         let floor = self.previous_complete_until.take().unwrap_or(Timestamp::MAX).max(self.horizon);
         // After the clocks step back, the logs are incomplete between this time and the horizon.
         let complete_until = self.get_complete_until().min(self.compute_horizon_limit().max(floor));
-        let horizon = self.horizon.max(complete_until);
-        self.horizon = horizon;
+        let delayed_times = self.compute_delayed_times(complete_until);
+        self.horizon = self.horizon.max(complete_until);
         let mut sequenced = Vec::new();
-        let mut next_deadline = Timestamp::MAX;
-        let mut max_awaited_time = Timestamp::ZERO;
-        let delayed_times = self.links.resolve(&self.pending, complete_until, horizon);
-        self.pending.retain(|key, timestamps| {
+        self.pending.remove_settled_requests(complete_until, self.horizon, |key, timestamps| {
             let logged_time = select_second_smallest(*timestamps);
             let delayed_time = delayed_times.get(key).copied();
             let fair_time = delayed_time.unwrap_or(logged_time);
@@ -227,22 +226,34 @@ impl Sequencer {
                 // The successors of a late predecessor share its fair time, and follow it as they arrived.
                 let rank = delayed_time.map_or(Timestamp::ZERO, |_| logged_time);
                 sequenced.push((fair_time, rank, *key));
-                return false;
             }
-            let is_live = key.expires_at >= horizon;
-            if is_live {
-                let expiry = Timestamp(key.expires_at.0.saturating_add(1));
-                next_deadline = next_deadline.min(fair_time).min(expiry);
-                if timestamps.iter().filter(|&&timestamp| timestamp == ABSENT).count() <= 1 {
-                    // With `fair_time`, a client could advance the clocks by withholding a predecessor.
-                    max_awaited_time = max_awaited_time.max(logged_time.min(expiry));
-                }
-            }
-            is_live
+            fair_time <= complete_until
         });
-        self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
-        self.max_awaited_time = max_awaited_time;
+        self.next_deadline = (!self.pending.is_empty()).then(|| self.compute_next_deadline());
+        let awaited_times =
+            self.pending.iter_buckets().map(|bucket| bucket.summary.max_awaited_time);
+        self.max_awaited_time = awaited_times.max().unwrap_or_default();
         sequenced.sort_unstable();
         sequenced.iter().map(|&(.., key)| key).collect()
+    }
+
+    /// The smallest fair time depends on no other one, so it suffices to let each predecessor expire.
+    fn compute_next_deadline(&self) -> Timestamp {
+        let expiries = self.pending.iter_buckets().map(|bucket| bucket.summary.min_expiry);
+        let mut deadline = compute_end(expiries.fold(Timestamp::MAX, Ord::min));
+        for bucket in self.pending.iter_buckets() {
+            if bucket.links.is_empty() {
+                deadline = deadline.min(bucket.summary.min_logged_time);
+            } else if bucket.summary.min_logged_time < deadline {
+                for request @ (_, &times) in bucket.times.iter() {
+                    if select_second_smallest(times) < deadline {
+                        let get_end =
+                            |predecessor: &RequestKey| compute_end(predecessor.expires_at);
+                        deadline = deadline.min(self.compute_raised_time(bucket, request, get_end));
+                    }
+                }
+            }
+        }
+        deadline
     }
 }

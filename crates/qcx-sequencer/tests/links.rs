@@ -51,7 +51,7 @@ fn request_gets_the_fair_time_of_a_late_predecessor() {
     // Otherwise a client could send the predecessor in answer to request 9, and precede that.
     assert_eq!(commit_block(sequencer, &[(9, 25, None), (1, 30, None)], &[], 30), [9, 1, 2, 3]);
     assert_eq!(commit_block(sequencer, &[(4, 31, Some(3))], &[], 31), [4]);
-    assert!(sequencer.links.is_empty());
+    assert!(sequencer.copy_links().is_empty());
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn wait_for_a_missing_predecessor_is_bounded_and_advances_no_clock() {
     assert_eq!(due_counts, [0, 2]);
     assert_eq!(commit_block(sequencer, &[], &[], 9 + MAX_WAIT), [0; 0]);
     assert_eq!(commit_block(sequencer, &[], &[], 10 + MAX_WAIT), [2, 3]);
-    assert!(sequencer.links.is_empty());
+    assert!(sequencer.copy_links().is_empty());
 }
 
 #[test]
@@ -129,9 +129,9 @@ proptest! {
             }));
             segments.push(create_segment(&false_records, false_watermark));
             let authored = OperatorId::ALL.into_iter().zip(&segments);
-            let links = codec::decode(&codec::encode(&restarted.links)).unwrap();
+            let links = codec::decode(&codec::encode(&restarted.copy_links())).unwrap();
             restarted = codec::decode(&codec::encode(&restarted)).unwrap();
-            restarted.links = links;
+            restarted.restore_links(links);
             let [keys, restarted_keys] = [&mut direct, &mut restarted].map(|sequencer| {
                 authored.clone().for_each(|(author, segment)| sequencer.apply_segment(author, segment));
                 sequencer.sequence_requests()
@@ -143,7 +143,7 @@ proptest! {
             prop_assert!(order.iter().flat_map(|&id| get_predecessor(id)).all(|id| order.contains(&id)));
         }
         previews.into_iter().for_each(|preview| _ = adopting.adopt_preview(preview));
-        let encode = |sequencer: &Sequencer| codec::encode(&(sequencer, &sequencer.links));
+        let encode = |sequencer: &Sequencer| codec::encode(&(sequencer, sequencer.copy_links()));
         prop_assert_eq!([encode(&restarted), encode(&adopting)], [encode(&direct), encode(&direct)]);
         prop_assert_eq!(order.len(), arrivals.len());
         // A request counts as received when it and all its predecessors are.

@@ -121,8 +121,9 @@ impl OrderingSnapshot {
     pub fn encode(&self) -> Vec<u8> {
         let Self { height, block, epoch, cut, sequencer, schedule } = self;
         let mut bytes = codec::encode(&(height, block, epoch, cut, sequencer));
-        if !sequencer.links.is_empty() {
-            codec::encode_into(&(schedule, &sequencer.links), &mut bytes);
+        let links = sequencer.copy_links();
+        if !links.is_empty() {
+            codec::encode_into(&(schedule, links), &mut bytes);
         } else if *schedule != CheckpointSchedule::new(sequencer.horizon(), *epoch) {
             codec::encode_into(schedule, &mut bytes);
         }
@@ -138,7 +139,7 @@ impl OrderingSnapshot {
             _ => reader.read_value()?,
         };
         if !reader.0.is_empty() {
-            sequencer.links = codec::decode(reader.0)?;
+            sequencer.restore_links(codec::decode(reader.0)?);
         }
         Ok(Self { height, block, epoch, cut, sequencer, schedule })
     }

@@ -647,7 +647,7 @@ impl Stage for Ordering {
             return Some(now);
         }
         self.commit_blocks();
-        self.unsealer.poll(&mut self.env, &mut self.chain, &self.store, self.consensus.tree());
+        self.unsealer.poll(&mut self.env, &self.chain, &self.store, self.consensus.tree());
         if !self.unsealer.is_running(self.consensus.tree().root()) {
             self.poll_chain_sync();
         }

@@ -4,12 +4,13 @@
 //! honest logs have the link, so the second smallest timestamp obeys it, whatever the fourth log claims.
 //! journal/chained-sealed-orders.md has the safety argument.
 
-use super::{ABSENT, LATEST, PendingRequests, PerOperator, Sequencer, select_second_smallest};
+use super::pending::{Bucket, Predecessors, compute_end};
+use super::{LATEST, PerOperator, Sequencer, select_second_smallest};
 use crate::tombstones::Tombstones;
-use crate::{ArrivalMap, Cursor, Link, RequestKey, Segment};
-use foldhash::HashMap;
+use crate::{ArrivalMap, Link, RequestKey, Segment};
+use foldhash::{HashMap, HashSet};
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{OperatorId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -18,35 +19,75 @@ use std::time::Duration;
 /// The most by which a link raises a timestamp. A predecessor that the nodes have refused never arrives.
 pub const MAX_PREDECESSOR_WAIT: Duration = Duration::from_millis(250);
 
-/// What each log has claimed.
-type Predecessors = [Option<RequestKey>; OPERATOR_COUNT];
-type SortedLinks = BTreeMap<RequestKey, Predecessors>;
-
-/// The unsettled predecessors of pending requests. No result depends on the map's order.
+/// The unsettled predecessors of pending requests, as a checkpoint holds them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "SortedLinks", into = "SortedLinks")]
-pub struct PendingLinks(ArrivalMap<RequestKey, Predecessors>);
+pub struct PendingLinks(BTreeMap<RequestKey, Predecessors>);
 
-impl From<SortedLinks> for PendingLinks {
-    fn from(links: SortedLinks) -> Self {
-        Self(links.into_iter().collect())
+impl PendingLinks {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }
 
-impl From<PendingLinks> for SortedLinks {
-    fn from(links: PendingLinks) -> Self {
-        links.0.iter().map(|(&key, &predecessors)| (key, predecessors)).collect()
-    }
+fn compute_timeout(timestamp: Timestamp) -> Timestamp {
+    (timestamp + MAX_PREDECESSOR_WAIT).min(LATEST)
+}
+
+/// Raises `timestamp` for a predecessor that is settled at `end`.
+fn raise_timestamp(timestamp: Timestamp, end: Timestamp) -> Timestamp {
+    end.min(compute_timeout(timestamp)).max(timestamp)
+}
+
+/// A linked request that a block may sequence.
+struct LinkedRequest<'a> {
+    bucket: &'a Bucket,
+    logged: PerOperator,
+    predecessors: &'a Predecessors,
 }
 
 impl Sequencer {
+    pub fn copy_links(&self) -> PendingLinks {
+        let links = self.pending.iter_buckets().flat_map(|bucket| {
+            bucket.links.iter().map(move |(&key, claims)| {
+                (key, self.pending.filter_active_claims(bucket, claims, self.horizon))
+            })
+        });
+        PendingLinks(links.filter(|(_, claims)| *claims != [None; _]).collect())
+    }
+
+    /// Completes a decoded sequencer.
+    pub fn restore_links(&mut self, PendingLinks(links): PendingLinks) {
+        for (key, claims) in links {
+            for (log_index, claim) in claims.into_iter().enumerate() {
+                if let Some(predecessor) = claim.filter(|_| self.is_pending(&key)) {
+                    let is_pending = self.is_pending(&predecessor);
+                    self.pending.set_claim(key, log_index, predecessor, is_pending);
+                }
+            }
+        }
+    }
+
     /// The requests that the horizon has passed, and that only their links keep pending.
     pub fn iter_delayed_keys(&self) -> impl Iterator<Item = &RequestKey> {
-        self.links.0.iter().map(|(key, _)| key).filter(|key| {
-            self.pending
-                .get(key)
-                .is_some_and(|&times| select_second_smallest(times) <= self.horizon)
+        self.pending.iter_due_buckets(self.horizon).flat_map(move |bucket| {
+            let delayed = bucket.iter_links().filter(move |(_, times, claims)| {
+                select_second_smallest(*times) <= self.horizon
+                    && self.pending.filter_active_claims(bucket, claims, self.horizon) != [None; _]
+            });
+            delayed.map(|(key, ..)| key)
         })
+    }
+
+    /// Returns those of `keys` that are pending, and that a link of any log names.
+    pub fn select_predecessors(
+        &self,
+        keys: impl Iterator<Item = RequestKey>,
+    ) -> HashSet<RequestKey> {
+        let keys = HashSet::from_iter(keys.filter(|key| self.is_pending(key)));
+        let buckets = self.pending.iter_buckets();
+        let buckets = buckets.filter(|bucket| keys.iter().any(|key| bucket.may_name(key)));
+        let claims = buckets.flat_map(|bucket| bucket.links.iter()).flat_map(|(_, claims)| claims);
+        claims.flatten().filter(|key| keys.contains(key)).copied().collect()
     }
 
     /// The entries of `segment` must be applied. A log's first unsettled predecessor of a request wins.
@@ -56,120 +97,111 @@ impl Sequencer {
         segment: &Segment,
         other_tombstones: &[&Tombstones],
     ) {
-        let cursor = &mut Cursor::default();
         for &Link { entry_index, predecessor } in segment.links() {
-            if let Some(entry) = segment.entries().get(entry_index as usize)
-                && self.is_pending(&entry.key)
-                && (self.is_pending(&predecessor)
-                    || !self.is_settled_with(&predecessor, other_tombstones))
+            let Some(entry) = segment.entries().get(entry_index as usize) else { continue };
+            let Some(bucket) = self.pending.get_bucket(&entry.key) else { continue };
+            let is_claimable = match bucket.links.get(&entry.key) {
+                Some(claims) => claims[author.index()].is_none_or(|claim| {
+                    !self.pending.is_claim_active(bucket, &claim, self.horizon)
+                }),
+                None => bucket.times.get(&entry.key).is_some(),
+            };
+            if is_claimable
+                && let is_pending = self.is_pending(&predecessor)
+                && (is_pending || !self.is_settled_with(&predecessor, other_tombstones))
             {
-                let claims = self.links.0.get_next_or_insert_with(entry.key, cursor, || [None; _]);
-                claims[author.index()].get_or_insert(predecessor);
+                self.pending.set_claim(entry.key, author.index(), predecessor, is_pending);
             }
         }
     }
-}
 
-fn compute_timeout(timestamp: Timestamp) -> Timestamp {
-    (timestamp + MAX_PREDECESSOR_WAIT).min(LATEST)
-}
-
-/// The timestamps of a linked request.
-struct LinkedTimes {
-    logged: PerOperator,
-    raised: PerOperator,
-}
-
-impl PendingLinks {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// The fair time of `key`, whose logged timestamps are `times`, if each of its links times out.
-    pub(super) fn compute_latest_time(&self, key: &RequestKey, times: PerOperator) -> Timestamp {
-        let predecessors = self.0.get(key).unwrap_or(&[None; _]);
+    /// The fair time of a request of `bucket` with the logged `times`, if each of its predecessors is
+    /// settled at the result of `get_end`.
+    pub(super) fn compute_raised_time(
+        &self,
+        bucket: &Bucket,
+        (key, times): (&RequestKey, &PerOperator),
+        get_end: impl Fn(&RequestKey) -> Timestamp,
+    ) -> Timestamp {
+        let claims = bucket.links.get(key).unwrap_or(&[None; _]);
+        let claims = self.pending.filter_active_claims(bucket, claims, self.horizon);
         select_second_smallest(std::array::from_fn(|index| {
-            predecessors[index].map_or(times[index], |_| compute_timeout(times[index]))
+            claims[index].map_or(times[index], |key| raise_timestamp(times[index], get_end(&key)))
         }))
     }
 
-    /// Iterates over the requests for which any log has a link, with repetitions.
-    pub fn iter_predecessors(&self) -> impl Iterator<Item = &RequestKey> {
-        self.0.iter().flat_map(|(_, predecessors)| predecessors.iter().flatten())
-    }
-
-    /// Ends a block that sequences the fair times up to `complete_until`. Returns the fair times that
-    /// links have raised, and removes the links from and to each request that the block settles.
-    pub(super) fn resolve(
-        &mut self,
-        pending: &PendingRequests,
+    /// Returns the fair times that links raise, of the requests that would otherwise be due at
+    /// `complete_until`. A time above that is only a lower bound. The horizon must be the parent's.
+    pub(super) fn compute_delayed_times(
+        &self,
         complete_until: Timestamp,
-        horizon: Timestamp,
     ) -> HashMap<RequestKey, Timestamp> {
+        let mut linked = self.pending.iter_due_buckets(complete_until).flat_map(|bucket| {
+            let links = bucket.iter_links();
+            let links =
+                links.filter(|(_, times, _)| select_second_smallest(*times) <= complete_until);
+            links.map(move |(key, logged, predecessors)| {
+                (key, LinkedRequest { bucket, logged, predecessors })
+            })
+        });
+        let Some(first) = linked.next() else { return HashMap::default() };
+        let linked = ArrivalMap::from_iter(Vec::from_iter(std::iter::once(first).chain(linked)));
         let mut delayed_times = HashMap::default();
-        if self.is_empty() {
-            return delayed_times;
-        }
-        let times = self.raise_timestamps(pending);
-        let stays_unsettled = |key: &RequestKey| {
-            let timestamps = self.0.find_slot(key).map(|index| &times[index].raised);
-            let timestamps = timestamps.or_else(|| pending.get(key));
-            key.expires_at >= horizon
-                && timestamps.is_none_or(|&it| select_second_smallest(it) > complete_until)
-        };
-        let mut retained = Vec::new();
-        for ((&key, predecessors), times) in self.0.iter().zip(&times) {
-            let fair_time = select_second_smallest(times.raised);
-            if fair_time != select_second_smallest(times.logged) {
+        for ((&&key, request), raised) in linked.iter().zip(self.raise_timestamps(&linked)) {
+            let fair_time = select_second_smallest(raised);
+            if fair_time != select_second_smallest(request.logged) {
                 RarePath::RequestWaitsForPredecessor.record_if(true);
                 delayed_times.insert(key, fair_time);
             }
-            if fair_time > complete_until && key.expires_at >= horizon {
-                let predecessors = predecessors.map(|claim| claim.filter(stays_unsettled));
-                retained.extend((predecessors != [None; _]).then_some((key, predecessors)));
-            }
         }
-        self.0 = retained.into_iter().collect();
         delayed_times
     }
 
     /// Returns the timestamps in the map's order. Dijkstra's algorithm makes them independent of that
     /// order, also if a false link closes a cycle, and takes O(n log n) time for chains in any order.
-    fn raise_timestamps(&self, pending: &PendingRequests) -> Vec<LinkedTimes> {
-        let (mut times, cursor) = (Vec::with_capacity(self.0.len()), &mut Cursor::default());
-        // The indexes of a linked predecessor, of its successor, and of the log.
+    fn raise_timestamps(
+        &self,
+        linked: &ArrivalMap<&RequestKey, LinkedRequest>,
+    ) -> Vec<PerOperator> {
+        let logged = Vec::from_iter(linked.iter().map(|(_, request)| request.logged));
+        let mut raised = logged.clone();
+        // The indexes of a linked predecessor and of its successor, and the range of the claiming logs.
         let mut edges = Vec::new();
-        for (index, (key, predecessors)) in self.0.iter().enumerate() {
-            let logged = pending.get_next(key, cursor).copied().unwrap_or([ABSENT; _]);
-            let mut raised = logged;
-            for (log_index, predecessor) in predecessors.iter().enumerate() {
-                let Some(predecessor) = predecessor else { continue };
-                let mut end = Timestamp(predecessor.expires_at.0.saturating_add(1));
-                if let Some(predecessor_index) = self.0.find_slot(predecessor) {
-                    edges.push((predecessor_index, index, log_index));
-                } else if let Some(&timestamps) = pending.get(predecessor) {
-                    end = end.min(select_second_smallest(timestamps));
+        for (index, (_, LinkedRequest { bucket, predecessors, .. })) in linked.iter().enumerate() {
+            let mut end_index = 0;
+            for claims in predecessors.chunk_by(PartialEq::eq) {
+                let start_index = end_index;
+                end_index += claims.len();
+                let Some(predecessor) = &claims[0] else { continue };
+                let mut end = compute_end(predecessor.expires_at);
+                if let Some(predecessor_index) = linked.find_slot(&predecessor) {
+                    edges.push((predecessor_index, index, start_index, end_index));
+                } else if let Some(times) = self.pending.get_times(predecessor) {
+                    end = end.min(select_second_smallest(times));
+                } else if !bucket.is_missing(predecessor, self.horizon) {
+                    continue;
                 }
-                raised[log_index] =
-                    end.min(compute_timeout(logged[log_index])).max(logged[log_index]);
+                for time in &mut raised[index][start_index..end_index] {
+                    *time = raise_timestamp(*time, end);
+                }
             }
-            times.push(LinkedTimes { logged, raised });
         }
         edges.sort_unstable();
-        let mut queue = BinaryHeap::from_iter(
-            edges.chunk_by(|first, second| first.0 == second.0).map(|successors| {
-                Reverse((select_second_smallest(times[successors[0].0].raised), successors))
-            }),
-        );
+        let mut queue =
+            BinaryHeap::from_iter(edges.chunk_by(|first, second| first.0 == second.0).map(
+                |successors| Reverse((select_second_smallest(raised[successors[0].0]), successors)),
+            ));
         while let Some(Reverse((fair_time, successors))) = queue.pop() {
             // The queue has had this request again, with an earlier time.
-            if fair_time != select_second_smallest(times[successors[0].0].raised) {
+            if fair_time != select_second_smallest(raised[successors[0].0]) {
                 continue;
             }
-            for &(_, index, log_index) in successors {
-                let LinkedTimes { logged, raised } = &mut times[index];
+            for &(_, index, start_index, end_index) in successors {
+                let (logged, raised) = (&logged[index], &mut raised[index]);
                 let previous_time = select_second_smallest(*raised);
-                raised[log_index] = raised[log_index].min(fair_time.max(logged[log_index]));
+                for log_index in start_index..end_index {
+                    raised[log_index] = raised[log_index].min(fair_time.max(logged[log_index]));
+                }
                 let time = select_second_smallest(*raised);
                 if time < previous_time {
                     let start = edges.partition_point(|edge| edge.0 < index);
@@ -178,6 +210,6 @@ impl PendingLinks {
                 }
             }
         }
-        times
+        raised
     }
 }

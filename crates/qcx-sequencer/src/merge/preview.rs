@@ -1,5 +1,5 @@
-//! The merge of a block that may never commit. It copies the pending requests, and not the
-//! tombstones, which are thousands of times as many. A commit adopts it, so no block is merged twice.
+//! The merge of a block that may never commit. It copies only the buckets of pending requests that the
+//! block changes, and no tombstone. A commit adopts it, so no block is merged twice.
 
 use super::Sequencer;
 use crate::tombstones::Tombstones;
@@ -46,7 +46,7 @@ impl Sequencer {
     ) -> Preview {
         let parent = ancestors.last().map_or(self, |preview| &preview.state);
         let (pending, tombstones) = (parent.pending.clone(), Tombstones::default());
-        let mut state = Self { pending, tombstones, links: parent.links.clone(), ..*parent };
+        let mut state = Self { pending, tombstones, ..*parent };
         let previewed = ancestors.iter().map(|preview| preview.get_tombstones());
         let tombstones = Vec::from_iter(std::iter::once(&self.tombstones).chain(previewed));
         segments.for_each(|(author, item)| state.apply_segment_with(author, item, &tombstones));

@@ -150,7 +150,7 @@ fn search_states(is_chained: bool) -> usize {
             |State { sequencer, clocks, arrivals, sequenced, .. }| {
                 visited.insert(codec::encode(&(
                     sequencer,
-                    &sequencer.links,
+                    sequencer.copy_links(),
                     clocks,
                     arrivals,
                     sequenced,

@@ -14,9 +14,9 @@ use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
 use foldhash::HashMap;
-use qcx_consensus::{Block, BlockId, BlockTree, QuorumCertificate, StoredBlock, View};
+use qcx_consensus::{Block, QuorumCertificate, StoredBlock, View};
 use qcx_protocol::{Height, SignedRequest, Timestamp};
-use qcx_sequencer::{Cut, Preview, RequestKey, Sequencer};
+use qcx_sequencer::{Cut, RequestKey, Sequencer};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -59,8 +59,6 @@ pub(super) struct CommittedChain {
     execution_deadline: Option<Timestamp>,
     /// The block at `height + 1`, if it is the tree's root and already applied to the sequencer.
     incomplete: Option<IncompleteBlock>,
-    /// Consecutive blocks above the tree's root that are already merged.
-    previews: VecDeque<(BlockId, Preview)>,
     /// The latest blocks up to `height`, including all that are not stored or not certified.
     recent: VecDeque<RecentBlock>,
     delivered_event_count: u64,
@@ -156,25 +154,11 @@ impl CommittedChain {
         self.execution_deadline.filter(|&time| time > self.sequencer.horizon())
     }
 
-    /// Merges the blocks of `path`, which starts after the tree's root, without committing them. Returns
-    /// the result for the last one.
-    pub fn preview_blocks(&mut self, tree: &BlockTree, path: &[BlockId]) -> Option<&Preview> {
-        for (index, &id) in path.iter().enumerate() {
-            if self.previews.get(index).is_none_or(|(previewed, _)| *previewed != id) {
-                self.previews.truncate(index);
-                let ancestors = Vec::from_iter(self.previews.iter().map(|(_, preview)| preview));
-                let preview = tree.get_block(id)?.block.create_preview(&self.sequencer, &ancestors);
-                self.previews.push_back((id, preview));
-            }
-        }
-        self.previews.get(path.len().checked_sub(1)?).map(|(_, preview)| preview)
-    }
-
     /// Applies the next committed block, and returns how many requests it sequences. `take_requests`
     /// removes them from the pool, and returns each with its write-ahead log sequence number.
     pub fn apply_block(
         &mut self,
-        stored: StoredBlock,
+        mut stored: StoredBlock,
         certificate: QuorumCertificate,
         take_requests: impl FnOnce(&[RequestKey]) -> Vec<Option<(SignedRequest, u64)>>,
     ) -> usize {
@@ -183,13 +167,7 @@ impl CommittedChain {
             "the block after height {} is not delivered",
             self.height
         );
-        let keys = match self.previews.pop_front_if(|(id, _)| *id == certificate.block()) {
-            Some((_, preview)) => self.sequencer.adopt_preview(preview),
-            None => {
-                self.previews.clear();
-                stored.block.apply_to_sequencer(&mut self.sequencer)
-            }
-        };
+        let keys = stored.apply_to_sequencer(&mut self.sequencer);
         let mut incomplete = IncompleteBlock {
             block: stored.block,
             certificate,

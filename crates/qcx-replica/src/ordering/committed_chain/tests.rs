@@ -1,5 +1,6 @@
 use super::*;
 use crate::ordering::fixture::*;
+use qcx_consensus::BlockTree;
 
 #[test]
 fn block_is_delivered_only_with_all_its_sequenced_requests() {

@@ -81,15 +81,7 @@ impl Consensus {
         }
         self.latest_proposals[author.index()] = Some(signed);
         let (received_at, cut, checks) = (env.now, None, Vec::new());
-        let candidate = Candidate {
-            id,
-            proposal,
-            received_at,
-            is_optimistic,
-            cut,
-            checks,
-            parent_horizon: Default::default(),
-        };
+        let candidate = Candidate { id, proposal, received_at, is_optimistic, cut, checks };
         if is_optimistic {
             self.optimistic_candidates[author.index()] = Some(candidate);
             self.resume_optimistic_proposals();

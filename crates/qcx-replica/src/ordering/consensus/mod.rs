@@ -78,8 +78,6 @@ struct Candidate {
     /// Set once the parent is known and the log tips are verified.
     cut: Option<Cut>,
     checks: Vec<BodyCheck>,
-    /// The horizon after the parent. It is computed only if a missing request may have expired.
-    parent_horizon: std::cell::OnceCell<Timestamp>,
 }
 
 #[derive(Default)]

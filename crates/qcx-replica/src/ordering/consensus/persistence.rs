@@ -25,7 +25,13 @@ impl Consensus {
     /// The highest clock floor that committing the write-ahead log's blocks can give `sequencer`.
     pub fn compute_written_clock_floor(&self, sequencer: &Sequencer) -> Timestamp {
         let leaves = self.tree.list_written_leaves().into_iter();
-        let floors = leaves.map(|id| self.replay_sequencer(sequencer, id).get_clock_floor());
+        let floors = leaves.map(|leaf| {
+            let (mut sequencer, path) = (sequencer.clone(), self.tree.find_path(leaf));
+            for stored in path.into_iter().flatten().filter_map(|id| self.tree.get_block(id)) {
+                stored.block.apply_to_sequencer(&mut sequencer);
+            }
+            sequencer.get_clock_floor()
+        });
         floors.max().unwrap_or_default()
     }
 

@@ -69,10 +69,10 @@ impl Consensus {
         {
             return false;
         }
-        let mut sequencer = self.replay_sequencer(sequencer, block.parent).into_owned();
-        let keys = block.apply_to_sequencer(&mut sequencer);
-        let is_late =
-            keys.iter().any(|key| (sequencer.horizon()..min_expiry).contains(&key.expires_at));
+        // A replica that is too far behind to tell leaves the view to its peers.
+        let Some(preview) = self.tree.preview_block(sequencer, candidate.id) else { return true };
+        let late_expiries = preview.horizon()..min_expiry;
+        let is_late = preview.keys().iter().any(|key| late_expiries.contains(&key.expires_at));
         self.view_state.has_refused_block |= is_late;
         is_late
     }

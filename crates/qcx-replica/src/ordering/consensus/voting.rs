@@ -3,11 +3,11 @@
 use super::{BodyCheck, Candidate, Consensus, ConsensusEvent, Dependencies};
 use crate::ordering::Proposal;
 use crate::ordering::message::PeerError;
-use qcx_consensus::{BlockId, VoteStatement, select_excluded};
+use qcx_consensus::{VoteStatement, select_excluded};
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::{CommitteeChain, OperatorId};
-use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, Segment, Sequencer, TipStatement};
-use std::borrow::Cow;
+use qcx_sequencer::{AvailabilityCheck, Cut, Preview, RequestKey, Segment, TipStatement};
+use std::cell::OnceCell;
 use std::time::Duration;
 
 /// A retired key's committed watermark would count towards the horizon until its successor has a
@@ -88,8 +88,12 @@ impl Consensus {
             candidate.cut = Some(cut);
         }
         let Dependencies { env, store, logs, sequencer, .. } = dependencies;
-        let Candidate { proposal, checks, parent_horizon, .. } = &mut *candidate;
-        let compute_horizon = || self.replay_sequencer(sequencer, proposal.block.parent).horizon();
+        let Candidate { proposal, checks, .. } = &mut *candidate;
+        let parent_horizon = OnceCell::new();
+        let compute_horizon = || {
+            let preview = self.tree.preview_block(sequencer, proposal.block.parent);
+            preview.map_or(sequencer.horizon(), Preview::horizon)
+        };
         // Peers that have committed the parent have discarded the requests that it expires.
         let is_available = |key: &RequestKey| {
             store.is_available(sequencer, key) || {
@@ -102,20 +106,6 @@ impl Consensus {
         checks.retain_mut(|check| !check.availability.resume(is_available));
         self.add_voters_as_holders(dependencies, candidate);
         Ok(candidate.cut.filter(|_| candidate.checks.is_empty()))
-    }
-
-    /// Returns the sequencer after `block`.
-    pub(super) fn replay_sequencer<'a>(
-        &self,
-        committed: &'a Sequencer,
-        block: BlockId,
-    ) -> Cow<'a, Sequencer> {
-        let mut sequencer = Cow::Borrowed(committed);
-        let path = self.tree.find_path(block).unwrap_or_default();
-        for stored in path.into_iter().filter_map(|id| self.tree.get_block(id)) {
-            stored.block.apply_to_sequencer(sequencer.to_mut());
-        }
-        sequencer
     }
 
     fn compute_cut_age(

@@ -85,6 +85,8 @@ pub(super) struct RequestFetcher {
     /// The same for the deadline of a read or a timer.
     awaited_deadline: Option<(Timestamp, Timestamp)>,
     is_quota_suspended: bool,
+    /// Where `fetch_scheduled_requests` continues in a backlog.
+    next_scheduled_expiry: Timestamp,
     relayed_count: u64,
 }
 
@@ -223,7 +225,7 @@ impl RequestFetcher {
         let is_due = self.awaited_request.is_some_and(|(key, _)| sequencer.is_due(&key, log_time));
         if has_deficit && !is_due {
             let since = self.awaited_request.map_or(env.now, |(_, time)| time);
-            self.awaited_request = sequencer.iter_due_keys(log_time).min().zip(Some(since));
+            self.awaited_request = sequencer.iter_due_keys(log_time).next().zip(Some(since));
         }
         // A slow view stalls the horizon too, but it also leaves this replica's log uncommitted.
         let own_log = logs.own_log();
@@ -359,8 +361,10 @@ impl RequestFetcher {
         &mut self,
         Dependencies { env, health, store, sequencer, .. }: &mut Dependencies,
     ) {
-        let scheduled = sequencer.iter_scheduled_keys();
-        let mut keys: Vec<_> = scheduled.filter(|key| store.get_request(key).is_none()).collect();
+        let (mut keys, next_expiry) =
+            sequencer.list_scheduled_keys(self.next_scheduled_expiry, MAX_FETCH_KEYS);
+        self.next_scheduled_expiry = next_expiry.unwrap_or_default();
+        keys.retain(|key| store.get_request(key).is_none());
         RarePath::CommittedRequestFetched.record_if(!keys.is_empty());
         keys.sort_unstable();
         keys.truncate(MAX_FETCH_KEYS);

@@ -126,9 +126,8 @@ impl Quarantine {
         if self.invalid_keys.is_empty() || self.compared_height.replace(height) == Some(height) {
             return Vec::new();
         }
-        let predecessors = HashSet::from_iter(sequencer.links.iter_predecessors());
-        let due = (self.invalid_keys)
-            .extract_if(.., |(key, _)| predecessors.contains(key) && sequencer.is_pending(key));
+        let predecessors = sequencer.select_predecessors(self.invalid_keys.iter().map(|it| it.0));
+        let due = self.invalid_keys.extract_if(.., |(key, _)| predecessors.contains(key));
         due.filter_map(|(key, _)| pool.get(&key).cloned()).collect()
     }
 

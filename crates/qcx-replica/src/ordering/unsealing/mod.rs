@@ -77,7 +77,7 @@ impl Unsealer {
     pub fn poll(
         &mut self,
         env: &mut Environment,
-        chain: &mut CommittedChain,
+        chain: &CommittedChain,
         store: &RequestStore,
         tree: &BlockTree,
     ) {
@@ -92,7 +92,7 @@ impl Unsealer {
     pub fn send_shares(
         &mut self,
         env: &mut Environment,
-        chain: &mut CommittedChain,
+        chain: &CommittedChain,
         store: &RequestStore,
         tree: &BlockTree,
         blocks: impl Iterator<Item = BlockId>,
@@ -107,16 +107,15 @@ impl Unsealer {
     fn prepare_from_pool(
         &mut self,
         env: &mut Environment,
-        chain: &mut CommittedChain,
+        chain: &CommittedChain,
         store: &RequestStore,
         tree: &BlockTree,
         block: BlockId,
     ) {
         if !self.prepared.contains_key(&block)
             && let Some(qc) = tree.get_certificate(block)
-            && let Some(path) = tree.find_path(block)
-            && path.len() <= MAX_LOOKAHEAD_BLOCK_COUNT
-            && let Some(preview) = chain.preview_blocks(tree, &path)
+            && tree.find_path(block).is_some_and(|path| path.len() <= MAX_LOOKAHEAD_BLOCK_COUNT)
+            && let Some(preview) = tree.preview_block(chain.sequencer(), block)
             && env.committees().latest().is_sealing()
             && let Some(requests) =
                 preview.keys().iter().map(|key| store.get_request(key)).collect::<Option<Vec<_>>>()
