@@ -13,6 +13,8 @@ pub use arrival_map::{ArrivalMap, Cursor};
 pub use merge::{MAX_PREDECESSOR_WAIT, PendingLinks, Preview, Sequencer};
 pub use own_log::{LoggedRequest, OwnLog};
 pub use partitioned_map::PartitionedMap;
-pub use peer_log::{AvailabilityCheck, MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, PeerLog};
+pub use peer_log::{
+    AvailabilityCheck, MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, MAX_SEARCHED_ENTRIES, PeerLog,
+};
 pub use qcx_protocol::RequestKey;
 pub use segment::*;

@@ -138,7 +138,10 @@ impl OwnLog {
         Some(self.segments.get(self.count_segments_until(tip)?)?.sealed_at)
     }
 
-    pub fn list_successors(&self, tip: &LogTip) -> impl Iterator<Item = &SignedSegment> + use<'_> {
+    pub fn list_successors(
+        &self,
+        tip: &LogTip,
+    ) -> impl DoubleEndedIterator<Item = &SignedSegment> + use<'_> {
         let first_index = self.count_segments_until(tip).unwrap_or(self.segments.len());
         self.segments.range(first_index..).map(|sealed| &sealed.signed)
     }

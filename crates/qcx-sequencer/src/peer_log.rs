@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 pub const MAX_BUFFERED_SEGMENTS: usize = 2 * MAX_UNCOMMITTED_SEGMENTS;
 pub const MAX_BUFFERED_ENTRIES: usize = 512 * 1024;
+/// Bounds a search of one log from one of its ends. It is a quarter of a second at peak.
+pub const MAX_SEARCHED_ENTRIES: usize = 64 * 1024;
 
 /// Incremental check that every request of a segment is available: held, sequenced or expired.
 #[derive(Clone, Debug)]
@@ -102,10 +104,18 @@ impl PeerLog {
         }
     }
 
-    /// The requests of all buffered segments.
-    pub fn iter_keys(&self) -> impl Iterator<Item = &RequestKey> {
-        let segments = self.segments.values();
-        segments.flat_map(|buffered| buffered.signed.segment.entries()).map(|entry| &entry.key)
+    /// Removes from `keys` those that the log holds. Of a backlog it searches only the oldest entries,
+    /// which are about to commit, and the newest ones.
+    pub fn remove_logged_keys(&self, keys: &mut HashSet<RequestKey>) {
+        let entries = self.segments.values().flat_map(|buffered| buffered.signed.segment.entries());
+        let newest_count = self.entry_count.saturating_sub(MAX_EXTENSION_ENTRIES);
+        let newest = entries.clone().rev().take(newest_count.min(MAX_SEARCHED_ENTRIES));
+        for entry in entries.take(MAX_EXTENSION_ENTRIES).chain(newest) {
+            if keys.is_empty() {
+                return;
+            }
+            keys.remove(&entry.key);
+        }
     }
 
     /// The check of the buffered segment that ends at `tip`.

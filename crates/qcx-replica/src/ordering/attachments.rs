@@ -36,13 +36,14 @@ fn attach_requests<'a>(
     peer: OperatorId,
     keys: impl Iterator<Item = &'a RequestKey>,
 ) {
-    let mut keys = keys.filter(|key| !sequencer.is_pending(key)).peekable();
-    if keys.peek().is_none() || !health[peer].is_responsive(env.now) {
+    if !health[peer].is_responsive(env.now) {
         return;
     }
-    let mut held_keys = HashSet::from_iter(logs.get_peer_log(peer).iter_keys());
+    let keys = Vec::from_iter(keys.filter(|key| !sequencer.is_pending(key)).copied());
+    let mut unlogged_keys = HashSet::from_iter(keys.iter().copied());
+    logs.get_peer_log(peer).remove_logged_keys(&mut unlogged_keys);
     let mut byte_count = 0;
-    let requests: Vec<_> = (keys.filter(|&key| held_keys.insert(key)))
+    let requests: Vec<_> = (keys.iter().filter(|key| unlogged_keys.remove(key)))
         .filter_map(|key| store.get_request(key))
         .take(MAX_FETCH_KEYS)
         .take_while(|request| {

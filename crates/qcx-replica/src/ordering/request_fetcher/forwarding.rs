@@ -9,7 +9,7 @@ use crate::ReplicaInput;
 use crate::verification::{RelayedRequest, VerificationInput};
 use foldhash::HashSet;
 use qcx_protocol::{SignedRequest, Timestamp};
-use qcx_sequencer::{RequestKey, RequestSize};
+use qcx_sequencer::{MAX_SEARCHED_ENTRIES, RequestKey, RequestSize};
 
 #[derive(Default)]
 pub(in crate::ordering) struct Forwarder {
@@ -25,22 +25,28 @@ impl Forwarder {
         Dependencies { env, health, store, logs, sequencer }: &mut Dependencies,
         consensus: &Consensus,
     ) {
-        if consensus.pacemaker().high_qc().statement.excluded != Some(env.operator) {
+        // A lagging replica is excluded too, and cannot tell what the peers have committed.
+        if consensus.pacemaker().high_qc().statement.excluded != Some(env.operator)
+            || consensus.is_lagging()
+        {
             return;
         }
         let end = env.now + logs.clock_offset() - consensus.get_fetch_timeout(health);
         let times = std::mem::replace(&mut self.scanned_until, end)..end;
         let segments = logs.own_log().list_successors(logs.own_log().base_tip());
-        let entries = segments.flat_map(|signed| signed.segment.entries());
-        let entries = Vec::from_iter(entries.filter(|entry| times.contains(&entry.timestamp)));
-        if entries.is_empty() {
-            return;
+        let entries = segments.flat_map(|signed| signed.segment.entries()).rev();
+        let entries = entries.skip_while(|entry| entry.timestamp >= end).take(MAX_SEARCHED_ENTRIES);
+        let entries =
+            Vec::from_iter(entries.filter(|entry| {
+                times.contains(&entry.timestamp) && !sequencer.is_pending(&entry.key)
+            }));
+        let mut unshared_keys = HashSet::from_iter(entries.iter().map(|entry| entry.key));
+        for peer in env.operator.peers() {
+            logs.get_peer_log(peer).remove_logged_keys(&mut unshared_keys);
         }
-        let peer_logs = env.operator.peers().map(|peer| logs.get_peer_log(peer));
-        let shared_keys = HashSet::from_iter(peer_logs.iter().flat_map(|log| log.iter_keys()));
         let mut balance = MAX_FORGER_BALANCE;
-        let requests: Vec<_> = (entries.into_iter().rev())
-            .filter(|entry| !shared_keys.contains(&entry.key) && !sequencer.is_pending(&entry.key))
+        let requests: Vec<_> = (entries.into_iter())
+            .filter(|entry| unshared_keys.contains(&entry.key))
             .filter_map(|entry| store.get_request(&entry.key))
             .take_while(|&request| {
                 let has_balance = balance > 0.0;

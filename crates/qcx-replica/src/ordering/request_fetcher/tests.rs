@@ -1,6 +1,8 @@
 use super::*;
 use crate::ordering::fixture::*;
 use crate::stage::Lane;
+use crate::verification::VerificationInput;
+use crate::{Effect, ReplicaInput};
 use qcx_protocol::Digest;
 use qcx_sequencer::{Link, MAX_EXTENSION_ENTRIES, Sequencer};
 
@@ -104,4 +106,43 @@ fn request_that_waits_for_its_predecessor_does_not_suspend_the_quota() {
         }
         assert_eq!(fetcher.is_quota_suspended, expected, "{link_flags:?}");
     }
+}
+
+/// An excluded replica runs this with each heartbeat.
+#[test]
+fn search_for_unshared_requests_allocates_nothing_for_the_peers_backlog() {
+    let (mut components, mut consensus) = Components::start();
+    let Components { env, health, chain, store, logs } = &mut components;
+    let [shared, unshared] = [1, 2].map(|number| create_request(number, SECOND));
+    for request in [&shared, &unshared] {
+        let logged = store.insert_admitted(env, health, chain, request.clone(), false).unwrap();
+        logs.append_entry(logged, env.now);
+    }
+    logs.flush_own_log(env, health);
+    let create_key = |index| RequestKey { digest: Digest::ZERO, expires_at: Timestamp(index) };
+    for index in 0..128 {
+        let keys = (index * 4096..).map(create_key).take(4095);
+        let keys = Vec::from_iter(keys.chain((index == 127).then(|| (&shared).into())));
+        let mut signed = create_segment(PEERS[0], &keys);
+        signed.parent.segment_count = index;
+        for peer in PEERS {
+            logs.insert_segment(env, health, peer, signed.clone(), START_TIME);
+        }
+    }
+    let mut qc = certify_block(&create_proposal(&[], &[]).block);
+    qc.statement.excluded = Some(env.operator);
+    consensus.record_verified_qc(env, health, qc);
+    components.set_time(START_TIME + SECOND);
+    take_effects(&mut components.env);
+    let allocations = allocation_counter::measure(|| {
+        let dependencies = &mut components.borrow_dependencies();
+        Forwarder::default().verify_unshared_requests(dependencies, &consensus);
+    });
+    assert!(allocations.bytes_total < 10_000, "{allocations:?}");
+    let [Effect::Deliver(_, ReplicaInput::Verification(VerificationInput::Relayed(requests)))] =
+        &take_effects(&mut components.env)[..]
+    else {
+        panic!("it has verified nothing");
+    };
+    assert!(requests.iter().map(|relayed| relayed.request.digest()).eq([unshared.digest()]));
 }

@@ -5,6 +5,7 @@
 //! journal/relayed-forgeries.md.
 
 mod expiry_limit;
+mod multiset;
 mod pool;
 mod quarantine;
 #[cfg(test)]
@@ -46,8 +47,6 @@ pub(super) struct RequestStore {
     rewrite: Option<std::ops::Range<u64>>,
     /// The argument of the latest `rewrite_old_requests`.
     rewrite_horizon: Timestamp,
-    /// No pooled request expires earlier. It spares a backlog the scan of `has_expiry_in`.
-    min_expiry: Timestamp,
     fetched_at: Timestamp,
 }
 
@@ -95,23 +94,12 @@ impl RequestStore {
     }
 
     pub fn has_expiry_in(&self, range: std::ops::Range<Timestamp>) -> bool {
-        self.min_expiry < range.end
-            && self.pool.iter_keys().any(|key| range.contains(&key.expires_at))
+        self.pool.has_expiry_in(range)
     }
 
     /// Whether a log entry for `key` needs no fetch.
     pub fn is_available(&self, sequencer: &Sequencer, key: &RequestKey) -> bool {
         self.pool.get(key).is_some() || sequencer.is_settled(key)
-    }
-
-    fn pool_request(
-        &mut self,
-        request: &SignedRequest,
-        state: PoolState,
-        wal_sequence: u64,
-    ) -> Option<PoolState> {
-        self.min_expiry = self.min_expiry.min(request.expires_at);
-        self.pool.insert(request, state, wal_sequence)
     }
 
     pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
@@ -174,7 +162,7 @@ impl RequestStore {
             chain.supply_request(&request);
             return None;
         }
-        let previous_state = self.pool_request(&request, PoolState::Logged, self.next_wal_sequence);
+        let previous_state = self.pool.insert(&request, PoolState::Logged, self.next_wal_sequence);
         if previous_state == Some(PoolState::Logged) {
             return None;
         }
@@ -203,7 +191,7 @@ impl RequestStore {
         if chain.sequencer().is_settled(&key) {
             chain.supply_request(&request);
         } else if request.expires_at <= self.expiry_limit.get_limit(now)
-            && self.pool_request(&request, state, self.next_wal_sequence).is_none()
+            && self.pool.insert(&request, state, self.next_wal_sequence).is_none()
         {
             self.unwritten_requests.push(request.clone());
             if needs_commit {
@@ -249,7 +237,7 @@ impl RequestStore {
     }
 
     /// Returns as loggable the invalid requests that a committed log holds. Sequencing them has no
-    /// effect, and removes them from the sequencer, which would otherwise scan them in every block.
+    /// effect, and removes them from the sequencer.
     pub fn take_invalid_requests(
         &mut self,
         sequencer: &Sequencer,
@@ -282,9 +270,9 @@ impl RequestStore {
     }
 
     pub fn remove_expired_requests(&mut self, horizon: Timestamp) {
-        self.pool.remove_matching(|key| key.expires_at < horizon);
-        self.min_expiry =
-            self.pool.iter_keys().map(|key| key.expires_at).fold(Timestamp::MAX, Ord::min);
+        if self.pool.has_expiry_in(Timestamp::ZERO..horizon) {
+            self.pool.remove_matching(|key| key.expires_at < horizon);
+        }
         self.quarantine.forget_removed_requests(&self.pool);
     }
 
@@ -304,7 +292,7 @@ impl RequestStore {
         for segment in blocks.flat_map(Block::segments) {
             segment.entries().iter().for_each(|entry| _ = keys.remove(&entry.key));
         }
-        self.pool.remove_matching(|key| keys.contains(key));
+        self.pool.remove_requests(&Vec::from_iter(keys.iter().copied()));
         self.quarantine.forget_removed_requests(&self.pool);
         Some(keys)
     }
@@ -312,7 +300,7 @@ impl RequestStore {
     pub fn restore_requests(&mut self, wal_sequence: u64, requests: &[SignedRequest]) {
         for request in requests {
             // A disaster recovery adds the opened requests of another operator's history.
-            self.pool_request(&request.clone().into_original(), PoolState::Logged, wal_sequence);
+            self.pool.insert(&request.clone().into_original(), PoolState::Logged, wal_sequence);
         }
         self.next_wal_sequence = wal_sequence + 1;
     }

@@ -1,11 +1,15 @@
 //! The unsequenced requests that this replica holds.
 
+use super::multiset::Multiset;
 use qcx_protocol::{SignedRequest, Timestamp};
 use qcx_sequencer::{ArrivalMap, Cursor, RequestKey};
 use std::cell::Cell;
+use std::ops::Range;
 
 /// One block can sequence the union of three honest pools, and must fit in `MAX_PEER_FRAME_BYTES`.
 const MAX_POOL_BYTES: usize = crate::stage::MAX_PEER_FRAME_BYTES / 4;
+/// Expiries are counted in steps of 2^20 ns, about 1 ms.
+const EXPIRY_SHIFT: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PoolState {
@@ -59,26 +63,48 @@ impl PoolLoad {
     }
 }
 
+/// Sums over the pooled requests, so that no timer or poll scans them.
+#[derive(Debug, Default)]
+struct PoolTotals {
+    load: PoolLoad,
+    expiries: Multiset,
+    wal_sequences: Multiset,
+}
+
+impl PoolTotals {
+    fn add_request(&mut self, PooledRequest { request, wal_sequence, state, .. }: &PooledRequest) {
+        self.load.add_request(request, *state);
+        self.expiries.insert_value(request.expires_at.0 >> EXPIRY_SHIFT);
+        self.wal_sequences.insert_value(*wal_sequence);
+    }
+
+    fn subtract_request(&mut self, pooled: &PooledRequest) {
+        self.load.subtract_request(pooled);
+        self.expiries.remove_value(pooled.request.expires_at.0 >> EXPIRY_SHIFT);
+        self.wal_sequences.remove_value(pooled.wal_sequence);
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct RequestPool {
     requests: ArrivalMap<RequestKey, PooledRequest>,
     /// Follows `get`, whose callers walk through the peers' logs.
     cursor: Cell<Cursor>,
-    load: PoolLoad,
+    totals: PoolTotals,
 }
 
 impl RequestPool {
     pub fn request_count(&self) -> usize {
-        self.load.request_count
+        self.totals.load.request_count
     }
 
     pub fn event_count(&self) -> u64 {
-        self.load.event_count
+        self.totals.load.event_count
     }
 
     /// Whether admission and the fetches for peers' logs must pause.
     pub fn is_full(&self) -> bool {
-        self.load.byte_count >= MAX_POOL_BYTES
+        self.totals.load.byte_count >= MAX_POOL_BYTES
     }
 
     pub fn get(&self, key: &RequestKey) -> Option<&SignedRequest> {
@@ -88,8 +114,13 @@ impl RequestPool {
         pooled.map(|pooled| &pooled.request)
     }
 
-    pub fn iter_keys(&self) -> impl Iterator<Item = &RequestKey> {
-        self.requests.iter().map(|(key, _)| key)
+    /// It may also report a request that expires within a step of `EXPIRY_SHIFT` from `range`.
+    pub fn has_expiry_in(&self, Range { start, end }: Range<Timestamp>) -> bool {
+        start < end
+            && self
+                .totals
+                .expiries
+                .has_value_in(start.0 >> EXPIRY_SHIFT..=(end.0 - 1) >> EXPIRY_SHIFT)
     }
 
     pub fn has_state(&self, key: &RequestKey, state: PoolState) -> bool {
@@ -109,13 +140,13 @@ impl RequestPool {
             PooledRequest { request: request.clone(), wal_sequence, state }
         });
         if is_new {
-            self.load.add_request(request, state);
+            self.totals.add_request(pooled);
             return None;
         }
         let previous_state = pooled.state;
         if state == PoolState::Logged && previous_state != state {
-            self.load.subtract_request(pooled);
-            self.load.add_request(request, state);
+            self.totals.load.subtract_request(pooled);
+            self.totals.load.add_request(request, state);
             pooled.state = state;
         }
         Some(previous_state)
@@ -126,8 +157,8 @@ impl RequestPool {
         if let Some(pooled) = self.requests.get_mut(key)
             && pooled.state != PoolState::Logged
         {
-            self.load.subtract_request(pooled);
-            self.load.add_request(&pooled.request, state);
+            self.totals.load.subtract_request(pooled);
+            self.totals.load.add_request(&pooled.request, state);
             pooled.state = state;
         }
     }
@@ -159,7 +190,7 @@ impl RequestPool {
         let cursor = &mut Cursor::default();
         let removed = Vec::from_iter(keys.iter().map(|key| self.requests.remove_next(key, cursor)));
         // A loop of its own overlaps the cache misses of the requests.
-        removed.iter().flatten().for_each(|pooled| self.load.subtract_request(pooled));
+        removed.iter().flatten().for_each(|pooled| self.totals.subtract_request(pooled));
         removed
     }
 
@@ -168,6 +199,8 @@ impl RequestPool {
         let mut moved = Vec::new();
         self.requests.retain(|_, pooled| {
             if pooled.wal_sequence < min_sequence {
+                self.totals.wal_sequences.remove_value(pooled.wal_sequence);
+                self.totals.wal_sequences.insert_value(new_sequence);
                 pooled.wal_sequence = new_sequence;
                 moved.push(pooled.request.clone());
             }
@@ -176,20 +209,14 @@ impl RequestPool {
         moved
     }
 
-    pub fn remove_matching(
-        &mut self,
-        is_match: impl Fn(&RequestKey) -> bool,
-    ) -> Vec<(RequestKey, SignedRequest)> {
-        let mut removed = Vec::new();
+    pub fn remove_matching(&mut self, is_match: impl Fn(&RequestKey) -> bool) {
         self.requests.retain(|key, pooled| {
             let is_removed = is_match(key);
             if is_removed {
-                self.load.subtract_request(pooled);
-                removed.push((*key, pooled.request.clone()));
+                self.totals.subtract_request(pooled);
             }
             !is_removed
         });
-        removed
     }
 
     /// In order of arrival.
@@ -199,6 +226,6 @@ impl RequestPool {
     }
 
     pub fn min_wal_sequence(&self) -> Option<u64> {
-        self.requests.iter().map(|(_, pooled)| pooled.wal_sequence).min()
+        self.totals.wal_sequences.find_min()
     }
 }
