@@ -11,7 +11,7 @@
 | The search for unshared requests | with each heartbeat | Not while the replica lags. It looks up its own newest entries, in at most 81,920 of each peer. |
 | The same set for attachments, on slow networks | with each proposal and each batch of verdicts | The same search |
 | The oldest write-ahead log record of the pool | after each write of history | A count for each record |
-| Whether a pooled request expires in a range | in each poll for 250 ms after a stall, and with each vote of a lagging replica | A count for each millisecond |
+| Whether a pooled request expires in a range | in each poll for 250 ms after a stall, and with each vote of a lagging replica | An ordered count of the expiries |
 | The removal of expired requests | with each heartbeat, in two passes | One pass, and only if a request has expired |
 | Committed requests that the pool lacks | with each heartbeat | 8,192 requests each time, in turn |
 | A due request, for the relay quota | up to every millisecond | The first one, from the merge's summaries |

@@ -65,6 +65,9 @@ struct GroupAdmission {
     load: OrderingLoad,
     /// The node's backlog as it affects this group. See `Admission::set_load`.
     effective_backlog: u64,
+    /// The same share of `max_backlog_events` as `load` uses of its limits in bytes, so that shedding
+    /// precedes those too.
+    byte_backlog: u64,
     /// Events admitted since `load` arrived, which it cannot include. Ordering answers every
     /// admission with a new load.
     unreported_event_count: u64,
@@ -85,7 +88,9 @@ impl GroupAdmission {
         Backlog {
             event_count: backlog_event_count.saturating_sub(self.load.delayed_event_count)
                 + unreported_count,
-            memory_event_count: (self.effective_backlog + unreported_count) << limit_halving_count,
+            memory_event_count: ((self.effective_backlog + unreported_count)
+                << limit_halving_count)
+                .max(self.byte_backlog.saturating_add(unreported_count)),
             round_trip,
         }
     }
@@ -165,6 +170,8 @@ impl Admission {
         if let Some(state) = self.groups.get_mut(&group) {
             state.load = load;
             state.effective_backlog = load.backlog_event_count + other_backlog;
+            let used_share = f64::from(load.memory_use_per_mille) / 1000.0;
+            state.byte_backlog = (used_share * self.config.max_backlog_events as f64) as u64;
             (state.unreported_event_count, state.unreported_approved_event_count) = (0, 0);
         }
     }
@@ -276,7 +283,8 @@ impl Admission {
             return Err(RefusalCause::Unavailable);
         }
         if !state.load.is_accepting {
-            let is_full = state.effective_backlog >= self.config.shedding_backlog_events;
+            let is_full = state.effective_backlog.max(state.byte_backlog)
+                >= self.config.shedding_backlog_events;
             return Err(if is_full { RefusalCause::Overloaded } else { RefusalCause::Unavailable });
         }
         if request.expires_at < state.load.horizon {

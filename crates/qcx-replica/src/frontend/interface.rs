@@ -86,6 +86,8 @@ pub struct OrderingLoad {
     pub backlog_event_count: u64,
     /// Those of them that wait for a predecessor. They take memory, and delay no other request.
     pub delayed_event_count: u64,
+    /// How much of ordering's limits in bytes is used. At 1,000 it accepts nothing.
+    pub memory_use_per_mille: u16,
     /// The sustained round trip to the peers that a quorum needs.
     pub round_trip: Duration,
     /// How many times the limits on the backlog are halved, because the replica has just restarted.

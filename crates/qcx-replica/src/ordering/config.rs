@@ -40,6 +40,10 @@ pub struct OrderingConfig {
     /// It is not a setting: `Replica::open` copies that of `ExecutionConfig`.
     #[serde(skip)]
     pub verification_time: std::time::Duration,
+    /// The memory of the blocks and requests that are not on disk yet; see `MemoryLimit`.
+    /// It is not a setting: simulations lower it.
+    #[serde(skip)]
+    pub max_unstored_bytes: u64,
     /// A peer that has lost its disk too, so that a rejoin relies on the other two being honest.
     /// It is not a setting: `qcx recover` provides it for one start.
     #[serde(skip)]
@@ -85,6 +89,7 @@ impl Default for OrderingConfig {
             min_hedged_round_trip_us: 8000,
             min_view_timeout_ms: 5,
             verification_time: qcx_protocol::signature::MIN_VERIFICATION_TIME,
+            max_unstored_bytes: 384 << 20,
             lost_peer: None,
             disabled_defence: None,
         }

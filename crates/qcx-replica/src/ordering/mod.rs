@@ -17,6 +17,7 @@
 //! | `Forwarder` | requests that only this replica received, while the peers distrust its log |
 //! | `ChainSync` | missing blocks, from history or from peers |
 //! | `Recovery` | when a started replica votes, answers and leads |
+//! | `MemoryLimit` | when a replica that cannot store its blocks stops taking more |
 //! | `Heartbeats`, `Reporter` | this replica's state, for peers, frontends and the node |
 
 mod arrival_logs;
@@ -32,6 +33,7 @@ mod fixture;
 mod heartbeats;
 mod hedging;
 mod interface;
+mod memory_limit;
 mod message;
 mod pacing;
 mod peer_health;

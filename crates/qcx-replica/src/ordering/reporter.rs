@@ -5,6 +5,7 @@ use super::chain_sync::ChainSync;
 use super::committed_chain::CommittedChain;
 use super::consensus::Consensus;
 use super::environment::Environment;
+use super::memory_limit::MemoryLimit;
 use super::peer_health::PeerHealth;
 use super::recovery::Recovery;
 use super::request_fetcher::RequestFetcher;
@@ -13,67 +14,60 @@ use super::{AdmittedRequest, OperatorStatus, OrderingStatus};
 use crate::Effect;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
-use qcx_consensus::{View, count_complaints};
+use qcx_consensus::count_complaints;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
 use std::time::Duration;
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-/// A hard memory bound. The frontends shed load well before it is reached.
+/// Stops admission. The frontends shed load well before it is reached.
 const MAX_BACKLOG_EVENTS: u64 = 1_000_000;
-/// Memory holds each event until history has stored it. Beyond this many, a share of them counts as
-/// backlog, so that a slow history causes fair shedding instead of a refusal of every sender.
-const UNSTORED_EVENT_ALLOWANCE: u64 = 500_000;
-const UNSTORED_EVENTS_PER_BACKLOG_EVENT: u64 = 2;
 /// After an outage, clients send their queues at once, and no batch has shown the drain rate yet.
 /// The backlog limits therefore start low, and double each interval once blocks commit.
 const INITIAL_LIMIT_HALVING_COUNT: u32 = 4;
 const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(300);
-/// A replica that refuses requests during a short catch-up must fetch them before it can vote.
-const MAX_ADMISSION_VIEW_LAG: View = 512;
-
-fn compute_history_backlog(unstored_event_count: u64) -> u64 {
-    unstored_event_count.saturating_sub(UNSTORED_EVENT_ALLOWANCE)
-        / UNSTORED_EVENTS_PER_BACKLOG_EVENT
-}
+/// A replica that refuses requests during a catch-up must fetch them before it can vote. One that is
+/// further behind than this will skip to a checkpoint instead.
+const MAX_ADMISSION_LAG: Duration = Duration::from_secs(30);
 
 fn count_backlog_events(chain: &CommittedChain, store: &RequestStore) -> u64 {
-    store.event_count()
-        + chain.count_uncertified_events()
-        + compute_history_backlog(chain.count_unstored_events())
+    store.event_count() + chain.count_uncertified_events()
 }
 
 /// Whether the replica pools new requests. It also does while it catches up from its peers, so
 /// that it fetches only the blocks that it missed. One link may be too slow for all the later ones.
 pub(super) fn is_accepting(
+    log_time: Timestamp,
     chain: &CommittedChain,
     store: &RequestStore,
     consensus: &Consensus,
     sync: &ChainSync,
+    memory: &MemoryLimit,
 ) -> bool {
     (consensus.is_voting() || (sync.has_replayed_history() && consensus.get_view_lag() > 0))
-        && consensus.get_view_lag() <= MAX_ADMISSION_VIEW_LAG
+        && (!consensus.is_lagging() || log_time <= chain.sequencer().horizon() + MAX_ADMISSION_LAG)
         && !store.is_restoring()
-        && !is_full(chain, store)
+        && !is_full(chain, store, memory)
 }
 
-fn is_full(chain: &CommittedChain, store: &RequestStore) -> bool {
-    store.is_full() || count_backlog_events(chain, store) >= MAX_BACKLOG_EVENTS
+pub(super) fn is_full(chain: &CommittedChain, store: &RequestStore, memory: &MemoryLimit) -> bool {
+    store.is_full()
+        || memory.is_suspended()
+        || count_backlog_events(chain, store) >= MAX_BACKLOG_EVENTS
 }
 
-/// Returns `requests` to the frontends, which admitted them before they learned that `is_accepting`
-/// is false.
+/// Returns `requests` to the frontends, which have admitted them.
 pub(super) fn refuse_requests(
     env: &mut Environment,
-    chain: &CommittedChain,
-    store: &RequestStore,
+    cause: RefusalCause,
     requests: &[AdmittedRequest],
 ) {
+    if requests.is_empty() {
+        return;
+    }
     let dropped = requests.iter().map(|admitted| (admitted.request.digest(), admitted.received_at));
     report_dropped_requests(env, dropped.collect());
-    let cause =
-        if is_full(chain, store) { RefusalCause::Overloaded } else { RefusalCause::Unavailable };
     let requests = (requests.iter())
         .filter_map(|admitted| Some((admitted.connection?, admitted.request.digest())))
         .collect();
@@ -136,6 +130,7 @@ impl Reporter {
         *event_count
     }
 
+    #[expect(clippy::too_many_arguments, reason = "the load covers most components")]
     pub fn poll_load(
         &mut self,
         env: &mut Environment,
@@ -143,11 +138,13 @@ impl Reporter {
         chain: &CommittedChain,
         store: &RequestStore,
         logs: &ArrivalLogs,
+        memory: &MemoryLimit,
         is_accepting: bool,
     ) {
         let load = OrderingLoad {
             is_accepting,
             backlog_event_count: count_backlog_events(chain, store),
+            memory_use_per_mille: (1000.0 * memory.get_used_share(store)) as u16,
             delayed_event_count: self.update_delayed_count(chain, store),
             round_trip: health.get_sustained_round_trip(),
             limit_halving_count: self.update_limit_halving_count(chain.height(), env.now),
@@ -219,20 +216,5 @@ impl Reporter {
         if self.status.replace(status.clone()).as_ref() != Some(&status) {
             env.push_effect(Effect::Report(env.group, StageReport::Ordering(Box::new(status))));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::frontend::FrontendConfig;
-
-    #[test]
-    fn lagging_history_causes_shedding_before_it_reaches_the_memory_bound() {
-        let config = FrontendConfig::default();
-        assert_eq!(compute_history_backlog(500_000), 0);
-        let shedding_range = config.shedding_backlog_events..config.max_backlog_events;
-        assert!(shedding_range.contains(&compute_history_backlog(2_000_000)));
-        assert!(compute_history_backlog(2_500_000) >= MAX_BACKLOG_EVENTS);
     }
 }

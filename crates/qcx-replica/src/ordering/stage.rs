@@ -8,10 +8,11 @@ use super::consensus::{Consensus, ConsensusEvent, Dependencies};
 use super::environment::Environment;
 use super::heartbeats::Heartbeats;
 use super::hedging::should_hedge;
+use super::memory_limit::MemoryLimit;
 use super::message::PeerError;
 use super::peer_health::PeerHealth;
 use super::recovery::Recovery;
-use super::reporter::{Reporter, is_accepting, refuse_requests, report_dropped_requests};
+use super::reporter::{Reporter, is_accepting, is_full, refuse_requests, report_dropped_requests};
 use super::request_fetcher::{Forwarder, RequestFetcher, serve_requests};
 use super::request_store::RequestStore;
 use super::safety_rules::SafetyRules;
@@ -25,6 +26,7 @@ use crate::verification::RelayedRequest;
 use crate::wal_writer::{WalInput, WalRecord};
 use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::coverage::RarePath;
+use qcx_protocol::message::RefusalCause;
 use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{RequestKey, Segment, SignedSegment};
 use rand::{Rng, SeedableRng};
@@ -44,6 +46,7 @@ pub struct Ordering {
     forwarder: Forwarder,
     sync: ChainSync,
     recovery: Recovery,
+    memory: MemoryLimit,
     heartbeats: Heartbeats,
     reporter: Reporter,
 }
@@ -87,7 +90,7 @@ impl Ordering {
             health.restore_evidence(record.evidence);
         }
         let chain = CommittedChain::new(&env, snapshot);
-        let (fetcher, forwarder, sync, heartbeats, reporter) = Default::default();
+        let (fetcher, forwarder, sync, memory, heartbeats, reporter) = Default::default();
         Self {
             env,
             rng,
@@ -101,13 +104,20 @@ impl Ordering {
             forwarder,
             sync,
             recovery,
+            memory,
             heartbeats,
             reporter,
         }
     }
 
     fn is_accepting(&self) -> bool {
-        is_accepting(&self.chain, &self.store, &self.consensus, &self.sync)
+        let Self { env, chain, store, logs, consensus, sync, memory, .. } = self;
+        is_accepting(env.now + logs.clock_offset(), chain, store, consensus, sync, memory)
+    }
+
+    /// Whether the pool holds about what the peers' pools do.
+    fn is_pool_current(&self) -> bool {
+        self.is_accepting() && !self.consensus.is_lagging()
     }
 
     /// Passes on what components have queued for those that they cannot call.
@@ -146,9 +156,11 @@ impl Ordering {
         self.reporter.record_admission();
         self.env.pacing.record_requests(requests.len(), self.env.now);
         if !self.is_accepting() {
-            return refuse_requests(&mut self.env, &self.chain, &self.store, &requests);
+            let is_full = is_full(&self.chain, &self.store, &self.memory);
+            let cause = if is_full { RefusalCause::Overloaded } else { RefusalCause::Unavailable };
+            return refuse_requests(&mut self.env, cause, &requests);
         }
-        let mut dropped = Vec::new();
+        let (mut dropped, mut refused) = (Vec::new(), Vec::new());
         requests.iter().for_each(|admitted| admitted.request.prefetch());
         let event_count = requests.iter().map(|admitted| admitted.request.event_count()).sum();
         self.fetcher.credit_admission(event_count);
@@ -158,12 +170,20 @@ impl Ordering {
         chain.sequencer().prefetch_keys(keys.clone());
         store.prefetch_keys(keys);
         let unwritten_count = store.count_unwritten_requests();
+        // The peers of a replica that catches up have already exchanged most of its pool.
+        let limits_accounts = consensus.is_voting() && !consensus.is_lagging();
         // Requests of one socket read share a time. Distinct timestamps keep their order.
-        for (index, AdmittedRequest { request, received_at, is_verified, .. }) in
-            (0..).zip(requests)
-        {
+        for (index, admitted) in (0..).zip(requests) {
+            if limits_accounts && store.exceeds_account_limit(&admitted.request) {
+                refused.push(admitted);
+                continue;
+            }
+            let AdmittedRequest { request, received_at, is_verified, .. } = admitted;
             let key = RequestKey::from(&request);
             if let Some(entry) = store.insert_admitted(env, health, chain, request, is_verified) {
+                if limits_accounts {
+                    store.charge_account(&entry);
+                }
                 // A replica logs its whole pool when it begins to vote.
                 if consensus.is_voting() {
                     logs.append_entry(entry, received_at + Duration::from_nanos(index));
@@ -174,6 +194,7 @@ impl Ordering {
         }
         store.compact_new_requests(unwritten_count);
         report_dropped_requests(env, dropped);
+        refuse_requests(env, RefusalCause::Overloaded, &refused);
     }
 
     fn log_request(&mut self, request: SignedRequest, received_at: Timestamp, is_verified: bool) {
@@ -234,6 +255,7 @@ impl Ordering {
         message.validate(sender)?;
         let Self { env, health, chain, store, unsealer, logs, consensus, fetcher, .. } = self;
         match message {
+            Message::Segment(_) | Message::Proposal(_) if self.memory.is_suspended() => {}
             Message::Segment(signed) => self.route_segment(sender, *signed),
             Message::FetchSegments { held_tip, last_segment_count } => {
                 logs.serve_segments(env, health, sender, &held_tip, last_segment_count)
@@ -298,8 +320,8 @@ impl Ordering {
     }
 
     fn try_charge_segment(&mut self, author: OperatorId, segment: &Segment) -> bool {
-        let is_accepting = self.is_accepting();
-        self.logs.try_charge_segment(&self.env, &mut self.health, author, segment, is_accepting)
+        let knows_rate = self.is_pool_current();
+        self.logs.try_charge_segment(&self.env, &mut self.health, author, segment, knows_rate)
     }
 
     fn route_segment(&mut self, author: OperatorId, signed: SignedSegment) {
@@ -339,7 +361,9 @@ impl Ordering {
             self.consensus.write_state(borrow_dependencies!(self));
         }
         let Self { env, health, chain, logs, consensus, .. } = self;
-        logs.fetch_lost_segments(env, health, sender, &heartbeat.log_tip);
+        if !self.memory.is_suspended() {
+            logs.fetch_lost_segments(env, health, sender, &heartbeat.log_tip);
+        }
         health[sender].record_heartbeat(heartbeat, chain.height());
         if consensus.record_peer_nonce(sender, heartbeat.nonce) {
             self.send_heartbeats(&[sender]);
@@ -550,6 +574,17 @@ impl Ordering {
         }
     }
 
+    /// Runs the steps that a suspended replica omits, besides its commits.
+    fn poll_chain(&mut self) {
+        if !self.unsealer.is_running(self.consensus.tree().root()) {
+            self.poll_chain_sync();
+        }
+        self.poll_recovery();
+        if self.consensus.is_voting() {
+            self.poll_voting();
+        }
+    }
+
     /// Removes or completes the requests that the normal path has left behind.
     fn sweep_requests(&mut self) {
         let (now, horizon) = (self.env.now, self.chain.sequencer().horizon());
@@ -569,7 +604,7 @@ impl Ordering {
             fetcher.schedule_scan(now + health.get_relay_delay(env));
         }
         fetcher.expire_fetches(now);
-        if self.is_accepting() {
+        if self.is_pool_current() {
             self.fetcher.fetch_scheduled_requests(borrow_dependencies!(self));
             self.forwarder.verify_unshared_requests(borrow_dependencies!(self), &self.consensus);
         }
@@ -639,21 +674,25 @@ impl Stage for Ordering {
             .then_some(self.consensus.safety().nonce());
         self.consensus.poll_own_vote(&self.env, &mut self.health);
         self.consensus.resume_optimistic_proposals();
+        let Self { env, chain, store, consensus, sync, memory, .. } = self;
+        memory.update_state(env, chain, store, consensus, sync.has_replayed_history());
+        let is_suspended = memory.is_suspended();
         // A proposal or vote is on every request's path, so it leaves before the other steps run.
         if self.consensus.is_voting()
+            && !is_suspended
             && (self.consensus.try_order_vote(borrow_dependencies!(self)) | self.advance_view())
         {
             self.env.flush_effects(outbox);
             return Some(now);
         }
-        self.commit_blocks();
-        self.unsealer.poll(&mut self.env, &self.chain, &self.store, self.consensus.tree());
-        if !self.unsealer.is_running(self.consensus.tree().root()) {
-            self.poll_chain_sync();
+        if !is_suspended {
+            self.commit_blocks();
         }
-        self.poll_recovery();
-        if self.consensus.is_voting() {
-            self.poll_voting();
+        self.unsealer.poll(&mut self.env, &self.chain, &self.store, self.consensus.tree());
+        if is_suspended {
+            self.consensus.evict_orphans();
+        } else {
+            self.poll_chain();
         }
         self.store.poll(&mut self.env, &self.chain);
         if self.heartbeats.poll_timer(&mut self.env, self.consensus.is_voting()) {
@@ -673,7 +712,7 @@ impl Stage for Ordering {
             env, health, chain, store, logs, consensus, fetcher, recovery, reporter, ..
         } = self;
         health.poll_probes(env);
-        reporter.poll_load(env, health, chain, store, logs, is_accepting);
+        reporter.poll_load(env, health, chain, store, logs, &self.memory, is_accepting);
         reporter.poll_status(env, health, chain, store, logs, consensus, fetcher, recovery);
         env.flush_effects(outbox);
         Some(env.next_poll_at())

@@ -269,6 +269,19 @@ fn a_restarted_replica_sheds_at_a_smaller_backlog() {
     }
 }
 
+#[test]
+fn bytes_cause_shedding_before_ordering_is_full_whatever_the_event_count() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    for (memory_use_per_mille, is_accepting, expected) in
+        [(490, true, Ok(())), (880, true, Err(Overloaded)), (1000, false, Err(Overloaded))]
+    {
+        let load = OrderingLoad { is_accepting, memory_use_per_mille, ..Default::default() };
+        harness.send_notice(0, FrontendNotice::Load(load));
+        assert_eq!(harness.submit_action(connection, 0, 1, create_place()), expected);
+    }
+}
+
 fn sign_control(harness: &FrontendHarness, role: &str, action: Action) -> SignedRequest {
     let mut request = create_request(0, 0, 1, [action]);
     request.expires_at = request.expires_at + (harness.now - START_TIME);

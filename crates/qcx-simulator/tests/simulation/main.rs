@@ -12,6 +12,7 @@ mod fair_order;
 mod full_disks;
 mod grants;
 mod horizon;
+mod memory;
 mod messages;
 mod operations;
 mod pacing;

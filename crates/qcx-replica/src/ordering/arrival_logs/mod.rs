@@ -197,11 +197,11 @@ impl ArrivalLogs {
         health: &mut PeerHealth,
         author: OperatorId,
         segment: &Segment,
-        is_accepting: bool,
+        knows_rate: bool,
     ) -> bool {
-        // A replica that accepts no requests does not know their rate.
+        // A replica that lags, or accepts no requests, does not know their rate.
         let is_allowed = !env.config.has_defence(Defence::LogQuota)
-            || !is_accepting
+            || !knows_rate
             || self.quota.charge_segment(author, segment, env.now);
         if !is_allowed {
             health.start_complaint(author, env.now);

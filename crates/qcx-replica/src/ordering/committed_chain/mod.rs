@@ -22,6 +22,9 @@ use std::sync::Arc;
 
 /// Stored blocks that stay in memory for peers that are slightly behind.
 const RETAINED_BLOCK_COUNT: usize = 32;
+/// What memory holds besides the encodings: the results of an event, and the parts of a block. Measured.
+const RESULT_BYTES_PER_EVENT: u64 = 256;
+const BYTES_PER_BLOCK: u64 = 4096;
 /// A follower repeats its request more often.
 const STAGGERING_SUSPENSION: std::time::Duration = std::time::Duration::from_secs(1);
 
@@ -44,6 +47,8 @@ struct RecentBlock {
     min_wal_sequence: u64,
     /// The value of `delivered_event_count` before this block.
     preceding_event_count: u64,
+    /// The same for `delivered_byte_count`.
+    preceding_byte_count: u64,
 }
 
 #[derive(Default)]
@@ -62,6 +67,8 @@ pub(super) struct CommittedChain {
     /// The latest blocks up to `height`, including all that are not stored or not certified.
     recent: VecDeque<RecentBlock>,
     delivered_event_count: u64,
+    /// An estimate of the memory that the delivered blocks and their results took.
+    delivered_byte_count: u64,
     was_latest_block_pooled: bool,
     checkpoint_planner: CheckpointPlanner,
     staggering_resumes_at: Timestamp,
@@ -80,7 +87,8 @@ impl CommittedChain {
 
     pub fn install_snapshot(&mut self, env: &Environment, snapshot: OrderingSnapshot) {
         assert!(snapshot.height > self.height, "a snapshot must not lower the height");
-        *self = Self { execution_deadline: self.execution_deadline, ..Self::new(env, snapshot) };
+        let Self { execution_deadline, stored_height, .. } = *self;
+        *self = Self { execution_deadline, stored_height, ..Self::new(env, snapshot) };
     }
 
     /// Keeps to the scheduled checkpoint heights, so that two operators have the same checkpoint.
@@ -232,6 +240,9 @@ impl CommittedChain {
         let Some(complete) = self.incomplete.take_if(is_complete) else { return false };
         let IncompleteBlock { block, certificate, requests, min_wal_sequence, .. } = complete;
         let event_count: u64 = requests.iter().map(|request| request.event_count() as u64).sum();
+        let record_sizes = block.segments().map(|segment| segment.count_record_bytes());
+        let request_sizes = requests.iter().map(|request| request.as_bytes().len());
+        let byte_count = record_sizes.chain(request_sizes).sum::<usize>() as u64;
         let (id, epoch) = (certificate.block(), certificate.statement.epoch);
         let certified = Arc::new(CertifiedBlock { block, certificate, requests });
         self.recent.push_back(RecentBlock {
@@ -239,9 +250,12 @@ impl CommittedChain {
             time,
             min_wal_sequence,
             preceding_event_count: self.delivered_event_count,
+            preceding_byte_count: self.delivered_byte_count,
         });
         self.height += 1;
         self.delivered_event_count += event_count;
+        self.delivered_byte_count +=
+            BYTES_PER_BLOCK + byte_count + event_count * RESULT_BYTES_PER_EVENT;
         let height = self.height;
         let request_count = certified.requests.len() as u64;
         let summary = BlockSummary { time, epoch, request_count, event_count };
@@ -300,7 +314,7 @@ impl CommittedChain {
         }
     }
 
-    fn list_recent_above(&self, height: Height) -> impl Iterator<Item = &RecentBlock> {
+    fn list_recent_above(&self, height: Height) -> impl DoubleEndedIterator<Item = &RecentBlock> {
         let count = self.height.saturating_sub(height) as usize;
         self.recent.range(self.recent.len().saturating_sub(count)..)
     }
@@ -323,8 +337,13 @@ impl CommittedChain {
         self.count_events_above(self.certified_height)
     }
 
-    pub fn count_unstored_events(&self) -> u64 {
-        self.count_events_above(self.stored_height)
+    /// The memory of the unstored blocks whose view is at most `view`.
+    pub fn count_unstored_bytes(&self, view: View) -> u64 {
+        let Some(first) = self.list_recent_above(self.stored_height).next() else { return 0 };
+        let newest = self.list_recent_above(self.stored_height).rev();
+        let first_later = newest.take_while(|block| block.certified.block.view > view).last();
+        first_later.map_or(self.delivered_byte_count, |block| block.preceding_byte_count)
+            - first.preceding_byte_count
     }
 
     /// The blocks above `height`, or `None` if memory no longer holds them all.

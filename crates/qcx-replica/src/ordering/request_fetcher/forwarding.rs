@@ -25,10 +25,7 @@ impl Forwarder {
         Dependencies { env, health, store, logs, sequencer }: &mut Dependencies,
         consensus: &Consensus,
     ) {
-        // A lagging replica is excluded too, and cannot tell what the peers have committed.
-        if consensus.pacemaker().high_qc().statement.excluded != Some(env.operator)
-            || consensus.is_lagging()
-        {
+        if consensus.pacemaker().high_qc().statement.excluded != Some(env.operator) {
             return;
         }
         let end = env.now + logs.clock_offset() - consensus.get_fetch_timeout(health);

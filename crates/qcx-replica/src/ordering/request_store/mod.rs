@@ -4,6 +4,7 @@
 //! its signature is valid, so a forger cannot make an honest log repeat a forgery; see
 //! journal/relayed-forgeries.md.
 
+mod account_limit;
 mod expiry_limit;
 mod multiset;
 mod pool;
@@ -20,9 +21,10 @@ use expiry_limit::ExpiryLimit;
 use foldhash::HashSet;
 use pool::{PoolState, RequestPool};
 use qcx_consensus::Block;
-use qcx_protocol::{OperatorId, SignedRequest, Timestamp, compact_requests};
-use qcx_sequencer::{LoggedRequest, RequestKey, Sequencer};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp, compact_requests};
+use qcx_sequencer::{LoggedRequest, RequestKey, RequestSize, Sequencer};
 use quarantine::Quarantine;
+use std::collections::VecDeque;
 use std::time::Duration;
 use verification_queue::VerificationQueue;
 
@@ -32,6 +34,9 @@ const MAX_UNWRITTEN_REQUESTS: usize = 8192;
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(10);
 /// The number of WAL records that a pooled request may retain.
 const MAX_RETAINED_RECORDS: u64 = 4096;
+/// The most that the log entries and links for one request take in a WAL record.
+const ENTRY_BYTES_PER_REQUEST: usize =
+    OPERATOR_COUNT * (size_of::<qcx_sequencer::Entry>() + size_of::<qcx_sequencer::Link>());
 
 #[derive(Default)]
 pub(super) struct RequestStore {
@@ -43,6 +48,9 @@ pub(super) struct RequestStore {
     unwritten_requests: Vec<SignedRequest>,
     write_deadline: Option<Timestamp>,
     next_wal_sequence: u64,
+    /// The records that are not durable yet, each with the value of `written_byte_count` before it.
+    unsynced_records: VecDeque<(u64, u64)>,
+    written_byte_count: u64,
     /// From the oldest record of the rewritten requests to their new one, until that is durable.
     rewrite: Option<std::ops::Range<u64>>,
     /// The argument of the latest `rewrite_old_requests`.
@@ -77,6 +85,25 @@ impl RequestStore {
     /// Whether admission and the fetches for peers' logs must pause.
     pub fn is_full(&self) -> bool {
         self.pool.is_full()
+    }
+
+    /// `is_full` holds from 1 on.
+    pub fn get_used_share(&self) -> f64 {
+        self.pool.get_used_share()
+    }
+
+    /// Whether `request` is large and new, and the pool holds too many such bytes of its account.
+    pub fn exceeds_account_limit(&self, request: &SignedRequest) -> bool {
+        self.pool.exceeds_account_limit(request)
+    }
+
+    /// Counts an admitted request towards its account's limit while it is pooled. A fetched one does not
+    /// count, because a peer can name any account.
+    pub fn charge_account(&mut self, logged: &LoggedRequest) {
+        // This spares most requests the lookup.
+        if logged.size != RequestSize::MIN {
+            self.pool.charge_account(&logged.key);
+        }
     }
 
     /// Whether too many requests of `author`'s log wait for their verification.
@@ -335,7 +362,18 @@ impl RequestStore {
         assert_eq!(wal_sequence, self.next_wal_sequence, "a WAL record was skipped");
         self.next_wal_sequence += 1;
         self.write_deadline = None;
+        self.unsynced_records.push_back((wal_sequence, self.written_byte_count));
+        let sizes = self.unwritten_requests.iter().map(|request| request.as_bytes().len());
+        self.written_byte_count +=
+            sizes.map(|size| (size + ENTRY_BYTES_PER_REQUEST) as u64).sum::<u64>();
         std::mem::take(&mut self.unwritten_requests)
+    }
+
+    /// The memory of the WAL records that are not durable yet.
+    pub fn count_unsynced_bytes(&self) -> u64 {
+        self.unsynced_records
+            .front()
+            .map_or(0, |(_, preceding)| self.written_byte_count - preceding)
     }
 
     /// The oldest WAL record that a pooled request needs.
@@ -361,6 +399,11 @@ impl RequestStore {
     }
 
     pub fn record_sync(&mut self, synced_sequence: u64) {
+        while self
+            .unsynced_records
+            .pop_front_if(|(sequence, _)| *sequence <= synced_sequence)
+            .is_some()
+        {}
         self.rewrite.take_if(|sequences| sequences.end <= synced_sequence);
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 #[derive(Debug, Default)]
 pub(super) struct Multiset(BTreeMap<u64, usize>);
@@ -26,7 +26,7 @@ impl Multiset {
         self.0.keys().next().copied()
     }
 
-    pub fn has_value_in(&self, range: RangeInclusive<u64>) -> bool {
+    pub fn has_value_in(&self, range: Range<u64>) -> bool {
         !range.is_empty() && self.0.range(range).next().is_some()
     }
 }

@@ -1,5 +1,6 @@
 //! The unsequenced requests that this replica holds.
 
+use super::account_limit::AccountLimit;
 use super::multiset::Multiset;
 use qcx_protocol::{SignedRequest, Timestamp};
 use qcx_sequencer::{ArrivalMap, Cursor, RequestKey};
@@ -8,8 +9,6 @@ use std::ops::Range;
 
 /// One block can sequence the union of three honest pools, and must fit in `MAX_PEER_FRAME_BYTES`.
 const MAX_POOL_BYTES: usize = crate::stage::MAX_PEER_FRAME_BYTES / 4;
-/// Expiries are counted in steps of 2^20 ns, about 1 ms.
-const EXPIRY_SHIFT: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PoolState {
@@ -34,8 +33,9 @@ pub(super) struct PooledRequest {
     pub request: SignedRequest,
     /// The write-ahead log record that holds, or will hold, the request.
     pub wal_sequence: u64,
-
     state: PoolState,
+    /// Whether it counts towards its account's limit.
+    is_charged: bool,
 }
 
 #[derive(Debug, Default)]
@@ -69,19 +69,23 @@ struct PoolTotals {
     load: PoolLoad,
     expiries: Multiset,
     wal_sequences: Multiset,
+    account_limit: AccountLimit,
 }
 
 impl PoolTotals {
     fn add_request(&mut self, PooledRequest { request, wal_sequence, state, .. }: &PooledRequest) {
         self.load.add_request(request, *state);
-        self.expiries.insert_value(request.expires_at.0 >> EXPIRY_SHIFT);
+        self.expiries.insert_value(request.expires_at.0);
         self.wal_sequences.insert_value(*wal_sequence);
     }
 
     fn subtract_request(&mut self, pooled: &PooledRequest) {
         self.load.subtract_request(pooled);
-        self.expiries.remove_value(pooled.request.expires_at.0 >> EXPIRY_SHIFT);
+        self.expiries.remove_value(pooled.request.expires_at.0);
         self.wal_sequences.remove_value(pooled.wal_sequence);
+        if pooled.is_charged {
+            self.account_limit.refund_request(&pooled.request);
+        }
     }
 }
 
@@ -107,6 +111,26 @@ impl RequestPool {
         self.totals.load.byte_count >= MAX_POOL_BYTES
     }
 
+    /// The pool is full at 1.
+    pub fn get_used_share(&self) -> f64 {
+        self.totals.load.byte_count as f64 / MAX_POOL_BYTES as f64
+    }
+
+    pub fn exceeds_account_limit(&self, request: &SignedRequest) -> bool {
+        AccountLimit::is_chargeable(request)
+            && self.totals.account_limit.is_reached(request.account)
+            && self.get(&request.into()).is_none()
+    }
+
+    pub fn charge_account(&mut self, key: &RequestKey) {
+        if let Some(pooled) = self.requests.get_mut(key)
+            && AccountLimit::is_chargeable(&pooled.request)
+            && !std::mem::replace(&mut pooled.is_charged, true)
+        {
+            self.totals.account_limit.charge_request(&pooled.request);
+        }
+    }
+
     pub fn get(&self, key: &RequestKey) -> Option<&SignedRequest> {
         let mut cursor = self.cursor.get();
         let pooled = self.requests.get_next(key, &mut cursor);
@@ -114,13 +138,8 @@ impl RequestPool {
         pooled.map(|pooled| &pooled.request)
     }
 
-    /// It may also report a request that expires within a step of `EXPIRY_SHIFT` from `range`.
     pub fn has_expiry_in(&self, Range { start, end }: Range<Timestamp>) -> bool {
-        start < end
-            && self
-                .totals
-                .expiries
-                .has_value_in(start.0 >> EXPIRY_SHIFT..=(end.0 - 1) >> EXPIRY_SHIFT)
+        self.totals.expiries.has_value_in(start.0..end.0)
     }
 
     pub fn has_state(&self, key: &RequestKey, state: PoolState) -> bool {
@@ -137,7 +156,7 @@ impl RequestPool {
         let mut is_new = false;
         let pooled = self.requests.get_or_insert_with(request.into(), || {
             is_new = true;
-            PooledRequest { request: request.clone(), wal_sequence, state }
+            PooledRequest { request: request.clone(), wal_sequence, state, is_charged: false }
         });
         if is_new {
             self.totals.add_request(pooled);

@@ -2,6 +2,10 @@ use super::*;
 use crate::ordering::fixture::*;
 use crate::verification::{VerificationInput, select_verifiers};
 use crate::{Effect, ReplicaInput};
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, Request};
+use qcx_protocol::testing::derive_test_key;
+use qcx_protocol::{AccountId, Digest, OrderNumber, PairId};
 
 #[test]
 fn repeated_request_is_logged_and_written_once() {
@@ -157,4 +161,55 @@ fn backlog_enlarges_the_verification_batches_and_the_remainder_waits_briefly_for
     assert_eq!(list_sizes(1000, 7), [vec![480; 2], vec![], vec![41]]);
     assert_eq!(list_sizes(1000, 8), [vec![480; 2], vec![40], vec![1]]);
     assert_eq!(list_sizes(4000, 7), [vec![1600; 2], vec![], vec![801]]);
+}
+
+#[test]
+fn pool_is_scanned_only_once_a_request_has_expired() {
+    let (Components { env, health, mut chain, mut store, .. }, _) = Components::start();
+    for number in 1..=100 {
+        let request = create_request(number, number as u32 * SECOND);
+        store.insert_admitted(&env, &health, &mut chain, request, false);
+        store.take_unwritten_requests(number);
+    }
+    // A scan rebuilds the pool's index.
+    let allocations = allocation_counter::measure(|| store.remove_expired_requests(START_TIME));
+    assert_eq!((allocations.count_total, store.request_count()), (0, 100));
+    store.remove_expired_requests(START_TIME + 40 * SECOND + SECOND / 2);
+    store.remove_requests(&[(&create_request(41, 41 * SECOND)).into()]);
+    assert_eq!((store.request_count(), store.find_min_wal_sequence()), (59, 42));
+    let has_expiry_before = |time| store.has_expiry_in(START_TIME..START_TIME + time);
+    assert!(!has_expiry_before(41 * SECOND + SECOND / 2) && has_expiry_before(43 * SECOND));
+}
+
+/// Returns how many bytes of large requests the store takes from `account`.
+fn fill_account_limit(components: &mut Components, account: u64) -> usize {
+    let Components { env, health, chain, store, .. } = components;
+    let (key, mut byte_count) = (derive_test_key("account", 0), 0);
+    loop {
+        let mut request = Request::clone(&create_request(0, SECOND).decode_part(0));
+        let first_number = u64::MAX / 2 + byte_count as u64;
+        let action = Action::Cancel { pair: PairId(0), target: OrderNumber(u64::MAX) };
+        let numbers = (first_number..).take(MAX_EVENTS_PER_REQUEST);
+        request.events = numbers.map(|it| Event::new(OrderNumber(it), action.clone())).collect();
+        request.account = AccountId(account as _);
+        let request = SignedRequest::sign(request, &Digest::ZERO, &key).unwrap();
+        if store.exceeds_account_limit(&request) {
+            return byte_count;
+        }
+        byte_count += request.as_bytes().len();
+        let logged = store.insert_admitted(env, health, chain, request.clone(), false).unwrap();
+        store.charge_account(&logged);
+        assert!(!store.exceeds_account_limit(&request), "a repeated request takes no memory");
+    }
+}
+
+#[test]
+fn large_requests_of_few_accounts_neither_fill_the_pool_nor_exclude_others() {
+    let mut components = Components::start().0;
+    let kibibytes = [0, 1, 2, 3].map(|account| fill_account_limit(&mut components, account) >> 10);
+    let ranges = [4096..5200, 4000..5200, 256..330, 256..330];
+    assert!(ranges.iter().zip(&kibibytes).all(|(range, it)| range.contains(it)), "{kibibytes:?}");
+    assert!(!components.store.exceeds_account_limit(&create_request(1, SECOND)));
+    components.store.remove_expired_requests(START_TIME + 2 * SECOND);
+    assert_eq!(fill_account_limit(&mut components, 3) >> 10, kibibytes[0]);
 }
