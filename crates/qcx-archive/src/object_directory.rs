@@ -191,6 +191,14 @@ impl ObjectDirectory {
         self.run_request(self.open_store()?.head(&self.get_path(name)?)).map(drop)
     }
 
+    /// Returns `None` if the object does not exist.
+    pub(crate) fn find_file_size(&self, name: &str) -> io::Result<Option<u64>> {
+        match self.run_request(self.open_store()?.head(&self.get_path(name)?)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            object => Ok(Some(object?.size)),
+        }
+    }
+
     /// Fails if a bucket sends no answer in time. A listing has no such limit, because it may be long.
     pub fn check_responsive(&self) -> io::Result<()> {
         let Store::Bucket(store) = &self.store else { return Ok(()) };
@@ -308,6 +316,11 @@ impl ObjectDirectory {
 
     pub(crate) fn remove_file(&self, name: &str) -> io::Result<()> {
         self.run_request(self.open_store()?.delete(&self.get_path(name)?))
+    }
+
+    pub(crate) fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let (source, destination) = (self.get_path(old_name)?, self.get_path(new_name)?);
+        self.run_request(self.open_store()?.rename(&source, &destination))
     }
 
     pub(crate) fn move_file(&self, name: &str, subdirectory: &str) -> io::Result<()> {

@@ -1,14 +1,16 @@
 //! Takes the files below the retention height out of a replica's directory and archive.
 
 use crate::ObjectDirectory;
-use crate::backup::compute_hash;
+use crate::backup::{compute_hash, format_object_name};
 use crate::catalog::is_prunable;
 use qcx_storage::Disk;
 use qcx_storage::disk::FileReader;
 use qcx_storage::names::FileName;
 use qcx_storage::retention::read_retention_height;
+use qcx_storage::verification::verify_file;
 use serde::Serialize;
 use std::io;
+use std::sync::Arc;
 
 pub enum Disposal<T> {
     /// Only counts the files.
@@ -22,6 +24,8 @@ pub struct PruneSummary {
     pub retention_height: u64,
     pub file_count: u64,
     pub byte_count: u64,
+    /// The files whose name the destination already had, with other contents. It keeps both.
+    pub conflict_count: u64,
 }
 
 /// The node may be running. An interrupted call can be repeated.
@@ -43,11 +47,11 @@ pub fn prune_files(
         })
     };
     // Returns whether to remove the file.
-    let mut dispose_file = |name: &str, file: &dyn FileReader| {
+    let mut dispose_file = |name: &str, file: Arc<dyn FileReader>| {
         summary.file_count += 1;
         summary.byte_count += file.get_size()?;
         if let Disposal::MoveTo(destination) = disposal {
-            copy_file(name, file, destination)?;
+            summary.conflict_count += u64::from(copy_file(name, file, destination)?);
         }
         io::Result::Ok(!matches!(disposal, Disposal::Keep))
     };
@@ -56,7 +60,7 @@ pub fn prune_files(
             // The node has archived it meanwhile.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             file => {
-                if dispose_file(&name, &*file?)? {
+                if dispose_file(&name, file?.into())? {
                     local.remove_file(&name)?;
                 }
             }
@@ -70,7 +74,7 @@ pub fn prune_files(
     // By its last file, the node recognizes that the archive is mounted.
     files.pop_last();
     for (name, size) in files.into_iter().filter(|(name, _)| is_prunable(name, retention_height)) {
-        if dispose_file(&name, &archive.open_reader(&name, size))? {
+        if dispose_file(&name, Arc::new(archive.open_reader(&name, size)))? {
             archive.remove_file(&name)?;
         }
     }
@@ -81,21 +85,35 @@ pub fn prune_files(
 fn check_distinct(archive: &ObjectDirectory, destination: &ObjectDirectory) -> io::Result<()> {
     const PROBE_NAME: &str = "prune.probe";
     destination.upload_file(PROBE_NAME, &bytes::Bytes::from("probe"), |_| Ok(()))?;
-    let result = archive.check_file_exists(PROBE_NAME);
+    let size = archive.find_file_size(PROBE_NAME);
     destination.remove_file(PROBE_NAME)?;
-    match result {
-        Ok(()) => Err(io::Error::other("the destination is the node's archive")),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        Err(error) => Err(error),
-    }
+    size?.map_or(Ok(()), |_| Err(io::Error::other("the destination is the node's archive")))
 }
 
-fn copy_file(name: &str, file: &dyn FileReader, destination: &ObjectDirectory) -> io::Result<()> {
-    destination.upload_file(name, file, |_| Ok(()))?;
-    if compute_hash(&destination.open_reader(name, file.get_size()?))? != compute_hash(file)? {
+/// Returns whether `destination` had other contents under `name`. An intact `file` then takes the
+/// name, and the other version is kept as `<name>.<hash>`.
+fn copy_file(
+    name: &str,
+    file: Arc<dyn FileReader>,
+    destination: &ObjectDirectory,
+) -> io::Result<bool> {
+    let hash_object = |name: &str, size| compute_hash(&destination.open_reader(name, size));
+    let (hash, mut object_name) = (compute_hash(&*file)?, name.to_owned());
+    let old_hash =
+        destination.find_file_size(name)?.map(|size| hash_object(name, size)).transpose()?;
+    let conflicting_hash = old_hash.filter(|old_hash| *old_hash != hash);
+    if let Some(old_hash) = &conflicting_hash {
+        let file_name = FileName::parse(name).expect("only a replica's file is prunable");
+        match verify_file(&file_name, file.clone())?.is_intact {
+            true => destination.rename_file(name, &format_object_name(name, old_hash))?,
+            false => object_name = format_object_name(name, &hash),
+        }
+    }
+    destination.upload_file(&object_name, &*file, |_| Ok(()))?;
+    if hash_object(&object_name, file.get_size()?)? != hash {
         return Err(io::Error::other(format!("the copy of {name} differs from the file")));
     }
-    Ok(())
+    Ok(conflicting_hash.is_some())
 }
 
 #[cfg(test)]

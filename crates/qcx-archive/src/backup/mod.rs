@@ -11,8 +11,8 @@ mod manifest;
 mod restore;
 
 pub use create::{JOIN_MARKER, create_backup, write_join_marker};
-pub(crate) use manifest::compute_hash;
 pub use manifest::find_abandoned_height;
+pub(crate) use manifest::{compute_hash, format_object_name};
 pub use restore::Backup;
 
 use serde::Serialize;

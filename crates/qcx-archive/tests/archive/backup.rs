@@ -536,3 +536,26 @@ fn repeated_backup_reads_the_changed_files_and_verifies_the_others_in_rotation()
     damage_file(source_path.join(FIRST_SEGMENT));
     assert_error(save_files(0), "missing or corrupt");
 }
+
+#[test]
+fn prune_keeps_both_versions_of_a_file_and_gives_its_name_to_an_intact_one() {
+    let intact = create_replica(1..16).read_file(FIRST_SEGMENT).unwrap();
+    let (mut flipped, truncated) = (intact.clone(), intact[..8192].to_vec());
+    flipped[150_000] ^= 1;
+    let versions = [&intact, &flipped, &truncated];
+    for (old, new) in versions.into_iter().flat_map(|old| versions.map(|new| (old, new))) {
+        let (local, directory) = (MemoryDisk::new(), TempDir::new().unwrap());
+        qcx_storage::retention::write_retention_height(&local, 11).unwrap();
+        let conflict_counts = [old, new].map(|contents| {
+            local.replace_file(FIRST_SEGMENT, contents.clone());
+            let disposal = Disposal::MoveTo(open_objects(&directory));
+            prune_files(&local, None, &disposal).unwrap().conflict_count
+        });
+        assert_eq!(conflict_counts, [0, u64::from(old != new)]);
+        let read_object = |name: &str| std::fs::read(directory.path().join("group").join(name));
+        let names = open_objects(&directory).list_files().unwrap().into_keys();
+        let objects = Vec::from_iter(names.map(|name| read_object(&name).unwrap()));
+        assert!(objects.contains(old) && objects.contains(new));
+        assert_eq!(read_object(FIRST_SEGMENT).unwrap() == intact, [old, new].contains(&&intact));
+    }
+}

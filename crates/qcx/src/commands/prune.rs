@@ -1,5 +1,5 @@
 use crate::context::Context;
-use crate::report::Report;
+use crate::report::{Report, print_notice};
 use crate::stored_history::{StoredHistory, parse_time};
 use anyhow::Result;
 use qcx_archive::{Disposal, PruneSummary, StorageLocation};
@@ -47,7 +47,13 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         None => Disposal::Keep,
     };
     let summaries = qcx_node::maintenance::prune_history(&config, &disposal)?.into_iter();
-    let rows = summaries.map(|(group, PruneSummary { retention_height, file_count, byte_count })| {
+    let rows = summaries.map(|(group, summary)| {
+        let PruneSummary { retention_height, file_count, byte_count, conflict_count } = summary;
+        if conflict_count > 0 {
+            print_notice(format_args!(
+                "warning: the destination had other contents for {conflict_count} files of group {group}; it keeps the damaged or older version of each as <file>.<hash>"
+            ));
+        }
         json!({"group": group, "retention_height": retention_height, "file_count": file_count, "byte_count": byte_count})
     });
     let columns = ["group", "retention_height", "file_count", "byte_count"];
