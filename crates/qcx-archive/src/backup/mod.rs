@@ -26,7 +26,8 @@ pub type Recoveries = BTreeMap<u64, u64>;
 pub struct CopySummary {
     pub file_count: u64,
     pub byte_count: u64,
-    /// In a backup, the batches that the node lacks and cannot fetch from a peer.
+    /// In a backup, the batches that the node lacks and cannot fetch from a peer. In a restore, the
+    /// damaged ones from the retention height on.
     pub missing_batch_count: u64,
 }
 

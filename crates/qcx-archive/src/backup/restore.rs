@@ -8,7 +8,8 @@ use crate::object_directory::read_parts;
 use bytes::Bytes;
 use qcx_storage::disk::{Disk, FileReader, PageBuffer};
 use qcx_storage::names::FileName;
-use qcx_storage::truncation::truncate_history;
+use qcx_storage::retention::read_retention_height;
+use qcx_storage::truncation::{copy_prefix, truncate_history};
 use qcx_storage::verification::verify_file;
 use qcx_storage::wal::SAVED_WAL_FILE_NAME;
 use qcx_storage::{RecordReader, is_data_loss};
@@ -126,7 +127,7 @@ impl Backup {
     /// Writes the heights below `end_height` that `recoveries` have not abandoned. `disk` must hold
     /// no file of a replica, and is unusable after an error. On success, it has a checkpoint or the
     /// first batch, and all later history, so a replay does not need `archive`, which must hold no
-    /// abandoned batch.
+    /// abandoned batch. A damaged earlier batch becomes a gap.
     pub fn restore_files(
         &self,
         disk: &dyn Disk,
@@ -148,10 +149,16 @@ impl Backup {
                 Attempt::MissingBatch(height) => limit = height.min(limit - 1),
             }
         }
+        let remedy = match limit {
+            ..=1 => "No earlier height can be restored".to_owned(),
+            _ => format!(
+                "To restore only the earlier batches, use --group and pass --below-height {limit}"
+            ),
+        };
         Err(create_data_error(format!(
-            "the batch at height {missing_height} is missing or corrupt in the backup and the archive. \
-             Use another backup, or take one of the node's former directory. To restore only the \
-             earlier batches, use --group and pass --below-height {limit}"
+            "the batch at height {missing_height} is missing or corrupt in the backup and the archive, \
+             and no intact checkpoint follows it. Use another backup, or take one of the node's \
+             former directory. {remedy}"
         )))
     }
 
@@ -172,6 +179,7 @@ impl Backup {
         };
         // A backup can hold more of the archived files than the local disk has space for.
         let archived_sizes = archive.map(list_archived_files).transpose()?.unwrap_or_default();
+        let mut omitted_files = Vec::new();
         for (name, hash) in self.list_files() {
             let object_name = hash.map_or(name.clone(), |hash| format_object_name(name, hash));
             let size = self.objects.get(&object_name).copied().unwrap_or(0);
@@ -184,6 +192,7 @@ impl Backup {
                 && (size == archived_size || !verify_file(&file, object.clone())?.is_intact)
                 && verify_file(&file, Arc::new(archive.open_reader(name, archived_size)))?.is_intact
             {
+                omitted_files.push(file);
                 continue;
             }
             restore.copy_file(name, &*object, hash)?;
@@ -191,9 +200,10 @@ impl Backup {
         // The archive holds only the current chain, which may continue above an abandoned height.
         restore.truncate_files()?;
         restore.limit = end_height.unwrap_or(u64::MAX).max(1);
-        let archived_heights = archive
-            .map(|archive| restore.add_archived_files(archive, &archived_sizes))
-            .transpose()?;
+        let archived_heights = match archive {
+            Some(archive) => Some(restore.add_archived_files(archive, &archived_sizes)?),
+            None => restore.add_replay_start(None).map(|()| None)?,
+        };
         let missing_height = restore
             .find_missing_height(archived_heights, self.manifest.is_some())?
             .or((end_height > Some(restore.end_height)).then_some(restore.end_height));
@@ -207,6 +217,11 @@ impl Backup {
                 disk.remove_file(&file.to_string())?;
             }
         }
+        restore.intact_heights.extend(FileName::collect_segment_heights(&omitted_files));
+        restore.segment_heights.remove(0..read_retention_height(disk)?);
+        let gaps =
+            restore.segment_heights.iter().flat_map(|heights| restore.intact_heights.gaps(heights));
+        restore.summary.missing_batch_count = gaps.map(|gap| gap.end - gap.start).sum();
         Ok(Attempt::Complete(restore.summary))
     }
 }
@@ -272,7 +287,7 @@ impl Restore<'_> {
         Ok(hasher.finalize().to_string())
     }
 
-    /// Omits a damaged file that can be derived from history.
+    /// Omits a damaged file that can be derived from history, and a sealed segment's damaged records.
     fn copy_file(
         &mut self,
         name: &str,
@@ -288,12 +303,17 @@ impl Restore<'_> {
             self.intact_heights.extend(verification.intact_heights);
             if let FileName::SealedSegment { heights } = file {
                 self.segment_heights.insert(heights.clone());
+                if !verification.is_intact {
+                    let segment = RecordReader::open(self.disk, name, heights.clone())?;
+                    copy_prefix(self.disk, &segment, u64::MAX)?;
+                    self.disk.remove_file(name)?;
+                }
             }
             is_intact &= verification.is_intact;
         }
         match file {
             _ if is_intact => {}
-            // It fails the restore if it leaves a gap in `intact_heights`.
+            // It fails the restore if it leaves a gap that the replay needs.
             Some(file) if file.get_first_batch_height().is_some() => {}
             Some(file) if file.is_derived() => return self.disk.remove_file(name),
             _ => {
@@ -326,32 +346,13 @@ impl Restore<'_> {
         });
         self.end_height = replayable_ends.fold(gap_start, u64::max);
         let end_height = self.end_height.min(self.limit);
-
-        let local_files = FileName::list_files(self.disk)?;
-        let newest_retained = (files.iter().chain(&local_files))
-            .filter(|file| matches!(file, FileName::RetainedCheckpoint { .. }))
-            .filter(|file| file.is_below(end_height))
-            .max_by_key(|file| file.get_end_height());
-        if let Some(file @ &FileName::RetainedCheckpoint { height, record_count }) = newest_retained
-            && FileName::list_checkpoint_heights(self.disk)?.pop() < Some(height)
-        {
-            let source = match local_files.contains(file) {
-                true => self.disk.open_reader(&file.to_string())?,
-                false => Box::new(open_file(file.to_string())),
-            };
-            let name = FileName::Checkpoint { height, record_count }.to_string();
-            self.copy_file(&name, &*source, None)?;
-        }
+        self.add_replay_start(Some((archive, sizes)))?;
 
         let replay_height = self.find_replay_height()?;
         for file in &files {
             let FileName::SealedSegment { heights } = file else { continue };
             let needed = heights.start.max(replay_height)..heights.end.min(end_height);
-            // A local file of this name is intact, or else the archived one is damaged too.
-            if !needed.is_empty()
-                && !local_files.contains(file)
-                && self.intact_heights.gaps(&needed).next().is_some()
-            {
+            if !needed.is_empty() && self.intact_heights.gaps(&needed).next().is_some() {
                 self.copy_file(&file.to_string(), &open_file(file.to_string()), None)?;
             }
         }
@@ -360,33 +361,58 @@ impl Restore<'_> {
         Ok(heights)
     }
 
+    /// Makes a checkpoint of the newest intact retained one, local or archived, unless the disk has a
+    /// newer checkpoint.
+    fn add_replay_start(
+        &mut self,
+        archive: Option<(&ObjectDirectory, &BTreeMap<String, u64>)>,
+    ) -> io::Result<()> {
+        let archived_files = archive.map(|(_, sizes)| parse_names(sizes)).unwrap_or_default();
+        let local_files = FileName::list_files(self.disk)?;
+        let mut files = Vec::from_iter(archived_files.iter().chain(&local_files));
+        files.retain(|file| file.is_below(self.end_height.min(self.limit)));
+        files.sort_by_key(|file| file.get_end_height());
+        for file in files.into_iter().rev() {
+            let FileName::RetainedCheckpoint { height, record_count } = *file else { continue };
+            if FileName::list_checkpoint_heights(self.disk)?.pop() >= Some(height) {
+                break;
+            }
+            let name = file.to_string();
+            let source = match archive.filter(|_| !local_files.contains(file)) {
+                Some((archive, sizes)) => Box::new(archive.open_reader(&name, sizes[&name])),
+                None => self.disk.open_reader(&name)?,
+            };
+            let name = FileName::Checkpoint { height, record_count }.to_string();
+            self.copy_file(&name, &*source, None)?;
+        }
+        Ok(())
+    }
+
     fn find_replay_height(&self) -> io::Result<u64> {
         Ok(FileName::list_checkpoint_heights(self.disk)?.pop().unwrap_or(1))
     }
 
-    /// The archive may be lost with the disk, so the heights that only it held are not required.
-    /// Without a manifest, only a gap shows that a backup was interrupted.
+    /// Only the batches of the replay are required. Without a manifest, only a gap between the
+    /// segments' names shows that a backup was interrupted.
     fn find_missing_height(
         &self,
         archived_heights: Option<RangeSet<u64>>,
         has_manifest: bool,
     ) -> io::Result<Option<u64>> {
-        let mut required = self.segment_heights.clone();
-        let first_height = match &archived_heights {
-            _ if has_manifest => u64::MAX,
-            Some(heights) => {
-                heights.union(&self.intact_heights).next().map_or(1, |oldest| oldest.start)
-            }
+        let end_height = self.end_height.min(self.limit);
+        // The checkpoint's own batch is needed only as the chain's tip.
+        let checkpoint_height = FileName::list_checkpoint_heights(self.disk)?.pop().unwrap_or(0);
+        let replay_start = (checkpoint_height + 1).min((end_height - 1).max(1));
+        let mut present = &self.segment_heights | &self.intact_heights;
+        present.extend(archived_heights.iter().flat_map(RangeSet::iter).cloned());
+        let first_height = match archived_heights {
+            _ if has_manifest => replay_start,
+            Some(_) => present.first().map_or(1, |oldest| oldest.start),
             None => 1,
         };
-        // The checkpoint's own batch is needed only as the chain's tip.
-        let last_height = self.end_height.min(self.limit) - 1;
-        let checkpoint_height = FileName::list_checkpoint_heights(self.disk)?.pop().unwrap_or(0);
-        required.insert(first_height.min(checkpoint_height + 1).min(last_height.max(1))..u64::MAX);
-        required.remove(self.end_height.min(self.limit)..u64::MAX);
-        let present =
-            archived_heights.iter().chain([&self.intact_heights]).flat_map(RangeSet::iter);
-        present.for_each(|heights| required.remove(heights.clone()));
-        Ok(required.first().map(|gap| gap.start))
+        present.remove(replay_start..u64::MAX);
+        present.extend(self.intact_heights.clone());
+        let required = first_height.min(replay_start)..end_height;
+        Ok(present.gaps(&required).next().map(|gap| gap.start))
     }
 }

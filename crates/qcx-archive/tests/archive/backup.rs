@@ -115,14 +115,11 @@ fn smaller_segment_of_the_same_name_is_copied() {
 }
 
 #[test]
-fn damaged_object_fails_a_restore_and_is_repaired_by_the_next_backup() {
+fn damaged_batch_of_the_replay_fails_a_restore_and_is_repaired_by_the_next_backup() {
     let (source, directory, location) = create_saved_replica(1..26);
-    let path = find_object(&directory, FIRST_SEGMENT);
-    let mut contents = std::fs::read(&path).unwrap();
-    contents[150_000] ^= 1;
-    std::fs::write(path, contents).unwrap();
-    assert_error(restore_backup(&location, &MemoryDisk::new(), None), "--below-height 2");
-    assert_restored(&location, Some(2), 1..2);
+    corrupt_object(&directory, "00000000000011-", 600_000);
+    assert_error(restore_backup(&location, &MemoryDisk::new(), None), "--below-height 16");
+    assert_restored(&location, Some(16), 1..16);
     assert_eq!(save_replica(&source, &location).unwrap().file_count, 1);
     assert_restored(&location, None, 1..26);
 }
@@ -280,7 +277,12 @@ fn restore_replaces_damaged_archived_segments() {
     }
     restore_with_archive(&location, &archive_directory, &disk).unwrap();
     assert_history(&disk, 1..26);
+    // Each copy supplies the batch that the other lacks.
     corrupt_object(&directory, "00000000000011-", 800_000);
+    let disk = MemoryDisk::new();
+    restore_with_archive(&location, &archive_directory, &disk).unwrap();
+    assert_history(&disk, 1..26);
+    corrupt_object(&archive_directory, "00000000000011-", 800_000);
     assert_error(
         restore_with_archive(&location, &archive_directory, &MemoryDisk::new()),
         "height 18",
@@ -483,14 +485,15 @@ fn backup_during_a_recovery_refuses_damage_that_the_join_has_not_seen() {
 
 #[test]
 fn restore_suggests_a_height_limit_that_succeeds() {
-    // A limit of 16 omits the checkpoint of height 18, so the replay also needs height 4.
+    // A limit of 18 omits the checkpoint of height 18, so the replay also needs height 4.
     let (source, directory) = (create_replica(1..36), TempDir::new().unwrap());
     source.corrupt_byte(FIRST_SEGMENT, 350_000);
     write_join_marker(&*source, 35).unwrap();
     let location = open_objects(&directory);
     save_replica(&source, &location).unwrap();
-    corrupt_object(&directory, "00000000000011-", 600_000);
-    for end_height in [None, Some(16), Some(50)] {
+    corrupt_object(&directory, "00000000000011-", 800_000);
+    assert_error(restore_backup(&location, &MemoryDisk::new(), Some(50)), "--below-height 36");
+    for end_height in [Some(18), Some(19)] {
         let message = restore_backup(&location, &MemoryDisk::new(), end_height).unwrap_err();
         assert!(message.to_string().ends_with("--below-height 4"), "{message}");
     }
@@ -558,4 +561,80 @@ fn prune_keeps_both_versions_of_a_file_and_gives_its_name_to_an_intact_one() {
         assert!(objects.contains(old) && objects.contains(new));
         assert_eq!(read_object(FIRST_SEGMENT).unwrap() == intact, [old, new].contains(&&intact));
     }
+}
+
+/// The heights 11 to 30 are kept, with retained checkpoints at 13 and 18, and a recent one at 24.
+fn create_pruned_replica() -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut history = HistoryStore::open(disk.clone(), 8192).unwrap();
+    (11..31).for_each(|height| history.append_record(height, &[1; 1000]).unwrap());
+    history.sync_data().unwrap();
+    HistoryStore::open(disk.clone(), 0).unwrap();
+    let mut checkpoints = CheckpointStore::open(disk.clone()).unwrap();
+    for height in [13, 18] {
+        checkpoints.write_retained(height, [&[1; 1000][..]].into_iter()).unwrap();
+    }
+    let mut writer = checkpoints.create_checkpoint().unwrap();
+    writer.append_record(&[1; 1000]).unwrap();
+    checkpoints.publish_checkpoint(writer, 24).unwrap();
+    qcx_storage::retention::write_retention_height(&*disk, 11).unwrap();
+    disk
+}
+
+#[test]
+fn restore_succeeds_whenever_an_intact_checkpoint_precedes_intact_batches() {
+    let source = create_pruned_replica();
+    let mut files = FileName::list_files(&*source).unwrap();
+    files.retain(|file| !matches!(file, FileName::RetentionHeight { .. }));
+    for damage_mask in 0..1 << files.len() {
+        let directory = TempDir::new().unwrap();
+        let location = open_objects(&directory);
+        save_replica(&source, &location).unwrap();
+        let (mut start_heights, mut lost_heights) = (Vec::new(), Vec::new());
+        for (index, file) in files.iter().enumerate() {
+            let is_damaged = damage_mask >> index & 1 == 1;
+            if is_damaged {
+                corrupt_object(&directory, &file.to_string(), 100);
+            }
+            match *file {
+                FileName::Checkpoint { height, .. }
+                | FileName::RetainedCheckpoint { height, .. } => {
+                    start_heights.extend((!is_damaged).then_some(height))
+                }
+                _ => lost_heights.extend(file.get_first_batch_height().filter(|_| is_damaged)),
+            }
+        }
+        for end_height in [17, 23, 31] {
+            let lost_heights = lost_heights.iter().filter(|&&height| height < end_height);
+            let start_height = start_heights.iter().copied().filter(|&it| it < end_height).max();
+            let is_possible =
+                start_height.is_some() && start_height >= lost_heights.clone().max().copied();
+            let disk = MemoryDisk::new();
+            match restore_backup(&location, &disk, Some(end_height)) {
+                Ok(summary) => {
+                    assert!(is_possible, "{damage_mask:b} {end_height}");
+                    assert_eq!(
+                        FileName::list_checkpoint_heights(&disk).unwrap().pop(),
+                        start_height
+                    );
+                    assert_eq!(summary.missing_batch_count, lost_heights.count() as u64);
+                }
+                Err(error) => {
+                    assert!(!is_possible, "{damage_mask:b} {end_height}: {error}");
+                    assert!(!error.to_string().ends_with("--below-height 1"), "{error}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn restore_from_an_archive_tries_each_retained_checkpoint() {
+    let source = create_pruned_replica();
+    source.remove_file(&FileName::Checkpoint { height: 24, record_count: 1 }.to_string()).unwrap();
+    let (directory, disk) = (store_by_name(&source), MemoryDisk::new());
+    corrupt_object(&directory, "00000000000018-1.retained", 100);
+    restore_with_archive(&open_objects(&directory), &directory, &disk).unwrap();
+    assert_eq!(FileName::list_checkpoint_heights(&disk).unwrap(), [13]);
+    assert_eq!(HistoryStore::open_read_only(Arc::new(disk)).unwrap().get_last_height(), 30);
 }

@@ -1,6 +1,6 @@
 use super::backup::{BackupTarget, describe_summaries};
 use crate::context::Context;
-use crate::report::Report;
+use crate::report::{Report, print_notice};
 use anyhow::Result;
 use qcx_node::NodeConfig;
 use qcx_protocol::{GroupId, Height};
@@ -23,10 +23,14 @@ pub struct Arguments {
 
 pub fn run(_: &Context, Arguments { target, groups, below_height }: Arguments) -> Result<Report> {
     let config = NodeConfig::load(&target.config_path)?;
-    Ok(describe_summaries(qcx_node::maintenance::restore_backup(
-        &config,
-        &target.location,
-        &groups,
-        below_height,
-    )?))
+    let summaries =
+        qcx_node::maintenance::restore_backup(&config, &target.location, &groups, below_height)?;
+    for (group, summary) in summaries.iter().filter(|(_, summary)| summary.missing_batch_count > 0)
+    {
+        print_notice(format_args!(
+            "warning: {} old batches of group {group} are damaged in the backup; the node fetches them from its peers, or else `qcx salvage --from` adds another copy",
+            summary.missing_batch_count
+        ));
+    }
+    Ok(describe_summaries(summaries))
 }
