@@ -352,14 +352,23 @@ impl BackupWriter<'_> {
         )))
     }
 
-    /// Keeps the intact files of the current chain that the node no longer has.
+    /// Keeps the files of the current chain that the node no longer has.
     fn extend_previous(&mut self, previous: Manifest, recoveries: &Recoveries) -> io::Result<()> {
         self.check_end_height(previous.end_height, previous.epoch, recoveries)?;
         let limit = find_abandoned_height(recoveries, previous.epoch);
+        let has_checkpoint = (self.manifest.files.keys())
+            .any(|name| matches!(FileName::parse(name), Some(FileName::Checkpoint { .. })));
         for (name, hash) in previous.files {
-            let is_needed = match FileName::parse(&name) {
+            let file = FileName::parse(&name);
+            // A damaged segment still has its other batches, and a restore skips a damaged checkpoint.
+            let is_irreplaceable = matches!(
+                file,
+                Some(FileName::SealedSegment { .. } | FileName::RetainedCheckpoint { .. })
+            );
+            let is_needed = match file {
                 None | Some(FileName::FinalState) => limit.is_none(),
                 Some(file) if limit.is_some_and(|limit| !file.is_below(limit)) => false,
+                Some(FileName::Checkpoint { .. }) => !has_checkpoint,
                 Some(FileName::SealedSegment { heights }) => {
                     self.intact_heights.gaps(&heights).next().is_some()
                 }
@@ -368,9 +377,14 @@ impl BackupWriter<'_> {
                         || self.holds_missing_batch(&file, &format_object_name(&name, &hash))?
                 }
             };
-            if is_needed
-                && !self.manifest.files.contains_key(&name)
-                && self.has_intact_object(&name, &hash)?
+            if !is_needed || self.manifest.files.contains_key(&name) {
+                continue;
+            }
+            let is_intact = self.has_intact_object(&name, &hash)?;
+            self.summary.damaged_file_count += u64::from(!is_intact && is_irreplaceable);
+            if is_intact
+                || (is_irreplaceable
+                    && self.objects.contains_key(&format_object_name(&name, &hash)))
             {
                 self.manifest.files.insert(name, hash);
             }

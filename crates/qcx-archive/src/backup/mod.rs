@@ -29,6 +29,8 @@ pub struct CopySummary {
     /// In a backup, the batches that the node lacks and cannot fetch from a peer. In a restore, the
     /// damaged ones from the retention height on.
     pub missing_batch_count: u64,
+    /// The damaged or absent objects of a backup that the node has no local file for.
+    pub damaged_file_count: u64,
 }
 
 impl CopySummary {

@@ -638,3 +638,35 @@ fn restore_from_an_archive_tries_each_retained_checkpoint() {
     assert_eq!(FileName::list_checkpoint_heights(&disk).unwrap(), [13]);
     assert_eq!(HistoryStore::open_read_only(Arc::new(disk)).unwrap().get_last_height(), 30);
 }
+
+#[test]
+fn backup_keeps_and_reports_a_damaged_object_that_the_node_no_longer_has() {
+    let source = create_pruned_replica();
+    let mut files = FileName::list_files(&*source).unwrap();
+    files.retain(|file| file.is_prunable(24));
+    assert!(files.len() > 2);
+    for name in files.iter().map(FileName::to_string) {
+        let (source, directory) = (create_pruned_replica(), TempDir::new().unwrap());
+        let location = open_objects(&directory);
+        save_replica(&source, &location).unwrap();
+        qcx_storage::retention::write_retention_height(&*source, 24).unwrap();
+        prune_files(&*source, None, &Disposal::Delete).unwrap();
+        corrupt_object(&directory, &name, 100);
+        let expected = std::fs::read(find_object(&directory, &name)).unwrap();
+        for _ in 0..2 {
+            assert_eq!(save_replica(&source, &location).unwrap().damaged_file_count, 1);
+            assert!(std::fs::read(find_object(&directory, &name)).unwrap() == expected);
+        }
+        let summary = restore_backup(&location, &MemoryDisk::new(), None).unwrap();
+        assert_eq!(summary.missing_batch_count, 0);
+    }
+}
+
+#[test]
+fn backup_keeps_its_checkpoint_while_the_node_has_no_intact_one() {
+    let (source, _directory, location) = create_saved_replica(1..16);
+    source.corrupt_byte(&FileName::Checkpoint { height: 8, record_count: 1 }.to_string(), 100);
+    save_replica(&source, &location).unwrap();
+    let disk = assert_restored(&location, None, 1..16);
+    assert_eq!(FileName::list_checkpoint_heights(&disk).unwrap(), [8]);
+}

@@ -50,5 +50,11 @@ pub fn run(_: &Context, Arguments { target, is_verifying_all }: Arguments) -> Re
             summary.missing_batch_count
         ));
     }
+    for (group, summary) in summaries.iter().filter(|(_, summary)| summary.damaged_file_count > 0) {
+        print_notice(format_args!(
+            "warning: {} files in the backup of group {group} are damaged or absent, and the node has archived or pruned them. The backup keeps what remains; keep your other copies",
+            summary.damaged_file_count
+        ));
+    }
     Ok(describe_summaries(summaries))
 }
