@@ -27,7 +27,8 @@ fn main() -> std::io::Result<()> {
             };
             let started_at = Instant::now();
             let local = Arc::new(DirectoryDisk::open(&local_directory)?);
-            let disk = Arc::new(ArchivedDisk::start(local, archive, config, || {})?);
+            let disk =
+                Arc::new(ArchivedDisk::start(local, archive, config, Default::default(), || {})?);
             CheckpointStore::open(disk.clone())?;
             HistoryStore::open(disk.clone(), 1 << 28)?;
             HistoryIndex::open(disk.clone(), 1 << 18, 0)?;

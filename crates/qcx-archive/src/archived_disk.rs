@@ -3,7 +3,7 @@
 use crate::catalog::{Catalog, is_archive_imported, is_marker};
 use crate::mover::Mover;
 use crate::read_cache::{Access, ArchivedFile, ReadCache};
-use crate::{ObjectDirectory, StorageLocation};
+use crate::{ArchiveRecoveries, ObjectDirectory, StorageLocation};
 use qcx_storage::disk::{Disk, FileReader, FileWriter, SegmentChange};
 use qcx_storage::listing::Listing;
 use qcx_storage::names::FileName;
@@ -58,12 +58,14 @@ impl ArchivedDisk {
         local: Arc<dyn Disk>,
         archive: ObjectDirectory,
         config: ArchiveConfig,
+        recoveries: ArchiveRecoveries,
         report_failure: impl Fn() + Send + 'static,
     ) -> io::Result<Self> {
         let catalog = Arc::new(Catalog::read_markers(local.clone())?);
         if !is_archive_imported(&*local)
-            && let Err(error) =
-                archive.check_responsive().and_then(|()| catalog.import_files(&archive))
+            && let Err(error) = (archive.check_responsive())
+                .and_then(|()| recoveries.discard_abandoned_files(&local, &archive))
+                .and_then(|()| catalog.import_files(&archive))
         {
             tracing::warn!(%error, "cannot list the archive; missing history comes from peers");
         }
@@ -75,6 +77,7 @@ impl ArchivedDisk {
             catalog: catalog.clone(),
             cache: cache.clone(),
             config,
+            recoveries,
             report_failure: Box::new(report_failure),
             damaged_names: Default::default(),
             mount_deadline: None,

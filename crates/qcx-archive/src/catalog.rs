@@ -5,12 +5,11 @@
 
 use crate::ObjectDirectory;
 use parking_lot::Mutex;
-use qcx_storage::disk::{FileReader, SegmentChange};
+use qcx_storage::disk::SegmentChange;
 use qcx_storage::listing::{Listing, ListingKind};
 use qcx_storage::names::FileName;
 use qcx_storage::retention::read_retention_height;
-use qcx_storage::truncation::truncate_history;
-use qcx_storage::{Disk, MemoryDisk, is_data_loss};
+use qcx_storage::{Disk, is_data_loss};
 use rangemap::RangeSet;
 use std::collections::BTreeMap;
 use std::io;
@@ -82,37 +81,17 @@ pub fn parse_names(sizes: &FileSizes) -> Vec<FileName> {
     sizes.keys().filter_map(|name| FileName::parse(name)).collect()
 }
 
-/// Makes the markers of a stopped replica list exactly the files of `archive`.
-pub fn replace_markers(local: Arc<dyn Disk>, archive: &ObjectDirectory) -> io::Result<()> {
+/// Makes a stopped replica forget what its archive holds, until the next import.
+pub fn remove_markers(local: &dyn Disk) -> io::Result<()> {
     local.remove_file(IMPORTED_MARKER)?;
     let names = local.list_files()?;
-    names.iter().filter(|name| is_marker(name)).try_for_each(|name| local.remove_file(name))?;
-    Catalog::read_markers(local)?.import_files(archive)
+    names.iter().filter(|name| is_marker(name)).try_for_each(|name| local.remove_file(name))
 }
 
-/// Moves the files that reach `end_height` to the subdirectory `abandoned-<epoch>`. A segment's
-/// earlier records stay, in a new segment.
-pub fn move_abandoned_files(
-    archive: &ObjectDirectory,
-    epoch: u64,
-    end_height: u64,
-) -> io::Result<()> {
-    let sizes = list_archived_files(archive)?;
-    for file in parse_names(&sizes).iter().filter(|file| !file.is_below(end_height)) {
-        let (name, copy) = (file.to_string(), MemoryDisk::new());
-        if file.get_first_batch_height().is_some_and(|height| height < end_height) {
-            copy.replace_file(
-                &name,
-                archive.open_reader(&name, sizes[&name]).read_range(0, sizes[&name] as usize)?,
-            );
-            truncate_history(&copy, end_height, |name| copy.remove_file(name))?;
-        }
-        for prefix_name in copy.list_files()? {
-            archive.upload_file(&prefix_name, &*copy.open_reader(&prefix_name)?, |_| Ok(()))?;
-        }
-        archive.move_file(&name, &format!("abandoned-{epoch}"))?;
-    }
-    Ok(())
+/// Makes the markers of a stopped replica list exactly the files of `archive`.
+pub fn replace_markers(local: Arc<dyn Disk>, archive: &ObjectDirectory) -> io::Result<()> {
+    remove_markers(&*local)?;
+    Catalog::read_markers(local)?.import_files(archive)
 }
 
 impl Catalog {
@@ -241,7 +220,8 @@ impl Catalog {
     /// have returned. The next start lists the archive again, in case the others return later.
     /// Returns whether the archive has lost all its files.
     pub fn verify_files(&self, archive: &ObjectDirectory) -> io::Result<bool> {
-        let actual = archive.list_files()?;
+        let mut actual = archive.list_files()?;
+        actual.retain(|name, _| FileName::parse(name).is_some());
         let retention_height = read_retention_height(&*self.local)?;
         self.forget_pruned_files(&actual, retention_height)?;
         let is_lost = |(name, size): &(String, u64)| {
@@ -327,7 +307,7 @@ impl Catalog {
     }
 
     /// An empty mount point must not receive the only copy of `name`. A volume that was mounted after
-    /// the start may hold an abandoned chain, which must not be mixed with the current one.
+    /// the start may hold the chain from before a recovery that only a start finds unrecorded.
     pub fn check_upload_target(&self, archive: &ObjectDirectory, name: &str) -> io::Result<()> {
         if let Some(last_name) = self.get_last_name() {
             return archive.check_file_exists(&last_name);
@@ -393,6 +373,7 @@ impl Catalog {
 mod tests {
     use super::*;
     use crate::StorageLocation;
+    use qcx_storage::MemoryDisk;
 
     #[test]
     fn volume_that_is_mounted_after_the_start_receives_no_upload() {

@@ -11,14 +11,14 @@ mod mover;
 mod object_directory;
 mod pruning;
 mod read_cache;
+mod recoveries;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
 pub use backup::{
     Backup, CopySummary, JOIN_MARKER, Recoveries, create_backup, find_abandoned_height,
     write_join_marker,
 };
-pub use catalog::{
-    is_archive_imported, list_archived_heights, move_abandoned_files, replace_markers,
-};
+pub use catalog::{is_archive_imported, list_archived_heights, remove_markers, replace_markers};
 pub use object_directory::{ObjectDirectory, StorageLocation};
 pub use pruning::{Disposal, PruneSummary, prune_files};
+pub use recoveries::ArchiveRecoveries;

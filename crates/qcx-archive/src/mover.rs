@@ -1,8 +1,8 @@
 //! The thread that moves the oldest permanent files from the local disk to the archive.
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, list_archived_files};
 use crate::read_cache::ReadCache;
-use crate::{ArchiveConfig, ObjectDirectory};
+use crate::{ArchiveConfig, ArchiveRecoveries, ObjectDirectory};
 use qcx_storage::disk::FileReader;
 use qcx_storage::names::FileName;
 use qcx_storage::verification::verify_file;
@@ -24,6 +24,7 @@ pub struct Mover {
     pub catalog: Arc<Catalog>,
     pub cache: Arc<ReadCache>,
     pub config: ArchiveConfig,
+    pub recoveries: ArchiveRecoveries,
     pub report_failure: Box<dyn Fn() + Send>,
     /// These files stay local, so that they never replace an intact copy.
     pub damaged_names: BTreeSet<String>,
@@ -63,6 +64,7 @@ impl Mover {
         }
         if Instant::now() >= *due_at {
             let started_at = Instant::now();
+            self.recoveries.discard_abandoned_files(&self.local, &self.archive)?;
             if self.catalog.verify_files(&self.archive)? {
                 self.set_mount_deadline();
             }
@@ -103,11 +105,12 @@ impl Mover {
             self.catalog.check_upload_target(&self.archive, &name).inspect_err(|error| {
                 // An archive with other files is no empty mount point, so it has lost its newest file.
                 if error.kind() == io::ErrorKind::NotFound
-                    && self.archive.list_files().is_ok_and(|files| !files.is_empty())
+                    && list_archived_files(&self.archive).is_ok_and(|files| !files.is_empty())
                 {
                     self.cache.is_listing_due.store(true, Ordering::Relaxed);
                 }
             })?;
+            self.recoveries.prepare_upload(&self.local, &self.archive)?;
             self.archive.upload_file(&name, &*reader, |part_size| {
                 self.archive.wait_until(next_part_at)?;
                 let seconds = part_size as f64 / self.config.upload_bytes_per_second.get() as f64;
@@ -194,6 +197,7 @@ mod tests {
                 retained_local_bytes: 0,
                 upload_bytes_per_second,
             },
+            recoveries: ArchiveRecoveries::default(),
             report_failure: Box::new(|| {}),
             damaged_names: BTreeSet::new(),
             mount_deadline: None,

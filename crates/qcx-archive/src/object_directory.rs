@@ -414,7 +414,7 @@ mod tests {
         let archive = open_store(ThrottledStore::new(InMemory::new(), config));
         let config = serde_json::from_str(r#"{"location": "s3://bucket"}"#).unwrap();
         let (local, start_time) = (Arc::new(qcx_storage::MemoryDisk::new()), Instant::now());
-        crate::ArchivedDisk::start(local, archive, config, || {}).unwrap();
+        crate::ArchivedDisk::start(local, archive, config, Default::default(), || {}).unwrap();
         assert!(start_time.elapsed() < delay);
     }
 

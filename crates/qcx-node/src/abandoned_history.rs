@@ -4,7 +4,9 @@
 
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
-use qcx_archive::{ArchivedDisk, ObjectDirectory, Recoveries, find_abandoned_height};
+use qcx_archive::{
+    ArchiveRecoveries, ArchivedDisk, ObjectDirectory, Recoveries, find_abandoned_height,
+};
 use qcx_protocol::committee::CommitteeChange;
 use qcx_protocol::{CommitteeChain, Digest, Epoch, GroupId, Height, PublicKey, QUORUM};
 use qcx_replica::history::decode_batch;
@@ -183,7 +185,8 @@ pub(crate) fn load_recoveries(
     Ok(entries.collect())
 }
 
-/// An empty file in a group's directory: neither it nor its archive holds what the recovery abandoned.
+/// An empty file in a group's directory: neither it nor its record of the archive has what the
+/// recovery abandoned.
 fn format_marker_name(epoch: u64) -> String {
     format!("{epoch:014}.recovered")
 }
@@ -333,36 +336,24 @@ fn is_import_due(disk: &dyn Disk, archive: &ObjectDirectory) -> bool {
         && archive.check_responsive().and_then(|()| archive.list_files()).is_ok()
 }
 
-fn discard_abandoned_objects(
-    archive: &ObjectDirectory,
-    epoch: u64,
-    end_height: u64,
-) -> io::Result<()> {
-    if read_last_epoch(open_archived_files(archive)?)? < epoch {
-        qcx_archive::move_abandoned_files(archive, epoch, end_height)?;
-    }
-    Ok(())
+pub(crate) fn create_archive_recoveries(recoveries: &Recoveries) -> ArchiveRecoveries {
+    ArchiveRecoveries { recoveries: recoveries.clone(), read_epoch: find_surviving_epoch }
 }
 
-/// An archive that `disk` has not imported may have been unmounted during `recoveries`.
-pub(crate) fn prepare_archive_import(
-    disk: &dyn Disk,
+/// Takes the abandoned files out of `archive`, and makes the stopped replica's `disk` list the others.
+pub(crate) fn import_archive(
+    disk: &Arc<dyn Disk>,
     archive: &ObjectDirectory,
     recoveries: &Recoveries,
 ) -> io::Result<()> {
-    if recoveries.is_empty() || !is_import_due(disk, archive) {
-        return Ok(());
-    }
-    recoveries
-        .iter()
-        .try_for_each(|(&epoch, &end_height)| discard_abandoned_objects(archive, epoch, end_height))
+    create_archive_recoveries(recoveries).discard_abandoned_files(disk, archive)?;
+    qcx_archive::replace_markers(disk.clone(), archive)
 }
 
-/// Renames the abandoned files of the local `disk` and of `archive`. It deletes none, because they
-/// are the record of the lost receipts.
+/// Renames the abandoned files of the local `disk`, whose archive must then be imported again. It
+/// deletes none, because they are the record of the lost receipts.
 pub(crate) fn discard_abandoned_files(
     disk: &Arc<dyn Disk>,
-    archive: Option<&ObjectDirectory>,
     recoveries: &Recoveries,
 ) -> io::Result<()> {
     for (epoch, end_height) in list_pending_recoveries(&**disk, recoveries)? {
@@ -374,10 +365,7 @@ pub(crate) fn discard_abandoned_files(
                 rename_file(&FileName::FinalState.to_string())?;
             }
         }
-        if let Some(archive) = archive {
-            discard_abandoned_objects(archive, epoch, end_height)?;
-            qcx_archive::replace_markers(disk.clone(), archive)?;
-        }
+        qcx_archive::remove_markers(&**disk)?;
         disk.open_writer(&format_marker_name(epoch))?;
     }
     Ok(())

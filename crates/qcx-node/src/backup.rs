@@ -2,8 +2,8 @@
 
 use crate::abandoned_history::{
     check_recoveries_are_recorded, check_segments_agree, check_stored_epochs,
-    discard_abandoned_files, find_surviving_epoch, load_recoveries, open_archived_files,
-    prepare_archive_import, read_chain_epoch,
+    discard_abandoned_files, find_surviving_epoch, import_archive, load_recoveries,
+    open_archived_files, read_chain_epoch,
 };
 use crate::data_directory::{
     OWNER_FILE, RESTORE_MARKER, TRUNCATION_MARKER, check_group_directory, claim_directory,
@@ -131,11 +131,8 @@ pub fn restore_backup(
         check_stored_epochs(config, &identity, group, &MemoryDisk::new(), archive.as_ref())?;
         let mut restore_group = || {
             let archive = archive.as_ref();
-            discard_abandoned_files(disk, archive, &recoveries)?;
-            if let Some(archive) = archive {
-                prepare_archive_import(&**disk, archive, &recoveries)?;
-                qcx_archive::replace_markers(disk.clone(), archive)?;
-            }
+            discard_abandoned_files(disk, &recoveries)?;
+            archive.map_or(Ok(()), |archive| import_archive(disk, archive, &recoveries))?;
             match end_height {
                 Some(_) => drop(disk.open_writer(TRUNCATION_MARKER)?),
                 None => disk.remove_file(TRUNCATION_MARKER)?,

@@ -1,8 +1,8 @@
 //! The data directory: a lock, an owner file, and one subdirectory per group.
 
 use crate::abandoned_history::{
-    check_log_is_current, check_stored_epochs, discard_abandoned_files, load_recoveries,
-    prepare_archive_import,
+    check_log_is_current, check_stored_epochs, create_archive_recoveries, discard_abandoned_files,
+    load_recoveries,
 };
 use crate::identity::NodeIdentity;
 use crate::legacy::check_old_recoveries;
@@ -124,11 +124,7 @@ fn initialize_groups(
             .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })?;
         claim_directory(&config.get_group_directory(group), identity)?;
         let recoveries = load_recoveries(config, identity.cluster_id, group)?;
-        if !recoveries.is_empty() {
-            let archive = open_archive(config, identity, group)?;
-            discard_abandoned_files(&disk, archive.as_ref(), &recoveries)?;
-        }
-        Ok(())
+        Ok(discard_abandoned_files(&disk, &recoveries)?)
     })
 }
 
@@ -319,17 +315,17 @@ fn open_replica(
     let recoveries = load_recoveries(config, identity.cluster_id, group)?;
     check_stored_epochs(config, identity, group, &*disk, objects.as_ref())?;
     check_log_is_current(&disk, group, &recoveries)?;
-    discard_abandoned_files(&disk, objects.as_ref(), &recoveries)?;
+    discard_abandoned_files(&disk, &recoveries)?;
+    let recoveries = create_archive_recoveries(&recoveries);
     check_old_recoveries(config, identity, group, &disk, objects.as_ref())?;
     disk.remove_file(TRUNCATION_MARKER)?;
     disk.remove_file(qcx_archive::JOIN_MARKER)?;
     let lost_peer = take_lost_peer(&directory, &*disk)?;
     if let Some((archive, objects)) = config.archive.as_ref().zip(objects) {
-        prepare_archive_import(&*disk, &objects, &recoveries)?;
         let report_failure = move || failure_count.inc();
         let final_index_page_count = config.replica.history.final_index_page_count;
         let archive = qcx_archive::ArchiveConfig { final_index_page_count, ..archive.clone() };
-        disk = Arc::new(ArchivedDisk::start(disk, objects, archive, report_failure)?);
+        disk = Arc::new(ArchivedDisk::start(disk, objects, archive, recoveries, report_failure)?);
     }
     let mut replica_config = config.replica.clone();
     replica_config.execution.verification_time =

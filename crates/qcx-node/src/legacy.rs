@@ -4,7 +4,9 @@
 //! could keep abandoned batches between the current ones. No later release creates such a history,
 //! so a directory is checked once.
 
-use crate::abandoned_history::{check_recoveries_are_recorded, load_recoveries};
+use crate::abandoned_history::{
+    check_recoveries_are_recorded, create_archive_recoveries, load_recoveries,
+};
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, ObjectDirectory, Recoveries, find_abandoned_height};
@@ -36,8 +38,10 @@ pub(crate) fn check_old_recoveries(
     }
     let stored_epoch = FileName::find_committee_epoch(&FileName::list_files(&**local_disk)?);
     if stored_epoch.max(identity.committees.get_epoch().into()) >= MIN_EPOCH_STEP.into() {
+        let recoveries = load_recoveries(config, identity.cluster_id, group)?;
         let open_archive = |archive: &ObjectDirectory| {
             archive.check_responsive()?;
+            create_archive_recoveries(&recoveries).discard_abandoned_files(local_disk, archive)?;
             ArchivedDisk::open_read_only(local_disk.clone(), archive.clone())
         };
         match archive.map(open_archive) {

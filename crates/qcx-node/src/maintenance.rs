@@ -5,8 +5,9 @@ pub use crate::approvals::{load_approval, save_approval};
 pub use crate::backup::{create_backup, restore_backup};
 
 use crate::abandoned_history::{
-    check_last_batch_is_current, check_stored_epochs, discard_abandoned_files, has_current_batch,
-    list_pending_recoveries, load_recoveries, save_recovery,
+    check_last_batch_is_current, check_stored_epochs, create_archive_recoveries,
+    discard_abandoned_files, has_current_batch, import_archive, list_pending_recoveries,
+    load_recoveries, save_recovery,
 };
 use crate::data_directory::{
     RECOVERY_FILE, RecoveryAuthorization, TRUNCATION_MARKER, check_group_directory,
@@ -46,14 +47,21 @@ pub fn open_groups_read_only(config: &NodeConfig) -> Result<GroupDisks, NodeErro
     let identity = NodeIdentity::load(config)?;
     let open_group = |&group: &GroupId| {
         check_restore_is_complete(&config.get_group_directory(group))?;
-        let mut disk: Arc<dyn Disk> =
+        let local: Arc<dyn Disk> =
             Arc::new(DirectoryDisk::open_unlocked(config.get_group_directory(group))?);
         let archive = open_archive(config, &identity, group)?;
-        check_stored_epochs(config, &identity, group, &*disk, archive.as_ref())?;
-        if let Some(objects) = archive {
-            disk = Arc::new(ArchivedDisk::open_with_node_listings(disk, objects)?);
-        }
-        check_last_batch_is_current(&disk, &load_recoveries(config, identity.cluster_id, group)?)
+        check_stored_epochs(config, &identity, group, &*local, archive.as_ref())?;
+        let disk = match archive.clone() {
+            Some(archive) => {
+                Arc::new(ArchivedDisk::open_with_node_listings(local.clone(), archive)?)
+            }
+            None => local.clone(),
+        };
+        let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+        let check_archive =
+            |archive| create_archive_recoveries(&recoveries).check_segments(&local, &archive);
+        check_last_batch_is_current(&disk, &recoveries)
+            .and_then(|()| archive.map_or(Ok(()), check_archive))
             .map_err(|cause| NodeError::Group { group, cause })?;
         Ok((group, disk))
     };
@@ -135,6 +143,11 @@ impl StoppedNode {
             let archive = open_archive(config, &identity, group)?;
             stores.insert(group, (disk.clone(), archive.clone()));
             if let Some(archive) = archive {
+                // The archive may have been unmounted during the recoveries that the disk has applied.
+                let mut recoveries = load_recoveries(config, identity.cluster_id, group)?;
+                let pending = list_pending_recoveries(&*disk, &recoveries)?;
+                recoveries.retain(|epoch, _| !pending.contains_key(epoch));
+                create_archive_recoveries(&recoveries).discard_abandoned_files(&disk, &archive)?;
                 disk = Arc::new(
                     ArchivedDisk::open_read_only(disk, archive)?.limit_to_local_heights()?,
                 );
@@ -204,7 +217,9 @@ impl StoppedNode {
         self.stores.iter().try_for_each(|(&group, (disk, archive))| {
             claim_directory(&config.get_group_directory(group), &self.identity)?;
             let recoveries = load_recoveries(config, self.identity.cluster_id, group)?;
-            discard_abandoned_files(disk, archive.as_ref(), &recoveries)
+            let import_files = |archive| import_archive(disk, archive, &recoveries);
+            discard_abandoned_files(disk, &recoveries)
+                .and_then(|()| archive.as_ref().map_or(Ok(()), import_files))
                 .map_err(|cause| NodeError::Group { group, cause })
         })
     }

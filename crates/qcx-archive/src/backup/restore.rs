@@ -5,14 +5,15 @@ use super::{CopySummary, Recoveries, create_data_error};
 use crate::ObjectDirectory;
 use crate::catalog::{list_archived_files, parse_names};
 use crate::object_directory::read_parts;
+use crate::recoveries::read_last_record;
 use bytes::Bytes;
+use qcx_storage::RecordReader;
 use qcx_storage::disk::{Disk, FileReader, PageBuffer};
 use qcx_storage::names::FileName;
 use qcx_storage::retention::read_retention_height;
 use qcx_storage::truncation::{copy_prefix, truncate_history};
 use qcx_storage::verification::verify_file;
 use qcx_storage::wal::SAVED_WAL_FILE_NAME;
-use qcx_storage::{RecordReader, is_data_loss};
 use rangemap::RangeSet;
 use std::collections::BTreeMap;
 use std::io;
@@ -42,7 +43,7 @@ impl Backup {
         Ok((backup.manifest.is_some() || !backup.list_files().is_empty()).then_some(backup))
     }
 
-    /// The location can be the replica's archive, in which `move_abandoned_files` replaces objects.
+    /// The location can be the replica's archive, in which `ArchiveRecoveries` replaces objects.
     pub fn refresh_objects(&mut self) -> io::Result<()> {
         if self.manifest.is_none() {
             self.objects = self.location.list_files()?;
@@ -100,9 +101,7 @@ impl Backup {
             }
             _ => return Ok(None),
         };
-        let mut records =
-            reader.numbers().rev().map(|height| Ok((height, reader.read_record(height)?)));
-        records.find(|result| !result.as_ref().is_err_and(is_data_loss)).transpose()
+        read_last_record(&reader)
     }
 
     /// Returns the first height that a restore does not take from the backup.

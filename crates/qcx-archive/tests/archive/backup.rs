@@ -63,7 +63,7 @@ fn find_object(directory: &TempDir, prefix: &str) -> PathBuf {
 }
 
 /// The layout of an archive, and of a backup of releases 0.1.0 and 0.2.0.
-fn store_by_name(source: &MemoryDisk) -> TempDir {
+pub fn store_by_name(source: &MemoryDisk) -> TempDir {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("group");
     std::fs::create_dir(&path).unwrap();

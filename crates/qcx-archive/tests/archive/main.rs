@@ -2,6 +2,7 @@
 
 mod backup;
 mod long_history;
+mod recoveries;
 
 use backup::{restore_backup, save_replica};
 use qcx_archive::*;
@@ -87,7 +88,16 @@ fn start_disk(
         retained_local_bytes,
         upload_bytes_per_second: NonZeroU64::MAX,
     };
-    Arc::new(ArchivedDisk::start(local.clone(), open_objects(directory), config, || {}).unwrap())
+    Arc::new(
+        ArchivedDisk::start(
+            local.clone(),
+            open_objects(directory),
+            config,
+            Default::default(),
+            || {},
+        )
+        .unwrap(),
+    )
 }
 
 fn count_local_segments(disk: &MemoryDisk) -> usize {
@@ -188,9 +198,14 @@ fn failed_upload_is_reported_and_keeps_the_local_file() {
     };
     let (sender, failures) = std::sync::mpsc::channel();
     let report_failure = move || sender.send(()).unwrap();
-    let _disk =
-        ArchivedDisk::start(local.clone(), open_objects(&directory), config, report_failure)
-            .unwrap();
+    let _disk = ArchivedDisk::start(
+        local.clone(),
+        open_objects(&directory),
+        config,
+        Default::default(),
+        report_failure,
+    )
+    .unwrap();
     wait_until(|| failures.try_recv().is_ok());
     assert_eq!(count_local_segments(&local), segment_count);
 }
@@ -293,8 +308,10 @@ fn absent_archive_directory_is_an_outage_and_is_not_created() {
         };
         let (sender, failures) = std::sync::mpsc::channel();
         let _disk =
-            ArchivedDisk::start(local.clone(), objects, config, move || _ = sender.send(()))
-                .unwrap();
+            ArchivedDisk::start(local.clone(), objects, config, Default::default(), move || {
+                _ = sender.send(())
+            })
+            .unwrap();
         wait_until(|| failures.try_recv().is_ok());
         assert!(!directory.path().exists() && count_local_segments(&local) == 4);
     }
@@ -354,10 +371,13 @@ fn empty_mount_point_receives_no_upload() {
             upload_bytes_per_second: NonZeroU64::MAX,
         };
         let (sender, failures) = std::sync::mpsc::channel();
-        let disk =
-            ArchivedDisk::start(local.clone(), open_objects(&directory), config, move || {
-                _ = sender.send(())
-            });
+        let disk = ArchivedDisk::start(
+            local.clone(),
+            open_objects(&directory),
+            config,
+            Default::default(),
+            move || _ = sender.send(()),
+        );
         let mut history = HistoryStore::open(Arc::new(disk.unwrap()), SEGMENT_BYTES).unwrap();
         wait_until(|| count_local_segments(&local) == 2);
         let [mounted, unmounted] = ["group", "unmounted"].map(|name| directory.path().join(name));
@@ -390,9 +410,14 @@ fn mount_point_that_is_empty_at_the_start_receives_no_upload() {
     let (segment_count, (sender, failures)) =
         (count_local_segments(&local), std::sync::mpsc::channel());
     let report_failure = move || _ = sender.send(());
-    let _disk =
-        ArchivedDisk::start(local.clone(), open_objects(&directory), config, report_failure)
-            .unwrap();
+    let _disk = ArchivedDisk::start(
+        local.clone(),
+        open_objects(&directory),
+        config,
+        Default::default(),
+        report_failure,
+    )
+    .unwrap();
     wait_until(|| failures.try_recv().is_ok() || count_local_segments(&local) < segment_count);
     assert!(!directory.path().join("group").exists());
 }
