@@ -124,8 +124,14 @@ impl ArchivedDisk {
     }
 
     /// Omits the archived files above the local history, which a restore has left out.
-    pub fn limit_to_local_heights(mut self) -> io::Result<Self> {
-        let files = FileName::list_files(&*self.local)?;
+    pub fn limit_to_local_heights(self) -> io::Result<Self> {
+        let local = self.local.clone();
+        self.limit_to_heights_of(&*local)
+    }
+
+    /// Like `limit_to_local_heights`, for the history on `local`.
+    pub fn limit_to_heights_of(mut self, local: &dyn Disk) -> io::Result<Self> {
+        let files = FileName::list_files(local)?;
         let end_heights = files.iter().map(|file| match file {
             FileName::OpenSegment { first_height } => *first_height,
             FileName::SealedSegment { heights } => heights.end,

@@ -2,18 +2,22 @@
 //!
 //! A running node fetches such batches from its peers. This is for a disk whose peers have lost theirs.
 
-use crate::abandoned_history::{check_stored_epochs, load_recoveries};
-use crate::data_directory::{check_group_directory, lock_data_directory, open_archive};
+use crate::abandoned_history::{check_stored_epochs, create_archive_recoveries, load_recoveries};
+use crate::data_directory::{
+    TRUNCATION_MARKER, check_group_directory, lock_data_directory, open_archive,
+};
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
-use qcx_archive::{Recoveries, find_abandoned_height, list_archived_heights};
+use qcx_archive::{ArchivedDisk, Recoveries, find_abandoned_height};
 use qcx_protocol::header::Header;
 use qcx_protocol::{CommitteeChain, GroupId, Height};
 use qcx_replica::history::{decode_batch, encode_batch, verify_batch};
 use qcx_storage::names::FileName;
 use qcx_storage::truncation::truncate_history;
 use qcx_storage::verification::verify_file;
-use qcx_storage::{DirectoryDisk, Disk, HistoryStore, scan_payloads};
+use qcx_storage::{
+    CheckpointStore, DirectoryDisk, Disk, HistoryStore, MemoryDisk, RecordReader, scan_payloads,
+};
 use serde::Serialize;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -58,10 +62,29 @@ pub fn salvage_history(
         check_stored_epochs(config, &identity, group, &*disk, archive.as_ref())?;
         let recoveries = load_recoveries(config, identity.cluster_id, group)?;
         let store_batches = || {
-            let store = HistoryStore::open(disk.clone(), config.replica.history.segment_bytes)?;
-            let (disk, committees) = (disk.clone(), &*committees);
-            let mut salvage =
-                Salvage { group, committees, recoveries, disk, store, salvaged_batch_count: 0 };
+            let archive: Arc<dyn Disk> = match archive {
+                Some(archive) => {
+                    create_archive_recoveries(&recoveries)
+                        .discard_abandoned_files(&disk, &archive)?;
+                    let files = ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive)?;
+                    // A restore with a height limit has given up the later archived batches.
+                    match directory.join(TRUNCATION_MARKER).try_exists()? {
+                        true => Arc::new(files.limit_to_heights_of(&*disk)?),
+                        false => Arc::new(files),
+                    }
+                }
+                None => Arc::new(MemoryDisk::new()),
+            };
+            let mut salvage = Salvage {
+                group,
+                committees: &committees,
+                recoveries,
+                store: HistoryStore::open(disk.clone(), config.replica.history.segment_bytes)?,
+                archived_store: HistoryStore::open_read_only(archive.clone())?,
+                disk,
+                archive,
+                salvaged_batch_count: 0,
+            };
             for path in list_segment_paths(&directory)?.iter().chain(&source_paths) {
                 salvage.scan_file(path)?;
             }
@@ -89,6 +112,9 @@ struct Salvage<'a> {
     recoveries: Recoveries,
     disk: Arc<dyn Disk>,
     store: HistoryStore,
+    /// Has only the archived files.
+    archive: Arc<dyn Disk>,
+    archived_store: HistoryStore,
     salvaged_batch_count: u64,
 }
 
@@ -97,14 +123,10 @@ impl Salvage<'_> {
         let contents = std::fs::read(path).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
         })?;
-        let archived_heights = list_archived_heights(&*self.disk)?;
         scan_payloads(&contents, |record| {
             let Ok(batch) = decode_batch(record) else { return Ok(false) };
             let (header, height) = (&batch.certificate.header, batch.certificate.header.height);
-            if header.group != self.group
-                || archived_heights.contains(&height)
-                || self.store.read_record(height)?.is_some()
-            {
+            if header.group != self.group || self.read_record(height)?.is_some() {
                 return Ok(true);
             }
             if verify_batch(&batch, self.committees, self.group, height).is_err() {
@@ -131,39 +153,105 @@ impl Salvage<'_> {
             && predecessor.is_none_or(|parent| parent.compute_digest() == header.parent))
     }
 
+    fn read_record(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
+        match self.store.read_record(height)? {
+            Some(record) => Ok(Some(record.into())),
+            None => Ok(self.archived_store.read_record(height)?.map(Vec::from)),
+        }
+    }
+
     fn read_header(&self, height: Height) -> io::Result<Option<Header>> {
-        let record = self.store.read_record(height)?;
+        let record = self.read_record(height)?;
         record.map(|record| Ok(decode_batch(&record)?.certificate.header)).transpose()
     }
 
-    /// No replay passes a gap above the newest checkpoint, so the later batches are renamed. Another
-    /// salvage restores them once it has a copy of the missing batch.
-    fn end_history_at_gap(self) -> io::Result<SalvageSummary> {
-        let Self { group, disk, store, salvaged_batch_count, .. } = self;
+    /// Returns the newest intact checkpoint, recent or retained, with its height and records.
+    fn find_replay_start(&self) -> io::Result<Option<(Height, FileName, RecordReader)>> {
+        let mut candidates = Vec::new();
+        for disk in [&self.archive, &self.disk] {
+            for file in FileName::list_files(&**disk)? {
+                if let FileName::Checkpoint { height, record_count }
+                | FileName::RetainedCheckpoint { height, record_count } = file
+                {
+                    candidates.push((height, record_count, file, disk));
+                }
+            }
+        }
+        candidates.sort_by_key(|(height, _, file, _)| (*height, !file.is_permanent()));
+        for (height, record_count, file, disk) in candidates.into_iter().rev() {
+            let reader = Arc::from(disk.open_reader(&file.to_string())?);
+            if verify_file(&file, Arc::clone(&reader))?.is_intact {
+                return Ok(Some((height, file, RecordReader::new(reader, 0..record_count)?)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Copies the archived batches of the replay, which reads only local ones. Returns the height
+    /// after its last batch.
+    fn store_replayed_batches(&mut self, checkpoint_height: Height) -> io::Result<Height> {
+        let mut height = checkpoint_height.max(1);
+        loop {
+            match self.read_record(height)? {
+                Some(record) => self.store.append_record(height, &record)?,
+                None if height > checkpoint_height => {
+                    return self.store.sync_data().map(|()| height);
+                }
+                None => {}
+            }
+            height += 1;
+        }
+    }
+
+    /// No replay passes a gap above its checkpoint, so the later batches are renamed. Another salvage
+    /// restores them once it has a copy of the missing batch. Only index files are deleted.
+    fn end_history_at_gap(mut self) -> io::Result<SalvageSummary> {
+        let start = self.find_replay_start()?;
+        let checkpoint_height = start.as_ref().map_or(0, |&(height, ..)| height);
+        let end_height = self.store_replayed_batches(checkpoint_height)?;
+        let retention_height = qcx_storage::retention::read_retention_height(&*self.disk)?;
+        match &start {
+            Some((_, file, _)) if self.read_record(end_height - 1)?.is_none() => {
+                return Err(io::Error::other(format!(
+                    "no intact batch is at or directly above the checkpoint of height {checkpoint_height}. \
+                     Pass --from with another copy of the group, or move that checkpoint away and repeat; \
+                     its file is {file}"
+                )));
+            }
+            None if end_height < retention_height => {
+                return Err(io::Error::other(format!(
+                    "no checkpoint is intact, and the batch at height {end_height} is pruned. Pass --from \
+                     with the pruned files, or keep this directory and restore a backup"
+                )));
+            }
+            _ => {}
+        }
+        let Self { group, disk, store, archived_store, salvaged_batch_count, .. } = self;
         drop(store);
         // This seals the new segments, so that no open one hides a repair.
         HistoryStore::open(disk.clone(), 0)?;
-        let (mut heights, mut checkpoint_height) = (list_archived_heights(&*disk)?, 0);
+        let rename_file = |name: &str| disk.rename_file(name, &format!("{name}.damaged"));
+        let mut heights = archived_store.stored_heights();
         for file in FileName::list_files(&*disk)? {
             let verification = verify_file(&file, disk.open_reader(&file.to_string())?.into())?;
             heights.extend(verification.intact_heights);
-            if let (FileName::Checkpoint { height, .. }, true) = (file, verification.is_intact) {
-                checkpoint_height = checkpoint_height.max(height);
+            if matches!(file, FileName::Checkpoint { .. }) && !verification.is_intact {
+                rename_file(&file.to_string())?;
             }
         }
-        let end_height =
-            heights.get(&(checkpoint_height + 1)).map_or(checkpoint_height + 1, |run| run.end);
-        if end_height > 1 && !heights.contains(&(end_height - 1)) {
-            return Err(io::Error::other(format!(
-                "no intact batch is at or directly above the checkpoint of height {checkpoint_height}. \
-                 Pass --from with another copy of the group, or move that checkpoint away and repeat"
-            )));
+        if let Some((height, FileName::RetainedCheckpoint { .. }, records)) = start {
+            let mut checkpoints = CheckpointStore::open(disk.clone())?;
+            let mut writer = checkpoints.create_checkpoint()?;
+            (records.numbers())
+                .try_for_each(|number| writer.append_record(&records.read_record(number)?))?;
+            checkpoints.publish_checkpoint(writer, height)?;
         }
         truncate_history(&*disk, end_height, |name| match FileName::parse(name) {
-            Some(file) if file.is_derived() => disk.remove_file(name),
-            _ => disk.rename_file(name, &format!("{name}.damaged")),
+            Some(FileName::IndexRun { .. } | FileName::IndexPartition { .. }) => {
+                disk.remove_file(name)
+            }
+            _ => rename_file(name),
         })?;
-        let retention_height = qcx_storage::retention::read_retention_height(&*disk)?;
         let count_heights = |range: &std::ops::Range<Height>| range.end - range.start;
         Ok(SalvageSummary {
             group,

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 ///
 /// Run it before `qcx disaster-recovery join` if no other operator has an intact disk. Otherwise just
 /// start the node, which repairs its history from its peers. Only batches with valid certificates are
-/// stored, no segment is deleted, and the command can be repeated.
+/// stored, only index files are deleted, and the command can be repeated.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's configuration file

@@ -171,3 +171,39 @@ fn salvage_stores_no_batch_of_an_abandoned_chain_or_another_venue() {
     workspace.assert_error(&command, 1, "locked");
     place_orders(&workspace, 1..2, false);
 }
+
+#[test]
+fn salvage_of_a_pruned_node_starts_from_an_archived_checkpoint_and_repairs_archived_batches() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    let retention_height = crate::retention::approve_retention_height(&workspace, &mut cluster);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..1], "prune --delete");
+    let expected = run_salvage(&workspace, &cluster, "");
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    let list_archived_files = |extension: &str| {
+        let archive = workspace.get_path(&format!("archive/{cluster_id}/operator-0/group-0"));
+        let paths = archive.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension() == Some(extension.as_ref())))
+    };
+    let damage_file = |path: PathBuf| {
+        let mut contents = fs::read(&path).unwrap();
+        contents[100] ^= 1;
+        fs::write(path, contents).unwrap();
+    };
+
+    corrupt_record(list_archived_files("history").iter().min().unwrap(), retention_height);
+    let options = format!("--from archive/{cluster_id}/operator-1/group-0");
+    run_salvage(&workspace, &cluster, &options);
+    run_on_nodes(&workspace, &cluster.nodes[..1], "audit --from-height 1");
+
+    list_files(&cluster.nodes[0], "checkpoint").for_each(damage_file);
+    run_on_nodes(&workspace, &cluster.nodes[..1], "prune --delete");
+    assert_eq!(run_salvage(&workspace, &cluster, "")["height"], expected["height"]);
+    let plan = run_on_nodes(&workspace, &cluster.nodes[..1], "disaster-recovery join plan.json");
+    assert_eq!(plan["groups"][0]["surviving_height"], expected["height"]);
+
+    let local_paths = ["checkpoint", "retained"].map(|it| list_files(&cluster.nodes[0], it));
+    local_paths.into_iter().flatten().chain(list_archived_files("retained")).for_each(damage_file);
+    let command = format!("salvage --config {}", cluster.nodes[0].config_path().display());
+    workspace.assert_error(&command, 1, "no checkpoint is intact");
+}
