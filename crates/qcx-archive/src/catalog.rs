@@ -117,7 +117,7 @@ impl Catalog {
     /// A damaged listing has no files. The next start then lists the archive again.
     pub fn open_listing(&self, listing: &Listing) -> io::Result<Vec<FileName>> {
         let entries = match listing.read_entries(&*self.local) {
-            // `forget_pruned_files` has removed it.
+            // All its files are pruned, so `verify_files` has removed it.
             Err(_) if !self.listings.lock().contains(listing) => Vec::new(),
             Err(error) if is_data_loss(&error) => {
                 tracing::warn!(%listing, %error, "removing a damaged listing of archived files");
@@ -129,8 +129,12 @@ impl Catalog {
             result => result?,
         };
         let files = entries.iter().filter_map(|(name, _)| FileName::parse(name)).collect();
+        let absent_files = self.absent_files.lock();
         let mut sizes = self.sizes.lock();
-        entries.into_iter().for_each(|(name, size)| _ = sizes.entry(name).or_insert(size));
+        for (name, size) in entries.into_iter().filter(|(name, _)| !absent_files.contains_key(name))
+        {
+            sizes.entry(name).or_insert(size);
+        }
         Ok(files)
     }
 
@@ -216,36 +220,45 @@ impl Catalog {
         self.segment_changes.lock().get_or_insert_default();
     }
 
-    /// Removes the files that `archive` lacks, as after a move to another machine, and adds those that
-    /// have returned. The next start lists the archive again, in case the others return later.
+    /// Removes the files that `archive` lacks, as after a prune or a move to another machine, and adds
+    /// those that have returned. Unless only pruned files are absent, the next start imports it again.
     /// Returns whether the archive has lost all its files.
     pub fn verify_files(&self, archive: &ObjectDirectory) -> io::Result<bool> {
         let mut actual = archive.list_files()?;
         actual.retain(|name, _| FileName::parse(name).is_some());
         let retention_height = read_retention_height(&*self.local)?;
-        self.forget_pruned_files(&actual, retention_height)?;
-        let is_lost = |(name, size): &(String, u64)| {
-            actual.get(name) != Some(size) && !is_prunable(name, retention_height)
-        };
+        let is_absent = |(name, size): &(String, u64)| actual.get(name) != Some(size);
+        let is_required = |name: &String| !is_prunable(name, retention_height);
         let local_names = self.local.list_files()?;
         let markers = parse_markers(&local_names);
-        let mut lost_files = FileSizes::from_iter(markers.into_iter().filter(is_lost));
-        let mut wrong_listings = Vec::new();
+        let mut lost_files = FileSizes::from_iter(markers.into_iter().filter(is_absent));
+        let (mut wrong_listings, mut pruned_listings) = (Vec::new(), Vec::new());
         for listing in self.get_listings() {
             let entries = match listing.read_entries(&*self.local) {
                 Err(error) if is_data_loss(&error) => continue,
                 result => result?,
             };
-            wrong_listings.extend(entries.iter().any(is_lost).then_some(listing));
-            lost_files.extend(entries.into_iter().filter(is_lost));
+            if entries.iter().any(|entry| is_absent(entry) && is_required(&entry.0)) {
+                wrong_listings.push(listing);
+            } else if entries.iter().all(is_absent) {
+                pruned_listings.push(listing);
+            }
+            lost_files.extend(entries.into_iter().filter(is_absent));
         }
-        if !lost_files.is_empty() {
-            tracing::error!(
-                file_count = lost_files.len(),
-                "the archive lacks files; fetching them from peers"
-            );
+        // A listing that stays still names its pruned files.
+        lost_files.retain(|name, _| {
+            !self.absent_files.lock().contains_key(name) || self.get_size(name).is_some()
+        });
+        let file_count = lost_files.keys().filter(|name| is_required(name)).count();
+        if file_count > 0 {
+            tracing::error!(file_count, "the archive lacks files; fetching them from peers");
+        }
+        let has_become_empty = actual.is_empty() && !lost_files.is_empty();
+        if file_count > 0 || has_become_empty {
             self.local.remove_file(IMPORTED_MARKER)?;
         }
+        self.absent_files.lock().extend(lost_files.clone());
+        lost_files.keys().try_for_each(|name| self.remove_file(name))?;
         let segments = parse_names(&lost_files)
             .into_iter()
             .filter(|file| local_names.binary_search(&file.to_string()).is_err());
@@ -254,32 +267,10 @@ impl Catalog {
             .lock()
             .get_or_insert_default()
             .extend(segments.map(SegmentChange::Lost));
-        lost_files.keys().try_for_each(|name| self.remove_file(name))?;
-        wrong_listings
-            .iter()
+        self.listings.lock().retain(|listing| !pruned_listings.contains(listing));
+        (wrong_listings.iter().chain(&pruned_listings))
             .try_for_each(|listing| self.local.remove_file(&listing.to_string()))?;
-        let has_become_empty = actual.is_empty() && !lost_files.is_empty();
-        self.absent_files.lock().extend(lost_files);
         self.restore_files(&actual).map(|()| has_become_empty)
-    }
-
-    /// Removes the markers and the listings that name only pruned files which `actual` lacks.
-    fn forget_pruned_files(&self, actual: &FileSizes, retention_height: u64) -> io::Result<()> {
-        let is_gone =
-            |name: &String| is_prunable(name, retention_height) && !actual.contains_key(name);
-        let markers = parse_markers(&self.local.list_files()?);
-        markers.keys().filter(|name| is_gone(name)).try_for_each(|name| self.remove_file(name))?;
-        for listing in self.get_listings() {
-            if listing.heights.end <= retention_height
-                && let Ok(entries) = listing.read_entries(&*self.local)
-                && entries.iter().all(|(name, _)| is_gone(name))
-            {
-                self.listings.lock().retain(|other| *other != listing);
-                self.local.remove_file(&listing.to_string())?;
-                entries.iter().for_each(|(name, _)| _ = self.sizes.lock().remove(name));
-            }
-        }
-        Ok(())
     }
 
     /// Adds the absent files that the listing `actual` has with their former sizes.
@@ -302,8 +293,14 @@ impl Catalog {
     /// Requests one absent file, which costs less than a listing. `index` selects it.
     pub fn has_returned_file(&self, archive: &ObjectDirectory, index: usize) -> bool {
         let absent_files = self.absent_files.lock();
-        let name = absent_files.keys().nth(index % absent_files.len().max(1));
-        name.is_some_and(|name| archive.check_file_exists(name).is_ok())
+        // The oldest ones may be pruned for good, and must not delay the return of a volume.
+        let name = match index % 2 {
+            0 => absent_files.keys().next_back(),
+            _ => absent_files.keys().nth(index / 2 % absent_files.len().max(1)),
+        };
+        let name = name.cloned();
+        drop(absent_files);
+        name.is_some_and(|name| archive.check_file_exists(&name).is_ok())
     }
 
     /// An empty mount point must not receive the only copy of `name`. A volume that was mounted after

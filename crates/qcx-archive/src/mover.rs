@@ -56,8 +56,6 @@ impl Mover {
     }
 
     fn verify_archive(&mut self, due_at: &mut Instant) -> io::Result<()> {
-        let height = qcx_storage::retention::read_retention_height(&*self.local)?;
-        self.cache.retention_height.store(height, Ordering::Relaxed);
         if self.cache.is_listing_due.swap(false, Ordering::Relaxed) {
             *due_at = Instant::now();
             self.set_mount_deadline();

@@ -64,8 +64,6 @@ pub struct ReadCache {
     is_blocking: bool,
     /// The archive has denied that an object exists. Only a listing shows whether it is lost.
     pub is_listing_due: AtomicBool,
-    /// An absent object below this height needs no listing.
-    pub retention_height: std::sync::atomic::AtomicU64,
     /// Least recently used first.
     extents: Mutex<VecDeque<Arc<Extent>>>,
     /// The file name and offsets of each recent series of consecutive reads, newest first.
@@ -79,7 +77,6 @@ impl ReadCache {
             archive,
             is_blocking,
             is_listing_due: false.into(),
-            retention_height: 1.into(),
             extents: Mutex::default(),
             scans: Mutex::default(),
         }
@@ -102,9 +99,7 @@ impl ReadCache {
                 self.extents.lock().retain(|other| !Arc::ptr_eq(other, extent));
                 let mut kind = error.kind();
                 if kind == io::ErrorKind::NotFound && !self.is_blocking {
-                    let height = self.retention_height.load(Ordering::Relaxed);
-                    let is_required = !crate::catalog::is_prunable(name, height);
-                    self.is_listing_due.fetch_or(is_required, Ordering::Relaxed);
+                    self.is_listing_due.store(true, Ordering::Relaxed);
                     kind = io::ErrorKind::Other;
                 }
                 io::Error::new(kind, format!("cannot read archived {name}: {error}"))

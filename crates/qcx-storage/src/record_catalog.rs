@@ -84,7 +84,7 @@ impl RecordCatalog {
         })
     }
 
-    pub(crate) fn stored_heights(&self) -> &RangeSet<u64> {
+    pub fn stored_heights(&self) -> &RangeSet<u64> {
         &self.stored_heights
     }
 

@@ -421,3 +421,29 @@ fn mount_point_that_is_empty_at_the_start_receives_no_upload() {
     wait_until(|| failures.try_recv().is_ok() || count_local_segments(&local) < segment_count);
     assert!(!directory.path().join("group").exists());
 }
+
+#[test]
+fn released_segments_leave_and_return_like_any_other() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..41);
+    qcx_storage::retention::write_retention_height(&*local, 11).unwrap();
+    let disk = start_disk(&local, &directory, 0);
+    wait_until(|| count_local_segments(&local) == 2);
+    drop(disk);
+    let [mounted, unmounted] = ["group", "unmounted"].map(|name| directory.path().join(name));
+    std::fs::rename(&mounted, &unmounted).unwrap();
+    let disk = start_disk(&local, &directory, 0);
+    let mut history = HistoryStore::open(disk.clone(), SEGMENT_BYTES).unwrap();
+    let wait_for_first_height = |expected| {
+        wait_until(|| {
+            for change in disk.take_segment_changes().unwrap_or_default() {
+                history.catalog().lock().apply_change(&change).unwrap();
+            }
+            history.stored_heights().first() == Some(&(expected..41))
+        })
+    };
+    wait_for_first_height(21);
+    std::fs::rename(unmounted, mounted).unwrap();
+    wait_for_first_height(1);
+    assert_readable(&mut history, 1..41);
+}

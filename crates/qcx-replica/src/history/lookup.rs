@@ -12,6 +12,7 @@ use qcx_protocol::{Digest, Height};
 use qcx_storage::index::Direction;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 /// Reading the next batch is faster than searching the index for this many keys.
 const MIN_TARGETS_PER_SCAN: usize = 4;
@@ -24,7 +25,7 @@ pub enum Progress {
     Finished(Vec<ProvenLeaves>),
     /// The answer may be in a gap.
     Unavailable,
-    /// Any answer is below the retention height, and cannot be read.
+    /// Any answer is below the retention height, and not stored.
     Pruned,
 }
 
@@ -57,11 +58,9 @@ pub struct Search {
     located: BTreeSet<(Height, LeafOwner)>,
     /// The height after the last read, if that read found a leaf.
     scan_height: Option<Height>,
-    /// The highest height that it could not search or read, or 0.
-    skipped_height: Height,
-    /// The highest height of the latest step.
-    current_height: Height,
-    retention_height: Height,
+    /// Whether it has skipped a height that is pruned, and one that it could search or read later.
+    has_skipped_pruned: bool,
+    has_skipped_unavailable: bool,
     /// See `LookupInput::UnpublishedLookup`.
     pub is_state_ahead: bool,
     /// Whether a step has completed since the queue reset it.
@@ -72,7 +71,7 @@ pub struct Search {
 
 impl Search {
     pub fn new(lookup: &Lookup, executed_height: Height) -> Self {
-        let mut search = Self { executed_height, current_height: Height::MAX, ..Self::default() };
+        let mut search = Self { executed_height, ..Self::default() };
         for (key, last_index) in IndexKey::list_ranges(lookup) {
             let (cursor, candidates) = (executed_height, Vec::new());
             search.insert_target(Target {
@@ -124,7 +123,6 @@ impl Search {
 
     /// The batches up to `executed_height` must have been appended, or be gaps.
     pub fn run_steps(&mut self, history: &StoredHistory, max_step_count: usize) -> Progress {
-        self.retention_height = history.get_retention_height();
         let mut steps = (0..max_step_count).map(|_| self.run_step(history));
         steps.find(|progress| !matches!(progress, Progress::Running)).unwrap_or(Progress::Running)
     }
@@ -141,7 +139,6 @@ impl Search {
         });
         let result = match (scan_height, self.unlocated.first(), self.located.first()) {
             (Some(height), ..) | (None, None, Some(&(height, _))) => {
-                self.current_height = height;
                 self.read_batch(history, height).map(|()| self.remove_candidate(height))
             }
             (None, Some(&owner), _) => self.search_index(history, owner),
@@ -154,41 +151,37 @@ impl Search {
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Progress::Blocked,
             Err(error) => {
-                if self.current_height >= self.retention_height {
-                    tracing::warn!(%error, "history lookup failed");
-                }
-                self.abort_search()
+                tracing::warn!(%error, "history lookup failed");
+                self.cancel_search()
             }
         }
     }
 
-    /// Returns the prefixes of the feeds that have been found, or else why there are none.
-    fn abort_search(&mut self) -> Progress {
-        self.skip_height(self.current_height);
-        self.finish_search()
-    }
-
-    /// Like `abort_search`, for a cause other than the files.
+    /// Returns the prefixes of the feeds that have been found, or else `Progress::Unavailable`.
     pub fn cancel_search(&mut self) -> Progress {
-        self.skip_height(Height::MAX);
+        self.has_skipped_unavailable = true;
         self.finish_search()
     }
 
-    fn skip_height(&mut self, height: Height) {
-        self.skipped_height = self.skipped_height.max(height);
+    fn skip_heights(&mut self, history: &StoredHistory, heights: Range<Height>) {
+        match history.is_pruned(heights) {
+            true => self.has_skipped_pruned = true,
+            false => self.has_skipped_unavailable = true,
+        }
     }
 
     fn finish_search(&mut self) -> Progress {
-        if self.batches.is_empty() && self.skipped_height > 0 {
-            let is_pruned = self.skipped_height < self.retention_height && !self.is_state_ahead;
-            return if is_pruned { Progress::Pruned } else { Progress::Unavailable };
+        if self.batches.is_empty() && self.has_skipped_unavailable {
+            return Progress::Unavailable;
+        }
+        if self.batches.is_empty() && self.has_skipped_pruned {
+            return if self.is_state_ahead { Progress::Unavailable } else { Progress::Pruned };
         }
         Progress::Finished(std::mem::take(&mut self.batches))
     }
 
     fn search_index(&mut self, history: &StoredHistory, owner: LeafOwner) -> io::Result<()> {
         let Target { key, cursor, direction, .. } = self.targets[&owner];
-        self.current_height = cursor;
         let result = history.index.search_key(key.compute_hash(), cursor, direction)?;
         let mut target = self.remove_target(owner);
         match result {
@@ -200,7 +193,7 @@ impl Search {
             }
             None if direction == Direction::Descending => {
                 target.cursor = history.index.find_indexed_height_below(cursor);
-                self.skip_height(cursor);
+                self.skip_heights(history, target.cursor + 1..cursor + 1);
             }
             None => target.cursor = 0,
         }
@@ -211,7 +204,7 @@ impl Search {
     fn read_batch(&mut self, history: &StoredHistory, height: Height) -> io::Result<()> {
         let Some(matches) = history.read_parts(height, |reader, _| self.match_targets(reader))?
         else {
-            self.skip_height(height);
+            self.skip_heights(history, height..height + 1);
             return Ok(());
         };
         self.reply_bytes += matches.byte_count;

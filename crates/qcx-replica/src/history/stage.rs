@@ -639,7 +639,8 @@ impl HistoryStage {
     fn report_status(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         self.status.retention_height = self.store.history.get_retention_height();
         self.status.appended_bytes = self.store.appended_bytes;
-        self.status.is_reindexing = self.store.find_unindexed_heights().is_some();
+        self.status.is_reindexing = (self.store.find_unindexed_heights())
+            .is_some_and(|heights| heights.end > self.status.retention_height);
         self.status.index_run_count = self.store.index.run_count() as u64;
         self.reporter.report_status(self.status.clone(), now, |status| {
             outbox.push(Effect::Report(self.context.group, StageReport::History(Box::new(status))));

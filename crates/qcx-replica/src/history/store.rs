@@ -58,6 +58,12 @@ impl StoredHistory {
         self.retention_height.load(Relaxed)
     }
 
+    /// Whether all of `heights` are released, and none is stored.
+    pub fn is_pruned(&self, heights: Range<Height>) -> bool {
+        heights.end <= self.get_retention_height()
+            && !self.records.lock().stored_heights().overlaps(&heights)
+    }
+
     /// Calls `read` with the record and its size. Returns `None` for a gap, which includes a record
     /// that this call finds damaged.
     pub fn read_parts<T>(
@@ -222,10 +228,9 @@ impl BatchStore {
         read_prefix(heights, MAX_READ_BYTES, |height| self.history.read_certificate(height))
     }
 
-    /// Returns stored heights that the index lacks, as after a restart or damage to an index file.
+    /// Returns the newest stored heights that the index lacks, as after a restart or damage to an index file.
     pub fn find_unindexed_heights(&self) -> Option<Range<Height>> {
-        let (mut stored, indexed) = (self.records.stored_heights(), self.index.indexed_heights());
-        stored.remove(0..self.history.get_retention_height());
+        let (stored, indexed) = (self.records.stored_heights(), self.index.indexed_heights());
         stored.iter().rev().find_map(|heights| indexed.gaps(heights).last())
     }
 

@@ -133,6 +133,21 @@ fn pruned_id_gets_pruned_and_never_executes_again() {
 }
 
 #[test]
+fn kept_batches_are_served_after_a_restart_without_their_index() {
+    let (workspace, mut cluster) = start_cluster();
+    approve_retention_height(&workspace, &mut cluster);
+    cluster.stop().unwrap();
+    for node in &cluster.nodes {
+        let entries = node.data_directory().join("group-0").read_dir().unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        let mut index_paths = paths.filter(|path| path.extension() == Some("index".as_ref()));
+        index_paths.try_for_each(std::fs::remove_file).unwrap();
+    }
+    cluster.start().unwrap();
+    place_orders(&workspace, 1..2, true);
+}
+
+#[test]
 fn running_nodes_answer_pruned_once_the_archived_index_is_deleted() {
     let (workspace, mut cluster) = start_cluster();
     let settings = "replica.history = {final_index_page_count = 1, segment_bytes = 8192}";
