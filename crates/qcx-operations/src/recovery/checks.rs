@@ -6,7 +6,7 @@ use super::debit_report::list_reported_debits;
 use super::plan::{EncodedBlocks, list_group_headers};
 use super::{DiskSummary, Recovery, RecoveryError, summarize_disk};
 use qcx_protocol::header::{Header, SignedHeader};
-use qcx_protocol::{GroupId, QUORUM, WEAK_QUORUM, codec};
+use qcx_protocol::{GroupId, QUORUM, ShardId, WEAK_QUORUM, codec};
 use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit, compute_rank};
 use qcx_replica::ordering::CertifiedBlock;
 use std::collections::BTreeMap;
@@ -269,18 +269,37 @@ impl Recovery<'_> {
                     });
                 }
             }
-            if let Some(UnbackedCredit { height, source: source_group, source_height }) = surviving
-                .find_unbacked_credit(&parents, &reported_debits, &self.chain)
-                .map_err(RecoveryError::from_disk(group))?
-            {
-                return Err(RecoveryError::UnbackedCredit {
-                    group,
-                    height,
-                    source_group,
-                    source_height,
-                });
+            let credit = surviving.find_unbacked_credit(&parents, &reported_debits, &self.chain);
+            match credit.map_err(RecoveryError::from_disk(group))? {
+                None => {}
+                Some(UnbackedCredit::Lost { height, source: source_group, source_height }) => {
+                    return Err(RecoveryError::UnbackedCredit {
+                        group,
+                        height,
+                        source_group,
+                        source_height,
+                    });
+                }
+                Some(UnbackedCredit::Unconfirmed { source_shard, missing_height }) => {
+                    let source_group = self.find_shard_group(source_shard, &parents);
+                    return Err(RecoveryError::UnconfirmedDebit {
+                        group,
+                        source_group,
+                        missing_height,
+                    });
+                }
             }
         }
         Ok(())
+    }
+
+    /// Follows the moves of `shard` that `parents` cover.
+    fn find_shard_group(&self, shard: ShardId, parents: &BTreeMap<GroupId, &ChainTip>) -> GroupId {
+        let first_group = self.genesis.shard_groups[usize::from(shard.0)];
+        let get_destination =
+            |group: &GroupId| parents.get(group)?.moved_shards.get(&shard).copied();
+        let groups = std::iter::successors(Some(first_group), get_destination);
+        // A false report could form a cycle.
+        groups.take(parents.len()).last().unwrap_or(first_group)
     }
 }

@@ -168,6 +168,13 @@ pub enum RecoveryError {
     )]
     UnbackedCredit { group: GroupId, height: Height, source_group: GroupId, source_height: Height },
     #[error(
+        "group {group} credited a transfer whose debit fewer than two operators report, and its history lacks \
+         the batch at height {missing_height}, so the credit cannot be checked. On two operators' nodes, restore \
+         group {source_group} from its newest backup, and join again. If no backup has that debit, add the older \
+         batches of group {group} with `qcx salvage --from`"
+    )]
+    UnconfirmedDebit { group: GroupId, source_group: GroupId, missing_height: Height },
+    #[error(
         "the plan would abandon the archived batches of group {group} from height {height} on. On every node, \
          move that group's directory away, run `qcx restore {location} --group {group}`, and start a new plan. \
          To give up those batches, add --below-height {height}. If no checkpoint lets a restore reach them, \

@@ -1,6 +1,6 @@
 //! Finds what ties a group's surviving chain to other groups: credited transfers and shard moves.
 
-use super::stored_chain::{list_applied_actions, read_batch};
+use super::stored_chain::list_applied_actions;
 use super::{ChainTip, StoredChain, TransferRange, TransferSet};
 use crate::execution::MAX_LAG;
 use crate::history::decode_batch;
@@ -16,12 +16,13 @@ use std::time::Duration;
 /// A request can wait for the event that its `after` names, and then execute in a lagging shard.
 pub const MAX_OUTCOME_DELAY: Duration = MAX_LAG.saturating_add(qcx_engine::WAIT_TIMEOUT);
 
-/// A credited transfer whose debit the tip of its source group does not include.
+/// A credited transfer whose debit is not known to survive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct UnbackedCredit {
-    pub height: Height,
-    pub source: GroupId,
-    pub source_height: Height,
+pub enum UnbackedCredit {
+    /// The tip of the source group does not include the debit.
+    Lost { height: Height, source: GroupId, source_height: Height },
+    /// Fewer than two operators report the debit, and the search for the credit has reached a gap.
+    Unconfirmed { source_shard: ShardId, missing_height: Height },
 }
 
 /// A stored chain together with the verified blocks that lead to the surviving tip.
@@ -140,7 +141,7 @@ impl SurvivingChain<'_> {
             let (source, source_height) = (debit.header.group, debit.header.height);
             (!tips.get(&source).is_some_and(|tip| tip.includes_header(&debit.header))
                 && debit.verify_quorum(signers.ok()?).is_ok())
-            .then_some(UnbackedCredit { height, source, source_height })
+            .then_some((height, source, source_height))
         };
         let requested = self.requested_actions.iter();
         let mut credits = Vec::from_iter(
@@ -152,7 +153,13 @@ impl SurvivingChain<'_> {
             if height <= transfers.height && unchecked.is_empty() {
                 break;
             }
-            for (destination, action) in list_applied_actions(&read_batch(store, height)?) {
+            let Some(record) = store.read_record(height)? else {
+                // `replay_history` has read every batch above the checkpoint.
+                let range = unchecked.iter_ranges().next().ok_or(io::ErrorKind::NotFound)?;
+                let (source_shard, missing_height) = (range.source, height);
+                return Ok(Some(UnbackedCredit::Unconfirmed { source_shard, missing_height }));
+            };
+            for (destination, action) in list_applied_actions(&decode_batch(&record)?) {
                 let (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof)) = &action
                 else {
                     continue;
@@ -170,6 +177,11 @@ impl SurvivingChain<'_> {
                 credits.extend(credit);
             }
         }
-        Ok(credits.into_iter().min_by_key(|credit| credit.height))
+        let first_credit = credits.into_iter().min_by_key(|&(height, ..)| height);
+        Ok(first_credit.map(|(height, source, source_height)| UnbackedCredit::Lost {
+            height,
+            source,
+            source_height,
+        }))
     }
 }

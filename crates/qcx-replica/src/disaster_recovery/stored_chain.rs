@@ -20,8 +20,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-/// For all shards together. It bounds the size of a plan, as does the next limit.
-const MAX_DEBIT_RANGE_COUNT: usize = 1 << 16;
+/// Bounds the size of a plan.
 const MAX_LATER_CERTIFICATE_COUNT: usize = 16;
 
 /// The chain on a stopped replica's disk.
@@ -41,7 +40,6 @@ pub struct StoredChain {
 pub struct CheckpointTransfers {
     /// Of the checkpoint.
     pub(super) height: Height,
-    /// It omits some refunds of a shard that has very many.
     pub debits: TransferSet,
     pub(super) credits: TransferSet,
     /// The waiting requests' actions.
@@ -51,18 +49,17 @@ pub struct CheckpointTransfers {
 }
 
 impl CheckpointTransfers {
-    fn new(genesis: &Genesis, state: &GroupState, height: Height) -> Self {
+    fn new(state: &GroupState, height: Height) -> Self {
         let mut transfers = Self { height, ..Self::default() };
         for engine in state.iter_engines() {
             let snapshot = engine.create_snapshot();
-            let (shard, limit) =
-                (snapshot.shard(), MAX_DEBIT_RANGE_COUNT / genesis.shard_groups.len());
+            let shard = snapshot.shard();
             let events = snapshot.iter_waiting_requests().flat_map(|request| &request.events);
             let actions = events.map(|event| event.action.clone());
             let destination = engine.get_destination().filter(|_| engine.is_frozen());
             transfers.moves.extend(destination.map(|definition| (shard, definition.group)));
             transfers.pending_actions.extend(actions.map(|action| (shard, action)));
-            for (destination, indexes) in snapshot.iter_sent_indexes().take(limit) {
+            for (destination, indexes) in snapshot.iter_sent_indexes() {
                 transfers.debits.insert_range(TransferRange {
                     source: shard,
                     destination,
@@ -241,7 +238,7 @@ impl ChainTip {
             if height > self.height {
                 (self.height, sequencer) = (height, ordering.sequencer);
                 let state = GroupState::restore(genesis, execution).map_err(io::Error::other)?;
-                transfers = CheckpointTransfers::new(genesis, &state, height);
+                transfers = CheckpointTransfers::new(&state, height);
                 self.moved_shards = transfers.moves.clone();
                 self.moved_shards.retain(|&shard, _| state.is_shard_frozen(shard));
             }
@@ -293,6 +290,6 @@ fn describe_missing_batch(height: Height) -> io::Error {
     ))
 }
 
-pub(super) fn read_batch(store: &HistoryStore, height: Height) -> io::Result<CertifiedBatch> {
+fn read_batch(store: &HistoryStore, height: Height) -> io::Result<CertifiedBatch> {
     Ok(decode_batch(&store.read_record(height)?.ok_or_else(|| describe_missing_batch(height))?)?)
 }

@@ -65,7 +65,7 @@ fn assert_old_credit_is_found(convert_action: fn(Action) -> envelope::Instructio
     let surviving = stored.extend_to_tip(&stored.tip, &[]).unwrap().unwrap();
     let tips = [(GROUP, &stored.tip), (source, &stored.tip)].into();
     let credit = surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
-    assert_eq!(credit.unwrap().map(|credit| credit.height), Some(2));
+    assert_eq!(credit.unwrap().map(get_credit_height), Some(2));
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
         let tips = [(GROUP, &tip), (source, &source_tip)].into();
         let credit =
             surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
-        assert_eq!(credit.unwrap().map(|credit| credit.height), expected);
+        assert_eq!(credit.unwrap().map(get_credit_height), expected);
     }
 }
 
@@ -113,7 +113,7 @@ fn credit_without_an_outcome_after_almost_three_seconds_needs_its_debit() {
     let surviving = stored.extend_to_tip(&stored.tip, &[]).unwrap().unwrap();
     let tips = [(GROUP, &stored.tip), (source, &stored.tip)].into();
     let credit = surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
-    assert_eq!(credit.unwrap().map(|credit| credit.height), Some(2));
+    assert_eq!(credit.unwrap().map(get_credit_height), Some(2));
 }
 
 #[test]
@@ -159,7 +159,10 @@ fn credit_in_a_missing_recent_batch_does_not_pass_the_check() {
     chain.append_block(vec![SignedRequest::sign(request, &CONTEXTS[0].cluster_id, &key).unwrap()]);
     chain.append_block(Vec::new());
     let credit = find_credit_without_debit(&read_without_archived_batches(chain)).unwrap();
-    assert_eq!(credit, Some(UnbackedCredit { height: 2, source: GroupId(1), source_height: 5 }));
+    assert_eq!(
+        credit,
+        Some(UnbackedCredit::Lost { height: 2, source: GroupId(1), source_height: 5 })
+    );
 }
 
 #[test]
@@ -210,4 +213,9 @@ fn anchor_on_an_earlier_anchor_removes_the_abandoned_blocks_from_the_log() {
     let ids = Vec::from_iter(record.blocks.iter().map(|block| block.compute_id()));
     assert_eq!(ids, [kept.block(), anchor_qc.block()]);
     assert!(blocks[1..].iter().all(|lost| !record.parent_certificates.contains(&lost.certificate)));
+}
+
+fn get_credit_height(credit: UnbackedCredit) -> u64 {
+    let UnbackedCredit::Lost { height, .. } = credit else { panic!("{credit:?}") };
+    height
 }

@@ -190,3 +190,34 @@ fn search_for_a_return_ends_if_the_archive_is_unavailable() {
     let error = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
     assert_eq!(process.0.wait().unwrap().code(), Some(6), "{error}");
 }
+
+/// The reports of all shards once shared 65,536 ranges, which left 64 for each of these.
+#[test]
+fn report_has_every_refund_of_a_shard() {
+    let markets = format!("{MARKETS}ETH-USD,ETH,USD,0.01,0.01,1023\n");
+    let mut workspace = Workspace::start_with_markets(&markets, |spec| {
+        (spec.group_count, spec.checkpoint_interval) = (1, 2000);
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 100 USD --shard 0 -a 2");
+    let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
+    let key = KeyFile::load(&workspace.get_path("qcx-local/keys/account-2.key")).unwrap();
+    let account = client.with_timeout(TIMEOUT).open_account(AccountId(2), key.to_secret_key());
+    let (asset, amount) = (cluster.genesis.find_asset("USD").unwrap(), Amount::from_integer(1));
+    let refunds = (1..=70).map(async |number| {
+        let action = Action::TransferOut { destination: ShardId(1), asset, amount };
+        let debit = account.submit_event(ShardId(0), Event::new(OrderNumber(number), action)).await;
+        account.refund_transfer(&debit.unwrap().to_receipt()).await.unwrap();
+    });
+    futures_util::future::join_all(refunds).wait();
+    crate::retention::deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..1]);
+    cluster.stop().unwrap();
+    let directory = cluster.nodes[0].data_directory().join("group-0");
+    let disk = std::sync::Arc::new(qcx_storage::DirectoryDisk::open(directory).unwrap()) as _;
+    let chain =
+        qcx_replica::disaster_recovery::StoredChain::read(&cluster.genesis, GroupId(0), &disk);
+    let debits = chain.unwrap().transfers.debits;
+    let ranges =
+        debits.iter_ranges().filter(|range| *range.indexes.start() > transfer::REFUND_INDEX_OFFSET);
+    assert_eq!(ranges.flat_map(|range| range.indexes).count(), 70);
+}

@@ -587,7 +587,12 @@ fn search_for_credits_ends_only_where_two_signed_reports_cover_the_checkpoint() 
         plan["participants"][seat]["debits"] = json!({});
     }
     write_signed_plan(&workspace, "one.json", &plan);
-    assert_refusal(&workspace, &cluster.nodes[0], "approve one.json", "history lacks the batch");
+    assert_refusal(
+        &workspace,
+        &cluster.nodes[0],
+        "approve one.json",
+        "restore group 0 from its newest",
+    );
     run_step(&workspace, &cluster.nodes[1..], "approve one.json");
     run_step(&workspace, &cluster.nodes, "approve two.json");
 }

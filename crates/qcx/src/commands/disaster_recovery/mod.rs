@@ -2,7 +2,7 @@ mod node_files;
 mod output;
 
 use crate::context::Context;
-use crate::json_file::{PendingFile, read_json};
+use crate::json_file::{PendingFile, read_json, read_text_bytes};
 use crate::report::Report;
 use anyhow::{Context as _, Result};
 use node_files::{NodeFiles, check_key_owner};
@@ -16,6 +16,9 @@ use serde::Deserialize;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
+
+/// A plan has about 200 bytes for each refund since genesis.
+const MAX_PLAN_BYTES: u64 = 16 << 30;
 
 /// Restart a venue after three or four operators have lost their disks
 ///
@@ -106,9 +109,10 @@ fn load_plan(path: &Path) -> Result<Plan> {
         format_version: u32,
     }
     let describe_error = || format!("{} is not a valid recovery plan", path.display());
-    let plan = read_json(path)?;
+    let bytes = read_text_bytes(path, MAX_PLAN_BYTES)?;
+    let plan = serde_json::from_slice(&bytes);
     if plan.is_err()
-        && let Ok(Format { format_version }) = read_json(path)?
+        && let Ok(Format { format_version }) = serde_json::from_slice(&bytes)
     {
         Plan::check_format_version(format_version).with_context(describe_error)?;
     }
