@@ -19,6 +19,12 @@ pub fn read_retention_height(disk: &dyn Disk) -> io::Result<u64> {
     Ok(list_heights(disk)?.fold(1, u64::max))
 }
 
+/// The replica adopts the approved height again when it starts.
+pub fn remove_retention_height(disk: &dyn Disk) -> io::Result<()> {
+    list_heights(disk)?
+        .try_for_each(|height| disk.remove_file(&FileName::RetentionHeight { height }.to_string()))
+}
+
 /// `height` must exceed the stored one.
 pub fn write_retention_height(disk: &dyn Disk, height: u64) -> io::Result<()> {
     let format_name = |height| FileName::RetentionHeight { height }.to_string();

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use qcx_storage::RecordReader;
 use qcx_storage::disk::{Disk, FileReader, PageBuffer};
 use qcx_storage::names::FileName;
-use qcx_storage::retention::read_retention_height;
+use qcx_storage::retention::{read_retention_height, remove_retention_height};
 use qcx_storage::truncation::{copy_prefix, truncate_history};
 use qcx_storage::verification::verify_file;
 use qcx_storage::wal::SAVED_WAL_FILE_NAME;
@@ -195,6 +195,11 @@ impl Backup {
                 continue;
             }
             restore.copy_file(name, &*object, hash)?;
+        }
+        // The approval may be in the abandoned part.
+        if self.find_limit(recoveries, None) < self.manifest.as_ref().map_or(0, |it| it.end_height)
+        {
+            remove_retention_height(disk)?;
         }
         // The archive holds only the current chain, which may continue above an abandoned height.
         restore.truncate_files()?;

@@ -111,15 +111,19 @@ impl Plan {
         })
     }
 
-    /// Returns a range with all batches of `group` that no participant reports. A checkpoint has their
-    /// effects, but lookups of their outcomes fail.
+    /// Returns a range with all kept batches of `group` that no participant reports. A checkpoint has
+    /// their effects, but lookups of their outcomes fail.
     pub fn find_missing_heights(&self, group: GroupId) -> Option<RangeInclusive<Height>> {
-        let last_height = self.list_tips(group).map(ChainTip::get_stored_height).max()?;
+        let highest = self.list_tips(group).max_by_key(|tip| tip.get_stored_height())?;
+        let (last_height, released_height) =
+            (highest.get_stored_height(), highest.retention_height.saturating_sub(1));
         let gap_ends = self.list_tips(group).map(|tip| tip.last_missing_height).chain([0]);
         let gap_end = gap_ends
             .filter(|&height| self.find_reachable_height(group, height) >= last_height)
             .min()?;
-        (gap_end > 0).then(|| self.find_reachable_height(group, 0) + 1..=gap_end)
+        let heights =
+            self.find_reachable_height(group, released_height).saturating_add(1)..=gap_end;
+        (!heights.is_empty()).then_some(heights)
     }
 
     fn check_gaps(&self, group: GroupId, parent: &ChainTip) -> Result<(), RecoveryError> {

@@ -16,7 +16,7 @@ use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) const FORMAT_VERSION: u32 = 3;
+pub(super) const FORMAT_VERSION: u32 = 4;
 
 /// A plan from a file is untrusted until `Recovery::new` has verified it.
 #[derive(Clone, Serialize, Deserialize)]

@@ -327,6 +327,10 @@ impl<'a> Recovery<'a> {
             let own_height = chains.get(&group).map_or(0, |chain| chain.tip.get_stored_height());
             (group, proposal.surviving_height.max(own_height))
         }));
+        let mut unapproved_groups = Vec::from_iter(chains.keys().copied());
+        unapproved_groups.retain(|group| {
+            chains[group].has_unapproved_retention && !self.plan.lost_groups.is_empty()
+        });
         // The approvals of two groups can come from different versions of the plan.
         let own = self.plan.participants.get(&self.node.get_operator());
         chains.retain(|group, _| own.is_some_and(|own| own.anchor_votes.contains_key(group)));
@@ -341,6 +345,11 @@ impl<'a> Recovery<'a> {
         }
         self.node.save_committees(&self.chain)?;
         self.node.discard_abandoned_history(epoch, &heights)?;
+        // A new disk would find no approval in the state, and wait for the pruned batches.
+        for group in unapproved_groups {
+            qcx_storage::retention::remove_retention_height(&*self.node.get_disks()[&group])
+                .map_err(RecoveryError::from_disk(group))?;
+        }
         for (&group, disk) in self.node.get_disks() {
             let parent = &proposals.get(&group).ok_or(RecoveryError::AbsentGroup(group))?.parent;
             let (qc, tc) = self.plan.create_anchor_certificates(parent);

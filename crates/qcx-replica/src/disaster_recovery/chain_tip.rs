@@ -38,6 +38,8 @@ pub struct ChainTip {
     pub checkpoints: BTreeSet<(Height, Epoch)>,
     /// The highest height below `last_header` that history and the archive are known to lack, or 0.
     pub last_missing_height: Height,
+    /// The administrators have released the batches below this height.
+    pub retention_height: Height,
 }
 
 impl ChainTip {
@@ -55,6 +57,7 @@ impl ChainTip {
             moved_shards: BTreeMap::new(),
             checkpoints: BTreeSet::new(),
             last_missing_height: 0,
+            retention_height: 1,
         }
     }
 

@@ -33,6 +33,8 @@ pub struct StoredChain {
     pub(super) log_blocks: Vec<Arc<CertifiedBlock>>,
     pub(super) records: Vec<WalRecord>,
     pub transfers: CheckpointTransfers,
+    /// Whether the disk has a retention height whose approval is not in this chain.
+    pub has_unapproved_retention: bool,
 }
 
 /// The credits up to the newest intact checkpoint, and the debits up to the last stored batch.
@@ -94,8 +96,22 @@ impl StoredChain {
         }
         let (sequencer, transfers) = tip.load_checkpoints(genesis, disk)?;
         let (log_blocks, records) = (Vec::new(), read_wal_records(&**disk)?);
-        let mut chain = Self { tip, store, sequencer, log_blocks, records, transfers };
+        let mut chain = Self {
+            tip,
+            store,
+            sequencer,
+            log_blocks,
+            records,
+            transfers,
+            has_unapproved_retention: false,
+        };
         chain.replay_history()?;
+        let retention_height = qcx_storage::retention::read_retention_height(&**disk)?;
+        chain.has_unapproved_retention = retention_height > chain.tip.retention_height;
+        // The groups that have its shards hold the approvals of an emptied group.
+        if chain.has_unapproved_retention && !chain.tip.moved_shards.is_empty() {
+            chain.tip.retention_height = retention_height;
+        }
         chain.extend_from_log();
         // A power loss can tear the last batch, whose block is then still in the log.
         if chain.tip.height < chain.store.get_last_height() {
@@ -111,9 +127,16 @@ impl StoredChain {
             let batch = decode_batch(&record)?;
             tip.height += 1;
             batch.block.block.apply_to_sequencer(sequencer);
-            tip.moved_shards.extend(list_applied_actions(&batch).filter_map(|(shard, action)| {
-                Some((shard, action.find_move_destination(shard, batch.certificate.header.group)?))
-            }));
+            let group = batch.certificate.header.group;
+            for (shard, action) in list_applied_actions(&batch) {
+                let destination = action.find_move_destination(shard, group);
+                tip.moved_shards.extend(destination.map(|destination| (shard, destination)));
+                if let Action::PruneHistory(prefix) = action
+                    && prefix.group == group
+                {
+                    tip.retention_height = tip.retention_height.max(prefix.end_height);
+                }
+            }
             list_debits(&batch).for_each(|range| transfers.debits.insert_range(range));
         }
         if tip.height > 0 {
@@ -237,6 +260,7 @@ impl ChainTip {
             self.checkpoints.insert((height, ordering.epoch));
             if height > self.height {
                 (self.height, sequencer) = (height, ordering.sequencer);
+                self.retention_height = execution.find_retention_height().max(1);
                 let state = GroupState::restore(genesis, execution).map_err(io::Error::other)?;
                 transfers = CheckpointTransfers::new(&state, height);
                 self.moved_shards = transfers.moves.clone();

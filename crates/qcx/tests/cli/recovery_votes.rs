@@ -421,6 +421,6 @@ fn plan_of_an_earlier_release_is_refused_by_its_format() {
         &workspace,
         &cluster.nodes[0],
         "apply plan.json",
-        "format_version is 2; expected 3",
+        "format_version is 2; expected 4",
     );
 }

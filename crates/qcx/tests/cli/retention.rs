@@ -424,3 +424,34 @@ fn emptied_groups_are_pruned_through_the_group_that_has_their_shards() {
     assert!((heights[0]..=peer_heights[1]).contains(&own_height), "{own_height}, {peer_heights:?}");
     workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
 }
+
+#[test]
+fn recovery_keeps_a_retention_height_only_with_its_approval() {
+    let (workspace, mut cluster) = start_cluster();
+    place_orders(&workspace, 1..4, false);
+    restart_nodes(&mut cluster.nodes);
+    let height = deposit_until_checkpoints_follow(&workspace, &cluster.nodes);
+    let interval = "replica.checkpoints.retention_interval_ms = 1".parse().unwrap();
+    cluster.nodes.iter().try_for_each(|node| node.override_config(&interval)).unwrap();
+    restart_nodes(&mut cluster.nodes);
+    deposit_until_checkpoints_follow(&workspace, &cluster.nodes);
+    let approval = workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    deposit_until_checkpoints_follow(&workspace, &cluster.nodes);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "prune --delete");
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    let plan = run_on_nodes(&workspace, &cluster.nodes, "disaster-recovery join intact.json");
+    assert_eq!(plan["groups"][0]["missing_heights"], Value::Null);
+
+    cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
+    let restore = format!("restore backups --group 0 --below-height {}", approval["height"]);
+    run_on_nodes(&workspace, &cluster.nodes, &restore);
+    let plan = run_on_nodes(&workspace, &cluster.nodes, "disaster-recovery join lost.json");
+    assert_eq!(plan["groups"][0]["missing_heights"]["start"], 1);
+    crate::disaster_recovery::recover_venue(&workspace, &cluster.nodes);
+    let summary = run_on_nodes(&workspace, &cluster.nodes[..1], "prune");
+    assert_eq!(summary["groups"][0]["retention_height"], 1);
+    cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    cluster.nodes.iter_mut().for_each(|node| node.wait_until_ready(TIMEOUT).unwrap());
+}
