@@ -6,7 +6,7 @@ use super::debit_report::list_reported_debits;
 use super::plan::{EncodedBlocks, list_group_headers};
 use super::{DiskSummary, Recovery, RecoveryError, summarize_disk};
 use qcx_protocol::header::{Header, SignedHeader};
-use qcx_protocol::{GroupId, QUORUM, ShardId, WEAK_QUORUM, codec};
+use qcx_protocol::{Digest, GroupId, QUORUM, ShardId, WEAK_QUORUM, codec};
 use qcx_replica::disaster_recovery::{ChainTip, StoredChain, UnbackedCredit, compute_rank};
 use qcx_replica::ordering::CertifiedBlock;
 use std::collections::BTreeMap;
@@ -116,6 +116,40 @@ impl Recovery<'_> {
                 && certificate.verify(&self.chain, group).is_ok()
         };
         blocks.iter().all(is_certified).then_some(blocks)
+    }
+
+    /// An approval keeps its node from starting, so the first one needs the blocks of a quorum of voters.
+    pub(super) fn check_blocks_of_voters(
+        &self,
+        proposals: &Proposals,
+    ) -> Result<(), RecoveryError> {
+        for (&group, proposal) in proposals {
+            let parent = &proposal.parent;
+            if !self.has_several_groups() && self.plan.list_holders(parent).len() >= WEAK_QUORUM {
+                continue;
+            }
+            let blocks = self.decode_blocks(group);
+            let links =
+                blocks.iter().map(|it| (it.block.compute_id().digest, it.block.parent.digest));
+            let links = BTreeMap::from_iter(links);
+            let has_path = |tip: &&ChainTip| {
+                let find_parent = |digest: &Digest| {
+                    let own = tip.log_blocks.iter().find(|qc| qc.block().digest == *digest);
+                    links.get(digest).copied().or(own.map(|qc| qc.statement.parent.digest))
+                };
+                std::iter::successors(Some(parent.certificate.block().digest), find_parent)
+                    .take(links.len() + tip.log_blocks.len() + 1)
+                    .any(|digest| digest == tip.stored_certificate.block().digest)
+            };
+            let (complete, lacking): (Vec<_>, Vec<_>) =
+                self.plan.list_expected_voters(group, proposal).partition(has_path);
+            if let Some(tip) = lacking.first().filter(|_| complete.len() < QUORUM) {
+                let remedy = self.plan.create_copy_remedy(parent);
+                let (stored_height, height) = (tip.get_stored_height(), parent.height);
+                return Err(RecoveryError::MissingBlocks { stored_height, height, remedy });
+            }
+        }
+        Ok(())
     }
 
     /// Only a read finds a damaged batch among those that a quorum needs in order to catch up.

@@ -148,8 +148,8 @@ pub enum RecoveryError {
     )]
     HistoryGap { count: usize, height: Height, remedy: CopyRemedy },
     #[error(
-        "this node cannot check and store group {}, because the plan lacks the blocks from its height {stored_height} \
-         to height {height}. Let {} join again. If this error remains, {remedy}",
+        "a node cannot check and store group {}, because the plan lacks the blocks from its height {stored_height} \
+         to height {height}. Let {} join again. If this error remains, on the nodes that are behind, {remedy}",
         .remedy.group, format_operators(&.remedy.holders)
     )]
     MissingBlocks { stored_height: Height, height: Height, remedy: CopyRemedy },

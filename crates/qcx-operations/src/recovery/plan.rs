@@ -164,13 +164,20 @@ impl Plan {
         self.list_tips(group).filter(|tip| tip.live_log_rank.is_some()).count()
     }
 
-    /// Returns how many participants will vote for `proposal` if their reports are true.
-    pub fn count_expected_votes(&self, group: GroupId, proposal: &AnchorProposal) -> usize {
-        let may_vote = |tip: &&ChainTip| {
+    /// Returns the tips of the participants that will vote for `proposal` if their reports are true.
+    pub(super) fn list_expected_voters(
+        &self,
+        group: GroupId,
+        proposal: &AnchorProposal,
+    ) -> impl Iterator<Item = &ChainTip> {
+        self.list_tips(group).filter(move |tip| {
             let (summary, _) = summarize_disk(tip, &[], self.previous_epoch);
             may_vote_for_anchor(self.lost_groups.contains(&group), &summary, &proposal.candidate)
-        };
-        self.list_tips(group).filter(may_vote).count()
+        })
+    }
+
+    pub fn count_expected_votes(&self, group: GroupId, proposal: &AnchorProposal) -> usize {
+        self.list_expected_voters(group, proposal).count()
     }
 
     pub fn count_votes(&self, group: GroupId) -> usize {

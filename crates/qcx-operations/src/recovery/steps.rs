@@ -177,6 +177,9 @@ impl<'a> Recovery<'a> {
             }
         }
         self.export_blocks(&chains)?;
+        if !self.plan.has_approval() {
+            self.check_blocks_of_voters(&proposals)?;
+        }
         let new_key = self.load_new_key()?.ok_or(RecoveryError::NotJoined)?;
         self.sign_own_tips()?;
         let anchors = BTreeMap::from_iter(proposals.iter().map(|(&group, proposal)| {

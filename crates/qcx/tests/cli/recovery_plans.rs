@@ -970,3 +970,25 @@ fn restore_removes_the_height_that_an_earlier_join_recorded() {
     run_on_nodes(&workspace, &cluster.nodes[..1], "restore copy");
     assert!(!marker.exists(), "a backup would take later damage for a torn write");
 }
+
+#[test]
+fn first_approval_needs_the_blocks_of_a_quorum() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shards");
+    cluster.start().unwrap();
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.start().unwrap();
+    let height = workspace.run_command(ORDER)["height"].as_u64();
+    wait_for_status(&cluster.nodes[4], |status| Some(status.history.stored_height) >= height);
+    cluster.stop().unwrap();
+    cluster.nodes[5..].iter_mut().try_for_each(Node::wipe).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[5..], "restore older");
+    // Node 4 joins before the nodes that lack its blocks, and node 0 does not host their group.
+    let join = "join plan.json --lost-group 10000";
+    run_step(&workspace, &cluster.nodes, join);
+    assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", "Let operator 0 join again");
+    run_step(&workspace, &cluster.nodes[4..5], join);
+    run_step(&workspace, &cluster.nodes, "approve plan.json");
+}
