@@ -16,9 +16,12 @@ use crate::data_directory::{
 };
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
-use qcx_archive::{ArchivedDisk, Disposal, ObjectDirectory, PruneSummary, StorageLocation};
+use qcx_archive::{
+    ArchivedDisk, Disposal, ObjectDirectory, PruneSummary, Recoveries, StorageLocation,
+};
 use qcx_protocol::{Epoch, Genesis, GroupId, Height, OperatorId};
-use qcx_storage::{DirectoryDisk, Disk};
+use qcx_storage::names::FileName;
+use qcx_storage::{DirectoryDisk, Disk, MemoryDisk};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -46,6 +49,9 @@ pub fn open_directory_read_only(
 pub fn open_groups_read_only(config: &NodeConfig) -> Result<GroupDisks, NodeError> {
     let identity = NodeIdentity::load(config)?;
     let open_group = |&group: &GroupId| {
+        if group.is_added() && !config.get_group_directory(group).try_exists()? {
+            return Ok((group, Arc::new(MemoryDisk::new()) as Arc<dyn Disk>));
+        }
         check_restore_is_complete(&config.get_group_directory(group))?;
         let local: Arc<dyn Disk> =
             Arc::new(DirectoryDisk::open_unlocked(config.get_group_directory(group))?);
@@ -66,6 +72,28 @@ pub fn open_groups_read_only(config: &NodeConfig) -> Result<GroupDisks, NodeErro
         Ok((group, disk))
     };
     identity.groups.iter().map(open_group).collect()
+}
+
+/// Whether `group` is an added one that has neither its shards nor any history on `disk`.
+pub fn is_awaiting_state(group: GroupId, disk: &dyn Disk) -> std::io::Result<bool> {
+    let has_state = |file: &FileName| *file == FileName::FinalState || !file.is_below(1);
+    Ok(group.is_added() && !FileName::list_files(disk)?.iter().any(has_state))
+}
+
+/// Returns the hosted groups that have a local state, with their recoveries. It reads no archive.
+pub fn list_started_groups(
+    config: &NodeConfig,
+) -> Result<BTreeMap<GroupId, Recoveries>, NodeError> {
+    let (identity, mut groups) = (NodeIdentity::load(config)?, BTreeMap::new());
+    for &group in &identity.groups {
+        let directory = config.get_group_directory(group);
+        if directory.try_exists()?
+            && !is_awaiting_state(group, &DirectoryDisk::open_unlocked(directory)?)?
+        {
+            groups.insert(group, load_recoveries(config, identity.cluster_id, group)?);
+        }
+    }
+    Ok(groups)
 }
 
 /// Disposes of each hosted group's files below its retention height. The node may be running.
@@ -162,7 +190,7 @@ impl StoppedNode {
         &self,
         config: &NodeConfig,
         group: GroupId,
-    ) -> Result<qcx_archive::Recoveries, NodeError> {
+    ) -> Result<Recoveries, NodeError> {
         let recoveries = load_recoveries(config, self.identity.cluster_id, group)?;
         Ok(list_pending_recoveries(&*self.stores[&group].0, &recoveries)?)
     }
@@ -199,7 +227,7 @@ impl StoppedNode {
         &self,
         config: &NodeConfig,
         group: GroupId,
-    ) -> Result<qcx_archive::Recoveries, NodeError> {
+    ) -> Result<Recoveries, NodeError> {
         load_recoveries(config, self.identity.cluster_id, group)
     }
 

@@ -2,20 +2,26 @@
 
 use crate::context::Context;
 use crate::describe::format_time;
+use crate::report::print_notice;
 use anyhow::{Context as _, Result, bail, ensure};
+use qcx_archive::Recoveries;
 use qcx_client::{Client, ClientConfig, Wait};
 use qcx_node::NodeConfig;
-use qcx_node::maintenance::{GroupDisks, open_directory_read_only, open_groups_read_only};
+use qcx_node::maintenance::{
+    GroupDisks, is_awaiting_state, list_started_groups, open_directory_read_only,
+    open_groups_read_only,
+};
 use qcx_protocol::{CommitteeChain, Genesis, GroupId, Height, Timestamp};
 use qcx_replica::audit::{Audit, CertifiedHistory};
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SourceArguments {
     /// The configuration file of the node whose history and archive to read
     #[arg(long = "config", value_name = "FILE", default_value = "node.toml")]
@@ -36,6 +42,19 @@ pub struct SourceArguments {
     group: Option<GroupId>,
 }
 
+impl SourceArguments {
+    /// Returns the selected groups that have a state, with their recoveries. A copy of a data
+    /// directory has neither a node that adds groups nor a list of recoveries.
+    fn list_groups(&self) -> Result<BTreeMap<GroupId, Recoveries>> {
+        if self.data_directory.is_some() {
+            return Ok(BTreeMap::new());
+        }
+        let mut groups = list_started_groups(&NodeConfig::load(&self.config_path)?)?;
+        groups.retain(|&group, _| self.group.is_none_or(|selected| selected == group));
+        Ok(groups)
+    }
+}
+
 impl From<PathBuf> for SourceArguments {
     /// Selects all groups of the node with this configuration file.
     fn from(config_path: PathBuf) -> Self {
@@ -47,7 +66,7 @@ impl From<PathBuf> for SourceArguments {
 pub struct RangeArguments {
     /// Start at this UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z [default: the retention height, or genesis]
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time, group = "start")]
-    start_time: Option<Timestamp>,
+    pub start_time: Option<Timestamp>,
     /// End before this UTC date or time [default: the last stored batch]
     #[arg(long = "to", value_name = "TIME", value_parser = parse_time, group = "end")]
     pub end_time: Option<Timestamp>,
@@ -72,14 +91,15 @@ pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     Ok(Timestamp::ZERO + time.duration_since(UNIX_EPOCH).unwrap_or_default())
 }
 
-fn have_all_shards_moved(history: &mut CertifiedHistory) -> Result<bool> {
-    // An added group that has no batch may have no state either.
-    if history.group().is_added() && history.last_height() == 0 {
-        return Ok(false);
-    }
+fn replay_to_end(history: &mut CertifiedHistory) -> Result<Audit> {
     let last_height = history.last_height();
     let mut audit = Audit::start(history, last_height)?;
     audit.replay_until(history, last_height, |_| {})?;
+    Ok(audit)
+}
+
+fn have_all_shards_moved(history: &mut CertifiedHistory) -> Result<bool> {
+    let (audit, last_height) = (replay_to_end(history)?, history.last_height());
     let state = audit.state();
     // A lagging shard has outcomes that only a later batch holds.
     Ok(state.iter_engines().all(|engine| {
@@ -89,7 +109,13 @@ fn have_all_shards_moved(history: &mut CertifiedHistory) -> Result<bool> {
 
 pub struct StoredHistory {
     pub genesis: Genesis,
+    /// Omits `waiting_groups`.
     pub disks: GroupDisks,
+    /// The added groups that have no state on this node yet.
+    waiting_groups: Vec<GroupId>,
+    /// The result of `SourceArguments::list_groups` before `disks` were opened.
+    recoveries: BTreeMap<GroupId, Recoveries>,
+    source: SourceArguments,
     /// Those of the `committee.toml` beside the genesis file.
     committees: CommitteeChain,
     /// `None` for a copy of a data directory.
@@ -100,6 +126,7 @@ pub struct StoredHistory {
 
 impl StoredHistory {
     pub fn open(context: &Context, arguments: &SourceArguments) -> Result<Self> {
+        let recoveries = arguments.list_groups()?;
         let (genesis, committee_path, mut disks, config) =
             match (&arguments.data_directory, &arguments.genesis_path) {
                 (Some(directory), Some(genesis_path)) => {
@@ -123,13 +150,89 @@ impl StoredHistory {
             disks.retain(|&group, _| group == selected);
             ensure!(!disks.is_empty(), "the data directory does not hold group {selected}");
         }
+        let mut waiting_groups = Vec::new();
+        for (&group, disk) in &disks {
+            waiting_groups.extend(is_awaiting_state(group, &**disk)?.then_some(group));
+        }
+        disks.retain(|group, _| !waiting_groups.contains(group));
         let committees = qcx_config::load_committees(&committee_path, &genesis)?;
-        let (client, timeout) = (OnceCell::new(), context.timeout);
-        Ok(Self { genesis, disks, committees, config, client, timeout })
+        let (source, client, timeout) = (arguments.clone(), OnceCell::new(), context.timeout);
+        Ok(Self {
+            genesis,
+            disks,
+            waiting_groups,
+            recoveries,
+            source,
+            committees,
+            config,
+            client,
+            timeout,
+        })
+    }
+
+    /// Opens the same source again if its groups or their recoveries have changed.
+    pub fn reopen_if_changed(&self, context: &Context) -> Result<Option<Self>> {
+        match self.source.list_groups() {
+            Ok(groups) if groups != self.recoveries => Self::open(context, &self.source).map(Some),
+            Ok(_) => Ok(None),
+            // An operator edits the node's files one after another.
+            Err(error) => {
+                print_notice(format_args!("warning: cannot list the node's groups: {error:#}"));
+                Ok(None)
+            }
+        }
+    }
+
+    pub fn get_recoveries(&self, group: GroupId) -> Recoveries {
+        self.recoveries.get(&group).cloned().unwrap_or_default()
+    }
+
+    /// A range with an end time is complete only if no shard has moved to a waiting group. So call
+    /// it once the other groups have reached that time.
+    pub fn check_waiting_groups(&self, range: &RangeArguments) -> Result<()> {
+        for &group in &self.waiting_groups {
+            let message = format!("group {group} has no state on this node yet");
+            ensure!(!self.disks.is_empty(), message);
+            ensure!(
+                range.end_time.is_none() || self.are_shards_in_sources(group)?,
+                "{message}, and its shards may have moved there; wait until it has them, or pass --group"
+            );
+            print_notice(format_args!("warning: {message}, and is omitted"));
+        }
+        Ok(())
+    }
+
+    /// Whether the stored groups show that every shard of the added `group` is still in its source.
+    fn are_shards_in_sources(&self, group: GroupId) -> Result<bool> {
+        let Some(config) = &self.config else { return Ok(false) };
+        let definitions =
+            qcx_config::load_topology(&config.topology_file)?.define_groups(&self.genesis)?;
+        let Some(definition) = definitions.iter().find(|other| other.group == group) else {
+            return Ok(false);
+        };
+        let mut shards = Vec::from_iter(definition.iter_shards());
+        for &source in self.disks.keys() {
+            if definition.iter_shards_of_source(source).next().is_some() {
+                let audit = replay_to_end(&mut self.open_group(source)?)?;
+                for engine in audit.state().iter_engines().filter(|engine| !engine.is_frozen()) {
+                    shards.retain(|&shard| shard != engine.shard());
+                }
+            }
+        }
+        Ok(shards.is_empty())
     }
 
     pub fn open_group(&self, group: GroupId) -> Result<CertifiedHistory<'_>> {
-        let mut history = CertifiedHistory::open(&self.genesis, group, self.disks[&group].clone())?;
+        self.open_group_with(&self.genesis, group)
+    }
+
+    /// Like `open_group`, for a result that outlives this value. `genesis` must equal its own.
+    pub fn open_group_with<'a>(
+        &self,
+        genesis: &'a Genesis,
+        group: GroupId,
+    ) -> Result<CertifiedHistory<'a>> {
+        let mut history = CertifiedHistory::open(genesis, group, self.disks[&group].clone())?;
         history.add_committees(&self.committees);
         Ok(history)
     }

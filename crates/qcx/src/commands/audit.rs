@@ -35,22 +35,19 @@ pub struct Arguments {
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let stored = StoredHistory::open(context, &arguments.source)?;
-    let (mut rows, mut followed) = (Vec::new(), Vec::new());
+    if arguments.is_following {
+        return follow_groups(context, stored, &arguments);
+    }
+    let mut rows = Vec::new();
     for &group in stored.disks.keys() {
-        let (history, audit) =
-            audit_group(&stored, group, &arguments).with_context(|| describe_failure(group))?;
-        if arguments.is_following {
-            describe_progress(&audit).print(context.is_json)?;
-            followed.push((history, audit));
-        } else {
-            rows.push(describe_progress(&audit).json);
-        }
+        let audit = (stored.open_group(group))
+            .and_then(|mut history| {
+                audit_group(&stored, &mut history, &arguments, arguments.is_from_checkpoint)
+            })
+            .with_context(|| describe_failure(group))?;
+        rows.push(describe_progress(&audit).json);
     }
-    while !followed.is_empty() {
-        let start = Instant::now();
-        audit_followed_groups(context, &mut followed)?;
-        std::thread::sleep(FOLLOW_INTERVAL.saturating_sub(start.elapsed()));
-    }
+    stored.check_waiting_groups(&arguments.range)?;
     let columns = ["group", "start_height", "height", "request_count", "event_count", "fill_count"];
     let table = format_table(&columns, &rows);
     Ok(Report::new(format!("{table}\nThe audit found no violation."), json!({"groups": rows})))
@@ -60,15 +57,41 @@ fn describe_failure(group: GroupId) -> String {
     format!("the audit of group {group} failed")
 }
 
-fn audit_group<'a>(
-    stored: &'a StoredHistory,
-    group: GroupId,
+/// A group that starts later is audited from its beginning.
+fn follow_groups(
+    context: &Context,
+    mut stored: StoredHistory,
     arguments: &Arguments,
-) -> Result<(CertifiedHistory<'a>, Audit)> {
-    let mut history = stored.open_group(group)?;
-    let (first_height, last_height) =
-        stored.resolve_range(&mut history, &arguments.range)?.into_inner();
-    let max_height = match (arguments.is_from_checkpoint, arguments.range.has_start()) {
+) -> Result<Report> {
+    let (genesis, mut is_from_checkpoint) = (stored.genesis.clone(), arguments.is_from_checkpoint);
+    let mut followed = Vec::<(CertifiedHistory, Audit)>::new();
+    loop {
+        let start = Instant::now();
+        for &group in stored.disks.keys() {
+            if followed.iter().all(|(history, _)| history.group() != group) {
+                let mut history = stored.open_group_with(&genesis, group)?;
+                let audit = audit_group(&stored, &mut history, arguments, is_from_checkpoint)
+                    .with_context(|| describe_failure(group))?;
+                describe_progress(&audit).print(context.is_json)?;
+                followed.push((history, audit));
+            }
+        }
+        is_from_checkpoint = false;
+        audit_followed_groups(context, &mut followed)?;
+        std::thread::sleep(FOLLOW_INTERVAL.saturating_sub(start.elapsed()));
+        stored = stored.reopen_if_changed(context)?.unwrap_or(stored);
+    }
+}
+
+fn audit_group(
+    stored: &StoredHistory,
+    history: &mut CertifiedHistory,
+    arguments: &Arguments,
+    is_from_checkpoint: bool,
+) -> Result<Audit> {
+    let group = history.group();
+    let (first_height, last_height) = stored.resolve_range(history, &arguments.range)?.into_inner();
+    let max_height = match (is_from_checkpoint, arguments.range.has_start()) {
         (true, _) => last_height,
         (false, true) => first_height - 1,
         (false, false) => {
@@ -82,18 +105,18 @@ fn audit_group<'a>(
             height
         }
     };
-    let mut audit = Audit::start(&mut history, max_height)?;
+    let mut audit = Audit::start(history, max_height)?;
     let bar = create_progress_bar(last_height);
-    audit.replay_until(&mut history, last_height, |height| bar.set_position(height))?;
+    audit.replay_until(history, last_height, |height| bar.set_position(height))?;
     audit.check_state()?;
-    Ok((history, audit))
+    Ok(audit)
 }
 
 fn audit_followed_groups(
     context: &Context,
     groups: &mut [(CertifiedHistory, Audit)],
 ) -> Result<()> {
-    let groups_per_thread = groups.len().div_ceil(MAX_CONCURRENT_GROUP_COUNT);
+    let groups_per_thread = groups.len().div_ceil(MAX_CONCURRENT_GROUP_COUNT).max(1);
     std::thread::scope(|scope| {
         let threads = Vec::from_iter(groups.chunks_mut(groups_per_thread).map(|groups| {
             scope.spawn(|| {

@@ -239,6 +239,35 @@ fn follower_drops_the_batches_that_a_disaster_recovery_has_abandoned() {
 }
 
 #[test]
+fn continuous_export_never_resumes_across_a_recovery() {
+    let (workspace, mut cluster) = start_cluster();
+    let lost_height = deposit_coin(&workspace);
+    place_orders(&workspace, 1..4, false);
+    let height = deposit_coin(&workspace);
+    cluster.nodes.iter().for_each(|node| drop(wait_for_height(node, &height)));
+    let config = format!("--config {}", cluster.nodes[0].config_path().display());
+    let commands = ["running", "paused"]
+        .map(|name| format!("export operations --follow --interval 100ms -o {name} {config}"));
+    let [mut running, mut paused] = commands.each_ref().map(|it| workspace.start_stream(it));
+    [&running, &paused].iter().for_each(|stream| stream.assert_next(json!({"row_count": 4})));
+    paused.send_signal("STOP");
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    let command = format!("restore backups --group 0 --below-height {lost_height}");
+    run_on_nodes(&workspace, &cluster.nodes, &command);
+    recover_venue(&workspace, &cluster.nodes);
+    // The new chain is still shorter than the exported one.
+    wait_until("exit", || running.poll_exit_code().is_some());
+    workspace.assert_error(&commands[0], 1, "as after a disaster recovery");
+    cluster.start().unwrap();
+    while deposit_coin(&workspace).as_u64() < height.as_u64().map(|height| height + 50) {}
+    paused.send_signal("CONT");
+    wait_until("exit", || paused.poll_exit_code().is_some());
+    workspace.assert_error(&commands[1], 1, "as after a disaster recovery");
+}
+
+#[test]
 fn followed_export_resumes_and_writes_each_row_once() {
     let (workspace, mut cluster) = start_cluster();
     let follower = start_follower(&workspace, &mut cluster, "sources = [1]");

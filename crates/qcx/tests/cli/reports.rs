@@ -131,3 +131,47 @@ fn controls_appear_in_the_exports_and_old_trades_keep_their_tick_size() {
     assert_eq!(export_table("balances")[0]["available"], "1.4998");
     workspace.run_command(&format!("audit --config {}", node.config_path().display()));
 }
+
+#[test]
+fn continuous_export_follows_a_move_and_its_start_time() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    let config = format!("--config {}", cluster.nodes[0].config_path().display());
+    let start_export = |options| {
+        workspace
+            .start_stream(&format!("export trades --follow --interval 50ms {options} {config}"))
+    };
+    let mut later_export = start_export("-o later --from 2200-01-01");
+    let export = start_export("-o stream");
+    let audit = workspace.start_stream(&format!("audit --follow {config}"));
+    workspace.run_command("order sell 1 BTC-USD -p 100 -a 1");
+    workspace.run_command(BUY_ORDER);
+    export.assert_next(json!({"group": 0, "row_count": 1}));
+
+    let group = cluster.define_group(vec![qcx_protocol::ShardId(0)]).unwrap();
+    (0..4).for_each(|index| cluster.add_replica(index, group).unwrap());
+    cluster.stop().unwrap();
+    crate::disaster_recovery::run_on_nodes(&workspace, &cluster.nodes, "init --new-group");
+    cluster.start().unwrap();
+    let node = &cluster.nodes[0];
+    workspace.assert_result(&format!("audit {config}"), json!({"groups": [{"group": 0}]}));
+    let rows = export_rows(&workspace, node, &format!("trades --to {}", format_current_time()));
+    assert_eq!(rows.len(), 1);
+
+    workspace.run_command("admin move-shards");
+    workspace.run_command(BUY_ORDER);
+    export.assert_next(json!({"group": group, "row_count": 1}));
+    while audit.read_next()["group"] != group.0 {}
+    assert_eq!(later_export.poll_exit_code(), None);
+    assert_eq!(workspace.get_path("later").read_dir().unwrap().count(), 0);
+
+    // A range is incomplete without the group that has the shard.
+    drop((export, later_export, audit));
+    let end_time = format_current_time();
+    export_rows(&workspace, node, &format!("trades --to {end_time}"));
+    cluster.stop().unwrap();
+    let directory = cluster.nodes[0].data_directory().join(format!("group-{group}"));
+    std::fs::remove_dir_all(directory).unwrap();
+    let command = format!("export trades -o range --to {end_time} {config}");
+    workspace.assert_error(&command, 1, "its shards may have moved there");
+}

@@ -5,14 +5,17 @@ use crate::context::Context;
 use crate::report::{Report, print_notice};
 use crate::stored_history::StoredHistory;
 use anyhow::{Context as _, Result, ensure};
+use qcx_archive::{Recoveries, find_abandoned_height};
 use qcx_export::{ExportError, ExportRequest, Table};
-use qcx_protocol::{Digest, Height, Timestamp};
+use qcx_protocol::header::Header;
+use qcx_protocol::{Digest, Epoch, Genesis, GroupId, Height, Timestamp};
 use qcx_replica::audit::{Audit, AuditError, CertifiedHistory};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 /// Bounds a file of a catch-up to a few minutes of a busy group.
@@ -30,6 +33,24 @@ struct Position {
     last_height: Height,
     /// Of the header at `last_height`, which a disaster recovery may abandon.
     header_digest: Option<Digest>,
+    /// Of that header. It shows the abandonment of a batch that the node does not have.
+    header_epoch: Option<Epoch>,
+}
+
+impl Position {
+    fn set_last_header(&mut self, header: Option<Header>) {
+        self.header_digest = header.map(|header| header.compute_digest());
+        self.header_epoch = header.map(|header| header.epoch);
+    }
+
+    fn describe_abandonment(&self, path: &Path) -> String {
+        format!(
+            "the batch at height {} differs from the one that {} names, as after a disaster \
+             recovery; discard the rows above the surviving height, and choose another --output",
+            self.last_height,
+            path.display()
+        )
+    }
 }
 
 struct FollowedGroup<'a> {
@@ -38,11 +59,13 @@ struct FollowedGroup<'a> {
     audit: Audit,
     position: Position,
     position_path: PathBuf,
+    /// Those that `position` was checked against.
+    recoveries: Recoveries,
 }
 
 pub fn follow_history(
     context: &Context,
-    stored: &StoredHistory,
+    mut stored: StoredHistory,
     mut arguments: Arguments,
 ) -> Result<Report> {
     ensure!(
@@ -56,15 +79,19 @@ pub fn follow_history(
     (directory.try_lock())
         .with_context(|| format!("another export writes to {}", path.display()))?;
     let describe_failure = |group| format!("the export of group {group} failed");
-    let groups = stored.disks.keys().map(|&group| {
-        FollowedGroup::open(stored, stored.open_group(group)?, &arguments)
-            .with_context(|| describe_failure(group))
-    });
-    let mut groups = groups.collect::<Result<Vec<_>>>()?;
+    let (genesis, mut groups) = (stored.genesis.clone(), BTreeMap::<_, FollowedGroup>::new());
     loop {
         let (start, mut is_behind) = (Instant::now(), false);
-        for followed in &mut groups {
-            let group = followed.history.group();
+        for &group in stored.disks.keys() {
+            let recoveries = groups.get(&group).map(|followed| &followed.recoveries);
+            if recoveries != Some(&stored.get_recoveries(group)) {
+                let followed = FollowedGroup::open(&stored, &genesis, group, &arguments)
+                    .with_context(|| describe_failure(group))?;
+                groups.remove(&group);
+                groups.extend(followed.map(|followed| (group, followed)));
+            }
+        }
+        for (&group, followed) in &mut groups {
             match followed.export_next_range(context, &arguments) {
                 Ok(()) => {
                     is_behind |= followed.position.last_height < followed.history.last_height()
@@ -81,6 +108,7 @@ pub fn follow_history(
         if !is_behind {
             std::thread::sleep(arguments.interval.saturating_sub(start.elapsed()));
         }
+        stored = stored.reopen_if_changed(context)?.unwrap_or(stored);
     }
 }
 
@@ -89,55 +117,79 @@ fn is_missing_batch(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(AuditError::MissingBatch(_)))
 }
 
-fn read_digest(history: &mut CertifiedHistory, height: Height) -> Result<Option<Digest>> {
+/// Returns `None` for height 0 and for a pruned batch. The export fails later if it needs that.
+fn read_kept_header(
+    history: &mut CertifiedHistory,
+    height: Height,
+) -> Result<Option<Header>, AuditError> {
     match history.read_header(height) {
-        // No recovery abandons a pruned batch, and the export fails later if it needs one.
         Err(AuditError::PrunedBatch { .. }) => Ok(None),
-        header => Ok(header?.map(|header| header.compute_digest())),
+        header => header,
     }
 }
 
 impl<'a> FollowedGroup<'a> {
+    /// Returns `None` while the group has no position, and no batch has reached `--from`.
     fn open(
         stored: &StoredHistory,
-        mut history: CertifiedHistory<'a>,
+        genesis: &'a Genesis,
+        group: GroupId,
         arguments: &Arguments,
-    ) -> Result<Self> {
-        let name = format!("position-group-{}.toml", history.group());
-        let position_path = arguments.output_directory.join(name);
+    ) -> Result<Option<Self>> {
+        let mut history = stored.open_group_with(genesis, group)?;
+        let position_path = arguments.output_directory.join(format!("position-group-{group}.toml"));
         let names = arguments.tables.iter().map(|table| table.name());
         let outputs = Vec::from_iter(names.chain([arguments.format.name()]).map(String::from));
         let position = if position_path.try_exists()? {
             qcx_config::load_toml(&position_path)?
         } else {
-            let first_height = *stored.resolve_range(&mut history, &arguments.range)?.start();
-            let (outputs, last_height) = (outputs.clone(), first_height - 1);
-            let header_digest = read_digest(&mut history, last_height)?;
-            Position { outputs, first_height, last_height, header_digest }
+            let heights = stored.resolve_range(&mut history, &arguments.range)?;
+            if heights.is_empty() && arguments.range.start_time.is_some() {
+                return Ok(None);
+            }
+            let (first_height, last_height) = (*heights.start(), heights.start() - 1);
+            let (outputs, header_digest, header_epoch) = (outputs.clone(), None, None);
+            let mut position =
+                Position { outputs, first_height, last_height, header_digest, header_epoch };
+            position.set_last_header(read_kept_header(&mut history, last_height)?);
+            position
         };
         let (path, height) = (position_path.display(), position.last_height);
         ensure!(position.outputs == outputs, "{path} is for {}", position.outputs.join(", "));
-        ensure!(
-            read_digest(&mut history, height)?
-                .zip(position.header_digest)
-                .is_none_or(|(actual, expected)| actual == expected),
-            "the batch at height {height} differs from the one that {path} names, as after a \
-             disaster recovery; discard the rows above the surviving height, and choose another --output"
-        );
+        let (header, recoveries) =
+            (read_kept_header(&mut history, height), stored.get_recoveries(group));
+        let is_current = match header {
+            Ok(Some(header)) => {
+                position.header_digest.is_none_or(|it| it == header.compute_digest())
+            }
+            _ => (position.header_epoch)
+                .and_then(|epoch| find_abandoned_height(&recoveries, epoch.into()))
+                .is_none_or(|abandoned_height| height < abandoned_height),
+        };
+        ensure!(is_current, position.describe_abandonment(&position_path));
+        header?;
         let max_height = history.last_height();
         let audit = Audit::start(&mut history, max_height)?;
-        Ok(Self { history, audit, position, position_path })
+        Ok(Some(Self { history, audit, position, position_path, recoveries }))
     }
 
     fn export_next_range(&mut self, context: &Context, arguments: &Arguments) -> Result<()> {
-        let Self { history, audit, position, position_path } = self;
+        let Self { history, audit, position, position_path, .. } = self;
         history.refresh_batches()?;
         if position.first_height > position.last_height {
             let height = history.last_height().min(position.last_height + MAX_HEIGHTS_PER_FILE);
             if height <= position.last_height {
                 return Ok(());
             }
-            position.header_digest = read_digest(history, height)?;
+            // The new position must not hide that the old one is in another chain.
+            let parent = history.read_header(position.first_height)?.map(|header| header.parent);
+            ensure!(
+                position.header_digest.is_none_or(|digest| parent == Some(digest)),
+                position.describe_abandonment(position_path)
+            );
+            let header = history.read_header(height)?;
+            audit.replay_until(history, height, |_| {})?;
+            position.set_last_header(header);
             position.last_height = height;
             qcx_config::save_toml(position_path, position)?;
         }

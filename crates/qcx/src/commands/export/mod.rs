@@ -63,7 +63,7 @@ pub fn run(context: &Context, mut arguments: Arguments) -> Result<Report> {
     arguments.tables.dedup();
     let stored = StoredHistory::open(context, &arguments.source)?;
     if arguments.is_following {
-        return follow::follow_history(context, &stored, arguments);
+        return follow::follow_history(context, stored, arguments);
     }
     for &table in &arguments.tables {
         for path in stored.disks.keys().map(|&group| arguments.get_path(table, group)) {
@@ -79,6 +79,7 @@ pub fn run(context: &Context, mut arguments: Arguments) -> Result<Report> {
     });
     // No file gets its name unless every group has succeeded.
     let (exports, groups): (Vec<_>, Vec<_>) = exports.collect::<Result<_>>()?;
+    stored.check_waiting_groups(&arguments.range)?;
     let (mut files, mut coverages) = (Vec::new(), Vec::new());
     for (&group, export) in stored.disks.keys().zip(exports) {
         coverages.extend(export.coverage);
