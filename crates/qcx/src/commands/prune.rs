@@ -26,7 +26,7 @@ pub struct Arguments {
     /// Delete the files
     #[arg(long = "delete", group = "step")]
     is_deleting: bool,
-    /// Print each group's first height at or after this UTC time, for `qcx admin prune-history`
+    /// Print each group's last height before this UTC time, for `qcx admin prune-history`
     #[arg(long = "height-at", value_name = "TIME", value_parser = parse_time, group = "step")]
     time: Option<Timestamp>,
 }
@@ -36,7 +36,8 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     if let Some(time) = arguments.time {
         let stored = StoredHistory::open(context, &arguments.config_path.into())?;
         let rows = stored.disks.keys().map(|&group| {
-            let height = stored.open_group(group)?.find_height_before(time)? + 1;
+            // Only that batch proves to an export from `time` that no later one is pruned.
+            let height = stored.open_group(group)?.find_height_before(time)?.max(1);
             Ok(json!({"group": group, "height": height}))
         });
         return Ok(Report::from_rows("groups", &["group", "height"], rows.collect::<Result<_>>()?));

@@ -78,6 +78,15 @@ fn audits_and_exports_follow_history_into_the_archive() {
         "{report}"
     );
 
+    let config = node.config_path();
+    let heights =
+        workspace.run_command(&format!("prune --height-at {start} --config {}", config.display()));
+    let options =
+        format!("export trades --group 0 --from {start} -o range --config {}", config.display());
+    let first_height =
+        workspace.run_command(&options)["groups"][0]["first_height"].as_u64().unwrap();
+    assert_eq!(heights["groups"][0]["height"], first_height - 1);
+
     let export = format!("export -o report --config {}", node.config_path().display());
     cluster.stop().unwrap();
     for (options, code, expected) in [
