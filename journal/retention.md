@@ -89,3 +89,5 @@ Three tests compared a downloaded checkpoint's height with that of one fixed pee
 | --- | --- | --- |
 | In 2 of 16 runs, the replaced disk of an emptied group audited from an earlier height than all three peers, such as 224 against 228. | By a second reader's analysis, an emptied group retains no checkpoint on an approval, because its frozen shards never hold that approval. Its peers offer a rotating checkpoint, and then rotate on. That is a known issue. | requires a start from the retention height on, and no later than that of two peers |
 | In 2 of 32 runs, the paused node stayed without a base. | Probably all three writers had skipped different checkpoints, which needs the documented copy. | repeats its set-up until two peers have the same, and then requires exactly that height |
+
+`qcx prune` now [computes one checkpoint for all operators](bugs/storage-pruning-leaves-no-common-checkpoint.md), so these tests are exact again, and the manual copy is gone.

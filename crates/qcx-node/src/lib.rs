@@ -37,6 +37,7 @@ mod ordering_thread;
 mod peers;
 mod pool;
 mod process;
+mod pruning;
 mod read_progress;
 mod router;
 pub mod salvage;

@@ -3,6 +3,7 @@
 pub use crate::abandoned_history::save_rotations;
 pub use crate::approvals::{load_approval, save_approval};
 pub use crate::backup::{create_backup, restore_backup};
+pub use crate::pruning::prune_history;
 
 use crate::abandoned_history::{
     check_last_batch_is_current, check_stored_epochs, create_archive_recoveries,
@@ -12,13 +13,11 @@ use crate::abandoned_history::{
 use crate::data_directory::{
     RECOVERY_FILE, RecoveryAuthorization, TRUNCATION_MARKER, check_group_directory,
     check_restore_is_complete, claim_directory, join_group_directory, lock_data_directory,
-    open_archive, open_objects,
+    open_archive,
 };
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
-use qcx_archive::{
-    ArchivedDisk, Disposal, ObjectDirectory, PruneSummary, Recoveries, StorageLocation,
-};
+use qcx_archive::{ArchivedDisk, ObjectDirectory, Recoveries};
 use qcx_protocol::{Epoch, Genesis, GroupId, Height, OperatorId};
 use qcx_storage::names::FileName;
 use qcx_storage::{DirectoryDisk, Disk, MemoryDisk};
@@ -94,32 +93,6 @@ pub fn list_started_groups(
         }
     }
     Ok(groups)
-}
-
-/// Disposes of each hosted group's files below its retention height. The node may be running.
-pub fn prune_history(
-    config: &NodeConfig,
-    disposal: &Disposal<StorageLocation>,
-) -> Result<Vec<(GroupId, PruneSummary)>, NodeError> {
-    let identity = NodeIdentity::load(config)?;
-    if let Disposal::MoveTo(StorageLocation::Directory(path)) = disposal {
-        std::fs::create_dir_all(path)?;
-    }
-    let prune_group = |&group: &GroupId| {
-        check_group_directory(config, &identity, group)?;
-        let disposal = match disposal {
-            Disposal::Keep => Disposal::Keep,
-            Disposal::MoveTo(location) => {
-                Disposal::MoveTo(open_objects(location, &identity, group)?)
-            }
-            Disposal::Delete => Disposal::Delete,
-        };
-        let disk = DirectoryDisk::open_unlocked(config.get_group_directory(group))?;
-        let archive = open_archive(config, &identity, group)?;
-        let result = qcx_archive::prune_files(&disk, archive.as_ref(), &disposal);
-        Ok((group, result.map_err(|cause| NodeError::Group { group, cause })?))
-    };
-    identity.groups.iter().map(prune_group).collect()
 }
 
 /// Lets `groups` rejoin without `lost_peer` at the next start. The node must be stopped.

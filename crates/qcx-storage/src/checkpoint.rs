@@ -27,6 +27,20 @@ impl CheckpointWriter {
     }
 }
 
+/// The retained checkpoint is durable on return.
+pub fn write_retained_file<'a>(
+    disk: &dyn Disk,
+    temporary_name: &str,
+    height: u64,
+    mut records: impl Iterator<Item = &'a [u8]>,
+) -> io::Result<()> {
+    disk.remove_file(temporary_name)?;
+    let mut writer = RecordWriter::new(disk, temporary_name, disk.open_writer(temporary_name)?, 0)?;
+    records.try_for_each(|record| writer.append_record(record))?;
+    let name = FileName::RetainedCheckpoint { height, record_count: writer.numbers().end };
+    writer.seal_file(disk, &name.to_string()).map(drop)
+}
+
 impl CheckpointStore {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.remove_file(TEMPORARY_NAME)?;
@@ -71,13 +85,9 @@ impl CheckpointStore {
     pub fn write_retained<'a>(
         &self,
         height: u64,
-        mut records: impl Iterator<Item = &'a [u8]>,
+        records: impl Iterator<Item = &'a [u8]>,
     ) -> io::Result<()> {
-        let file = self.disk.open_writer(RETAINED_TEMPORARY_NAME)?;
-        let mut writer = RecordWriter::new(&*self.disk, RETAINED_TEMPORARY_NAME, file, 0)?;
-        records.try_for_each(|record| writer.append_record(record))?;
-        let name = FileName::RetainedCheckpoint { height, record_count: writer.numbers().end };
-        writer.seal_file(&*self.disk, &name.to_string()).map(drop)
+        write_retained_file(&*self.disk, RETAINED_TEMPORARY_NAME, height, records)
     }
 
     pub fn create_checkpoint(&mut self) -> io::Result<CheckpointWriter> {

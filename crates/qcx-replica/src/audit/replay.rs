@@ -2,18 +2,19 @@
 
 use super::conservation::Supplies;
 use super::{AuditError, AuditReport, CertifiedHistory, Violation};
+use crate::checkpoints::Snapshot;
 use crate::execution::{CertifiedBatch, GroupState, JobResult};
 use crate::history::BatchError;
+use crate::ordering::{BlockSummary, CheckpointPlanner, OrderingSnapshot};
 use crate::verification::VerifiedBlock;
 use parking_lot::Mutex;
-use qcx_consensus::BlockId;
 use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
 use qcx_protocol::sealing::SealState;
 use qcx_protocol::{CommitteeChain, Digest, Height, Sequence, ShardId, codec};
-use qcx_sequencer::{RequestKey, Sequencer};
+use qcx_sequencer::RequestKey;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -59,8 +60,11 @@ impl PreparedBatch {
 /// conservation of assets.
 pub struct Audit {
     venue: Arc<Venue>,
-    last_block: BlockId,
-    sequencer: Sequencer,
+    /// The state after the last queued block.
+    ordering: OrderingSnapshot,
+    checkpoint_interval: u64,
+    /// Of the latest `replay_to_checkpoint`.
+    checkpoint_height: Height,
     state: GroupState,
     supplies: Supplies,
     unchecked_event_count: u64,
@@ -75,8 +79,9 @@ impl Audit {
         let supplies = Supplies::from_holdings(state.iter_engines());
         Ok(Self {
             venue: Venue::new(history.genesis),
-            last_block: ordering.block,
-            sequencer: ordering.sequencer,
+            ordering,
+            checkpoint_interval: history.genesis.checkpoint_interval,
+            checkpoint_height: 0,
             supplies: supplies.map_err(|violation| violation.into_error(start_height))?,
             state,
             unchecked_event_count: 0,
@@ -86,6 +91,23 @@ impl Audit {
 
     pub fn state(&self) -> &GroupState {
         &self.state
+    }
+
+    /// Replays up to `height`, which must not be 0, and returns a replica's checkpoint of it, or `None`
+    /// if a shard lags. Idle shards execute such a block too, so a plain replay has other bytes.
+    pub(crate) fn replay_to_checkpoint(
+        &mut self,
+        history: &mut CertifiedHistory,
+        height: Height,
+    ) -> Result<Option<Snapshot>, AuditError> {
+        self.checkpoint_height = height;
+        self.replay_until(history, height, |_| {})?;
+        let execution = match height == self.report.start_height {
+            true => Some(self.state.create_snapshot()),
+            false => std::iter::from_fn(|| self.state.take_snapshot()).last(),
+        };
+        let execution = execution.filter(|it| it.height == height && !it.has_lagging_shard());
+        Ok(execution.map(|execution| Snapshot { ordering: self.ordering.clone(), execution }))
     }
 
     /// Replays the batches up to and including `last_height`. It may be called again after any
@@ -125,19 +147,30 @@ impl Audit {
         batch: &PreparedBatch,
         committees: &CommitteeChain,
     ) -> Result<(), Violation> {
-        let block = batch.block.certified();
-        if block.block.parent != std::mem::replace(&mut self.last_block, block.certificate.block())
-        {
+        let (block, ordering) = (batch.block.certified(), &mut self.ordering);
+        if block.block.parent != std::mem::replace(&mut ordering.block, block.certificate.block()) {
             return Err(Violation::BrokenChain);
         }
-        let fair_order = block.block.apply_to_sequencer(&mut self.sequencer);
+        let fair_order = block.block.apply_to_sequencer(&mut ordering.sequencer);
         if !block.requests.iter().map(RequestKey::from).eq(fair_order) {
             return Err(Violation::UnfairOrder);
         }
         let committees = committees
             .list_committees(batch.header.epoch)
             .map_err(BatchError::HeaderCertificate)?;
-        self.state.push_block(batch.block.clone(), committees, self.sequencer.horizon(), false);
+        let summary = BlockSummary {
+            time: ordering.sequencer.horizon(),
+            epoch: block.certificate.statement.epoch,
+            request_count: block.requests.len() as u64,
+            event_count: block.requests.iter().map(|request| request.event_count() as u64).sum(),
+        };
+        let mut planner = CheckpointPlanner::new(ordering.schedule, self.checkpoint_interval);
+        planner.record_block(self.checkpoint_interval, summary, None);
+        (ordering.height, ordering.epoch) = (batch.header.height, summary.epoch);
+        (ordering.cut, ordering.schedule) =
+            (block.block.compute_cut(&ordering.cut), planner.schedule);
+        let is_checkpoint = batch.header.height == self.checkpoint_height;
+        self.state.push_block(batch.block.clone(), committees, summary.time, is_checkpoint);
         Ok(())
     }
 

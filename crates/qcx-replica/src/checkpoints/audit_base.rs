@@ -3,7 +3,7 @@
 //! Without a retention height, an audit can start at genesis. With one, a download leaves the replica
 //! without any earlier state. It then counts as incomplete until it has one, so that disk
 //! replacements in turn cannot lose the last. It downloads the checkpoint that two peers sign as
-//! their earliest. Staggered checkpoints have no second signer, so the operator may have to copy one.
+//! their earliest. Staggered checkpoints have no second signer, so `qcx prune` writes a `CommonBase`.
 
 use super::discovery::Discovery;
 use super::download::Download;
@@ -24,8 +24,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub const AUDIT_BASE_REMEDY: &str = "no state precedes the downloaded checkpoint, so the retained \
     batches below it cannot be audited. The node fetches one if two peers have the same. If that \
-    lasts, copy all *.retained files of the group from a peer's directory and archive into the \
-    group's directory";
+    lasts, let the other operators run `qcx prune`, which writes it";
 
 /// Returns the height of the download that has left the replica without an earlier state.
 pub fn read_audit_base_marker(disk: &dyn Disk) -> io::Result<Option<Height>> {
@@ -148,7 +147,7 @@ impl AuditBase {
         self.remove_marker().map(|()| None)
     }
 
-    /// Removes the marker once the operator has copied a base, and otherwise asks the peers for
+    /// Removes the marker once the disk has a base, and otherwise asks the peers for
     /// one. Returns when to call it again.
     pub fn check_files(
         &mut self,

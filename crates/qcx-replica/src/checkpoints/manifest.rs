@@ -80,10 +80,19 @@ impl Manifest {
 }
 
 impl Snapshot {
-    pub(super) fn into_encoded_parts(self) -> Vec<Bytes> {
-        std::iter::once(self.ordering.encode())
-            .chain(self.execution.into_encoded_parts())
-            .map(Bytes::from)
-            .collect()
+    /// The manifest has no `chunk_digests` yet.
+    pub(super) fn into_chunks(self, cluster_id: Digest, group: GroupId) -> (Manifest, Vec<Bytes>) {
+        let height = self.ordering.height;
+        let parts =
+            std::iter::once(self.ordering.encode()).chain(self.execution.into_encoded_parts());
+        let parts = Vec::from_iter(parts.map(Bytes::from));
+        let part_sizes = parts.iter().map(|part| part.len() as u64).collect();
+        let chunks = parts
+            .iter()
+            .flat_map(|part| part.chunks(CHUNK_SIZE).map(|chunk| part.slice_ref(chunk)));
+        (
+            Manifest { cluster_id, group, height, part_sizes, chunk_digests: Vec::new() },
+            chunks.collect(),
+        )
     }
 }

@@ -22,20 +22,8 @@ impl SnapshotWriter {
         snapshot: Snapshot,
         store: &mut CheckpointStore,
     ) -> io::Result<Self> {
-        let height = snapshot.ordering.height;
-        let parts = snapshot.into_encoded_parts();
-        let manifest = Manifest {
-            cluster_id: context.cluster_id,
-            group: context.group,
-            height,
-            part_sizes: parts.iter().map(|part| part.len() as u64).collect(),
-            chunk_digests: Vec::new(),
-        };
-        let chunks = parts
-            .iter()
-            .flat_map(|part| part.chunks(CHUNK_SIZE).map(|chunk| part.slice_ref(chunk)));
-        let file = store.create_checkpoint()?;
-        Ok(Self { manifest, file, unwritten_chunks: chunks.collect() })
+        let (manifest, chunks) = snapshot.into_chunks(context.cluster_id, context.group);
+        Ok(Self { manifest, file: store.create_checkpoint()?, unwritten_chunks: chunks.into() })
     }
 
     pub fn is_complete(&self) -> bool {

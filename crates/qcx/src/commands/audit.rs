@@ -96,10 +96,10 @@ fn audit_group(
         (false, true) => first_height - 1,
         (false, false) => {
             let height = history.find_first_replay_height()?.min(last_height);
-            if height >= first_height {
+            if height > first_height {
+                history.process_batches(first_height..=height, |_| Ok::<_, AuditError>(()), Ok)?;
                 print_notice(format_args!(
-                    "warning: the heights {first_height} to {height} of group {group} are not audited, because this node has no state from before them. \
-                     Another operator's *.retained files, copied into the group's directory, extend the audit"
+                    "warning: the heights {first_height} to {height} of group {group} have valid certificates, but are not replayed, because this node has no state from before them"
                 ));
             }
             height

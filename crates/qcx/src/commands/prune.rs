@@ -10,8 +10,9 @@ use std::path::PathBuf;
 
 /// Move or delete the history below the height that the administrators have approved
 ///
-/// It takes the files from the data directory and the archive. The node may be running. Without an
-/// option, it only counts them.
+/// It takes the files from the data directory and the archive. The node may be running. It first
+/// replays to that height, and retains the checkpoint from which audits and new disks start. Without an
+/// option, it only does that, and counts the files.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   qcx prune --height-at 2030-01-01

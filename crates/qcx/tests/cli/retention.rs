@@ -46,25 +46,6 @@ fn get_audit_start_height(workspace: &Workspace, node: &Node) -> u64 {
     report["groups"][0]["start_height"].as_u64().unwrap()
 }
 
-/// A node downloads a retained checkpoint only if two peers have the same, and busy writers skip
-/// different ones. So this repeats `prepare_cluster` on new clusters until two of `peers` agree.
-/// Returns their audits' start height too.
-fn create_cluster_with_common_base(
-    peers: [usize; 3],
-    prepare_cluster: impl Fn(&Workspace, &mut Cluster),
-) -> (Workspace, Cluster, u64) {
-    let common_base = (0..5).find_map(|_| {
-        let (workspace, mut cluster) = start_cluster();
-        prepare_cluster(&workspace, &mut cluster);
-        let mut heights =
-            peers.map(|index| get_audit_start_height(&workspace, &cluster.nodes[index]));
-        heights.sort();
-        let is_common = heights[0] == heights[1] || heights[1] == heights[2];
-        is_common.then_some((workspace, cluster, heights[1]))
-    });
-    common_base.expect("in 5 clusters, no two peers retained the same checkpoint")
-}
-
 fn has_archived_all(node: &Node) -> bool {
     let mut entries = node.data_directory().join("group-0").read_dir().unwrap();
     !entries.any(|entry| entry.unwrap().file_name().to_string_lossy().ends_with(".history"))
@@ -245,6 +226,15 @@ fn list_archived_bases(workspace: &Workspace, cluster: &Cluster, operator: u8) -
 /// peer can read its retained checkpoint.
 fn replace_disk_and_archive(workspace: &Workspace, cluster: &mut Cluster) -> String {
     prune_and_replace_disk(workspace, cluster);
+    let has_local_base = |node: &Node| {
+        let mut entries = node.data_directory().join("group-0").read_dir().unwrap();
+        entries.any(|entry| entry.unwrap().file_name().to_string_lossy().ends_with(".retained"))
+    };
+    let deadline = Instant::now() + TIMEOUT;
+    while cluster.nodes[1..].iter().any(has_local_base) {
+        assert!(Instant::now() < deadline, "a retained checkpoint is not archived");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
     for path in
         [2, 3].into_iter().flat_map(|operator| list_archived_bases(workspace, cluster, operator))
     {
@@ -269,7 +259,7 @@ fn replaced_disk_is_incomplete_until_it_has_a_verified_retained_checkpoint() {
     let height = approve_retention_height(&workspace, &mut cluster);
     let config = replace_disk_and_archive(&workspace, &mut cluster);
     let diagnosis = workspace.run_expecting(&format!("doctor {config}"), 6).to_string();
-    assert!(diagnosis.contains("copy all *.retained files"), "{diagnosis}");
+    assert!(diagnosis.contains("run `qcx prune`"), "{diagnosis}");
     // Findings of one cause share a description, and other groups may only lack batches.
     assert!(diagnosis.contains("audit_base_missing"), "{diagnosis}");
     wait_for_status(&cluster.nodes[1], |status| {
@@ -282,7 +272,7 @@ fn replaced_disk_is_incomplete_until_it_has_a_verified_retained_checkpoint() {
     let notice = String::from_utf8(output.stderr).unwrap();
     assert!(notice.contains(&format!("the heights {height} to")), "{notice}");
 
-    let source_path = list_archived_bases(&workspace, &cluster, 1).remove(0);
+    let source_path = list_archived_bases(&workspace, &cluster, 1).into_iter().min().unwrap();
     let (name, mut bytes) =
         (source_path.file_name().unwrap(), std::fs::read(&source_path).unwrap());
     let node = &mut cluster.nodes[0];
@@ -353,39 +343,64 @@ fn full_disks_adopt_the_retention_height_without_a_checkpoint() {
 
 #[test]
 fn node_that_is_paused_across_a_prune_fetches_a_retained_checkpoint() {
-    let retention_height = std::cell::Cell::new(0);
-    let (workspace, mut cluster, base_height) =
-        create_cluster_with_common_base([0, 1, 2], |workspace, cluster| {
-            cluster.nodes[3].pause().unwrap();
-            place_orders(workspace, 1..20, false);
-            restart_serving_nodes(&mut cluster.nodes[..3]);
-            let height = deposit_until_checkpoints_follow(workspace, &cluster.nodes[..3]);
-            workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
-            deposit_until_checkpoints_follow(workspace, &cluster.nodes[..3]);
-            deposit_until_checkpoints_follow(workspace, &cluster.nodes[..3]);
-            run_on_nodes(workspace, &cluster.nodes[..3], "prune --delete");
-            restart_serving_nodes(&mut cluster.nodes[..3]);
-            retention_height.set(height);
-        });
+    let (workspace, mut cluster) = start_cluster();
+    cluster.nodes[3].pause().unwrap();
+    place_orders(&workspace, 1..20, false);
+    restart_serving_nodes(&mut cluster.nodes[..3]);
+    let height = deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
+    deposit_until_checkpoints_follow(&workspace, &cluster.nodes[..3]);
+    run_on_nodes(&workspace, &cluster.nodes[..3], "prune --delete");
+    restart_serving_nodes(&mut cluster.nodes[..3]);
     cluster.nodes[3].resume().unwrap();
     wait_for_status(&cluster.nodes[3], |status| {
-        status["history"]["retention_height"] == retention_height.get()
-            && status["is_ready"] == true
+        status["history"]["retention_height"] == height && status["is_ready"] == true
     });
-    assert!(base_height >= retention_height.get());
-    assert_eq!(get_audit_start_height(&workspace, &cluster.nodes[3]), base_height);
+    assert_eq!(get_audit_start_height(&workspace, &cluster.nodes[3]), height);
 }
 
 #[test]
 fn replaced_disk_fetches_a_retained_checkpoint_from_the_archives_of_its_peers() {
-    let (workspace, mut cluster, base_height) =
-        create_cluster_with_common_base([1, 2, 3], |workspace, cluster| {
-            approve_retention_height(workspace, cluster);
-            prune_and_replace_disk(workspace, cluster);
-        });
+    let (workspace, mut cluster) = start_cluster();
+    let height = approve_retention_height(&workspace, &mut cluster);
+    prune_and_replace_disk(&workspace, &mut cluster);
     cluster.nodes[0].start().unwrap();
     cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
-    assert_eq!(get_audit_start_height(&workspace, &cluster.nodes[0]), base_height);
+    assert_eq!(get_audit_start_height(&workspace, &cluster.nodes[0]), height);
+}
+
+#[test]
+fn prune_writes_the_checkpoint_that_a_replica_takes_at_the_retention_height() {
+    let (workspace, mut cluster) = start_cluster();
+    let interval = "replica.checkpoints.retention_interval_ms = 1".parse().unwrap();
+    cluster.nodes.iter().try_for_each(|node| node.override_config(&interval)).unwrap();
+    restart_nodes(&mut cluster.nodes);
+    place_orders(&workspace, 1..4, false);
+    (0..3).for_each(|_| _ = deposit_until_checkpoints_follow(&workspace, &cluster.nodes));
+    let list_retained = |node: &Node| {
+        let entries = node.data_directory().join("group-0").read_dir().unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension() == Some("retained".as_ref())))
+    };
+    let path = list_retained(&cluster.nodes[0]).into_iter().max().unwrap();
+    let (name, expected) = (path.file_name().unwrap(), std::fs::read(&path).unwrap());
+    let height: u64 = name.to_string_lossy()[..14].parse().unwrap();
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    for node in &cluster.nodes {
+        wait_for_status(node, |status| status["history"]["retention_height"] == height);
+    }
+    cluster.stop().unwrap();
+    // The nodes replay from genesis, like a replaced disk, or from an earlier checkpoint.
+    for (node, kept_count) in cluster.nodes.iter().zip([0, 0, 1, 2]) {
+        let mut paths = list_retained(node);
+        paths.sort();
+        paths.iter().skip(kept_count).try_for_each(std::fs::remove_file).unwrap();
+        run_on_nodes(&workspace, std::slice::from_ref(node), "prune --delete");
+        let path = node.data_directory().join("group-0").join(name);
+        assert!(std::fs::read(path).unwrap() == expected, "{}", node.name());
+        assert_eq!(get_audit_start_height(&workspace, node), height);
+    }
 }
 
 #[test]
@@ -417,11 +432,9 @@ fn emptied_groups_are_pruned_through_the_group_that_has_their_shards() {
     wait_for_status(&cluster.nodes[0], |status| {
         status["history"]["retention_height"] == heights[0] && status["is_ready"] == true
     });
-    // The peers can rotate out the checkpoint that they have offered.
-    let [own_height, mut peer_heights @ ..] =
-        [0, 1, 2, 3].map(|index| get_audit_start_height(&workspace, &cluster.nodes[index]));
-    peer_heights.sort();
-    assert!((heights[0]..=peer_heights[1]).contains(&own_height), "{own_height}, {peer_heights:?}");
+    for node in &cluster.nodes[..4] {
+        assert_eq!(get_audit_start_height(&workspace, node), heights[0]);
+    }
     workspace.assert_error(OLD_ORDER, UNKNOWN_OUTCOME_CODE, "its outcome is pruned. A repetition");
 }
 
