@@ -303,6 +303,30 @@ impl Catalog {
         name.is_some_and(|name| archive.check_file_exists(&name).is_ok())
     }
 
+    /// Returns the first archived segment that starts at or above `height`, with its size.
+    pub fn find_segment(&self, height: u64) -> Option<(Range<u64>, u64)> {
+        let parse_entry = |(name, size): (&String, &u64)| {
+            let heights = ListingKind::Segments.get_heights(FileName::parse(name)?)?;
+            (heights.start >= height).then_some((heights, *size))
+        };
+        let mut listings = self.get_listings();
+        listings.retain(|it| it.kind == ListingKind::Segments && it.heights.end > height);
+        listings.sort_by_key(|listing| listing.heights.start);
+        let listed = listings.iter().find_map(|listing| {
+            let entries = listing.read_entries(&*self.local).ok()?;
+            let absent_files = self.absent_files.lock();
+            let mut entries = entries.iter().filter(|(name, _)| !absent_files.contains_key(name));
+            entries.find_map(|(name, size)| parse_entry((name, size)))
+        });
+        let marked = self.sizes.lock().range(format!("{height:014}")..).find_map(parse_entry);
+        listed.into_iter().chain(marked).min_by_key(|(heights, _)| heights.start)
+    }
+
+    pub fn report_damage(&self, segment: Range<u64>, heights: Range<u64>) {
+        let change = SegmentChange::Damaged { segment, heights };
+        self.segment_changes.lock().get_or_insert_default().push(change);
+    }
+
     /// An empty mount point must not receive the only copy of `name`. A volume that was mounted after
     /// the start may hold the chain from before a recovery that only a start finds unrecorded.
     pub fn check_upload_target(&self, archive: &ObjectDirectory, name: &str) -> io::Result<()> {

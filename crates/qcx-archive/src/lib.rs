@@ -12,6 +12,7 @@ mod object_directory;
 mod pruning;
 mod read_cache;
 mod recoveries;
+mod scrub;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
 pub use backup::{

@@ -2,6 +2,7 @@
 
 use crate::catalog::{Catalog, list_archived_files};
 use crate::read_cache::ReadCache;
+use crate::scrub::ArchiveScrub;
 use crate::{ArchiveConfig, ArchiveRecoveries, ObjectDirectory};
 use qcx_storage::disk::FileReader;
 use qcx_storage::names::FileName;
@@ -38,11 +39,17 @@ impl Mover {
         if self.catalog.verify_sample(&self.archive) {
             self.catalog.accept_markers();
         }
+        let mut scrub = ArchiveScrub::new(&self.catalog);
         for scan_index in 0.. {
-            if self.catalog.has_returned_file(&self.archive, scan_index) {
+            if self.catalog.has_returned_file(&self.archive, scan_index)
+                || (scan_index > 0 && scrub.has_lost_segment(&self.catalog, &self.archive))
+            {
                 verify_at = Instant::now();
             }
-            match self.verify_archive(&mut verify_at).and_then(|()| self.move_files()) {
+            let result = (self.verify_archive(&mut verify_at))
+                .and_then(|()| self.move_files())
+                .and_then(|()| scrub.read_segment(&self.catalog, &self.archive, &*self.local));
+            match result {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => {
                     tracing::warn!(%error, "cannot archive history; it stays on the local disk");
                     (self.report_failure)();

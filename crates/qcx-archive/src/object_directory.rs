@@ -254,7 +254,11 @@ impl ObjectDirectory {
         complete: impl FnOnce(io::Result<Bytes>) + Send + 'static,
     ) {
         let directory = self.clone();
-        RUNTIME.spawn(async move { complete(directory.fetch_range(&name, range).await) });
+        RUNTIME.spawn(async move {
+            let fetch =
+                directory.cancellation.run_until_cancelled(directory.fetch_range(&name, range));
+            complete(fetch.await.unwrap_or_else(|| Err(io::ErrorKind::Interrupted.into())))
+        });
     }
 
     async fn fetch_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {

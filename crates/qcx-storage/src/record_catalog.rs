@@ -161,7 +161,8 @@ impl RecordCatalog {
 
     pub fn apply_change(&mut self, change: &SegmentChange) -> io::Result<()> {
         match change {
-            SegmentChange::Lost(heights) => self.remove_segment(heights),
+            SegmentChange::Lost(heights) => self.remove_records(heights, heights),
+            SegmentChange::Damaged { segment, heights } => self.remove_records(segment, heights),
             SegmentChange::Found(heights) => self.restore_segment(heights),
         }
     }
@@ -176,12 +177,12 @@ impl RecordCatalog {
         Ok(())
     }
 
-    /// Makes a gap of the records that are read from the sealed segment of `heights`.
-    fn remove_segment(&mut self, heights: &Range<u64>) -> io::Result<()> {
+    /// Makes a gap of those `heights` that are read from the sealed `segment`.
+    fn remove_records(&mut self, segment: &Range<u64>, heights: &Range<u64>) -> io::Result<()> {
         self.load_listing(heights.start)?;
         let parts = self.sealed_segments.overlapping(heights);
-        for (part, _) in parts.filter(|(_, segment)| *segment == heights) {
-            self.stored_heights.remove(part.clone());
+        for (part, _) in parts.filter(|(_, other)| *other == segment) {
+            self.stored_heights.remove(part.start.max(heights.start)..part.end.min(heights.end));
         }
         let repaired = self.open_records.range(heights.clone());
         self.stored_heights.extend(repaired.map(|(&height, _)| height..height + 1));

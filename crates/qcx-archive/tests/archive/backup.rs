@@ -332,18 +332,24 @@ fn backup_accepts_only_an_old_gap_that_no_peer_can_fill() {
 }
 
 #[test]
-fn damaged_archived_batch_counts_as_stored_until_it_is_read() {
-    let directory = store_by_name(&create_replica(1..21));
-    corrupt_object(&directory, FIRST_SEGMENT, 100);
-    let local = Arc::new(MemoryDisk::new());
-    replace_markers(local.clone(), &open_objects(&directory)).unwrap();
-    let disk = start_disk(&local, &directory, 0);
-    wait_until(|| disk.take_segment_changes().is_some());
-    let mut history = HistoryStore::open(disk, SEGMENT_BYTES).unwrap();
-    assert!(history.contains_height(1));
-    wait_for_gap(&mut history, 1);
-    assert!(!history.contains_height(1));
-    assert_readable(&mut history, 2..11);
+fn damaged_or_deleted_archived_batches_become_gaps_without_a_read() {
+    let directory = store_by_name(&create_replica(1..11));
+    corrupt_object(&directory, FIRST_SEGMENT, 150_000);
+    let disk = start_disk(&Arc::new(MemoryDisk::new()), &directory, 0);
+    let mut history = HistoryStore::open(disk.clone(), SEGMENT_BYTES).unwrap();
+    let wait_for_heights = |history: &HistoryStore, expected: &[Range<u64>]| {
+        wait_until(|| {
+            for change in disk.take_segment_changes().unwrap_or_default() {
+                history.catalog().lock().apply_change(&change).unwrap();
+            }
+            Vec::from_iter(history.stored_heights()) == expected
+        })
+    };
+    wait_for_heights(&history, &[1..2, 3..11]);
+    assert_readable(&mut history, 3..11);
+    history.append_record(2, &create_record(2)).unwrap();
+    std::fs::remove_file(find_object(&directory, FIRST_SEGMENT)).unwrap();
+    wait_for_heights(&history, std::slice::from_ref(&(2..3)));
 }
 
 #[test]

@@ -17,11 +17,12 @@ use std::ops::Range;
 /// The unit and the alignment of every write.
 pub const PAGE_SIZE: usize = 4096;
 
-/// The heights of an archived segment that has disappeared or returned.
+/// The heights of an archived segment that has disappeared, returned or been damaged.
 #[derive(Debug, PartialEq, Eq)]
 pub enum SegmentChange {
     Lost(Range<u64>),
     Found(Range<u64>),
+    Damaged { segment: Range<u64>, heights: Range<u64> },
 }
 
 /// One replica's directory. Creating, renaming and removing a file are atomic, and durable on
