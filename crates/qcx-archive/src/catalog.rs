@@ -51,7 +51,9 @@ pub fn is_marker(name: &str) -> bool {
 
 pub fn list_archived_files(archive: &ObjectDirectory) -> io::Result<FileSizes> {
     let mut files = archive.list_files()?;
-    files.retain(|name, _| FileName::parse(name).is_some_and(|name| name.is_permanent()));
+    files.retain(|name, _| {
+        FileName::parse(name).is_some_and(|file| file.get_end_height().is_some())
+    });
     Ok(files)
 }
 
@@ -367,6 +369,15 @@ impl Catalog {
 
     pub fn list_names(&self) -> Vec<String> {
         self.sizes.lock().keys().cloned().collect()
+    }
+
+    /// Returns the heights of the archived index runs.
+    pub fn list_index_heights(&self) -> RangeSet<u64> {
+        let kind = ListingKind::IndexRuns;
+        let listings = self.get_listings().into_iter().filter(|listing| listing.kind == kind);
+        let names = self.list_names().into_iter().filter(|name| name.ends_with(".index"));
+        let runs = names.filter_map(|name| kind.get_heights(FileName::parse(&name)?));
+        listings.map(|listing| listing.heights).chain(runs).collect()
     }
 
     pub fn get_last_name(&self) -> Option<String> {

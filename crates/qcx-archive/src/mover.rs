@@ -150,20 +150,19 @@ impl Mover {
         }
     }
 
-    fn is_permanent(&self, file: &FileName) -> bool {
-        match (file, self.config.final_index_page_count) {
-            (FileName::IndexRun { page_count, .. }, Some(count)) => *page_count >= count.get(),
-            _ => file.is_permanent(),
-        }
-    }
-
     /// Returns the files beyond `retained_local_bytes` that no restart replays, oldest first.
     fn select_files(&self) -> io::Result<Vec<(FileName, u64)>> {
         let checkpoint_heights = FileName::list_checkpoint_heights(&*self.local)?;
         let replay_height = checkpoint_heights.first().copied().unwrap_or(0);
         let (mut selected, mut newer_bytes) = (Vec::new(), 0);
-        for file in FileName::list_files(&*self.local)?.iter().rev() {
-            let Some(end_height) = file.get_end_height().filter(|_| self.is_permanent(file)) else {
+        let files = FileName::list_files(&*self.local)?;
+        let (heights, page_count) =
+            (self.catalog.list_index_heights(), self.config.final_index_page_count);
+        let settled_runs = qcx_storage::index::list_settled_runs(&files, &heights, page_count);
+        for file in files.iter().rev() {
+            let is_settled =
+                !matches!(file, FileName::IndexRun { .. }) || settled_runs.contains(file);
+            let Some(end_height) = file.get_end_height().filter(|_| is_settled) else {
                 continue;
             };
             let name = file.to_string();
@@ -210,18 +209,33 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the small file stays local")]
-    fn known_issue_small_index_file_between_final_ones_is_never_archived() {
-        let (local, directory) = (Arc::new(MemoryDisk::new()), tempfile::tempdir().unwrap());
-        let runs = [(1..3, u64::from(u32::MAX)), (3..5, 1), (5..7, u64::from(u32::MAX))];
-        let files = runs.map(|(heights, page_count)| FileName::IndexRun { heights, page_count });
-        for file in files.iter().chain([&FileName::Checkpoint { height: 9, record_count: 1 }]) {
-            local.replace_file(&file.to_string(), vec![0]);
+    fn small_index_files_are_archived_once_no_merge_can_replace_them() {
+        const FINAL: u64 = u32::MAX as u64;
+        // A page count of 0 stands for a gap.
+        for (page_counts, expected_count) in [
+            (vec![FINAL, 1, FINAL], 3),
+            (vec![1, 1, FINAL, 1], 3),
+            (vec![FINAL, 1, 0, 1, FINAL], 2),
+            ([&[FINAL][..], &[1; 15], &[FINAL]].concat(), 17),
+            ([&[FINAL][..], &[1; 16], &[FINAL]].concat(), 2),
+        ] {
+            let (local, directory) = (Arc::new(MemoryDisk::new()), tempfile::tempdir().unwrap());
+            let runs = (1..).zip(&page_counts).filter(|&(_, &page_count)| page_count > 0);
+            let files = runs.map(|(height, &page_count)| FileName::IndexRun {
+                heights: height..height + 1,
+                page_count,
+            });
+            for file in files.chain([FileName::Checkpoint { height: 99, record_count: 1 }]) {
+                local.replace_file(&file.to_string(), vec![0]);
+            }
+            let mover = create_mover(local.clone(), directory.path());
+            let selected = mover.select_files().unwrap();
+            assert_eq!(selected.len(), expected_count, "{page_counts:?}");
+            let name = selected[0].0.to_string();
+            mover.catalog.insert_file(name.clone(), 1).unwrap();
+            local.remove_file(&name).unwrap();
+            assert_eq!(mover.select_files().unwrap(), selected[1..]);
         }
-        let selected = create_mover(local, directory.path()).select_files().unwrap();
-        let is_selected = files.map(|file| selected.iter().any(|(other, _)| *other == file));
-        assert!(is_selected[0] && is_selected[2]);
-        assert!(is_selected[1], "the small file stays local");
     }
 
     /// No read fails first, so only the periodic listing can find the empty mount point.

@@ -2,7 +2,7 @@
 
 use crate::ObjectDirectory;
 use crate::backup::{compute_hash, format_object_name};
-use crate::catalog::is_prunable;
+use crate::catalog::{is_prunable, list_archived_files};
 use qcx_storage::Disk;
 use qcx_storage::disk::FileReader;
 use qcx_storage::names::FileName;
@@ -39,13 +39,6 @@ pub fn prune_files(
     }
     let retention_height = read_retention_height(local)?;
     let mut summary = PruneSummary { retention_height, ..PruneSummary::default() };
-    // A move leaves a small index file, which a node would not import if it came back to the archive.
-    let is_moving = matches!(disposal, Disposal::MoveTo(_));
-    let is_selected = |name: &String| {
-        FileName::parse(name).is_some_and(|file| {
-            file.is_prunable(retention_height) && (file.is_permanent() || !is_moving)
-        })
-    };
     // Returns whether to remove the file.
     let mut dispose_file = |name: &str, file: Arc<dyn FileReader>| {
         summary.file_count += 1;
@@ -55,7 +48,7 @@ pub fn prune_files(
         }
         io::Result::Ok(!matches!(disposal, Disposal::Keep))
     };
-    for name in local.list_files()?.into_iter().filter(is_selected) {
+    for name in local.list_files()?.into_iter().filter(|name| is_prunable(name, retention_height)) {
         match local.open_reader(&name) {
             // The node has archived it meanwhile.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -67,10 +60,7 @@ pub fn prune_files(
         }
     }
     let Some(archive) = archive else { return Ok(summary) };
-    let mut files = archive.list_files()?;
-    files.retain(|name, _| {
-        FileName::parse(name).is_some_and(|file| file.get_end_height().is_some())
-    });
+    let mut files = list_archived_files(archive)?;
     // By its last file, the node recognizes that the archive is mounted.
     files.pop_last();
     for (name, size) in files.into_iter().filter(|(name, _)| is_prunable(name, retention_height)) {
@@ -122,7 +112,6 @@ mod tests {
     use crate::StorageLocation;
     use qcx_storage::MemoryDisk;
 
-    /// One between two final files is never merged. A lower `final_index_page_count` archives them.
     #[test]
     fn small_index_files_are_deleted() {
         let (local, directory) = (MemoryDisk::new(), tempfile::tempdir().unwrap());

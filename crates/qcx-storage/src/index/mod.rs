@@ -40,6 +40,35 @@ pub(crate) fn verify_run(file: &dyn FileReader, name: &FileName) -> io::Result<(
     (0..run.page_count).try_for_each(|index| run.read_pages(file, index..index + 1).map(drop))
 }
 
+/// Returns the runs of `local_files` that no merge will replace: the final ones, and each complete
+/// sequence of smaller ones between two such runs if no merge is due in it. `other_heights` are those
+/// of the runs that are no longer local.
+pub fn list_settled_runs(
+    local_files: &[FileName],
+    other_heights: &RangeSet<u64>,
+    final_page_count: Option<NonZeroU64>,
+) -> Vec<FileName> {
+    let final_page_count = final_page_count.map_or(FINAL_RUN_PAGE_COUNT, NonZeroU64::get);
+    let runs = local_files.iter().cloned().filter_map(Run::from_file_name);
+    let (mut settled, small): (Vec<_>, Vec<_>) =
+        runs.filter(|run| !run.is_partition()).partition(|run| run.page_count >= final_page_count);
+    let mut heights = other_heights.clone();
+    heights.extend(settled.iter().map(|run| run.heights.clone()));
+    for runs in small.chunk_by(|first, second| first.heights.end == second.heights.start) {
+        let (start, end) = (runs[0].heights.start, runs[runs.len() - 1].heights.end);
+        if (start == 1 || heights.contains(&(start - 1)))
+            && heights.contains(&end)
+            && merge::select_inputs(runs, final_page_count).is_none()
+        {
+            settled.extend_from_slice(runs);
+        }
+    }
+    let files = settled.into_iter();
+    files
+        .map(|Run { heights, page_count, .. }| FileName::IndexRun { heights, page_count })
+        .collect()
+}
+
 /// Writes a closed memtable, which stays in the catalog until its run replaces it.
 struct Flush {
     first_height: u64,
@@ -180,7 +209,16 @@ impl HistoryIndex {
         }
         let Some(mut merge) = self.merge.take() else { return self.start_merge(min_free_bytes) };
         if let Err((run, error)) = merge.read_step(&*self.disk) {
-            return self.catalog.lock().handle_read_error(run, error);
+            if crate::is_data_loss(&error) {
+                return self.catalog.lock().handle_read_error(run, error);
+            }
+            // After a damaged run is rebuilt, its archived neighbors can be inputs.
+            if error.kind() == io::ErrorKind::WouldBlock {
+                self.merge = Some(merge);
+                return Ok(());
+            }
+            tracing::warn!(%error, "cannot read an input of an index merge");
+            return self.disk.remove_file(merge::TEMPORARY_NAME);
         }
         if merge.write_step()? {
             return self.publish_run(merge.into_output());
