@@ -10,6 +10,6 @@
 
 **Rejected.** Judging only the ends of each run of adjacent segments would be much faster. It misses abandoned segments around which a backfill has filled the gaps exactly.
 
-**Cost.** One request for each recovery before each upload. After the upgrade of a venue that has had a recovery, the node reads the end of every later segment once, in the background, and uploads nothing meanwhile. Files that an operator copies into a marked archive are not judged, so the procedure for cold storage deletes the markers.
+**Cost.** One request for each recovery before each upload. After the upgrade of a venue that has had a recovery, the node reads the end of every later segment once, in the background, and uploads nothing meanwhile.
 
 **Tests.** `each_segment_of_an_archive_is_judged_by_its_own_epoch`, for every mixture of three segments, and `volume_that_replaces_an_imported_one_loses_its_abandoned_files_before_an_upload`.

@@ -22,7 +22,7 @@ const MARKER_INFIX: &str = ".archived-";
 const IMPORTED_MARKER: &str = "archive.imported";
 const FILES_PER_LISTING: usize = 512;
 
-type FileSizes = BTreeMap<String, u64>;
+pub type FileSizes = BTreeMap<String, u64>;
 
 const MAX_SAMPLE_SIZE: usize = 8;
 
@@ -77,6 +77,14 @@ pub fn list_archived_heights(local: &dyn Disk) -> io::Result<RangeSet<u64>> {
     let listings = listings.filter(|listing| listing.kind == ListingKind::Segments);
     heights.extend(listings.map(|listing| listing.heights));
     Ok(heights)
+}
+
+/// Returns the files that the markers and the intact listings of `local` name.
+pub fn read_known_files(local: &Arc<dyn Disk>) -> io::Result<FileSizes> {
+    let names = local.list_files()?;
+    let listings = names.iter().filter_map(|name| Listing::parse(name));
+    let entries = listings.flat_map(|listing| listing.read_entries(&**local).unwrap_or_default());
+    Ok(entries.chain(parse_markers(&names)).collect())
 }
 
 pub fn parse_names(sizes: &FileSizes) -> Vec<FileName> {

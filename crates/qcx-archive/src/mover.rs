@@ -69,7 +69,7 @@ impl Mover {
         }
         if Instant::now() >= *due_at {
             let started_at = Instant::now();
-            self.recoveries.discard_abandoned_files(&self.local, &self.archive)?;
+            self.recoveries.check_volume(&self.local, &self.archive)?;
             if self.catalog.verify_files(&self.archive)? {
                 self.set_mount_deadline();
             }

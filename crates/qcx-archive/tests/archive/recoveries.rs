@@ -87,3 +87,33 @@ fn volume_that_replaces_an_imported_one_loses_its_abandoned_files_before_an_uplo
     archive_segment(&volume, 8..12);
     assert_eq!(Vec::from_iter(list_archived_heights(&*local).unwrap()), [1..4, 8..12]);
 }
+
+#[test]
+fn abandoned_files_that_return_from_cold_storage_are_not_imported() {
+    for is_disk_new in [false, true] {
+        let files = Arc::new(MemoryDisk::new());
+        [1..4, 4..8, 8..12, 12..16]
+            .into_iter()
+            .for_each(|heights| write_segment(&files, heights, 4));
+        let [own_base, cold_base] = [9, 6]
+            .map(|height| FileName::RetainedCheckpoint { height, record_count: 1 }.to_string());
+        files.replace_file(&own_base, vec![0]);
+        let (directory, mut local) = (backup::store_by_name(&files), Arc::new(MemoryDisk::new()));
+        drop(start_recovered_disk(&local, &directory));
+        let cold = Arc::new(MemoryDisk::new());
+        [4..7, 7..10, 10..11].into_iter().for_each(|heights| write_segment(&cold, heights, 0));
+        cold.replace_file(&cold_base, vec![0]);
+        for name in cold.list_files().unwrap() {
+            let path = directory.path().join("group").join(&name);
+            std::fs::write(path, cold.read_file(&name).unwrap()).unwrap();
+        }
+        local.remove_file("archive.imported").unwrap();
+        if is_disk_new {
+            local = Arc::new(MemoryDisk::new());
+        }
+        let disk = start_recovered_disk(&local, &directory);
+        assert_eq!(list_segment_heights(&directory, "group"), [1..4, 4..8, 8..12, 12..16]);
+        assert!(disk.open_reader(&cold_base).is_err());
+        assert_eq!(disk.open_reader(&own_base).is_ok(), !is_disk_new);
+    }
+}
