@@ -55,8 +55,16 @@ pub fn create_backup(
         let epoch = read_chain_epoch(&disk, &recoveries)?;
         let log = logs.remove(&group).flatten().map(Into::into);
         let objects = open_objects(location, &identity, group)?;
-        let result =
-            qcx_archive::create_backup(&*disk, log, epoch, &recoveries, &objects, reverified_bytes);
+        let archive = open_archive(config, &identity, group)?;
+        let result = qcx_archive::create_backup(
+            &*disk,
+            archive.as_ref(),
+            log,
+            epoch,
+            &recoveries,
+            &objects,
+            reverified_bytes,
+        );
         Ok((group, result.map_err(describe_failure(group))?))
     };
     // One damaged group does not prevent the backup of the others.

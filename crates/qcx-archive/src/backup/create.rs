@@ -2,8 +2,8 @@
 
 use super::manifest::*;
 use super::{CopySummary, Recoveries, create_data_error};
-use crate::ObjectDirectory;
 use crate::catalog::{list_archived_heights, parse_names};
+use crate::{ArchivedDisk, ObjectDirectory};
 use bytes::Bytes;
 use qcx_storage::disk::{Disk, FileReader};
 use qcx_storage::gap_markers::list_marked_gaps;
@@ -49,9 +49,11 @@ fn read_join_record(disk: &dyn Disk) -> Option<JoinRecord> {
 /// Backs up the checkpoints, history, index and committee files of `disk`. `saved_log` is the
 /// verified write-ahead log of a stopped node, which holds the blocks that history does not have yet.
 /// `epoch` is that of the last batch or recovery on `disk`. Two calls for one `location` must not overlap.
+/// It reads `archive` only for the batches that a restore must replay.
 /// Of the permanent files that the previous backup has, it verifies about `reverified_bytes`, in rotation.
 pub fn create_backup(
     disk: &dyn Disk,
+    archive: Option<&ObjectDirectory>,
     saved_log: Option<Bytes>,
     epoch: u64,
     recoveries: &Recoveries,
@@ -76,6 +78,7 @@ pub fn create_backup(
         previous_start_time: 0,
         intact_heights: RangeSet::new(),
         missing_heights: RangeSet::new(),
+        damaged_files: Vec::new(),
         summary: CopySummary::default(),
     };
     let generations = list_generations(&writer.objects);
@@ -96,6 +99,7 @@ pub fn create_backup(
         writer.add_file(SAVED_WAL_FILE_NAME.into(), compute_hash(&log)?, &log)
     })?;
     previous.map_or(Ok(()), |previous| writer.extend_previous(previous, recoveries))?;
+    writer.add_replayed_segments(archive)?;
     writer.manifest.write(location, generations.last().map_or(1, |last| last + 1))?;
     writer.remove_superseded(&generations, recoveries)?;
     Ok(writer.summary)
@@ -130,6 +134,8 @@ struct BackupWriter<'a> {
     intact_heights: RangeSet<u64>,
     /// Neither local nor archived.
     missing_heights: RangeSet<u64>,
+    /// Those of the manifest whose objects are damaged.
+    damaged_files: Vec<FileName>,
     summary: CopySummary,
 }
 
@@ -322,6 +328,39 @@ impl BackupWriter<'_> {
         })
     }
 
+    /// Makes the backup restorable without the archive. The node may have archived the batches above
+    /// the backup's checkpoint while that was copied.
+    fn add_replayed_segments(&mut self, archive: Option<&ObjectDirectory>) -> io::Result<()> {
+        let mut files =
+            Vec::from_iter(self.manifest.files.keys().filter_map(|name| FileName::parse(name)));
+        files.retain(|file| !self.damaged_files.contains(file));
+        let checkpoint_heights = files.iter().filter_map(|file| match *file {
+            FileName::Checkpoint { height, .. } | FileName::RetainedCheckpoint { height, .. } => {
+                Some(height)
+            }
+            _ => None,
+        });
+        let (checkpoint_height, end_height) = (checkpoint_heights.max(), self.manifest.end_height);
+        let replayed_heights = (checkpoint_height.unwrap_or(0) + 1).min(end_height)..end_height;
+        self.intact_heights.extend(FileName::collect_segment_heights(&files));
+        let gaps = RangeSet::from_iter(self.intact_heights.gaps(&replayed_heights));
+        if let Some(archive) = archive.filter(|_| checkpoint_height.is_some() && !gaps.is_empty()) {
+            let disk = ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?;
+            for file in FileName::list_files(&disk)? {
+                if matches!(&file, FileName::SealedSegment { heights } if gaps.overlaps(heights)) {
+                    self.add_replica_file(&disk, &file)?;
+                }
+            }
+        }
+        self.intact_heights.gaps(&replayed_heights).next().map_or(Ok(()), |gap| {
+            let cause = format!(
+                "no intact checkpoint follows the batch at height {}, which the backup lacks",
+                gap.start
+            );
+            Err(describe_incomplete_source(cause))
+        })
+    }
+
     fn holds_missing_batch(&self, file: &FileName, object_name: &str) -> io::Result<bool> {
         let size = self.objects.get(object_name).filter(|_| !self.missing_heights.is_empty());
         let Some(&size) = size else { return Ok(false) };
@@ -381,6 +420,7 @@ impl BackupWriter<'_> {
                 continue;
             }
             let is_intact = self.has_intact_object(&name, &hash)?;
+            self.damaged_files.extend(FileName::parse(&name).filter(|_| !is_intact));
             self.summary.damaged_file_count += u64::from(!is_intact && is_irreplaceable);
             if is_intact
                 || (is_irreplaceable

@@ -6,7 +6,7 @@ const OPEN_SEGMENT: &str = "00000000000011.open";
 const FIRST_SEGMENT: &str = "00000000000001-00000000000011.history";
 
 pub fn save_replica(source: &MemoryDisk, location: &ObjectDirectory) -> io::Result<CopySummary> {
-    create_backup(source, None, 0, &Recoveries::new(), location, u64::MAX)
+    create_backup(source, None, None, 0, &Recoveries::new(), location, u64::MAX)
 }
 
 pub fn restore_backup(
@@ -155,8 +155,16 @@ fn restore_omits_the_chain_that_a_recovery_has_abandoned() {
     use qcx_storage::final_state::{read_final_state_file, write_final_state_file};
     let (abandoned, _directory, location) = create_saved_replica(1..36);
     write_final_state_file(&*abandoned, b"first").unwrap();
-    create_backup(&*abandoned, Some("log".into()), 0, &Recoveries::new(), &location, u64::MAX)
-        .unwrap();
+    create_backup(
+        &*abandoned,
+        None,
+        Some("log".into()),
+        0,
+        &Recoveries::new(),
+        &location,
+        u64::MAX,
+    )
+    .unwrap();
     let recoveries = Recoveries::from([(4, 14)]);
     let restore_files = || {
         let (backup, disk) = (Backup::open(location.clone()).unwrap().unwrap(), MemoryDisk::new());
@@ -168,7 +176,7 @@ fn restore_omits_the_chain_that_a_recovery_has_abandoned() {
 
     let current = create_replica(1..18);
     write_final_state_file(&*current, b"later").unwrap();
-    create_backup(&*current, None, 4, &recoveries, &location, u64::MAX).unwrap();
+    create_backup(&*current, None, None, 4, &recoveries, &location, u64::MAX).unwrap();
     let restored = restore_files();
     assert_eq!(restored.list_files().unwrap(), current.list_files().unwrap());
     assert_eq!(read_final_state_file(&restored).unwrap().unwrap(), b"later");
@@ -528,7 +536,7 @@ fn repeated_backup_reads_the_changed_files_and_verifies_the_others_in_rotation()
     let source = qcx_storage::DirectoryDisk::open_unlocked(&source_path).unwrap();
     let location = open_objects(&directory);
     let save_files = |reverified_bytes| {
-        create_backup(&source, None, 0, &Recoveries::new(), &location, reverified_bytes)
+        create_backup(&source, None, None, 0, &Recoveries::new(), &location, reverified_bytes)
     };
     let damage_file = |path: PathBuf| {
         let mut bytes = std::fs::read(&path).unwrap();
@@ -675,4 +683,27 @@ fn backup_keeps_its_checkpoint_while_the_node_has_no_intact_one() {
     save_replica(&source, &location).unwrap();
     let disk = assert_restored(&location, None, 1..16);
     assert_eq!(FileName::list_checkpoint_heights(&disk).unwrap(), [8]);
+}
+
+#[test]
+fn backup_that_the_archive_has_overtaken_restores_without_it() {
+    let (source, _directory, location) = create_saved_replica(1..6);
+    write_replica(&source, 6..56);
+    let archive_directory = TempDir::new().unwrap();
+    let disk = start_disk(&source, &archive_directory, 0);
+    // The backup has read the checkpoint of height 31, and the node has moved on to height 50.
+    let [first, copied, later] =
+        [3, 31, 50].map(|height| FileName::Checkpoint { height, record_count: 1 }.to_string());
+    source.remove_file(&first).unwrap();
+    source.rename_file(&copied, &later).unwrap();
+    wait_until(|| count_local_segments(&source) == 1);
+    drop(disk);
+    source.rename_file(&later, &copied).unwrap();
+    assert_error(save_replica(&source, &location), "height 32");
+    assert_restored(&location, None, 1..6);
+    let archive = open_objects(&archive_directory);
+    create_backup(&*source, Some(&archive), None, 0, &Recoveries::new(), &location, 0).unwrap();
+    let restored = Arc::new(MemoryDisk::new());
+    restore_backup(&location, &restored, None).unwrap();
+    assert_readable(&mut HistoryStore::open_read_only(restored).unwrap(), 31..56);
 }
