@@ -17,7 +17,7 @@ mod scrub;
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
 pub use backup::{
     Backup, CopySummary, JOIN_MARKER, Recoveries, create_backup, find_abandoned_height,
-    write_join_marker,
+    holds_backup, write_join_marker,
 };
 pub use catalog::{is_archive_imported, list_archived_heights, remove_markers, replace_markers};
 pub use object_directory::{ObjectDirectory, StorageLocation};

@@ -37,7 +37,13 @@ pub fn open_directory_read_only(
         let directory = join_group_directory(data_directory, group);
         if directory.try_exists()? {
             check_restore_is_complete(&directory)?;
-            disks.insert(group, Arc::new(DirectoryDisk::open_unlocked(directory)?));
+            let disk = DirectoryDisk::open_unlocked(&directory)?;
+            // Its objects have other names, so it would pass for an empty history.
+            if qcx_archive::holds_backup(&disk)? {
+                let cause = "it holds a backup; run `qcx restore`, and pass that data directory";
+                return Err(qcx_config::ConfigError::new_invalid(&directory, cause).into());
+            }
+            disks.insert(group, Arc::new(disk));
         }
     }
     Ok(disks)

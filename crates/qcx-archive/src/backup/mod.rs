@@ -40,6 +40,11 @@ impl CopySummary {
     }
 }
 
+/// Whether the directory `disk` has an object of a backup, complete or not.
+pub fn holds_backup(disk: &dyn qcx_storage::Disk) -> std::io::Result<bool> {
+    Ok(disk.list_files()?.iter().any(|name| manifest::is_object_name(name)))
+}
+
 fn create_data_error(message: String) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, message)
 }

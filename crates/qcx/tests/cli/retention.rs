@@ -109,6 +109,11 @@ fn pruned_id_gets_pruned_and_never_executes_again() {
     for command in ["audit", "backup backups", "backup other", "doctor"] {
         workspace.run_command(&format!("{command} {config}"));
     }
+    let backup = format!("other/{}/operator-0", cluster.genesis.compute_cluster_id());
+    for command in ["audit", "export -o empty"] {
+        let options = format!("--genesis qcx-local/genesis.toml --data-directory {backup}");
+        workspace.assert_error(&format!("{command} {options}"), 1, "holds a backup");
+    }
     export_rows(&workspace, &cluster.nodes[0], "");
     workspace.assert_error(&format!("export -o old --from-height 1 {config}"), 1, "pruned");
 }
