@@ -13,6 +13,7 @@ use qcx_archive::{ArchivedDisk, ObjectDirectory, StorageLocation};
 use qcx_config::ConfigError;
 use qcx_protocol::{Digest, GroupId, OperatorId, PublicKey};
 use qcx_replica::Replica;
+use qcx_replica::checkpoints::RECOVERY_FILE;
 use qcx_storage::disk::PRIVATE_FILE_MODE;
 use qcx_storage::wal::{SharedLog, WAL_FILE_NAME};
 use qcx_storage::{DirectoryDisk, Disk};
@@ -36,8 +37,6 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The scrub of a node with up to eight groups reads 16 MiB/s.
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(32);
 const LAYOUT_VERSION: u32 = 1;
-/// In a group's directory.
-pub(crate) const RECOVERY_FILE: &str = "recovery.toml";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RecoveryAuthorization {
@@ -263,14 +262,12 @@ pub(crate) fn open_archive(
         .transpose()
 }
 
-/// Removes the authorization, so that it cannot weaken a later rejoin.
-fn take_lost_peer(directory: &Path, disk: &dyn Disk) -> Result<Option<OperatorId>, NodeError> {
+fn read_lost_peer(directory: &Path) -> Result<Option<OperatorId>, NodeError> {
     let path = directory.join(RECOVERY_FILE);
     if !path.try_exists()? {
         return Ok(None);
     }
     let RecoveryAuthorization { lost_peer } = qcx_config::load_toml(&path)?;
-    disk.remove_file(RECOVERY_FILE)?;
     Ok(Some(lost_peer))
 }
 
@@ -320,7 +317,7 @@ fn open_replica(
     check_old_recoveries(config, identity, group, &disk, objects.as_ref())?;
     disk.remove_file(TRUNCATION_MARKER)?;
     disk.remove_file(qcx_archive::JOIN_MARKER)?;
-    let lost_peer = take_lost_peer(&directory, &*disk)?;
+    let lost_peer = read_lost_peer(&directory)?;
     if let Some((archive, objects)) = config.archive.as_ref().zip(objects) {
         let report_failure = move || failure_count.inc();
         let final_index_page_count = config.replica.history.final_index_page_count;

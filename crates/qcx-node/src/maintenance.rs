@@ -11,14 +11,14 @@ use crate::abandoned_history::{
     load_recoveries, save_recovery,
 };
 use crate::data_directory::{
-    RECOVERY_FILE, RecoveryAuthorization, TRUNCATION_MARKER, check_group_directory,
-    check_restore_is_complete, claim_directory, join_group_directory, lock_data_directory,
-    open_archive,
+    RecoveryAuthorization, TRUNCATION_MARKER, check_group_directory, check_restore_is_complete,
+    claim_directory, join_group_directory, lock_data_directory, open_archive,
 };
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, ObjectDirectory, Recoveries};
 use qcx_protocol::{Epoch, Genesis, GroupId, Height, OperatorId};
+use qcx_replica::checkpoints::RECOVERY_FILE;
 use qcx_storage::names::FileName;
 use qcx_storage::{DirectoryDisk, Disk, MemoryDisk};
 use std::collections::BTreeMap;
@@ -101,7 +101,7 @@ pub fn list_started_groups(
     Ok(groups)
 }
 
-/// Lets `groups` rejoin without `lost_peer` at the next start. The node must be stopped.
+/// Lets `groups` rejoin without `lost_peer`, once. The node must be stopped.
 pub fn authorize_recovery(
     config: &NodeConfig,
     groups: &[GroupId],
@@ -223,6 +223,7 @@ impl StoppedNode {
         self.check_stored_epochs(config)?;
         self.stores.iter().try_for_each(|(&group, (disk, archive))| {
             claim_directory(&config.get_group_directory(group), &self.identity)?;
+            disk.remove_file(RECOVERY_FILE)?;
             let recoveries = load_recoveries(config, self.identity.cluster_id, group)?;
             let import_files = |archive| import_archive(disk, archive, &recoveries);
             discard_abandoned_files(disk, &recoveries)

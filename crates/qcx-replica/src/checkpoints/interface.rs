@@ -98,3 +98,7 @@ pub struct CheckpointStatus {
     pub invalid_response_count: u64,
     pub is_downloading: bool,
 }
+
+/// In a group's directory, it names the lost peer without which the replica may rejoin. The replica
+/// removes it once it votes, so that it cannot weaken a later rejoin.
+pub const RECOVERY_FILE: &str = "recovery.toml";

@@ -55,6 +55,8 @@ pub struct CheckpointStage {
     committed_height: Height,
     /// `OrderingConfig::lost_peer`, until the replica votes.
     lost_peer: Option<OperatorId>,
+    /// Whether `RECOVERY_FILE` must be removed.
+    is_trust_revoked: bool,
     discovery: Discovery,
     download: Option<Download>,
     first_download_at: Option<Timestamp>,
@@ -100,6 +102,7 @@ impl CheckpointStage {
             committed_height: published.get_newest_height(),
             published,
             lost_peer: None,
+            is_trust_revoked: false,
             discovery: Discovery::default(),
             download: None,
             first_download_at: None,
@@ -338,6 +341,9 @@ impl CheckpointStage {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> io::Result<Option<Timestamp>> {
+        if std::mem::take(&mut self.is_trust_revoked) {
+            self.disk.remove_file(RECOVERY_FILE)?;
+        }
         self.apply_approval()?;
         let deadlines = [
             self.continue_download(now, outbox)?,
@@ -366,7 +372,9 @@ impl Stage for CheckpointStage {
                 self.advance_committed_height(snapshot.ordering.height);
                 self.status.skipped_count += self.snapshot_queue.push(snapshot) as u64;
             }
-            CheckpointInput::RevokeSurvivorTrust => self.lost_peer = None,
+            CheckpointInput::RevokeSurvivorTrust => {
+                self.is_trust_revoked |= self.lost_peer.take().is_some()
+            }
             CheckpointInput::Stored { height } => self.stored_height = height,
             CheckpointInput::Fetch { committed_height } => {
                 self.advance_committed_height(committed_height);

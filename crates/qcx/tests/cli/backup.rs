@@ -632,3 +632,22 @@ fn first_restore_from_an_archive_that_missed_a_recovery_succeeds() {
     let audit = run_on_nodes(&workspace, &cluster.nodes[..1], "audit");
     assert_eq!(audit["groups"][0]["height"], lost_height - 1);
 }
+
+#[test]
+fn recover_outlasts_a_restart_and_ends_with_the_first_vote() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    cluster.nodes[2..].iter_mut().for_each(|node| node.wipe().unwrap());
+    run_on_nodes(&workspace, &cluster.nodes[2..3], "recover --group 0 --lost-operator 3");
+    cluster.nodes[2].start().unwrap();
+    wait_for_status(&cluster.nodes[2], |status| status["ordering"]["is_voting"] == false);
+    cluster.nodes[2].stop().unwrap();
+    cluster.nodes[..3].iter_mut().for_each(|node| node.start().unwrap());
+    place_orders(&workspace, 1..2, false);
+    let path = cluster.nodes[2].data_directory().join("group-0/recovery.toml");
+    let deadline = Instant::now() + TIMEOUT;
+    while path.exists() {
+        assert!(Instant::now() < deadline, "the authorization remains");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
