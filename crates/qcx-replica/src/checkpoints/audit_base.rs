@@ -12,8 +12,8 @@ use super::{CheckpointMessage, SignedManifest};
 use crate::audit::{Audit, AuditError, CertifiedHistory};
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext};
 use qcx_protocol::{Height, OperatorId, Timestamp};
-use qcx_storage::Disk;
 use qcx_storage::names::FileName;
+use qcx_storage::{Disk, RecordReader, is_data_loss};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,6 +21,9 @@ use std::time::Duration;
 
 const MARKER_SUFFIX: &str = ".audit-base-missing";
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Between the reads of two records of the base, and between two passes over it.
+const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(20);
+const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub const AUDIT_BASE_REMEDY: &str = "no state precedes the downloaded checkpoint, so the retained \
     batches below it cannot be audited. The node fetches one if two peers have the same. If that \
@@ -54,6 +57,9 @@ pub struct AuditBase {
     min_height: Height,
     discovery: Discovery,
     pub download: Option<Download>,
+    /// The base that is being read, with its unread records.
+    scrub: Option<(FileName, Range<u64>)>,
+    next_scrub_at: Timestamp,
 }
 
 impl AuditBase {
@@ -67,6 +73,8 @@ impl AuditBase {
             min_height: 1,
             discovery: Discovery::default(),
             download: None,
+            scrub: None,
+            next_scrub_at: Timestamp::ZERO,
         })
     }
 
@@ -97,6 +105,51 @@ impl AuditBase {
             self.download_height = Some(height);
         }
         Ok(())
+    }
+
+    /// Reads one record of the base. A damaged base is missing, and so is downloaded again, unless no
+    /// peer has one below the replica's next state or `newest_height`. Returns when to call it again.
+    pub fn scrub_base(
+        &mut self,
+        retention_height: Height,
+        newest_height: Height,
+        now: Timestamp,
+    ) -> io::Result<Option<Timestamp>> {
+        if now < self.next_scrub_at || retention_height <= 1 || self.is_missing() {
+            return Ok(self
+                .scrub
+                .as_ref()
+                .filter(|_| !self.is_missing())
+                .map(|_| self.next_scrub_at));
+        }
+        if self.scrub.is_none()
+            && let Some((_, file)) = find_base(&*self.disk, retention_height..Height::MAX)?
+            && let FileName::RetainedCheckpoint { record_count, .. } = file
+        {
+            self.scrub = Some((file, 0..record_count));
+        }
+        self.next_scrub_at = now + SCRUB_PASS_INTERVAL;
+        let Some((file, mut numbers)) = self.scrub.take() else { return Ok(None) };
+        let (name, end_height) = (file.to_string(), file.get_end_height().unwrap_or(0));
+        let reader = RecordReader::open(&*self.disk, &name, 0..numbers.end);
+        match reader.and_then(|reader| reader.read_record(numbers.start)) {
+            Ok(_) => numbers.start += 1,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) if is_data_loss(&error) && end_height > retention_height => {
+                tracing::warn!(name, %error, "removing a damaged retained checkpoint");
+                let next_base = find_base(&*self.disk, end_height..Height::MAX)?;
+                let height = next_base.map_or(newest_height, |(height, _)| height);
+                self.disk.open_writer(&format!("{height}{MARKER_SUFFIX}"))?;
+                self.download_height = Some(height);
+                return self.disk.remove_file(&name).map(|()| Some(now));
+            }
+            Err(_) => return Ok(None),
+        }
+        if numbers.is_empty() {
+            return Ok(None);
+        }
+        (self.scrub, self.next_scrub_at) = (Some((file, numbers)), now + SCRUB_STEP_INTERVAL);
+        Ok(Some(self.next_scrub_at))
     }
 
     fn remove_marker(&mut self) -> io::Result<()> {

@@ -348,6 +348,11 @@ impl CheckpointStage {
         let deadlines = [
             self.continue_download(now, outbox)?,
             self.write_snapshot(now)?,
+            self.audit_base.scrub_base(
+                self.approved_height,
+                self.published.get_newest_height(),
+                now,
+            )?,
             self.fetch_audit_base(now, outbox)?,
             self.serve_peers(now, outbox),
             self.report_status(now, outbox),

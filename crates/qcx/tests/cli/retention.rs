@@ -406,6 +406,17 @@ fn prune_writes_the_checkpoint_that_a_replica_takes_at_the_retention_height() {
         assert!(std::fs::read(path).unwrap() == expected, "{}", node.name());
         assert_eq!(get_audit_start_height(&workspace, node), height);
     }
+
+    // A damaged one is downloaded again.
+    let mut damaged = expected.clone();
+    damaged[100] ^= 1;
+    std::fs::write(&path, damaged).unwrap();
+    cluster.start().unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while !std::fs::read(&path).is_ok_and(|contents| contents == expected) {
+        assert!(Instant::now() < deadline, "{name:?} is not repaired");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
 }
 
 #[test]
