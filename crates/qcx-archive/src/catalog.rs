@@ -38,6 +38,8 @@ pub struct Catalog {
     absent_files: Mutex<FileSizes>,
     /// Whether `import_files` found an empty directory, which may be a mount point.
     was_archive_empty: AtomicBool,
+    /// Whether the latest request for an archived segment has failed.
+    pub is_unreachable: AtomicBool,
 }
 
 /// If not, the next start imports the archive's files.
@@ -117,6 +119,7 @@ impl Catalog {
             segment_changes,
             absent_files: Mutex::default(),
             was_archive_empty: false.into(),
+            is_unreachable: false.into(),
         })
     }
 
@@ -354,7 +357,8 @@ impl Catalog {
     }
 
     pub fn take_segment_changes(&self) -> Option<Vec<SegmentChange>> {
-        self.segment_changes.lock().as_mut().map(std::mem::take)
+        let is_reachable = !self.is_unreachable.load(Ordering::Relaxed);
+        self.segment_changes.lock().as_mut().filter(|_| is_reachable).map(std::mem::take)
     }
 
     /// Reads the archive's listing without writing markers.

@@ -41,8 +41,8 @@ impl Mover {
         }
         let mut scrub = ArchiveScrub::new(&self.catalog);
         for scan_index in 0.. {
-            if self.catalog.has_returned_file(&self.archive, scan_index)
-                || (scan_index > 0 && scrub.has_lost_segment(&self.catalog, &self.archive))
+            if (scan_index > 0 && scrub.has_lost_segment(&self.catalog, &self.archive))
+                || self.catalog.has_returned_file(&self.archive, scan_index)
             {
                 verify_at = Instant::now();
             }

@@ -8,6 +8,7 @@ use qcx_storage::verification::verify_file;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// For each group. An object store may charge for each byte.
@@ -36,12 +37,15 @@ impl ArchiveScrub {
         Self { check_height: height, read_height: height, next_read_at: Instant::now() }
     }
 
-    /// Requests one segment, which costs less than a listing.
+    /// Requests one segment, which costs less than a listing, and records whether the archive answers.
     pub fn has_lost_segment(&mut self, catalog: &Catalog, archive: &ObjectDirectory) -> bool {
-        select_segment(catalog, &mut self.check_height).is_some_and(|(heights, size)| {
-            let name = FileName::SealedSegment { heights }.to_string();
-            archive.find_file_size(&name).is_ok_and(|actual| actual != Some(size))
-        })
+        let result =
+            select_segment(catalog, &mut self.check_height).map_or(Ok(false), |(heights, size)| {
+                let name = FileName::SealedSegment { heights }.to_string();
+                archive.find_file_size(&name).map(|actual| actual != Some(size))
+            });
+        catalog.is_unreachable.store(result.is_err(), Ordering::Relaxed);
+        result.unwrap_or(false)
     }
 
     /// Verifies one segment if its read is due.

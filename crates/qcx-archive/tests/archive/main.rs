@@ -447,3 +447,19 @@ fn released_segments_leave_and_return_like_any_other() {
     wait_for_first_height(1);
     assert_readable(&mut history, 1..41);
 }
+
+#[test]
+fn history_is_unverified_while_its_archive_is_unreachable() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..21);
+    let disk = start_disk(&local, &directory, 0);
+    // The upload follows the first listing, which must not overlap the rename.
+    wait_until(|| count_local_segments(&local) == 1);
+    assert!(disk.take_segment_changes().is_some());
+    let other_directory = TempDir::new().unwrap();
+    let unmounted = other_directory.path().join("unmounted");
+    std::fs::rename(&directory, &unmounted).unwrap();
+    wait_until(|| disk.take_segment_changes().is_none());
+    std::fs::rename(unmounted, &directory).unwrap();
+    wait_until(|| disk.take_segment_changes().is_some());
+}
