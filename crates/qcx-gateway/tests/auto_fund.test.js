@@ -257,3 +257,18 @@ test("an order whose only source is stalled is not rejected", async (context) =>
   });
   assertIncludes(await sendBid("stalled"), { order: { status: "open" } });
 });
+
+test("a key that may not move funds is refused, and uses up no ID", async (context) => {
+  const venue = await Venue.start(context);
+  const apiKey = venue.runCommand("keygen qcx-local/gateway/api.key").public_key;
+  venue.runCommand(`deposit 1 USD --shard 1 -a ${BUYER}`);
+  const addKey = `api-key add ${apiKey} --scopes read,trade -a ${BUYER}`;
+  for (const shard of [0, 1]) venue.runCommand(`${addKey} --shard ${shard}`);
+  const gateway = await venue.addGateway(context, (config) =>
+    config.replace(`account-${BUYER}.key`, "api.key"),
+  );
+  const sendBid = () => gateway.sendRequest(BUYER, "POST", "orders", createBid("bid"));
+  assertIncludes(await sendBid(), { httpStatus: 403 });
+  venue.runCommand(addKey);
+  assertIncludes(await sendBid(), { order: { status: "open" } });
+});
