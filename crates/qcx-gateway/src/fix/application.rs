@@ -137,8 +137,15 @@ impl Application {
             Instruction::Submit(command) => self.submit_command(echo, command),
             Instruction::CancelAllPairs => {
                 let (principal, id) = (self.principal.clone(), echo.client_order_id.clone());
+                let is_retransmission = echo.is_retransmission;
                 let reply = move |count| queue_reply(echo.clone(), count);
-                self.orders.cancel_all_pairs(principal, Protocol::Fix, id, reply);
+                self.orders.cancel_all_pairs(
+                    principal,
+                    Protocol::Fix,
+                    id,
+                    is_retransmission,
+                    reply,
+                );
             }
             Instruction::ReportStatus if let Err(error) = self.principal.quota.admit_request() => {
                 queue_reply(echo, Err(error));
@@ -162,6 +169,7 @@ impl Application {
         }
         let request = Request {
             is_auto_funded: echo.is_auto_funded,
+            is_retransmission: echo.is_retransmission,
             ..Request::new(Some(echo.client_order_id.clone()), command)
         };
         let directory = self.sdk.get_directory();

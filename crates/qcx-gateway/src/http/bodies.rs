@@ -139,6 +139,7 @@ impl ReduceOrder {
             target_pair: self.pair,
             deadline: self.deadline,
             is_auto_funded: false,
+            is_retransmission: false,
         }
     }
 }

@@ -250,10 +250,7 @@ impl Dispatcher<'_> {
             return Poll::Ready(Err(call.describe_expiry()));
         }
         call.principal.check_not_revoked()?;
-        if self.state.queues.is_fenced(call) {
-            let message = "another gateway has refused an attempt of the request";
-            return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
-        }
+        self.state.check_not_fenced(call)?;
         // Until `start_index` is set, the directory may have only the genesis listings.
         if feed.start_index.get().is_none() || call.is_preparing() {
             return Poll::Pending;
@@ -270,6 +267,7 @@ impl Dispatcher<'_> {
                 return Poll::Pending;
             }
             self.state.check_other_shards(id, shard, command)?;
+            ready!(self.poll_entry_read(shard, call))?;
             ready!(self.poll_mass_cancel_step(shard, call))?;
         }
         // The target is an earlier call of another queue.

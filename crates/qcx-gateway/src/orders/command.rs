@@ -27,11 +27,14 @@ pub struct Request {
     pub deadline: Option<jiff::Timestamp>,
     /// Whether an order first gets what it lacks from other shards. No fingerprint covers it.
     pub is_auto_funded: bool,
+    /// Whether its FIX message has PossDupFlag or PossResend. No fingerprint covers it.
+    pub is_retransmission: bool,
 }
 
 impl Request {
     pub fn new(client_order_id: Option<Arc<str>>, command: Command) -> Self {
-        Self { client_order_id, command, target_pair: None, deadline: None, is_auto_funded: false }
+        let (target_pair, deadline, is_auto_funded, is_retransmission) = Default::default();
+        Self { client_order_id, command, target_pair, deadline, is_auto_funded, is_retransmission }
     }
 
     /// Returns the name of the request's pair, if the request states it.

@@ -94,6 +94,9 @@ impl State {
         if let Some(start_index) = feed.start_index.get().filter(|&&start| start > id.feed_index) {
             self.store.insert(Key::CatchUpIndex(account, id.shard), start_index);
         }
+        if id.feed_index == 1 {
+            self.queues.shard_entries.insert(id.shard, (self.queues.last_serial, None));
+        }
         // Under the lock, so that no order state is visible before the reports that led to it.
         feed.set_index(id.feed_index);
         Ok(AppliedUpdate { update, completed })

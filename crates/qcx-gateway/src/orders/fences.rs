@@ -1,101 +1,229 @@
-//! Proves `unknown_order` where no carrier can: without a pair, and before rules version 5.
+//! Ends the attempts of a refused request on all gateways.
 //!
 //! A fence is a standalone tag with the refused request's ID, and binds nothing. The shard skips
 //! each event with that ID that was built before its sender read the fence, and a gateway that
 //! reads the fence ends its calls with that ID. No earlier attempt can therefore execute after it.
+//!
+//! A request without a shard gets a fence in each shard of the account. An attempt in a shard that
+//! the account enters later reads those fences first, in `poll_entry_read`.
 
+use super::command::Command;
 use super::dispatch::Dispatcher;
 use super::environment::PendingResult;
+use super::keys::Key;
 use super::label::{Label, Purpose};
 use super::queue::Call;
+use super::state::State;
 use super::synchronization::ReadTarget;
-use crate::error::ApiResult;
+use crate::clients::Protocol;
+use crate::error::{ApiResult, ErrorCode};
 use futures_util::FutureExt;
-use qcx_client::{ClientError, SubmissionFailure};
+use qcx_client::{ClientError, InputError, SubmissionFailure};
 use qcx_protocol::ShardId;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::SkipCause::{DuplicateTag, StaleTagCount};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::task::{Poll, ready};
+use std::time::{Duration, Instant};
+
+/// Short, so that a refusal at the request timeout learns in time that the nodes refuse its fence.
+const FIRST_LIFETIME: Duration = Duration::from_secs(1);
+const RETRY_LIFETIME: Duration = Duration::from_secs(3);
+/// Limits the fences of an account that are ahead of its cancellations in the SDK.
+const MAX_IN_FLIGHT_COUNT: usize = 8192;
 
 /// It is set when the cache has the fence. The SDK's result cannot tell that, because it is also a
 /// success if another program has used the event's number.
 pub type FenceReceipt = Arc<OnceLock<()>>;
 
-pub enum Fence {
-    /// It is sent after a read of the feed that starts at this time or later, if there is one.
-    Unsent(Option<Instant>),
+enum Stage {
+    /// It is sent after a read of the feed that starts at this time or later.
+    Unsent(Instant),
     Sent(FenceReceipt, PendingResult),
     /// The update with this index has the fence, or another event with its number.
     Ended(FenceReceipt, u64),
-    /// The refusal waits for the call's deadline instead.
+    /// The cache has had the fence since this time.
+    Recorded(Instant),
+    /// The shard accepts no fence from this gateway.
     Failed,
 }
 
-impl Dispatcher<'_> {
-    /// Returns a fence for `shard`, or else for each shard that has the account. The caller has read
-    /// those feeds since the request arrived.
-    pub fn create_fences(&self, shard: Option<ShardId>) -> Vec<(ShardId, Fence)> {
-        let shards = (0..).map(ShardId).take(self.environment.get_genesis().shard_groups.len());
-        let is_needed = |&other: &ShardId| {
-            shard.is_none_or(|shard| shard == other)
-                && self.environment.get_feed(other).get_index() > 0
-        };
-        shards.filter(is_needed).map(|shard| (shard, Fence::Unsent(None))).collect()
+pub struct Fence {
+    shard: ShardId,
+    stage: Stage,
+    has_expired: bool,
+    was_refused: bool,
+}
+
+pub enum FenceStatus {
+    Pending,
+    Recorded,
+    /// The nodes have refused a fence, or the account is not in the shard. That can still change.
+    Refused,
+}
+
+impl Call {
+    /// Whether the call's fence also ends the retransmissions that arrive later. A FIX report does
+    /// not name its attempt, so the client may take it for the answer to those.
+    pub fn is_refusal_remembered(&self) -> bool {
+        self.source.protocol == Protocol::Fix
+            && !self.request.is_retransmission
+            && !matches!(self.request.command, Command::MassCancelStart { .. })
+    }
+}
+
+impl State {
+    pub fn apply_fence(&mut self, label: &Label) {
+        self.queues.apply_fence(&label.client_order_id, label.fingerprint);
+        if label.source.is_some() {
+            self.store.insert(Key::RefusedFixId(self.account, &label.client_order_id), &());
+        }
     }
 
-    /// Returns whether the cache has `fence`. Until then it keeps a read running, whose end makes
-    /// the caller poll again.
-    pub fn advance_fence(
+    /// Fails if a fence has ended `call`.
+    pub fn check_not_fenced(&mut self, call: &Call) -> ApiResult<()> {
+        if let Some(id) = &call.request.client_order_id
+            && call.request.is_retransmission
+            && self.store.get::<()>(Key::RefusedFixId(self.account, id))?.is_some()
+        {
+            return Err(ErrorCode::InvalidRequest.with_message(
+                "an earlier attempt was refused; for a new one, send the request without \
+                 PossDupFlag(43) and PossResend(97)",
+            ));
+        }
+        if self.queues.is_fenced(call) {
+            let message = "another gateway has refused an attempt of the request";
+            return Err(ErrorCode::NotExecuted.with_message(message));
+        }
+        Ok(())
+    }
+}
+
+impl Dispatcher<'_> {
+    /// Advances the fence of `call` in `shard`, or else those in each shard that has the account.
+    /// The caller has read those feeds since the call arrived.
+    pub fn advance_fences(
         &mut self,
         call: &Call,
-        id: &Arc<str>,
-        shard: ShardId,
-        fence: &mut Fence,
-    ) -> ApiResult<bool> {
-        let (now, target) = (self.environment.read_clock(), ReadTarget::Feed(shard));
-        if let Fence::Unsent(min_time) = *fence
-            && min_time.is_none_or(|time| self.poll_read(target, time).is_ready())
-        {
-            *fence = if now < call.deadline {
-                self.send_fence(id, shard, call.deadline)?
-            } else {
-                Fence::Failed
-            };
+        shard: Option<ShardId>,
+        fences: &mut Vec<Fence>,
+    ) -> ApiResult<FenceStatus> {
+        let environment = self.environment;
+        let shard_count = environment.get_genesis().shard_groups.len() as u16;
+        for shard in shard.map_or(0..shard_count, |shard| shard.0..shard.0 + 1).map(ShardId) {
+            if environment.get_feed(shard).get_index() > 0
+                && !fences.iter().any(|fence| fence.shard == shard)
+            {
+                let stage = Stage::Unsent(call.received_at);
+                fences.push(Fence { shard, stage, has_expired: false, was_refused: false });
+            }
         }
-        if let Fence::Sent(receipt, pending) = fence
+        let (mut is_recorded, mut is_refused, mut last_time) = (true, fences.is_empty(), None);
+        for fence in fences {
+            self.advance_fence(call, fence)?;
+            match fence.stage {
+                Stage::Recorded(time) => last_time = last_time.max(Some(time)),
+                _ => (is_recorded, is_refused) = (false, is_refused || fence.was_refused),
+            }
+        }
+        let Some(last_time) = last_time.filter(|_| is_recorded) else {
+            return Ok(if is_refused { FenceStatus::Refused } else { FenceStatus::Pending });
+        };
+        // This read finds each shard that the account has entered before the fences.
+        if shard.is_none() && self.poll_refusal_read(ReadTarget::AllFeeds, last_time)?.is_pending()
+        {
+            return Ok(FenceStatus::Pending);
+        }
+        Ok(FenceStatus::Recorded)
+    }
+
+    /// Until the cache has `fence`, it keeps a read running, whose end makes the caller poll again.
+    fn advance_fence(&mut self, call: &Call, fence: &mut Fence) -> ApiResult<()> {
+        let (now, target) = (self.environment.read_clock(), ReadTarget::Feed(fence.shard));
+        // With the first `min_time`, the caller's read suffices.
+        if let Stage::Unsent(min_time) = fence.stage
+            && (min_time == call.received_at
+                || self.poll_refusal_read(target, min_time)?.is_ready())
+            && self.state.queues.own_fences.len() < MAX_IN_FLIGHT_COUNT
+        {
+            let lifetime = if fence.has_expired { RETRY_LIFETIME } else { FIRST_LIFETIME };
+            fence.stage = self.send_fence(call, fence.shard, now + lifetime)?;
+        }
+        if let Stage::Sent(receipt, _) | Stage::Ended(receipt, _) = &fence.stage
+            && receipt.get().is_some()
+        {
+            fence.stage = Stage::Recorded(now);
+        }
+        if let Stage::Sent(receipt, pending) = &mut fence.stage
             && let Some(result) = pending.now_or_never()
         {
-            *fence = match result {
-                Ok(index) => Fence::Ended(receipt.clone(), index),
-                Err(ClientError::Submission {
-                    failure: SubmissionFailure::TagRefused(DuplicateTag | StaleTagCount),
-                    ..
-                }) => Fence::Unsent(Some(now)),
-                Err(_) => Fence::Failed,
+            let receipt = receipt.clone();
+            fence.stage = match result {
+                Ok(index) => Stage::Ended(receipt, index),
+                Err(error) => fence.handle_failure(&error, now),
             };
         }
-        match fence {
-            Fence::Sent(receipt, _) | Fence::Ended(receipt, _) if receipt.get().is_some() => {
-                return Ok(true);
+        match fence.stage {
+            Stage::Recorded(_) | Stage::Failed => return Ok(()),
+            Stage::Ended(_, index)
+                if self.environment.get_feed(fence.shard).get_index() >= index =>
+            {
+                fence.stage = Stage::Unsent(call.received_at);
             }
-            Fence::Ended(_, index) if self.environment.get_feed(shard).get_index() >= *index => {
-                *fence = Fence::Unsent(None)
-            }
-            Fence::Failed => return Ok(false),
             _ => {}
         }
         let _ = self.poll_read(target, now);
-        Ok(false)
+        Ok(())
     }
 
-    fn send_fence(&mut self, id: &Arc<str>, shard: ShardId, deadline: Instant) -> ApiResult<Fence> {
+    fn send_fence(&mut self, call: &Call, shard: ShardId, deadline: Instant) -> ApiResult<Stage> {
+        let Some(id) = call.request.client_order_id.clone() else { return Ok(Stage::Failed) };
         let number = self.environment.allocate_number();
         let (nonce, receipt) = self.state.queues.register_fence(number);
-        let label = Label::from_id(id.clone(), Some(Purpose::Reservation { shard: None }));
-        let label = Label { fingerprint: Some(nonce), ..label };
+        let label = Label {
+            source: call.is_refusal_remembered().then(|| call.source.clone()),
+            fingerprint: Some(nonce),
+            ..Label::from_id(id, Some(Purpose::Reservation { shard: None }))
+        };
         let event = Event::new(number, self.state.add_tag(shard, label, Action::NoOperation)?);
         let mut results = self.environment.submit_events(shard, vec![event], deadline, false);
-        Ok(results.pop().map_or(Fence::Failed, |pending| Fence::Sent(receipt, pending)))
+        Ok(results.pop().map_or(Stage::Failed, |pending| Stage::Sent(receipt, pending)))
+    }
+
+    /// Is ready once `call` knows of the fences that a gateway sent before the account entered
+    /// `shard`. Only a request that names no shard can have those.
+    pub fn poll_entry_read(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<()>> {
+        let (request, now) = (&call.request, self.environment.read_clock());
+        if let Some((last_serial, time)) = self.state.queues.shard_entries.get_mut(&shard)
+            && call.serial <= *last_serial
+            && request.get_pair().is_none()
+            && request.command.get_target_client_order_id().is_some()
+        {
+            let min_time = *time.get_or_insert(now);
+            ready!(self.poll_refusal_read(ReadTarget::AllFeeds, min_time))?;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Fence {
+    fn handle_failure(&mut self, error: &ClientError, now: Instant) -> Stage {
+        use SubmissionFailure::*;
+        match error {
+            ClientError::Submission {
+                failure: TagRefused(DuplicateTag | StaleTagCount), ..
+            } => {}
+            ClientError::Submission { failure: Expired { last_refusal, .. }, .. } => {
+                self.has_expired = true;
+                self.was_refused |= last_refusal.is_some();
+            }
+            ClientError::Submission { failure: Unknown { .. } | NotSent, .. }
+            | ClientError::Input(InputError::TooManyPending(_)) => self.has_expired = true,
+            _ => {
+                self.was_refused = true;
+                return Stage::Failed;
+            }
+        }
+        Stage::Unsent(now)
     }
 }

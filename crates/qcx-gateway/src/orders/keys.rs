@@ -35,6 +35,8 @@ pub enum Key<'a> {
     IdRecords(AccountId, &'a str),
     /// `MassCancelOutcome`, by the tag ID of the mass cancel's end.
     MassCancelOutcome(AccountId, &'a str),
+    /// `()`: a gateway may have reported a FIX request with this client order ID as refused.
+    RefusedFixId(AccountId, &'a str),
     /// `()`: this cache has read each of the account's feeds to its end once.
     HasEarlierIds(AccountId),
     /// `()`: the destination has returned the transfer with this source shard and debit sequence.
@@ -117,6 +119,7 @@ impl<'a> Key<'a> {
             Self::ReturnedTransfer(account, shard, debit) => (0x0a, account, shard, debit, ""),
             Self::CatchUpIndex(account, shard) => (0x0b, account, shard, 0, ""),
             Self::FixCutoff(account, client) => (0x0d, account, no_shard, 0, client),
+            Self::RefusedFixId(account, id) => (0x0e, account, no_shard, 0, id),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::TagCount(account, shard) => (0x12, account, shard, 0, ""),

@@ -38,6 +38,7 @@ pub fn is_part_id(id: &str) -> bool {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub client_order_id: Arc<str>,
+    /// A fence has one if `Call::is_refusal_remembered` holds.
     pub source: Option<Source>,
     /// See `Command::compute_fingerprint`. It is `None` if the label describes no request, except
     /// that a fence has a nonce here.

@@ -146,10 +146,21 @@ impl State {
 impl Dispatcher<'_> {
     /// Is ready once `call` may be sent to `shard`, if it is a step of a mass cancel.
     pub fn poll_mass_cancel_step(&mut self, shard: ShardId, call: &Call) -> Poll<ApiResult<()>> {
+        let is_delay_allowed = self.environment.read_clock() - call.received_at < MAX_START_DELAY;
         match &call.request.command {
+            // It may have ended before the account entered `shard`.
+            Command::MassCancelStart { .. } if call.request.is_retransmission => {
+                match self.poll_read(ReadTarget::AllFeeds, call.received_at) {
+                    Poll::Ready(Ok(())) => Poll::Ready(Ok(())),
+                    Poll::Pending if is_delay_allowed => Poll::Pending,
+                    _ => Poll::Ready(Err(describe_unknown_outcome(
+                        "a retransmission starts only after a read of all shards; without \
+                         PossDupFlag(43) and PossResend(97), it cancels in the others at once",
+                    ))),
+                }
+            }
             Command::MassCancelStart { .. }
-                if !self.environment.is_started()
-                    && self.environment.read_clock() - call.received_at < MAX_START_DELAY =>
+                if !self.environment.is_started() && is_delay_allowed =>
             {
                 Poll::Pending
             }
@@ -181,6 +192,7 @@ impl OrderEntry {
         principal: Arc<Principal>,
         protocol: Protocol,
         id: Arc<str>,
+        is_retransmission: bool,
         reply: impl Fn(ApiResult<u64>) + Send + Sync + 'static,
     ) {
         let requests = match self.list_mass_cancel_steps(&principal, &id) {
@@ -194,6 +206,7 @@ impl OrderEntry {
             attempt_number = dispatcher.state.queues.last_serial;
             dispatcher.state.mass_cancel_attempts.insert(id.clone(), attempt_number);
             for (shard, request) in requests {
+                let request = Request { is_retransmission, ..request };
                 let ((sender, result), (late_sender, late_result)) =
                     (oneshot::channel(), oneshot::channel());
                 let options = RequestOptions {
@@ -239,7 +252,13 @@ impl OrderEntry {
         }
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let reply = move |result| drop(sender.send(result));
-        self.cancel_all_pairs(principal, protocol, id.unwrap_or_else(create_mass_cancel_id), reply);
+        self.cancel_all_pairs(
+            principal,
+            protocol,
+            id.unwrap_or_else(create_mass_cancel_id),
+            false,
+            reply,
+        );
         let describe_stop = || Err(describe_unknown_outcome("the gateway is stopping"));
         async move { receiver.recv().await.unwrap_or_else(describe_stop) }.right_future()
     }

@@ -35,7 +35,7 @@ pub struct Call {
     pub received_at: Instant,
     /// No event of the call executes after this time.
     pub expires_at: Instant,
-    /// The end of the request timeout. Every earlier attempt has expired by then.
+    /// The end of the request timeout.
     pub deadline: Instant,
 }
 
@@ -76,7 +76,7 @@ impl Call {
 pub struct RefusedCall {
     pub call: Call,
     pub error: ApiError,
-    pub fences: Option<Vec<(ShardId, Fence)>>,
+    pub fences: Vec<Fence>,
 }
 
 pub struct SentCall {
@@ -141,6 +141,9 @@ pub struct Queues {
     fenced_serials: foldhash::HashSet<u64>,
     /// This gateway's fences that the feed has not shown, by their nonce.
     pub own_fences: foldhash::HashMap<u64, FenceReceipt>,
+    /// For each shard whose first update this process has applied: `last_serial` then, and a later
+    /// time once a call needs one.
+    pub shard_entries: foldhash::HashMap<ShardId, (u64, Option<Instant>)>,
     /// A queue that is built again gets a new stream, so its abandoned events delay no later one.
     pub stream_generation: u64,
     last_stream_index: u64,
@@ -181,6 +184,21 @@ impl Queues {
         if let Some(id) = &call.request.client_order_id {
             self.active_ids.remove(&(id.clone(), call.serial));
             self.fenced_serials.remove(&call.serial);
+        }
+    }
+
+    /// Makes fences and refusals cover a request with `id` that is not a call yet. Returns its serial.
+    pub fn register_arrival(&mut self, id: Arc<str>, shard: Option<ShardId>) -> u64 {
+        self.last_serial += 1;
+        self.active_ids.insert((id, self.last_serial), shard);
+        self.last_serial
+    }
+
+    /// Passes any fence of the arrival `serial` on to the call `successor`.
+    pub fn unregister_arrival(&mut self, id: Arc<str>, serial: u64, successor: Option<u64>) {
+        self.active_ids.remove(&(id, serial));
+        if self.fenced_serials.remove(&serial) {
+            self.fenced_serials.extend(successor);
         }
     }
 

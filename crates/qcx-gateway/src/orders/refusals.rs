@@ -1,10 +1,11 @@
 //! Confirms refusals. Another gateway may execute a request that this one cannot or did not
 //! execute, so a request with a client order ID is refused only if a later read of the feed lacks it.
 //!
-//! If its cause need not apply to another gateway, the read begins at the call's deadline, by which
-//! every earlier attempt has expired. `unknown_order` is routine, so `fences` ends those sooner.
+//! If its cause need not apply to another gateway, the refusal also covers the attempts that any
+//! gateway has read. `fences` ends those. Where the venue records no fence, they must have expired.
 
 use super::dispatch::Dispatcher;
+use super::fences::FenceStatus;
 use super::label::is_part_id;
 use super::queue::{Call, Queues, RefusedCall};
 use super::report::Completion;
@@ -14,7 +15,7 @@ use super::synchronization::ReadTarget;
 use crate::clients::Protocol;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use std::task::{Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Far below a connection's limit on unanswered calls, so that its cancellations are still read.
 const MAX_WAITING_COUNT: usize = 1024;
@@ -22,7 +23,9 @@ const MAX_WAITING_COUNT: usize = 1024;
 const MAX_FIX_WAITING_COUNT: usize = 16_384;
 /// This many waiting refusals are confirmed only at the interval of `expire_requests`.
 const MIN_BACKLOG_COUNT: usize = 2048;
-/// Each gateway compares a request's `deadline` with its own clock.
+/// Without a fence, a refusal waits at least this long, which is the default request timeout.
+const MIN_EXPIRY_WAIT: Duration = Duration::from_secs(10);
+/// Covers an attempt that a gateway reads after the fence. Each gateway compares a request's `deadline` with its own clock.
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(1);
 
 impl Dispatcher<'_> {
@@ -53,7 +56,7 @@ impl Dispatcher<'_> {
             return self.finish_call(call, Err(describe_unknown_outcome(error.message)));
         }
         self.state.queues.unregister_call(&call);
-        self.confirm_refusal(RefusedCall { call, error, fences: None });
+        self.confirm_refusal(RefusedCall { call, error, fences: Vec::new() });
     }
 
     /// Leaves a backlog to `expire_requests`. Reads follow each other without a pause, so a pass over
@@ -96,31 +99,44 @@ impl Dispatcher<'_> {
         if id.is_some_and(|id| self.state.queues.has_active_id(id, u64::MAX, shard)) {
             return Poll::Pending;
         }
-        if let Some(id) = id.filter(|_| error.code == UnknownOrder) {
-            let mut is_fenced = true;
-            for (shard, fence) in fences.get_or_insert_with(|| self.create_fences(shard)) {
-                is_fenced &= self.advance_fence(call, id, *shard, fence)?;
-            }
-            if is_fenced {
-                return Poll::Ready(Err(error.clone()));
-            }
-        }
-        let min_time = match error.code {
-            NotExecuted | Overloaded | UnknownOrder => call.deadline,
-            ClientOrderIdConflict if !self.state.is_reservation_impossible(&call.request)? => {
-                call.deadline
-            }
-            DeadlineExceeded => call.expires_at + MAX_CLOCK_DIFFERENCE,
-            _ => call.received_at,
-        };
         // No request can have executed in a pair or a shard that does not exist.
-        if error.code != UnknownPair
-            && shard.is_none_or(|shard| self.environment.get_genesis().get_group(shard).is_some())
+        if error.code == UnknownPair
+            || shard.is_some_and(|shard| self.environment.get_genesis().get_group(shard).is_none())
         {
-            let target = shard.map_or(ReadTarget::AllFeeds, ReadTarget::Feed);
-            ready!(self.poll_read(target, min_time))
-                .map_err(|error| describe_unknown_outcome(error.message))?;
+            return Poll::Ready(Err(error.clone()));
+        }
+        let covers_other_attempts = match error.code {
+            NotExecuted | Overloaded | UnknownOrder | DeadlineExceeded => true,
+            ClientOrderIdConflict => !self.state.is_reservation_impossible(&call.request)?,
+            _ => false,
+        };
+        // An earlier fence would let the client exceed its rate limit at the venue.
+        let mut min_time = if error.code == Overloaded { call.deadline } else { call.received_at };
+        let target = shard.map_or(ReadTarget::AllFeeds, ReadTarget::Feed);
+        ready!(self.poll_refusal_read(target, min_time))?;
+        if covers_other_attempts {
+            min_time = match self.advance_fences(call, shard, fences)? {
+                FenceStatus::Pending => return Poll::Pending,
+                FenceStatus::Recorded if error.code != DeadlineExceeded => min_time,
+                FenceStatus::Recorded => call.expires_at + MAX_CLOCK_DIFFERENCE,
+                // Only a fence stops a retransmission that crosses the report.
+                FenceStatus::Refused if call.is_refusal_remembered() => {
+                    ready!(self.poll_refusal_read(target, call.deadline))?;
+                    return Poll::Ready(Err(describe_unknown_outcome(&error.message)));
+                }
+                FenceStatus::Refused => call.deadline.max(call.received_at + MIN_EXPIRY_WAIT),
+            };
+            ready!(self.poll_refusal_read(target, min_time))?;
         }
         Poll::Ready(Err(error.clone()))
+    }
+
+    /// Like `poll_read`. A refusal whose read fails has an unknown outcome.
+    pub fn poll_refusal_read(
+        &mut self,
+        target: ReadTarget,
+        min_time: Instant,
+    ) -> Poll<ApiResult<()>> {
+        self.poll_read(target, min_time).map_err(|error| describe_unknown_outcome(error.message))
     }
 }

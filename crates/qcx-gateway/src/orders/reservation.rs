@@ -44,6 +44,21 @@ impl State {
     }
 }
 
+/// Ends a registration whose request is dropped before it becomes a call.
+struct Arrival<'a> {
+    entry: &'a OrderEntry,
+    account: AccountId,
+    id: Arc<str>,
+    serial: u64,
+}
+
+impl Drop for Arrival<'_> {
+    fn drop(&mut self) {
+        let queues = &mut self.entry.lock_state(self.account).queues;
+        queues.unregister_arrival(self.id.clone(), self.serial, None);
+    }
+}
+
 fn describe_registry_denial(account: AccountId, error: ApiError) -> ApiError {
     if error.code != ErrorCode::Forbidden {
         return error;
@@ -66,6 +81,11 @@ impl OrderEntry {
         request.client_order_id.as_deref().map_or(Ok(()), check_client_order_id)?;
         let (account, received_at) = (principal.account, Instant::now());
         let deadline = received_at + self.timeout;
+        let arrival = request.client_order_id.clone().map(|id| {
+            let shard = request.command.get_shard();
+            let serial = self.lock_state(account).queues.register_arrival(id.clone(), shard);
+            Arrival { entry: self, account, id, serial }
+        });
         let prepare = async {
             check_permissions(principal, &request)?;
             let directory = self.sdk.get_directory();
@@ -83,7 +103,9 @@ impl OrderEntry {
             _ => Err(ErrorCode::NotExecuted.with_message("a shard did not answer in time")),
         };
         let (received_at, admission) = (Some(received_at), Some(admission));
-        let options = RequestOptions { received_at, admission, ..Default::default() };
+        let arrival_serial = arrival.as_ref().map(|arrival| arrival.serial);
+        let options =
+            RequestOptions { received_at, admission, arrival_serial, ..Default::default() };
         self.execute_request(principal, Protocol::Rest, request, options).await
     }
 

@@ -32,6 +32,8 @@ pub struct RequestOptions {
     pub late_reply: Option<Reply>,
     /// When the timeout started. The default is the time of the submission.
     pub received_at: Option<Instant>,
+    /// The result of `Queues::register_arrival`.
+    pub arrival_serial: Option<u64>,
     /// Replaces the check of the client's rate limit. A repetition gets its outcome regardless.
     pub admission: Option<ApiResult<()>>,
     /// Runs if the call is admitted and has no outcome yet.
@@ -155,6 +157,11 @@ impl Dispatcher<'_> {
             expires_at,
             deadline,
         };
+        if let Some((serial, id)) =
+            options.arrival_serial.zip(call.request.client_order_id.as_ref())
+        {
+            self.state.queues.unregister_arrival(id.clone(), serial, Some(call.serial));
+        }
         self.admit_call(call, options.admission);
     }
 
@@ -179,9 +186,6 @@ impl Dispatcher<'_> {
 
     fn check_admission(&self, call: &Call, admission: Option<ApiResult<()>>) -> ApiResult<()> {
         let (state, Request { client_order_id, command, .. }) = (&*self.state, &call.request);
-        if call.request.deadline.is_some() && call.expires_at <= self.environment.read_clock() {
-            return Err(call.describe_expiry());
-        }
         let max_count = if command.is_cancellation() {
             MAX_PENDING_COUNT_FOR_CANCELLATION
         } else {
@@ -196,10 +200,14 @@ impl Dispatcher<'_> {
             return Err(ErrorCode::Overloaded.with_message(message));
         }
         let is_repetition = |id| state.queues.has_active_id(id, call.serial, None);
-        if admission.is_none() && client_order_id.as_ref().is_some_and(is_repetition) {
-            return Ok(());
+        if admission.is_some() || !client_order_id.as_ref().is_some_and(is_repetition) {
+            admission.unwrap_or_else(|| call.principal.admit_command(command.is_cancellation()))?;
         }
-        admission.unwrap_or_else(|| call.principal.admit_command(command.is_cancellation()))
+        // This refusal sends a fence at once, so it counts against the rate limit.
+        if call.request.deadline.is_some() && call.expires_at <= self.environment.read_clock() {
+            return Err(call.describe_expiry());
+        }
+        Ok(())
     }
 
     pub fn expire_calls(&mut self) {

@@ -189,7 +189,7 @@ impl<'a> Tracker<'a> {
         let Some(label) = label else { return Ok(()) };
         if let Some(Purpose::Reservation { shard }) = label.purpose {
             let Some(shard) = shard else {
-                self.state.queues.apply_fence(&label.client_order_id, label.fingerprint);
+                self.state.apply_fence(&label);
                 return Ok(());
             };
             return self.record_first_use(&label, IdUsage::ReservedFor(shard));
