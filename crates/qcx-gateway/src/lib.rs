@@ -22,6 +22,7 @@ mod reload;
 mod services;
 mod shared_read;
 mod shutdown;
+mod stalled_requests;
 mod switch_renewals;
 mod tasks;
 mod values;

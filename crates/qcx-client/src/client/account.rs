@@ -433,6 +433,15 @@ impl Account {
         Ok(bot.flatten())
     }
 
+    /// Makes the account's subscriptions in `shard` search history for updates that they have missed.
+    pub fn synchronize_feed(&self, shard: ShardId) {
+        let feed = crate::FeedId::Account(shard, self.id);
+        self.client
+            .shared
+            .worker
+            .send_command(move |worker| worker.core_mut().synchronize_feed(feed));
+    }
+
     /// Fetches update `index` of the account's feed from history, or fails with `ReadTimeout`.
     pub async fn get_update(
         &self,

@@ -3,7 +3,7 @@
 //! A result proves itself, so one replica suffices. Absence and denial need several. A caller waits
 //! for an outcome, so its lookup is hedged: a second replica gets it long before the timeout.
 
-use super::calls::{CallTable, MAX_CALLS_IN_FLIGHT};
+use super::calls::{CallTable, Classified, MAX_CALLS_IN_FLIGHT};
 use super::context::Context;
 use super::feeds::Feeds;
 use super::messages::LeafSource;
@@ -90,6 +90,12 @@ struct PendingLookup {
     /// When two voters first reported the target as pruned.
     pruned_at: Option<Timestamp>,
     reports: MissReports,
+}
+
+impl Classified for PendingLookup {
+    type Class = ();
+
+    fn get_class(&self) {}
 }
 
 impl PendingLookup {
@@ -236,6 +242,18 @@ impl Lookups {
 
     pub fn on_tick(&mut self, now: Timestamp) {
         self.table.requeue_due_calls(now);
+    }
+
+    /// Ends the attempts that the node's previous connection has lost.
+    pub fn on_session_opened(&mut self, context: &Context, node: NodeIndex) {
+        let operator = context.sessions.get_operator(node);
+        for &group in context.sessions.list_hosted_groups(node) {
+            let attempts = self.table.iter_attempts(group);
+            let lost = attempts.filter(|(_, pending)| pending.awaited.contains(operator));
+            for call in Vec::from_iter(lost.map(|(call, _)| call)) {
+                self.table.end_attempt(call, None);
+            }
+        }
     }
 
     /// Replaces any lookup of `target`. The lookup continues until `cancel_lookup`.

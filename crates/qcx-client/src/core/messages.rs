@@ -287,6 +287,8 @@ impl ClientCore {
         context.sealing.on_session_opened(&mut context.sessions, node);
         self.delivery_modes.on_session_opened(context.now, node, challenge);
         self.delivery_modes.update_modes(context.now, &mut context.sessions);
+        self.reads.on_session_opened(context, node);
+        self.lookups.on_session_opened(context, node);
         self.feeds.on_session_opened(context, &mut self.lookups, node);
         self.submissions.on_session_opened(context, node);
         // Calls that found no session or no shard time are waiting for a tick.

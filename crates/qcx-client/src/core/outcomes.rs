@@ -366,6 +366,11 @@ impl ClientCore {
         sent: SentSubmission,
         cause: DetachCause,
     ) {
+        // Nobody awaits the answer, and the read would delay others until the request expires.
+        if sent.submission.was_expired_early {
+            let result = Err(SubmissionFailure::Unknown { last_refusal: sent.last_refusal });
+            return self.context.complete_submission(id.space.shard, sent.submission.id, result);
+        }
         let (now, mut min_time) = (self.context.now, sent.expires_at + Duration::from_nanos(1));
         let shard_time = self.context.sessions.estimate_time(now, id.space.shard);
         // The answer is no older than the caller's deadline, even if `send_deadline` is earlier.
@@ -382,10 +387,8 @@ impl ClientCore {
         let timeout_at = if timeout.is_zero() { now } else { now + remaining_lifetime + timeout };
         // After `DetachCause::Unauthorized`, the caller's deadline can be later.
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
-        let limit =
-            if sent.submission.was_expired_early { Timestamp::MAX } else { deadline + timeout };
         RarePath::ExpiryCheckExtended.record_if(timeout_at < deadline);
-        let timeout_at = timeout_at.clamp(deadline, limit);
+        let timeout_at = timeout_at.clamp(deadline, deadline + timeout);
         let detached =
             DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);
         self.start_status_read(id, detached, min_time);

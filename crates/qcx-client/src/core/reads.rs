@@ -3,13 +3,13 @@
 //! The height is part of the comparison. If equal results at different heights sufficed, a
 //! Byzantine replica could understate the height, and a later read could return older state.
 
-use super::calls::CallTable;
+use super::calls::{CallTable, Classified};
 use super::context::Context;
 use super::types::*;
 use foldhash::HashMap;
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::message::{CallId, ClientMessage, RefusalCause};
-use qcx_protocol::query::{Read, ReadAnswer};
+use qcx_protocol::query::{Query, Read, ReadAnswer};
 use qcx_protocol::*;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,6 +44,25 @@ struct PendingRead {
     responders: OperatorSet,
     answers: Vec<(OperatorId, Box<ReadAnswer>)>,
     last_refusal: Option<RefusalCause>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ReadClass {
+    Account(AccountId),
+    Passive,
+    Other,
+}
+
+impl Classified for PendingRead {
+    type Class = ReadClass;
+
+    fn get_class(&self) -> ReadClass {
+        match (&self.read.query, self.purpose) {
+            (&Query::Account { account, .. }, _) => ReadClass::Account(account),
+            (_, ReadPurpose::Passive(_)) => ReadClass::Passive,
+            _ => ReadClass::Other,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -142,6 +161,21 @@ impl Reads {
                 .record_if(wait_time > config.request_lifetime + MAX_LEAD_TIME);
             *now + wait_time.min(config.request_lifetime) + timeout
         });
+    }
+
+    /// Sends the reads in flight again, because the node's previous connection may have lost them.
+    pub fn on_session_opened(&self, context: &mut Context, node: NodeIndex) {
+        let sessions = &mut context.sessions;
+        let operator = sessions.get_operator(node);
+        for group in sessions.list_hosted_groups(node).to_vec() {
+            for (call, pending) in self.table.iter_attempts(group) {
+                if pending.attempt_count > 0 && !pending.responders.contains(operator) {
+                    let message = ClientMessage::Read { call, read: pending.read.clone() };
+                    let recipients = OperatorSet::from_iter([operator]);
+                    sessions.send_message(pending.read.shard, recipients, &message);
+                }
+            }
+        }
     }
 
     pub fn on_reply(

@@ -205,3 +205,34 @@ fn timeout_names_outdated_nodes_until_they_are_upgraded() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn backlog_of_one_account_delays_no_other_read() {
+    let mut venue = Venue::new();
+    venue.run_milliseconds(50);
+    (0..5000).for_each(|_| _ = start_summary_read(&mut venue, 10_000));
+    venue.run_milliseconds(5);
+    let key = derive_account_key(TRADER).public_key();
+    let other = Query::Account { account: AccountId(77), key, query: AccountQuery::Summary };
+    let reads =
+        [other, Query::Markets].map(|query| venue.core.start_read(SHARD, query, None).unwrap());
+    venue.run_milliseconds(15);
+    assert!(reads.iter().all(|&read| get_read_result(&venue, read).is_ok()));
+}
+
+#[test]
+fn new_sessions_get_the_reads_that_were_lost() {
+    let mut venue = Venue::new();
+    venue.run_milliseconds(50);
+    venue.update_replicas(|replica| replica.is_unreachable = true);
+    let read = start_summary_read(&mut venue, 60_000);
+    let mut attempt_count = 0;
+    // The timeout of the fourth attempt is long.
+    while attempt_count < 4 {
+        venue.run_milliseconds(5);
+        attempt_count = venue.core.statistics().read_attempt_count;
+    }
+    venue.update_replicas(|replica| replica.is_unreachable = false);
+    venue.run_milliseconds(50);
+    assert!(get_read_result(&venue, read).is_ok());
+}

@@ -324,8 +324,13 @@ fn expired_submissions_are_not_retried_and_unblock_their_successor() {
     venue.run_milliseconds(50);
     assert_eq!(venue.get_failure(queued), SubmissionFailure::NotSent);
     assert_eq!(venue.get_execution(successor).sequence(), venue.engine.sequence());
+    assert_eq!(venue.get_failure(sent), SubmissionFailure::Unknown { last_refusal: None });
+    let sequence = venue.engine.sequence();
     venue.run_milliseconds(4000);
-    assert!(matches!(venue.get_failure(sent), SubmissionFailure::Expired { .. }));
+    assert_eq!(
+        (venue.engine.sequence(), venue.core.statistics().read_attempt_count),
+        (sequence, 0)
+    );
 }
 
 #[test]

@@ -8,7 +8,6 @@ use super::refusals::create_repetition_request;
 use super::reports;
 use super::requests::{Echo, Instruction, RequestType};
 use super::session_store::Origin;
-use super::stalled_requests::StalledRequests;
 use super::tags::{ACCOUNT, EXECUTION_REPORT, ORDER_CANCEL_REJECT};
 use super::unanswered_orders::UnansweredOrders;
 use crate::clients::{Principal, Protocol};
@@ -18,6 +17,7 @@ use crate::orders::{
     RequestOptions, Source,
 };
 use crate::services::Services;
+use crate::stalled_requests::StalledRequests;
 use crate::values::{ReceiptId, iter_shards};
 use parking_lot::Mutex;
 use qcx_client::Client;
@@ -172,9 +172,8 @@ impl Application {
             is_retransmission: echo.is_retransmission,
             ..Request::new(Some(echo.client_order_id.clone()), command)
         };
-        let directory = self.sdk.get_directory();
-        let pair = request.get_pair().and_then(|name| directory.find_pair(name).ok());
-        let registration = pair.map(|pair| self.stalled_requests.register_request(pair.shard));
+        let registration =
+            self.stalled_requests.register_request(&self.sdk.get_directory(), &request);
         let (target_order_id, sender) =
             (echo.order_id, Mutex::new(Some(self.reply_sender.downgrade())));
         let queue_reply = Arc::new(move |mut result: ApiResult<Completion>, is_last: bool| {

@@ -23,7 +23,6 @@ mod requests;
 mod resend;
 mod session;
 mod session_store;
-mod stalled_requests;
 mod tags;
 mod unanswered_orders;
 mod validation;

@@ -12,6 +12,7 @@ use crate::market_data::BookChannel;
 use crate::orders::{OrderReference, Request};
 use crate::services::Services;
 use crate::shutdown::ShutdownSignal;
+use crate::stalled_requests::StalledRequests;
 use crate::switch_renewals::submit_websocket_request;
 use axum::extract::{self, Extension};
 use axum::http::{HeaderMap, header};
@@ -24,17 +25,21 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::{Semaphore, mpsc, watch};
+use std::time::{Duration, Instant};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message;
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// With this many unanswered requests, the gateway stops reading from the connection.
+/// With this many unanswered requests, not counting those of stalled shards, the gateway stops
+/// reading from the connection.
 const MAX_PENDING_REQUESTS: usize = 8192;
 /// Applies instead of `MAX_PENDING_REQUESTS` while a connection has no token.
 const MAX_ANONYMOUS_REQUESTS: usize = 16;
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Exceeds the number of requests that order entry keeps for an account.
+const MAX_EXTRA_PERMITS: usize = 1 << 18;
 const MAX_ID_BYTES: usize = 128;
 const STREAM_QUEUE_CAPACITY: usize = 64;
 
@@ -87,6 +92,12 @@ enum Step {
     Subscribe(Box<Subscriber>, SubscriptionKey, Subscription, ApiResult<AccountId>),
 }
 
+struct Stalls {
+    requests: StalledRequests,
+    /// Each request of a stalled shard allows the use of one of these.
+    extra_permits: Arc<Semaphore>,
+}
+
 struct Connection {
     services: Arc<Services>,
     principal: watch::Sender<Option<Arc<Principal>>>,
@@ -95,6 +106,8 @@ struct Connection {
     responses: ResponseQueue,
     stream_queue: mpsc::Sender<Delivery>,
     quota: ConnectionQuota,
+    /// Created with the first request.
+    stalls: Option<Box<Stalls>>,
     /// Dropping a `JoinSet` aborts the subscription's task.
     subscriptions: HashMap<SubscriptionKey, JoinSet<Option<()>>>,
 }
@@ -133,6 +146,7 @@ pub async fn accept_connection(
             responses,
             stream_queue,
             quota,
+            stalls: None,
             subscriptions,
             public_reader,
         };
@@ -187,8 +201,7 @@ impl Connection {
         let mut withheld_permits = permits.try_acquire_many(withheld_count).ok();
         while !self.quota.is_exceeded() {
             withheld_permits.take_if(|_| self.principal.borrow().is_some());
-            let permit = permits.clone().acquire_owned().await;
-            let permit = permit.expect("the semaphore is never closed");
+            let permit = self.acquire_permit(&permits).await;
             let quota = self.principal.borrow().as_ref().map(|client| client.quota.clone());
             let responder = Responder { id: None, queue: self.responses.clone(), permit, quota };
             match source.next().await {
@@ -206,6 +219,40 @@ impl Connection {
         CloseCause::TooManyConnections
     }
 
+    async fn acquire_permit(&mut self, permits: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+        let mut permit = std::pin::pin!(permits.clone().acquire_owned());
+        loop {
+            if permits.available_permits() == 0
+                && let Some(permit) = self.take_extra_permit()
+            {
+                return permit;
+            }
+            if let Ok(result) = timeout(STALL_CHECK_INTERVAL, &mut permit).await {
+                return result.expect("the semaphore is never closed");
+            }
+        }
+    }
+
+    fn take_extra_permit(&mut self) -> Option<OwnedSemaphorePermit> {
+        let Stalls { requests, extra_permits } = self.stalls.as_deref_mut()?;
+        let account = self.principal.borrow().as_ref()?.account;
+        let indexes = self.services.orders.list_feed_indexes(account);
+        let used_count = MAX_EXTRA_PERMITS - extra_permits.available_permits();
+        let is_allowed = used_count < requests.count_requests(indexes, Instant::now());
+        is_allowed.then(|| extra_permits.clone().try_acquire_owned().ok())?
+    }
+
+    /// The request counts towards its shard until the result is dropped.
+    fn register_request(&mut self, request: &Request) -> Option<Arc<()>> {
+        let sdk = &self.services.sdk;
+        let shard_count = sdk.genesis().shard_groups.len();
+        let stalls = self.stalls.get_or_insert_with(|| {
+            let extra_permits = Arc::new(Semaphore::new(MAX_EXTRA_PERMITS));
+            Box::new(Stalls { requests: StalledRequests::new(shard_count), extra_permits })
+        });
+        stalls.requests.register_request(&sdk.get_directory(), request)
+    }
+
     fn handle_message(&mut self, bytes: &[u8], mut responder: Responder) {
         let step = decode_json(bytes).and_then(|mut call: Call| {
             if call.id.as_ref().is_some_and(|id| id.get().len() > MAX_ID_BYTES) {
@@ -217,9 +264,12 @@ impl Connection {
         match step {
             Ok(Step::Acknowledge) => responder.send_result(Ok(())),
             Ok(Step::Submit(principal, request)) => {
-                let (orders, reply) =
-                    (&self.services.orders, |result| responder.send_result(result));
-                submit_websocket_request(orders, principal, *request, reply);
+                let registration = self.register_request(&request);
+                let reply = |result| {
+                    drop(registration);
+                    responder.send_result(result);
+                };
+                submit_websocket_request(&self.services.orders, principal, *request, reply);
             }
             Ok(Step::CancelAllPairs(principal, id)) => {
                 let result =

@@ -85,7 +85,9 @@ impl<'a> Dispatcher<'a> {
                 Poll::Ready(Err(error)) => self.refuse_call(call, error),
                 Poll::Ready(Ok(shard)) => {
                     self.state.queues.set_call_shard(&call, Some(shard));
-                    client.shards.entry(shard).or_default().waiting.push_back(call);
+                    let queue = client.shards.entry(shard).or_default();
+                    queue.may_have_targets |= call.request.command.get_target().is_some();
+                    queue.waiting.push_back(call);
                 }
             }
         }

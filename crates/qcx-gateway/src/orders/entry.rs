@@ -185,6 +185,11 @@ impl OrderEntry {
         self.accounts[&id].pruned_shards.subscribe()
     }
 
+    /// The index of the last update applied, by shard.
+    pub fn list_feed_indexes(&self, account: AccountId) -> Vec<u64> {
+        self.accounts[&account].shards.iter().map(|feed| feed.get_index()).collect()
+    }
+
     pub fn is_registered(&self, account: AccountId, shard: ShardId) -> bool {
         self.get_feed(account, shard).get_index() > 0
     }

@@ -278,7 +278,7 @@ pub struct ReportStream {
 impl ReportStream {
     /// The index of the last update applied, by shard.
     pub fn list_latest_indexes(&self) -> Vec<u64> {
-        self.entry.accounts[&self.account].shards.iter().map(|feed| feed.get_index()).collect()
+        self.entry.list_feed_indexes(self.account)
     }
 
     /// Whether `next_update` loads a stored update without waiting.

@@ -70,16 +70,19 @@ impl ShardQueue {
     /// If the first waiting call is being prepared, moves before it the first cancellation whose
     /// target no earlier waiting call can create or change.
     pub fn promote_cancellation(&mut self) {
-        if !self.waiting.front().is_some_and(Call::is_preparing) {
+        if !self.may_have_targets || !self.waiting.front().is_some_and(Call::is_preparing) {
             return;
         }
-        let mut earlier_ids = foldhash::HashSet::default();
+        let (mut earlier_ids, mut has_targets) = (foldhash::HashSet::default(), false);
         for (index, Call { request, .. }) in self.waiting.iter().enumerate() {
             let is_cancellation =
                 matches!(request.command, Command::Cancel(_) | Command::CancelMatching { .. });
             match request.command.get_target() {
                 Some(OrderReference::ClientOrderId(id))
-                    if is_cancellation && earlier_ids.contains(id) => {}
+                    if is_cancellation && earlier_ids.contains(id) =>
+                {
+                    has_targets = true
+                }
                 Some(_) if is_cancellation => {
                     self.waiting.make_contiguous()[..=index].rotate_right(1);
                     return;
@@ -90,5 +93,6 @@ impl ShardQueue {
             }
             earlier_ids.extend(&request.client_order_id);
         }
+        self.may_have_targets = has_targets;
     }
 }

@@ -100,6 +100,8 @@ pub struct ShardQueue {
     /// The events of `sent`. They move to `State` while the queue builds further ones.
     pub drafts: foldhash::HashMap<OrderId, Draft>,
     pub draft_ids: foldhash::HashMap<Arc<str>, OrderId>,
+    /// False if no call in `waiting` has a target.
+    pub may_have_targets: bool,
     /// Limits `sent` after an expiry, and grows with each executed event.
     pub window: Option<usize>,
     /// Whether the previous event has expired after a refusal that spares cancellations.
@@ -110,6 +112,7 @@ impl ShardQueue {
     /// Returns the sent calls, whose events never execute, to the front of `waiting`.
     pub fn restore_sent_calls(&mut self) {
         self.sent.drain(..).rev().for_each(|sent| self.waiting.push_front(sent.call));
+        self.may_have_targets = true;
         self.drafts.clear();
         self.draft_ids.clear();
     }

@@ -14,6 +14,10 @@ use qcx_protocol::event::Order;
 use qcx_protocol::query::AccountSummary;
 use qcx_protocol::{AccountId, ShardId};
 use std::ops::Bound;
+use std::time::Duration;
+
+/// An update that a read or a receipt has shown counts as missed after this time.
+pub(super) const MAX_UPDATE_DELAY: Duration = Duration::from_millis(300);
 
 impl OrderEntry {
     /// Reads the account's summary, and waits until the order states are at least as new.
@@ -55,7 +59,18 @@ impl OrderEntry {
             let feed = self.get_feed(account, shard);
             feed.set_start_index(summary.feed_index);
             self.activate_feed(account, shard);
-            feed.wait_until(|index| index >= summary.feed_index || feed.has_gap()).await;
+            let mut delay = MAX_UPDATE_DELAY;
+            loop {
+                let start_index = feed.get_index();
+                let update = feed.wait_until(|index| index >= summary.feed_index || feed.has_gap());
+                if tokio::time::timeout(delay, update).await.is_ok() {
+                    break;
+                } else if feed.get_index() == start_index {
+                    self.get_account(account).synchronize_feed(shard);
+                    // Each call restarts the search, which must be able to end on a slow link.
+                    delay *= 4;
+                }
+            }
             Ok((time, Some(summary)))
         };
         tokio::time::timeout(self.timeout, synchronize).await.unwrap_or_else(|_| {

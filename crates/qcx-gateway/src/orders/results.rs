@@ -4,6 +4,7 @@
 use super::batches::{MAX_BATCH_EVENT_COUNT, is_cancellation, is_order};
 use super::dispatch::Dispatcher;
 use super::queue::ShardQueue;
+use super::reads::MAX_UPDATE_DELAY;
 use super::state::describe_unknown_outcome;
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ErrorCode};
@@ -31,6 +32,7 @@ impl Dispatcher<'_> {
     /// all of them return to the front of the queue.
     pub fn poll_sent_calls(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Poll<()> {
         let (account, environment) = (self.state.account, self.environment);
+        let has_successors = queue.sent.len() > 1;
         let Some(first) = queue.sent.front_mut() else { return Poll::Ready(()) };
         let result = match &mut first.result {
             Some(result) => result,
@@ -49,6 +51,10 @@ impl Dispatcher<'_> {
         let mut has_expired = false;
         match result {
             Ok(index) if environment.get_feed(shard).get_index() < *index => {
+                // The read fetches an update that no connection has delivered.
+                if environment.read_clock() - *ended_at >= MAX_UPDATE_DELAY {
+                    let _ = self.poll_read(ReadTarget::Feed(shard), *ended_at);
+                }
                 return Poll::Pending;
             }
             // Another program has used the number.
@@ -69,7 +75,6 @@ impl Dispatcher<'_> {
                 }
             }
         }
-        let has_successors = queue.sent.len() > 1;
         if needs_funding {
             self.restart_preparations(queue);
         }
@@ -77,11 +82,11 @@ impl Dispatcher<'_> {
         self.state.queues.stream_generation += 1;
         if has_expired {
             queue.window = Some(MAX_BATCH_EVENT_COUNT);
-            // The successors wait for an index that their stream never reaches, and the SDK would
-            // hold back later orders while it retries them.
-            if has_successors {
-                environment.abandon_dropped_events();
-            }
+        }
+        // A successor can wait for an index that its stream never reaches, and the SDK would hold
+        // back later orders while it retries it.
+        if has_successors {
+            environment.abandon_dropped_events();
         }
         self.unblock_cancellations(queue, refusal);
         Poll::Ready(())

@@ -55,8 +55,8 @@ pub(super) struct Submission {
     pub is_streamed: bool,
     /// Set by `Pipeline::push` for a chained event.
     pub queued_at: Timestamp,
-    /// Set by `expire_submissions` and `stop_submissions`. No further request carries it, and an
-    /// earlier one can outlive its deadline.
+    /// Set by `expire_submissions` and `stop_submissions`. No further request carries it, and it
+    /// gets no expiry check.
     pub was_expired_early: bool,
     pub approved: Option<Arc<ApprovedEvents>>,
 }

@@ -1,7 +1,8 @@
-//! Counts the requests of a FIX client that wait for a stalled shard. They must not stop the
+//! Counts the requests of a connection that wait for a stalled shard. They must not stop the
 //! reading of the connection, whose later requests can be cancellations in other shards.
 
-use qcx_protocol::ShardId;
+use crate::orders::{OrderReference, Request};
+use qcx_client::MarketDirectory;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,8 +25,17 @@ impl StalledRequests {
     }
 
     /// The request counts until the result is dropped.
-    pub fn register_request(&self, shard: ShardId) -> Arc<()> {
-        self.0[usize::from(shard.0)].counter.clone()
+    pub fn register_request(
+        &self,
+        directory: &MarketDirectory,
+        request: &Request,
+    ) -> Option<Arc<()>> {
+        let shard = match (request.get_pair(), request.command.get_target()) {
+            (Some(name), _) => directory.find_pair(name).ok()?.shard,
+            (_, Some(OrderReference::OrderId(id))) => id.shard,
+            _ => request.command.get_shard()?,
+        };
+        Some(self.0.get(usize::from(shard.0))?.counter.clone())
     }
 
     /// `feed_indexes` has the index of the last update applied, by shard.
