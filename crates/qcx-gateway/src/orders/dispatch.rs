@@ -4,12 +4,14 @@
 use super::admission::check_shard;
 use super::command::OrderReference;
 use super::environment::Environment;
+use super::old_outcomes::find_old_outcome;
 use super::queue::{Call, ClientQueue, Reply};
 use super::report::Completion;
 use super::state::{State, describe_unknown_order, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
 use crate::clients::Protocol;
 use crate::error::{ApiResult, ErrorCode};
+use futures_util::FutureExt;
 use qcx_client::MarketDirectory;
 use qcx_protocol::ShardId;
 use std::sync::Arc;
@@ -61,6 +63,21 @@ impl<'a> Dispatcher<'a> {
             && let Err(error) = call.principal.check_not_revoked()
         {
             result = Err(describe_unknown_outcome(error.message));
+        }
+        // A FIX answer is the order's current state, which the outcome does not give.
+        if let Err(expiry) = &result
+            && call.source.protocol != Protocol::Fix
+            && let Some(receipt_id) = find_old_outcome(&call.request, expiry)
+        {
+            let outcome = self.environment.fetch_old_outcome(
+                call.request.clone(),
+                receipt_id,
+                expiry.clone(),
+            );
+            if let Some(reply) = self.state.queues.take_reply(call) {
+                self.environment.start_task(outcome.map(reply).boxed());
+            }
+            return;
         }
         self.answers.extend(self.state.queues.take_reply(call).zip(Some(result)));
     }

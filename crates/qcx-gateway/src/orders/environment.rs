@@ -1,13 +1,15 @@
 //! All that `Dispatcher` needs from outside. The dispatcher has no socket, task or clock of its
 //! own, so a test can run it deterministically.
 
+use super::command::Request;
 use super::dispatch::Dispatcher;
 use super::entry::{OrderEntry, ShardFeed};
 use super::gaps::UntrackedAction;
 use super::report::Completion;
 use super::results::get_feed_index;
 use super::synchronization::ReadTarget;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
+use crate::values::ReceiptId;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use qcx_client::ClientError;
@@ -44,6 +46,13 @@ pub trait Environment {
         shard: ShardId,
         action: UntrackedAction,
         deadline: Instant,
+    ) -> BoxFuture<'static, ApiResult<Completion>>;
+    /// See `OrderEntry::fetch_old_outcome`.
+    fn fetch_old_outcome(
+        &self,
+        request: Request,
+        receipt_id: ReceiptId,
+        expiry: ApiError,
     ) -> BoxFuture<'static, ApiResult<Completion>>;
     /// Stops the retries of each event whose `PendingResult` was dropped.
     fn abandon_dropped_events(&self);
@@ -112,6 +121,15 @@ impl Environment for LiveEnvironment<'_> {
             shard,
             action,
         )
+    }
+
+    fn fetch_old_outcome(
+        &self,
+        request: Request,
+        receipt_id: ReceiptId,
+        expiry: ApiError,
+    ) -> BoxFuture<'static, ApiResult<Completion>> {
+        self.entry.clone().fetch_old_outcome(self.account, request, receipt_id, expiry).boxed()
     }
 
     fn abandon_dropped_events(&self) {

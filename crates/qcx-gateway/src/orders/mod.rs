@@ -34,6 +34,7 @@ mod label;
 mod large_updates;
 mod legacy;
 mod mass_cancel;
+mod old_outcomes;
 mod preparation;
 mod pruning;
 mod queue;

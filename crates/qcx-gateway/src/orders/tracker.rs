@@ -71,6 +71,18 @@ impl<'a> Tracker<'a> {
         fills.filter_map(move |fill| Some(Fill::new(fill, times, pair?, liquidity)))
     }
 
+    /// Returns the fills of `record` if it has changed an existing order, without that order's state.
+    pub fn list_fills_of_change(&self, record: &Record) -> Option<Vec<Fill>> {
+        let Record::Executed { event, outcome, .. } = record else { return None };
+        event.action.get_operands()?.target.filter(|_| !matches!(outcome, Outcome::Rejected(_)))?;
+        let pair = find_terms(&event.action).map(|order| order.pair);
+        Some(
+            pair.into_iter()
+                .flat_map(|pair| self.iter_fills(record, pair, Liquidity::Taker))
+                .collect(),
+        )
+    }
+
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
         self.update.recovery_epoch = self.update.receipt_id.recovery_epoch.try_into().ok();
         self.update.reports.reserve(records.len());

@@ -1,5 +1,6 @@
 //! A gateway's real state machine, with a model of its SDK and of its reads.
 
+use super::super::command::Request;
 use super::super::database::Database;
 use super::super::dispatch::Dispatcher;
 use super::super::entry::ShardFeed;
@@ -9,7 +10,7 @@ use super::super::report::Completion;
 use super::super::state::State;
 use super::super::synchronization::ReadTarget;
 use super::venue::{ACCOUNT, SHARDS, Venue};
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::values::{ReceiptId, Time};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -109,6 +110,15 @@ impl Environment for SimulatedEnvironment {
         _: Instant,
     ) -> BoxFuture<'static, ApiResult<Completion>> {
         unreachable!("the simulated venue prunes no feed")
+    }
+
+    fn fetch_old_outcome(
+        &self,
+        _: Request,
+        _: ReceiptId,
+        _: ApiError,
+    ) -> BoxFuture<'static, ApiResult<Completion>> {
+        unreachable!("the simulated cache is never pruned")
     }
 
     /// Abandoned events must be harmless, so the model retries them until their deadline.
