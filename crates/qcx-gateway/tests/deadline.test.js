@@ -53,3 +53,20 @@ test("deadline_exceeded covers another gateway's attempt, and no other call", as
   ]);
   assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 2);
 });
+
+test("no request executes without a field that is in its wrong part", async (context) => {
+  const venue = await Venue.start(context);
+  await venue.placeOrder("ask", "sell", "100", "1");
+  const [stream, deadline] = [await venue.openStream(SELLER), await createDeadline(venue, -1)];
+  for (const request of [
+    ["POST", `orders?deadline=${deadline}`, createOrder("late", "sell", "100", "1")],
+    ["DELETE", "orders/client:ask", { deadline }],
+  ])
+    assertIncludes(await venue.sendRequest(SELLER, ...request), { httpStatus: 400 });
+  const fields = [{ pair: "ETH-USD" }, { order: "client:other" }];
+  for (const [id, field] of fields.entries())
+    stream.socket.send(JSON.stringify({ id, method: "cancel_all_orders", ...field }));
+  const refusal = { error: { code: "invalid_request" } };
+  assertIncludes(await waitForAnswers(stream, [0, 1]), [refusal, refusal]);
+  assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 1);
+});

@@ -126,9 +126,8 @@ test("pruning keeps the reports of a client that is logged out", async (context)
   await first.assertExchange(order, "150=0");
   first.child.stdin.end();
   await first.exit;
-  for (const id of ["first", "second"]) {
-    await waitUntil(async () => (await venue.placeOrder(id, "buy", "100", "1")).httpStatus === 410);
-  }
+  for (const id of ["first", "second"]) await venue.placeOrder(id, "buy", "100", "1");
+  await venue.waitUntilPruned();
   await venue.gateway.sendSignal("SIGKILL");
   await venue.startGateway();
   const second = new Initiator(context, venue, SELLER, first);

@@ -51,11 +51,23 @@ test("a gateway that returns after a failover cancels only earlier orders", asyn
 test("a cancellation that waits for a halt survives a tick change and a restart", async (context) => {
   const venue = await Venue.start(context);
   venue.runCommand("admin set-tick-size BTC-USD 0.5");
+  // This read gives the gateway the new listing.
+  await venue.sendRequest(SELLER, "GET", "markets?pair=BTC-USD");
   await placeCoveredAsk(venue);
   venue.runCommand("admin halt");
   await venue.gateway.sendSignal("SIGTERM");
   await venue.startGateway();
   assert.equal(countOrders(venue), 1);
   venue.runCommand("admin resume");
+  await waitUntil(() => countOrders(venue) === 0);
+});
+
+test("a Logon that resets a session can ask for cancel on disconnect", async (context) => {
+  const venue = await Venue.start(context);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  venue.runCommand(`order sell 1 BTC-USD -p 100 -a ${SELLER}`);
+  await client.assertLogon("34=1|141=Y|8013=Y", "35=A");
+  client.socket.destroy();
   await waitUntil(() => countOrders(venue) === 0);
 });

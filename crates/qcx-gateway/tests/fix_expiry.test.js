@@ -54,6 +54,8 @@ test("an Expired order executes only if it is sent again, and then once", async 
   await client.assertExchange("D", ASK, "150=A");
   venue.proxy.setState("open");
   await client.assertAnswers("150=C");
+  // The client may have sent this before it received the report.
+  await client.assertExchange("D", `97=Y|${ASK}`, "35=j|380=0");
   await client.assertExchange("H", `11=a|${TARGET}`, "150=I|39=8|103=5");
   await client.assertExchange("D", ASK, "150=0");
   await client.assertExchange("D", ASK, "150=I|39=0");
@@ -81,11 +83,13 @@ test("a return to an earlier gateway with a reset does not execute an Expired or
   await client.assertExchange("H", `11=a|${TARGET}`, "150=I|39=8|103=5");
 });
 
-test("without a reset, an earlier gateway requests an Expired order and executes it once", async (context) => {
+test("without a reset, an earlier gateway requests an Expired order and does not execute it", async (context) => {
   const client = new FixClient(await expireOrderElsewhere(context));
   // This Logon equals that of a client whose message 2 was lost on its way to this gateway.
   await client.assertLogon("34=3", "35=A", "35=2|7=2");
-  await client.assertExchange("D", `34=2|43=Y|122=20200101-00:00:00|${ASK}`, "150=0");
+  await client.assertExchange("D", `34=2|43=Y|122=20200101-00:00:00|${ASK}`, "35=j|380=0");
+  await client.assertExchange("D", `97=Y|${ASK}`, "35=j|380=0");
+  await client.assertExchange("D", ASK, "150=0");
   await client.assertExchange("D", `97=Y|${ASK}`, "150=I|39=0");
 });
 

@@ -143,8 +143,8 @@ async function startPrunedTransfer(context) {
   const transfer = await startIncompleteTransfer(context, (config) =>
     config.replace(/history_retention_s.*/, "history_retention_s = 1"),
   );
-  // A different request with the ID is a conflict until the transfer is pruned.
-  await waitUntil(async () => (await transfer.transferEscrow({ amount: "1" })).httpStatus === 410);
+  await transfer.venue.waitUntilPruned();
+  assertIncludes(await transfer.transferEscrow({ amount: "1" }), { httpStatus: 409 });
   return transfer;
 }
 
@@ -185,6 +185,6 @@ test("a pruned transfer is unknown until it is credited", async (context) => {
     error: { code: "unknown", receipt_id, duplicate: true },
   });
   endOverflow();
-  assertIncludes(await transferEscrow(), { error: { code: "expired", receipt_id } });
+  assertIncludes(await transferEscrow(), { httpStatus: 200, receipt_id, duplicate: true });
   assert.deepEqual(await listAvailableAmounts(venue), ["999990", "340282366920938462473"]);
 });

@@ -3,6 +3,7 @@
 import Ajv from "ajv/dist/2020.js";
 import assert from "node:assert/strict";
 import { execFileSync, spawn, spawnSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import dgram from "node:dgram";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -236,6 +237,15 @@ export class Venue {
       "orders",
       createOrder(clientOrderId, side, ...terms),
     );
+  }
+
+  /** Returns once a whole pass of the pruner has found all earlier records past their retention. */
+  async waitUntilPruned() {
+    for (const id of [randomUUID(), randomUUID()]) {
+      await this.placeOrder(id, "sell", "1000000", "1", { time_in_force: "ioc" });
+      const readOrder = () => this.sendRequest(SELLER, "GET", `orders/client:${id}`);
+      await waitUntil(async () => (await readOrder()).httpStatus === 410);
+    }
   }
 
   /** Checks the receipt with `qcx verify`, and returns it. */

@@ -35,7 +35,7 @@ test("a successful mass cancel stays successful after listings, halts and prunin
   for (const pair of ["BTC-USD", "ETH-USD", "BTC-ETH"])
     venue.runCommand(`order sell 1 ${pair} --price 100 -a ${SELLER}`);
   venue.runCommand("admin set-rules BTC-USD --status halted");
-  await waitUntil(async () => (await placeAsk(venue, "ask", 0)).httpStatus === 410);
+  await venue.waitUntilPruned();
   for (const session of [client, await logOn(await venue.addGateway(context))])
     await cancelAllPairs(session, "all", "35=r|531=7|533=1");
   assert.equal(await countOrders(venue), 3);

@@ -162,7 +162,7 @@ test("a client without the permission is denied no executed debit, and sends no 
   }
 });
 
-test("a refusal binds no ID, and only unknown_order writes a fence", async (context) => {
+test("a refusal binds no ID, and writes a fence only if it covers other attempts", async (context) => {
   const venue = await startVenue(context);
   const settings = { request_timeout_ms: 8000, max_requests_per_second: 1 };
   const readOnly = await venue.addGateway(context, applySettings({ read_only: true }));
@@ -179,7 +179,9 @@ test("a refusal binds no ID, and only unknown_order writes a fence", async (cont
     await waitForAnswers(stream, ids),
     ["invalid_request", "overloaded"].map((code) => ({ error: { code } })),
   );
-  assert.deepEqual(await listRecords(venue), records);
+  const laterRecords = await listRecords(venue);
+  assertIncludes(laterRecords.pop(), { tagged: { event_tag: { id: "overloaded" } } });
+  assert.deepEqual(laterRecords, records);
   const answer = await stream.callMethod("cancel_order", { client_order_id: "absent" }, "client:a");
   assertIncludes(answer, { error: { code: "unknown_order", receipt_id: undefined } });
   for (const id of ["forbidden", "invalid", "overloaded", "absent"])

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
-import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 
 function startVenue(context) {
   return Venue.start(context, (config) =>
@@ -9,18 +9,20 @@ function startVenue(context) {
   );
 }
 
-test("a pruned request is refused, and its open order and receipt remain", async (context) => {
+test("a pruned request keeps its outcome, its open order and its receipt", async (context) => {
   const venue = await startVenue(context);
   await venue.placeOrder("ask", "sell", "100", "3");
-  const { order, receipt_id } = await venue.placeOrder("bid", "buy", "100", "1");
+  const original = await venue.placeOrder("bid", "buy", "100", "1");
+  const { order, receipt_id } = original;
+  await venue.waitUntilPruned();
   const repeatBid = () => venue.placeOrder("bid", "buy", "100", "1");
   for (const isRestarted of [false, true]) {
     if (isRestarted) {
       await venue.gateway.sendSignal("SIGKILL");
       await venue.startGateway();
     }
-    const error = await waitUntil(async () => (await repeatBid()).error);
-    assertIncludes(error, { code: "expired", receipt_id });
+    assert.deepEqual(await repeatBid(), { ...original, duplicate: true });
+    assertIncludes(await venue.placeOrder("bid", "buy", "100", "2"), { httpStatus: 409 });
   }
   await waitUntil(
     async () => (await venue.sendRequest(BUYER, "GET", `orders/${order.order_id}`)).error,
@@ -46,6 +48,29 @@ test("a pruned request is refused, and its open order and receipt remain", async
   });
 });
 
+test("each kind of request gets its outcome after the retention period", async (context) => {
+  const venue = await startVenue(context);
+  await venue.placeOrder("bid", "buy", "99", "1");
+  const requests = [
+    ["POST", "orders", createOrder("ask", "sell", "100", "3")],
+    ["POST", "orders", createOrder("rejected", "sell", "100", "1000")],
+    ["POST", "orders/client:ask/replace", { client_order_id: "new", price: "99", quantity: "3" }],
+    ["DELETE", "orders/client:new?client_order_id=cancel"],
+    ["DELETE", "orders/client:absent?client_order_id=absent-cancel&pair=BTC-USD"],
+    ["DELETE", "orders?client_order_id=all&pair=BTC-USD"],
+  ];
+  const originals = [];
+  for (const request of requests) originals.push(await venue.sendRequest(SELLER, ...request));
+  await venue.waitUntilPruned();
+  for (const [index, request] of requests.entries()) {
+    const original = originals[index];
+    const expected = original.error
+      ? { ...original, error: { ...original.error, duplicate: true } }
+      : { ...original, duplicate: true, ...(request[1].includes("client:") && { order: null }) };
+    assert.deepEqual(await venue.sendRequest(SELLER, ...request), expected);
+  }
+});
+
 test("a repeated FIX replace whose outcome is pruned does not deny its order", async (context) => {
   const venue = await startVenue(context);
   const client = new FixClient(venue);
@@ -54,7 +79,7 @@ test("a repeated FIX replace whose outcome is pruned does not deny its order", a
   await client.assertExchange("D", `11=old|${terms}`, "150=0");
   await client.assertExchange("G", `11=new|41=old|${terms}`, "150=5");
   await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:old")).error);
-  await waitUntil(async () => (await venue.placeOrder("new", "sell", "1", "1")).httpStatus === 410);
+  await venue.waitUntilPruned();
   await client.assertExchange("G", `11=new|41=old|${terms}`, "35=j|380=0");
 });
 
@@ -69,8 +94,7 @@ test("a repeated FIX order or cancel whose order is pruned is not rejected", asy
   await client.assertAnswers("150=F");
   await client.assertExchange(...cancellation, "150=4");
   await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:ask")).error);
-  for (const id of ["ask", "cancel"])
-    await waitUntil(async () => (await venue.placeOrder(id, "sell", "1", "1")).httpStatus === 410);
+  await venue.waitUntilPruned();
   for (const request of [order, cancellation])
     await client.assertExchange(...request, "35=j|380=0");
 });

@@ -165,7 +165,10 @@ test("a repeated mass cancel executes in a later shard only if its end cannot be
   await stallShard(venue, 0, async () => {
     await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=0");
     assert.equal(await getStatus(venue, "later", 1), "open");
-    (await logOn(await venue.addGateway(context))).sendMessage("q", "11=all|530=7");
+    const other = await logOn(await venue.addGateway(context));
+    await other.assertExchange("q", "97=Y|11=all|530=7", "35=j|380=4");
+    assert.equal(await getStatus(venue, "later", 1), "open");
+    other.sendMessage("q", "11=all|530=7");
     await waitUntil(async () => (await getStatus(venue, "later", 1)) === "cancelled");
   });
 });
@@ -190,4 +193,17 @@ test("a mass cancel is answered within its timeout if two shards stall in turn",
     assert(elapsedMs < timeoutMs + 7000, `the first answer took ${elapsedMs} ms`);
   });
   await client.assertAnswers("35=r|531=7|533=2");
+});
+
+test("a WebSocket's calls for a stalled shard delay no cancellation in another", async (context) => {
+  const venue = await startVenue(context);
+  await waitUntil(async () => (await placeAsk(venue, "ask", 1)).order);
+  const stream = await venue.openStream(SELLER);
+  await stallShard(venue, 0, async () => {
+    // This exceeds the 8,192 unanswered calls at which a connection is not read.
+    for (let index = 0; index < 8300; index++)
+      stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "0.001"));
+    await stream.callMethod("cancel_order", { pair: "SOL-USD" }, "client:ask");
+    assertIncludes(stream.messages, [{ result: { order: { status: "cancelled" } } }]);
+  });
 });

@@ -80,11 +80,12 @@ test("a mass cancel gets a final answer if a stall begins after its last part", 
   assertIncludes(await venue.sendRequest(SELLER, "GET", "orders/client:later"), { status: "open" });
 });
 
-test("a mass cancel names every halted pair", async (context) => {
+test("a mass cancel names every halted pair that has orders", async (context) => {
   const venue = await Venue.start(context);
   venue.runCommand(`deposit 1 SOL -a ${SELLER}`);
   await venue.placeOrder("ask", "sell", "100", "1");
-  for (const pair of ["BTC-USD", "SOL-USD"])
+  venue.runCommand(`order sell 1 SOL-USD -p 100 -a ${SELLER}`);
+  for (const pair of ["BTC-USD", "ETH-USD", "SOL-USD"])
     venue.runCommand(`admin set-rules ${pair} --status halted`);
   const client = new FixClient(venue);
   await client.assertLogon("141=Y", "35=A");

@@ -8,7 +8,6 @@ use super::message::Message;
 use super::message_store::MessageStore;
 use super::requests::decode_request;
 use super::session::{ClockReading, Phase, Session};
-use super::tags::CANCEL_ON_DISCONNECT;
 use crate::clients::Principal;
 use crate::error::{GatewayError, StoreError};
 use crate::listener::Socket;
@@ -130,18 +129,16 @@ async fn serve_connection(
     let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
     application.start_connection();
     let session = Session::new(id, store, read_clock());
-    let cancels_on_disconnect = logon.has_flag(CANCEL_ON_DISCONNECT);
     let mut driver = Driver { session, application, decoder, output };
     tracing::info!(client = id.client, "a FIX client connected");
     driver.process_message(logon)?;
-    let is_logged_on = matches!(driver.session.get_phase(), Phase::LoggedOn);
-    if is_logged_on {
+    if matches!(driver.session.get_phase(), Phase::LoggedOn) {
         canceller.stop_cancellation().await;
     }
     let cause = driver.run_session(&mut reader, &mut shutdown).await?;
     let Driver { mut session, output, .. } = driver;
     let last_output = (session.take_output(), session.store.flush_changes());
-    if is_logged_on && cancels_on_disconnect {
+    if session.cancels_on_disconnect {
         canceller.start_cancellation();
     }
     tracing::info!(client = id.client, cause, "a FIX client disconnected");

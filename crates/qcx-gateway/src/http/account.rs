@@ -9,7 +9,6 @@ use crate::orders::{Completion, OrderReference, OrderState, Request, check_order
 use crate::services::Services;
 use crate::values::{OrderId, ReceiptId, Time, iter_shards};
 use axum::body::Bytes;
-use axum::extract::rejection::BytesRejection;
 use axum::response::{IntoResponse, Response};
 use futures_util::future::try_join_all;
 use qcx_protocol::controls::AccountControls;
@@ -67,6 +66,7 @@ pub async fn cancel_order(
     Authenticated(principal): Authenticated,
     Path(order): Path<String>,
     Query(query): Query<CancelOrder>,
+    _: NoBody,
 ) -> CompletionResponse {
     execute_request(&services, &principal, query.into_request(OrderReference::parse(&order)?)).await
 }
@@ -75,14 +75,8 @@ pub async fn cancel_all_orders(
     services: SharedServices,
     Authenticated(principal): Authenticated,
     Query(query): Query<CancelAllOrders>,
-    body: Result<Bytes, BytesRejection>,
+    _: NoBody,
 ) -> ApiResult<Response> {
-    // A `pair` in an ignored body would widen the cancellation to all pairs.
-    if !body.is_ok_and(|body| matches!(body.trim_ascii(), b"" | b"{}")) {
-        return Err(to_invalid_request(
-            "DELETE /orders takes no body; pass pair and client_order_id in the query",
-        ));
-    }
     Ok(match query.into_cancellation()? {
         MassCancellation::OnePair(request) => {
             execute_request(&services, &principal, *request).await?.into_response()

@@ -38,10 +38,29 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: extract::Request, state: &S) -> ApiResult<Self> {
+        if let Some(query) = request.uri().query().filter(|query| !query.is_empty()) {
+            return Err(to_invalid_request(format!(
+                "pass {query:?} in the body, not in the query"
+            )));
+        }
         let bytes = Bytes::from_request(request, state).await.map_err(|error| {
             to_invalid_request(format!("{error}; the limit is {MAX_REQUEST_BYTES} bytes"))
         })?;
         decode_json(&bytes).map(Self)
+    }
+}
+
+/// Refuses a body, whose `pair` or `deadline` the request would otherwise execute without.
+pub struct NoBody;
+
+impl<S: Send + Sync> FromRequest<S> for NoBody {
+    type Rejection = ApiError;
+
+    async fn from_request(request: extract::Request, state: &S) -> ApiResult<Self> {
+        match Bytes::from_request(request, state).await {
+            Ok(body) if matches!(body.trim_ascii(), b"" | b"{}") => Ok(Self),
+            _ => Err(to_invalid_request("DELETE takes no body; pass its fields in the query")),
+        }
     }
 }
 

@@ -112,7 +112,10 @@ impl Subscriber {
             }
         }
         let positions: BTreeMap<_, _> = stream.last_indexes.iter().enumerate().collect();
-        responder.into_inner().send_result(Ok(json!({"after": positions})));
+        let describe = |ids| json!({"after": positions, "receipt_ids": ids});
+        let result = stream.list_positions().map(describe).map_err(ApiError::from);
+        responder.into_inner().send_result(result.clone());
+        result.ok()?;
         let quota = &self.reader.quota;
         loop {
             let slot = self.queue.reserve().await.ok()?;

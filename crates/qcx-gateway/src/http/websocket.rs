@@ -57,7 +57,14 @@ enum Operation {
     SetDeadManSwitch,
 }
 
+/// Decodes the ID of a call that is invalid otherwise.
 #[derive(Deserialize)]
+struct CallId {
+    id: Option<Box<RawValue>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Call {
     id: Option<Box<RawValue>>,
     method: Option<Box<RawValue>>,
@@ -254,13 +261,17 @@ impl Connection {
     }
 
     fn handle_message(&mut self, bytes: &[u8], mut responder: Responder) {
-        let step = decode_json(bytes).and_then(|mut call: Call| {
-            if call.id.as_ref().is_some_and(|id| id.get().len() > MAX_ID_BYTES) {
-                return Err(to_invalid_request(format!("id exceeds {MAX_ID_BYTES} bytes")));
-            }
-            responder.id = call.id.take();
-            self.interpret_call(&call)
-        });
+        let mut call = decode_json::<Call>(bytes);
+        let id = match &mut call {
+            Ok(call) => call.id.take(),
+            Err(_) => decode_json::<CallId>(bytes).ok().and_then(|call| call.id),
+        };
+        if id.as_ref().is_some_and(|id| id.get().len() > MAX_ID_BYTES) {
+            let message = format!("id exceeds {MAX_ID_BYTES} bytes");
+            return responder.send_error(to_invalid_request(message));
+        }
+        responder.id = id;
+        let step = call.and_then(|call| self.interpret_call(&call));
         match step {
             Ok(Step::Acknowledge) => responder.send_result(Ok(())),
             Ok(Step::Submit(principal, request)) => {
@@ -385,6 +396,9 @@ impl Connection {
                 }
                 self.subscriptions.remove(&self.decode_subscription(call)?.0);
                 return Ok(Step::Acknowledge);
+            }
+            Operation::PlaceOrder | Operation::CancelAllOrders if call.order.is_some() => {
+                return Err(to_invalid_request("this method has no target, so omit `order`"));
             }
             Operation::PlaceOrder => PlaceOrder::into_request(call.decode_params()?)?,
             Operation::ReplaceOrder => {

@@ -129,7 +129,7 @@ impl Book {
         for change in &update.changes {
             if change.pair != self.pair.pair
                 && let Some(pair) = directory.get_pair(update.shard, change.pair)
-                && pair.name == self.pair.name
+                && pair.name.eq_ignore_ascii_case(&self.pair.name)
             {
                 let pages = [BookOrders { feed_index: sequence - 1, orders: Vec::new() }];
                 let orders = LocalBook::from_pages(pair.pair, &pages, &pages);

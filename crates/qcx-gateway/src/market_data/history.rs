@@ -236,8 +236,9 @@ impl ShardHistory {
     fn read_pair<T>(&self, name: &str, read: impl FnOnce(PairView) -> T) -> T {
         let directory = self.reader.sdk.get_directory();
         let assets = directory.find_listing(self.shard, name).map(|pair| (pair.base, pair.quote));
-        let is_selected =
-            |pair: &&Pair| pair.name == name && Some((pair.base, pair.quote)) == assets;
+        let is_selected = |pair: &&Pair| {
+            pair.name.eq_ignore_ascii_case(name) && Some((pair.base, pair.quote)) == assets
+        };
         let find_listing = |id| directory.get_pair(self.shard, id).filter(is_selected);
         read(self.state.lock().trades.select_pair(find_listing))
     }

@@ -24,7 +24,7 @@ impl StatusTracker {
         let catalog = sdk.get_catalog(pair.shard).await?.value;
         let mut listings = catalog.markets.listings.iter().zip(&catalog.protections);
         let (listing, protection) = (listings
-            .rfind(|(listing, _)| listing.market.name == pair.name))
+            .rfind(|(listing, _)| listing.market.name.eq_ignore_ascii_case(&pair.name)))
         .ok_or(ClientError::UnexpectedAnswer)?;
         let current =
             TradingStatus { status: listing.rules.status, mode: protection.protection.mode };
@@ -42,7 +42,7 @@ impl StatusTracker {
             update.feed_index > self.read_index
                 && directory
                     .get_pair(update.shard, change.pair)
-                    .is_some_and(|pair| pair.name == name)
+                    .is_some_and(|pair| pair.name.eq_ignore_ascii_case(name))
         });
         let changes = Vec::from_iter(
             changes.map(|change| TradingStatus { status: change.status, mode: change.mode }),

@@ -63,6 +63,18 @@ impl State {
         Ok(ReceiptId { shard, feed_index, recovery_epoch: epochs.id_epoch })
     }
 
+    /// Returns the ID of the applied update `feed_index`.
+    pub fn find_receipt_id(
+        &mut self,
+        shard: ShardId,
+        feed_index: u64,
+    ) -> Result<ReceiptId, StoreError> {
+        let changes = self.list_epoch_changes(shard)?;
+        let change = changes.iter().rfind(|&&(index, _)| index <= feed_index);
+        let recovery_epoch = change.map_or(0, |(_, epochs)| epochs.id_epoch);
+        Ok(ReceiptId { shard, feed_index, recovery_epoch })
+    }
+
     /// Fails if the updates up to `applied_index` prove that the feed has no update `id`.
     pub fn check_not_lost(&mut self, id: ReceiptId, applied_index: u64) -> Result<(), StoreError> {
         let mut changes = self.list_epoch_changes(id.shard)?;

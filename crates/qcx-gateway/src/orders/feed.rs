@@ -329,6 +329,17 @@ impl ReportStream {
         Ok(self.check_cursors()?)
     }
 
+    /// Returns, by shard, the update after which the stream continues, unless it starts at the first.
+    pub fn list_positions(&self) -> Result<BTreeMap<ShardId, ReceiptId>, StoreError> {
+        let mut state = self.entry.lock_state(self.account);
+        let indexes = (0..).map(ShardId).zip(&self.last_indexes).filter(|&(_, &index)| index > 0);
+        let find_position = |(shard, &index)| match self.cursors.get(&shard) {
+            Some(&cursor) if cursor.feed_index == index => Ok((shard, cursor)),
+            _ => Ok((shard, state.find_receipt_id(shard, index)?)),
+        };
+        indexes.map(find_position).collect()
+    }
+
     /// A cursor can be ahead of this gateway, so each new update can invalidate it.
     fn check_cursors(&mut self) -> Result<(), StoreError> {
         for id in self.cursors.values().copied().collect::<Vec<_>>() {

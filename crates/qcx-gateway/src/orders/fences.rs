@@ -29,8 +29,12 @@ use std::time::{Duration, Instant};
 /// Short, so that a refusal at the request timeout learns in time that the nodes refuse its fence.
 const FIRST_LIFETIME: Duration = Duration::from_secs(1);
 const RETRY_LIFETIME: Duration = Duration::from_secs(3);
+/// The nodes admit a fence like an order, so a recent refusal of an order counts as its own.
+const MAX_ORDER_REFUSAL_AGE: Duration = Duration::from_secs(4);
 /// Limits the fences of an account that are ahead of its cancellations in the SDK.
 const MAX_IN_FLIGHT_COUNT: usize = 8192;
+/// A FIX answer has no time limit, so its fence leaves room for those of the other protocols.
+const MAX_FIX_IN_FLIGHT_COUNT: usize = 2048;
 
 /// It is set when the cache has the fence. The SDK's result cannot tell that, because it is also a
 /// success if another program has used the event's number.
@@ -115,7 +119,10 @@ impl Dispatcher<'_> {
                 && !fences.iter().any(|fence| fence.shard == shard)
             {
                 let stage = Stage::Unsent(call.received_at);
-                fences.push(Fence { shard, stage, has_expired: false, was_refused: false });
+                let refused_at = self.state.queues.order_refusal_times.get(&shard);
+                let was_refused = refused_at
+                    .is_some_and(|&time| environment.read_clock() < time + MAX_ORDER_REFUSAL_AGE);
+                fences.push(Fence { shard, stage, has_expired: false, was_refused });
             }
         }
         let (mut is_recorded, mut is_refused, mut last_time) = (true, fences.is_empty(), None);
@@ -140,11 +147,13 @@ impl Dispatcher<'_> {
     /// Until the cache has `fence`, it keeps a read running, whose end makes the caller poll again.
     fn advance_fence(&mut self, call: &Call, fence: &mut Fence) -> ApiResult<()> {
         let (now, target) = (self.environment.read_clock(), ReadTarget::Feed(fence.shard));
+        let is_fix = call.source.protocol == Protocol::Fix;
+        let max_count = if is_fix { MAX_FIX_IN_FLIGHT_COUNT } else { MAX_IN_FLIGHT_COUNT };
         // With the first `min_time`, the caller's read suffices.
         if let Stage::Unsent(min_time) = fence.stage
             && (min_time == call.received_at
                 || self.poll_refusal_read(target, min_time)?.is_ready())
-            && self.state.queues.own_fences.len() < MAX_IN_FLIGHT_COUNT
+            && self.state.queues.own_fences.len() < max_count
         {
             let lifetime = if fence.has_expired { RETRY_LIFETIME } else { FIRST_LIFETIME };
             fence.stage = self.send_fence(call, fence.shard, now + lifetime)?;

@@ -287,7 +287,8 @@ impl OrderEntry {
                 let position = HistoryPosition { time, receipt_id, row_index };
                 let pairs = pair.as_ref().zip(report.order.as_ref());
                 if !positions.contains(&position)
-                    || pairs.is_some_and(|(pair, order)| pair.name != *order.pair)
+                    || pairs
+                        .is_some_and(|(pair, order)| !pair.name.eq_ignore_ascii_case(&order.pair))
                 {
                     continue;
                 }

@@ -392,7 +392,9 @@ impl MassCancel {
                     }
                 }
                 Err(error) if part.has_executed() => {
-                    remaining.add_pair(name, &error.message, false);
+                    if has_orders || !is_cache_current(part) {
+                        remaining.add_pair(name, &error.message, false);
+                    }
                 }
                 Err(error) => {
                     let error = start.result.as_ref().err().unwrap_or(error);

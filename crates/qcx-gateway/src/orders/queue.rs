@@ -147,6 +147,8 @@ pub struct Queues {
     /// For each shard whose first update this process has applied: `last_serial` then, and a later
     /// time once a call needs one.
     pub shard_entries: foldhash::HashMap<ShardId, (u64, Option<Instant>)>,
+    /// When an order in each shard last expired after the nodes had refused it.
+    pub order_refusal_times: foldhash::HashMap<ShardId, Instant>,
     /// A queue that is built again gets a new stream, so its abandoned events delay no later one.
     pub stream_generation: u64,
     last_stream_index: u64,

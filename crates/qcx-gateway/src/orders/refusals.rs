@@ -4,6 +4,7 @@
 //! If its cause need not apply to another gateway, the refusal also covers the attempts that any
 //! gateway has read. `fences` ends those. Where the venue records no fence, they must have expired.
 
+use super::command::Command;
 use super::dispatch::Dispatcher;
 use super::fences::FenceStatus;
 use super::label::is_part_id;
@@ -106,19 +107,28 @@ impl Dispatcher<'_> {
             return Poll::Ready(Err(error.clone()));
         }
         let covers_other_attempts = match error.code {
+            // A mass cancel then has an unknown outcome, and its repetitions must execute.
+            NotExecuted if matches!(call.request.command, Command::MassCancelStart { .. }) => false,
             NotExecuted | Overloaded | UnknownOrder | DeadlineExceeded => true,
             ClientOrderIdConflict => !self.state.is_reservation_impossible(&call.request)?,
             _ => false,
         };
-        // An earlier fence would let the client exceed its rate limit at the venue.
-        let mut min_time = if error.code == Overloaded { call.deadline } else { call.received_at };
+        // An overloaded client needs the venue's capacity for its admitted requests first.
+        let mut min_time = match error.code {
+            Overloaded => call.received_at + (call.deadline - call.received_at) / 2,
+            _ => call.received_at,
+        };
         let target = shard.map_or(ReadTarget::AllFeeds, ReadTarget::Feed);
         ready!(self.poll_refusal_read(target, min_time))?;
         if covers_other_attempts {
             min_time = match self.advance_fences(call, shard, fences)? {
                 FenceStatus::Pending => return Poll::Pending,
-                FenceStatus::Recorded if error.code != DeadlineExceeded => min_time,
-                FenceStatus::Recorded => call.expires_at + MAX_CLOCK_DIFFERENCE,
+                FenceStatus::Recorded => match error.code {
+                    // The limit on waiting refusals then also limits the rate of their fences.
+                    Overloaded => call.deadline,
+                    DeadlineExceeded => call.expires_at + MAX_CLOCK_DIFFERENCE,
+                    _ => min_time,
+                },
                 // Only a fence stops a retransmission that crosses the report.
                 FenceStatus::Refused if call.is_refusal_remembered() => {
                     ready!(self.poll_refusal_read(target, call.deadline))?;

@@ -47,6 +47,7 @@ impl Dispatcher<'_> {
         };
         let (ended_at, result) = &**result;
         let refusal = result.as_ref().err().and_then(find_order_refusal);
+        self.state.queues.order_refusal_times.extend(refusal.map(|_| (shard, *ended_at)));
         let needs_funding = result.as_ref().is_err_and(ClientError::is_guard_skip);
         let mut has_expired = false;
         match result {

@@ -55,6 +55,8 @@ pub struct Session<'a, S> {
     pub store: &'a mut S,
     /// The caller updates this before each call.
     pub now: ClockReading,
+    /// Whether an accepted Logon of the connection has asked for it.
+    pub cancels_on_disconnect: bool,
     id: &'a SessionId,
     phase: Phase,
     /// By sequence number. `None` stands for a message that was processed on arrival.
@@ -83,6 +85,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
             first_own_index: store.get_next_index(),
             store,
             now,
+            cancels_on_disconnect: false,
             id,
             phase: Phase::AwaitingLogon,
             inbound_queue: BTreeMap::new(),
@@ -264,6 +267,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
         self.first_confirming_index = self.store.get_next_index();
         self.confirmation_deadline =
             (next_outbound > 1).then(|| self.now.monotonic + Duration::from_secs(interval_s));
+        self.cancels_on_disconnect |= logon.has_flag(CANCEL_ON_DISCONNECT);
         (self.phase, self.heartbeat_interval) = (Phase::LoggedOn, Duration::from_secs(interval_s));
         self.advance_inbound(next_inbound + u64::from(sequence == next_inbound));
         self.queue_message(sequence, None);

@@ -51,6 +51,7 @@ pub struct SimulatedEnvironment {
     genesis: Genesis,
     feeds: [ShardFeed; 2],
     pub time_ms: u64,
+    pub timeout_ms: u64,
     last_number: Cell<u64>,
     pub submissions: RefCell<Vec<Submission>>,
     reads: RefCell<Vec<Read>>,
@@ -62,7 +63,7 @@ impl Environment for SimulatedEnvironment {
     }
 
     fn get_request_timeout(&self) -> Duration {
-        Duration::from_millis(REQUEST_TIMEOUT_MS)
+        Duration::from_millis(self.timeout_ms)
     }
 
     fn get_genesis(&self) -> &Genesis {
@@ -171,6 +172,7 @@ impl Gateway {
                 genesis,
                 feeds,
                 time_ms,
+                timeout_ms: REQUEST_TIMEOUT_MS,
                 last_number,
                 submissions,
                 reads,
@@ -183,7 +185,8 @@ impl Gateway {
 
     /// Drops all calls. The requests that are on their way can still execute.
     pub fn restart(&mut self, venue: &Venue, database: &Arc<Database>, keeps_cache: bool) {
-        let successor = Self::new(venue, database, self.environment.time_ms);
+        let mut successor = Self::new(venue, database, self.environment.time_ms);
+        successor.environment.timeout_ms = self.environment.timeout_ms;
         let previous =
             std::mem::replace(self, Self { start_count: self.start_count + 1, ..successor });
         if keeps_cache {

@@ -72,10 +72,14 @@ impl Simulation {
         seed: u64,
         format_version: u32,
         has_faults: bool,
+        timeouts_ms: [u64; 2],
         database: &Arc<Database>,
     ) -> Self {
         println!("seed {seed}, format_version {format_version}");
         let mut simulation = Self::new(seed, format_version, has_faults, database);
+        for (gateway, timeout_ms) in simulation.gateways.iter_mut().zip(timeouts_ms) {
+            gateway.environment.timeout_ms = timeout_ms;
+        }
         for time_ms in
             (STEP_MS..LOAD_DURATION_MS + 2 * REQUEST_TIMEOUT_MS).step_by(STEP_MS as usize)
         {
@@ -169,8 +173,11 @@ impl Simulation {
 
     fn send_attempt(&mut self, request: Request, shard: ShardId) {
         let overload = self.draw_fault(0.05).then(|| ErrorCode::Overloaded.with_message("limit"));
-        let options =
-            RequestOptions { admission: Some(overload.map_or(Ok(()), Err)), ..Default::default() };
+        self.submit_attempt(request, shard, overload.map_or(Ok(()), Err));
+    }
+
+    fn submit_attempt(&mut self, request: Request, shard: ShardId, admission: ApiResult<()>) {
+        let options = RequestOptions { admission: Some(admission), ..Default::default() };
         let (gateway, answer) = (&mut self.gateways[self.gateway_index], Arc::new(OnceLock::new()));
         let process = (self.gateway_index, gateway.start_count);
         self.attempts.push(Attempt {
@@ -265,12 +272,20 @@ impl Simulation {
     }
 }
 
-fn run_seeds(format_version: u32, has_faults: bool, check_result: impl Fn(&Simulation)) {
+const EQUAL_TIMEOUTS_MS: [u64; 2] = [REQUEST_TIMEOUT_MS; 2];
+
+fn run_seeds(
+    format_version: u32,
+    has_faults: bool,
+    timeouts_ms: [u64; 2],
+    check_result: impl Fn(&Simulation),
+) {
     let directory = tempfile::tempdir().unwrap();
     let database = Arc::new(Database::open(directory.path()).unwrap());
     let seed_count = std::env::var("QCX_GATEWAY_SEEDS").map_or(100, |text| text.parse().unwrap());
     for seed in 0..seed_count {
-        let simulation = Simulation::run_seed(seed, format_version, has_faults, &database);
+        let simulation =
+            Simulation::run_seed(seed, format_version, has_faults, timeouts_ms, &database);
         assert!(simulation.venue.shards.iter().all(|shard| !shard.executions.is_empty()));
         check_result(&simulation);
     }
@@ -278,17 +293,50 @@ fn run_seeds(format_version: u32, has_faults: bool, check_result: impl Fn(&Simul
 
 #[test]
 fn answers_are_true_under_faults() {
-    run_seeds(5, true, |_| ());
+    run_seeds(5, true, EQUAL_TIMEOUTS_MS, |_| ());
 }
 
 #[test]
 fn answers_are_true_under_faults_without_streams() {
-    run_seeds(4, true, |_| ());
+    run_seeds(4, true, EQUAL_TIMEOUTS_MS, |_| ());
+}
+
+#[test]
+fn answers_are_true_with_unequal_timeouts() {
+    run_seeds(5, true, [500, REQUEST_TIMEOUT_MS], |_| ());
+}
+
+#[test]
+fn refusal_ends_the_attempt_of_a_gateway_that_is_cut_off() {
+    let directory = tempfile::tempdir().unwrap();
+    let database = Arc::new(Database::open(directory.path()).unwrap());
+    for (timeouts_ms, deadline) in
+        [([20_000, 500], None), (EQUAL_TIMEOUTS_MS, Some(jiff::Timestamp::UNIX_EPOCH))]
+    {
+        let mut simulation = Simulation::new(0, 5, false, &database);
+        for (gateway, timeout_ms) in simulation.gateways.iter_mut().zip(timeouts_ms) {
+            gateway.environment.timeout_ms = timeout_ms;
+        }
+        simulation.run_steps(10);
+        simulation.gateways[0].reconnection_time_ms = 3000;
+        simulation.send_new_request();
+        let (request, shard) = simulation.requests[0].clone();
+        simulation.gateway_index = 1;
+        let admission = deadline.map(drop).ok_or(ErrorCode::Overloaded.with_message("limit"));
+        simulation.submit_attempt(Request { deadline, ..request }, shard, admission);
+        simulation.run_steps(200);
+        let answer = simulation.attempts[1].answer.get().expect("the refusal takes under 2 s");
+        assert!(answer.as_ref().is_err_and(|error| error.is_refusal()));
+
+        simulation.run_steps(1000);
+        assert!(simulation.attempts[0].answer.get().is_some_and(Result::is_err));
+        assert!(simulation.venue.shards.iter().all(|shard| shard.executions.is_empty()));
+    }
 }
 
 #[test]
 fn reordered_requests_cause_no_skip() {
-    run_seeds(5, false, |simulation| assert_eq!(simulation.skip_count, 0));
+    run_seeds(5, false, EQUAL_TIMEOUTS_MS, |simulation| assert_eq!(simulation.skip_count, 0));
 }
 
 #[test]

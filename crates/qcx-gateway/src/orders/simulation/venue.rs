@@ -113,7 +113,10 @@ impl Shard {
         self.feed.push(update.clone());
         for record in &update.records {
             if let Record::Tagged { event_tag, .. } = record {
-                self.next_label = Label::from_tag(event_tag).filter(|label| label.source.is_some());
+                self.next_label = Label::from_tag(event_tag).filter(|label| {
+                    label.source.is_some()
+                        && !matches!(label.purpose, Some(Purpose::Reservation { .. }))
+                });
             }
             let &Record::Executed { sequence, ref event, .. } = record else { continue };
             self.number_indexes.insert(event.number, feed_index);
