@@ -180,7 +180,8 @@ test("a refusal binds no ID, and writes a fence only if it covers other attempts
     ["invalid_request", "overloaded"].map((code) => ({ error: { code } })),
   );
   const laterRecords = await listRecords(venue);
-  assertIncludes(laterRecords.pop(), { tagged: { event_tag: { id: "overloaded" } } });
+  const fenceIndex = laterRecords.findIndex(({ tagged }) => tagged?.event_tag.id === "overloaded");
+  assert.match(laterRecords.splice(fenceIndex, 1)[0].tagged.event_tag.metadata, /"shard":null/);
   assert.deepEqual(laterRecords, records);
   const answer = await stream.callMethod("cancel_order", { client_order_id: "absent" }, "client:a");
   assertIncludes(answer, { error: { code: "unknown_order", receipt_id: undefined } });
