@@ -308,23 +308,25 @@ impl Assembler {
         }
     }
 
-    /// Drops old batches, and returns the leaves of headers that stalled with two signatures. One
+    /// Drops old batches, and returns the leaves of each header that stalled with two signatures. One
     /// signer is honest, so these leaves are committed and history will have their certificates.
-    pub fn collect_stalled_leaves(&mut self, context: &mut Context) -> Vec<Leaf> {
-        let mut leaves = Vec::new();
+    pub fn collect_stalled_leaves(&mut self, context: &mut Context) -> Vec<Vec<Leaf>> {
+        let mut header_leaves = Vec::new();
         while let Some((_, id)) =
             self.stall_deadlines.pop_front_if(|(deadline, _)| *deadline <= context.now)
         {
+            let mut leaves = Vec::new();
             let has_missing_leaves = match self.candidates.get(&id) {
                 Some(candidate) => candidate.collect_leaves(context, &mut leaves),
                 None => self.certified.get(&id).is_some_and(CertifiedHeader::has_missing_leaves),
             };
+            header_leaves.extend((!leaves.is_empty()).then_some(leaves));
             if has_missing_leaves {
                 self.loss_deadlines.entry(id).or_insert(context.now + LOSS_TIMEOUT);
             }
         }
         (0..self.quotas.len()).for_each(|node| self.enforce_quota(context, node));
-        leaves
+        header_leaves
     }
 
     /// Whether announced leaves are overdue.

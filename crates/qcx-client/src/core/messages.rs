@@ -348,16 +348,21 @@ impl ClientCore {
         self.submissions.prefetch_pipelines(spaces);
     }
 
-    pub(super) fn on_stalled_leaf(&mut self, leaf: &Leaf) {
-        let (feed, index) = match leaf {
+    /// Returns the events that now wait only for the leaf's certificate.
+    pub(super) fn on_stalled_leaf(&mut self, leaf: &Leaf) -> Vec<EventId> {
+        let (events, feed, index) = match leaf {
             Leaf::Account(update) => {
-                self.on_stalled_records(update);
-                let Some(index) = update.feed_index else { return };
-                (FeedId::Account(update.shard, update.account), index)
+                let feed = FeedId::Account(update.shard, update.account);
+                (self.on_stalled_records(update), feed, update.feed_index)
             }
-            Leaf::Market(update) => (FeedId::Market(update.shard), update.feed_index),
+            Leaf::Market(update) => {
+                (Vec::new(), FeedId::Market(update.shard), Some(update.feed_index))
+            }
         };
-        self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, None);
+        if let Some(index) = index {
+            self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, None);
+        }
+        events
     }
 
     /// Has no effect if the response's leaves have ended the lookup. `batch_count` is present if

@@ -28,6 +28,7 @@ mod sealing;
 mod sessions;
 mod shard_moves;
 mod signing;
+mod stalled_headers;
 mod subkeys;
 mod submissions;
 mod topology;
@@ -94,6 +95,7 @@ pub struct ClientCore {
     login_checks: LoginChecks,
     submissions: Submissions,
     detached: BTreeMap<EventId, Vec<DetachedSubmission>>,
+    stalled_headers: Vec<stalled_headers::StalledHeader>,
     recent_outcomes: recent_outcomes::RecentOutcomes,
     reads: Reads,
     lookups: Lookups,
@@ -155,6 +157,7 @@ impl ClientCore {
             delivery_modes: DeliveryModes::default(),
             submissions,
             detached: BTreeMap::new(),
+            stalled_headers: Vec::new(),
             recent_outcomes: Default::default(),
             reads: Reads::default(),
             login_checks: LoginChecks::default(),
@@ -492,9 +495,11 @@ impl ClientCore {
         if self.context.pending_submission_count > 0 {
             self.context.sessions.reconnect_silent_nodes(self.context.now);
         }
-        for leaf in self.assembler.collect_stalled_leaves(&mut self.context) {
-            self.on_stalled_leaf(&leaf);
+        for leaves in self.assembler.collect_stalled_leaves(&mut self.context) {
+            let leaf_events = leaves.iter().map(|leaf| self.on_stalled_leaf(leaf)).collect();
+            self.stalled_headers.push(stalled_headers::StalledHeader::new(leaf_events));
         }
+        self.probe_stalled_headers();
         if self.assembler.has_overdue_leaves() {
             self.delivery_modes.request_all_leaves(self.context.now);
         }

@@ -197,16 +197,20 @@ impl ClientCore {
         Ok(id)
     }
 
-    /// Handles a committed update that has only two signatures.
-    pub(super) fn on_stalled_records(&mut self, update: &AccountUpdate) {
+    /// Handles a committed update that has only two signatures. Returns the events that it has
+    /// executed and whose submissions it has detached. They have no lookup yet.
+    pub(super) fn on_stalled_records(&mut self, update: &AccountUpdate) -> Vec<EventId> {
+        let mut events = Vec::new();
         for record in &update.records {
             match record {
                 Record::Executed { event, .. } => {
-                    self.on_number_used(identify_event(update, event), DetachCause::Used, None);
+                    let id = identify_event(update, event);
+                    events.extend(self.detach_used(id, DetachCause::Used).map(|_| id));
                 }
                 _ => self.on_skipped_record(update, record, None),
             }
         }
+        events
     }
 
     /// Completes the submission of a standalone tag, which has no other record.
@@ -306,17 +310,29 @@ impl ClientCore {
 
     /// `epoch` is that of the certificate that shows the use, if there is one.
     fn on_number_used(&mut self, id: EventId, cause: DetachCause, epoch: Option<Epoch>) {
-        let Some(sent) = self.submissions.take_used(&self.context, id, None) else { return };
+        let Some(key) = self.detach_used(id, cause) else { return };
+        match epoch.and_then(|epoch| self.recent_outcomes.find_outcome(id, key, epoch)) {
+            Some((certified, record_index)) => self.complete_detached(id, &certified, record_index),
+            None => self.start_outcome_lookup(id, key),
+        }
+    }
+
+    /// Ends the retries of the submission of `id`, if there is one, and returns its key.
+    fn detach_used(&mut self, id: EventId, cause: DetachCause) -> Option<KeyId> {
+        let sent = self.submissions.take_used(&self.context, id, None)?;
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
         let timeout_at = deadline + self.context.config.expiry_check_timeout;
         let key = sent.submission.key;
         let detached =
             DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);
         self.detached.entry(id).or_default().push(detached);
-        match epoch.and_then(|epoch| self.recent_outcomes.find_outcome(id, key, epoch)) {
-            Some((certified, record_index)) => self.complete_detached(id, &certified, record_index),
-            None => self.start_outcome_lookup(id, key),
-        }
+        Some(key)
+    }
+
+    /// Returns whether `id` still has a detached submission.
+    pub(super) fn start_detached_lookup(&mut self, id: EventId) -> bool {
+        let key = self.detached.get(&id).and_then(|list| Some(list.last()?.key));
+        key.inspect(|&key| self.start_outcome_lookup(id, key)).is_some()
     }
 
     fn start_outcome_lookup(&mut self, id: EventId, key: KeyId) {

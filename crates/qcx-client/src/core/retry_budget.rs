@@ -1,29 +1,39 @@
-//! Limits one client's retries of the requests that a group shed, over all its accounts.
+//! Limits one client's retries of the requests that a group refused, over all its accounts.
 //!
 //! A retry costs one credit, and one that obtains a result earns two. So retries stay at 50 per
 //! second while none succeeds, and double with each round trip once the overload ends.
 
 use super::types::NumberSpace;
+use qcx_protocol::message::RefusalCause;
 use std::collections::VecDeque;
 
 const CREDITS_PER_SUCCESS: usize = 2;
+/// Replaces that after `Unavailable` and `DiskFull`, whose end restores the whole capacity.
+const CREDITS_PER_RECOVERY: usize = 64;
 const MAX_IDLE_CREDITS: usize = 64;
 
 pub(super) struct RetryBudget {
     credit_count: usize,
+    /// Whether the latest refusal that caused a retry had another cause.
+    is_overloaded: bool,
     /// The pipelines with a throttled request, served round-robin.
     pub queue: VecDeque<NumberSpace>,
 }
 
 impl Default for RetryBudget {
     fn default() -> Self {
-        Self { credit_count: MAX_IDLE_CREDITS, queue: VecDeque::new() }
+        Self { credit_count: MAX_IDLE_CREDITS, is_overloaded: true, queue: VecDeque::new() }
     }
 }
 
 impl RetryBudget {
+    pub fn record_refusal(&mut self, cause: RefusalCause) {
+        self.is_overloaded = !matches!(cause, RefusalCause::Unavailable | RefusalCause::DiskFull);
+    }
+
     pub fn record_success(&mut self) {
-        self.credit_count += CREDITS_PER_SUCCESS;
+        self.credit_count +=
+            if self.is_overloaded { CREDITS_PER_SUCCESS } else { CREDITS_PER_RECOVERY };
     }
 
     /// Adds one tick's credit, and spends all credits. `resume_pipeline` returns whether it sent a

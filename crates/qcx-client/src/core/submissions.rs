@@ -385,6 +385,8 @@ impl Submissions {
             if pipeline.on_refusal(context, operator, serial, cause, self.digests.count_requests())
             {
                 self.refusing_until = context.now + REFUSAL_PERIOD;
+                let group = context.sessions.get_group(space.shard);
+                self.retry_budgets.entry(group).or_default().record_refusal(cause);
             }
         }
     }

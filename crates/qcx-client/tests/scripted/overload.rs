@@ -14,18 +14,51 @@ fn submit_cancellation(venue: &mut Venue, number: u64, target: u64) -> Submissio
 
 #[test]
 fn retries_of_many_accounts_add_little_load_and_drain_quickly() {
-    let mut venue = Venue::new();
-    set_refusal(&mut venue, Some(RefusalCause::Overloaded));
-    for account in (100..2100).map(AccountId) {
-        let origin = Origin { account, ..venue.origin };
-        venue.core.submit_event(origin, create_buy(1), Default::default()).unwrap();
+    for (cause, drain_ms) in [
+        (RefusalCause::Overloaded, 1200),
+        (RefusalCause::Unavailable, 200),
+        (RefusalCause::DiskFull, 200),
+    ] {
+        let mut venue = Venue::new();
+        set_refusal(&mut venue, Some(cause));
+        for account in (100..2100).map(AccountId) {
+            let origin = Origin { account, ..venue.origin };
+            venue.core.submit_event(origin, create_buy(1), Default::default()).unwrap();
+        }
+        venue.run_milliseconds(5000);
+        let retry_count = venue.core.statistics().retry_count;
+        assert!(retry_count < 400, "{retry_count} retries after {cause:?}");
+        set_refusal(&mut venue, None);
+        venue.run_milliseconds(drain_ms);
+        assert_eq!(venue.history.len(), 2 + 2000, "{cause:?}");
     }
-    venue.run_milliseconds(5000);
-    let retry_count = venue.core.statistics().retry_count;
-    assert!(retry_count < 400, "{retry_count} retries");
-    set_refusal(&mut venue, None);
-    venue.run_milliseconds(1200);
-    assert_eq!(venue.history.len(), 2 + 2000);
+}
+
+/// The longer stall outlasts the client's buffer, so that a certificate alone completes nothing.
+#[test]
+fn lookups_for_a_header_with_two_signatures_do_not_grow_with_its_events() {
+    for (event_count, stall_ms) in [(20, 1500), (2000, 1500), (2000, 7000)] {
+        let mut venue = Venue::new();
+        venue.is_number_new = true;
+        let has_certificate = std::rc::Rc::new(std::cell::Cell::new(false));
+        for (index, replica) in venue.replicas.iter_mut().enumerate() {
+            let has_certificate = has_certificate.clone();
+            replica.set_filter(move |message| match message {
+                NodeMessage::LookupReply { call, .. } if !has_certificate.get() => {
+                    Some(NodeMessage::LookupReply { call, batches: Vec::new() })
+                }
+                message => (index < 2 || !is_batch(&message)).then_some(message),
+            });
+        }
+        let ids =
+            Vec::from_iter((1..=event_count).map(|number| venue.submit_event(create_buy(number))));
+        venue.run_milliseconds(stall_ms);
+        let lookup_count = venue.core.statistics().lookup_count;
+        assert!(lookup_count < stall_ms / 10, "{lookup_count} lookups for {event_count} events");
+        has_certificate.set(true);
+        venue.run_milliseconds(1100);
+        assert!(ids.iter().all(|&id| !venue.get_execution(id).is_resubmission));
+    }
 }
 
 #[test]

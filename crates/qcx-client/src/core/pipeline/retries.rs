@@ -3,8 +3,8 @@
 use super::*;
 
 /// While a group is unavailable or its disks are full, the backoff stops at twice `min_backoff` for
-/// each this many requests in flight. The client thus notices the recovery soon, and signs at a
-/// bounded rate.
+/// each this many requests in flight. The client thus notices the recovery soon, and signs even
+/// cancellations, which need no budget, at a bounded rate.
 const REQUESTS_PER_UNAVAILABLE_BACKOFF: usize = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,6 +97,7 @@ impl Pipeline {
             } else if matches!(cause, RefusalCause::Unavailable | RefusalCause::DiskFull) {
                 let max_factor = 2 * (1 + in_flight_count / REQUESTS_PER_UNAVAILABLE_BACKOFF);
                 self.retry_count = self.retry_count.min(max_factor.ilog2());
+                request.was_shed = true;
             }
             self.schedule_retry(context, serial);
         }
