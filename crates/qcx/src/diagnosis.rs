@@ -26,7 +26,9 @@ pub enum Cause {
     ClockUnconfirmed,
     DiskUnresponsive,
     NotVoting,
+    ShardMissing,
     Stalled,
+    Lagging,
     DiskFull,
     ConsensusTimeAhead,
     Slow,
@@ -71,6 +73,15 @@ pub fn diagnose_node(earlier: &NodeStatus, status: &NodeStatus) -> Diagnosis {
         findings.extend(
             OperatorId::ALL.into_iter().flat_map(|id| diagnose_operator(own, group, id, is_active)),
         );
+        // Heartbeats that wait in a queue look like clocks that are behind.
+        if findings
+            .iter()
+            .any(|&(cause, operator, _)| (cause, operator) == (Cause::Lagging, Some(own)))
+        {
+            findings.retain(|(cause, ..)| {
+                !matches!(cause, Cause::ClockSkew | Cause::ConsensusTimeAhead)
+            });
+        }
         let count_operators = |causes: &[Cause], ignored: Option<OperatorId>| {
             let is_affected = |id| {
                 findings
@@ -88,10 +99,13 @@ pub fn diagnose_node(earlier: &NodeStatus, status: &NodeStatus) -> Diagnosis {
             Cause::ClockUnconfirmed,
             Cause::DiskUnresponsive,
             Cause::NotVoting,
+            Cause::ShardMissing,
         ];
-        let unsound =
-            [&absent[..], &[Cause::Equivocation, Cause::BrokenLink, Cause::DiskFull, Cause::Slow]]
-                .concat();
+        let unsound = [
+            &absent[..],
+            &[Cause::Equivocation, Cause::BrokenLink, Cause::DiskFull, Cause::Slow, Cause::Lagging],
+        ]
+        .concat();
         let has_quorum = count_operators(&absent, None) >= QUORUM;
         tolerated_fault_counts
             .push(has_quorum.then(|| count_operators(&unsound, None).saturating_sub(QUORUM)));
@@ -170,6 +184,7 @@ fn diagnose_replica(status: &NodeStatus, group: &GroupStatus) -> Vec<Finding> {
         (is_clock_unconfirmed, Cause::ClockUnconfirmed, "It does not vote, because the clocks disagree. Correct them, or start the fourth node.".into()),
         (!status.is_disk_responsive, Cause::DiskUnresponsive, "Its disk has completed no write for 5 s.".into()),
         (!ordering.is_voting && !is_clock_unconfirmed, Cause::NotVoting, format!("It does not vote. {voting_cause}")),
+        (group.state == ReplicaState::AwaitingShard && !group.is_awaiting_move, Cause::ShardMissing, "It lacks its shards, which may be frozen in their source groups. Check its connection to this operator's nodes of those groups, and complete an approved move with `qcx submit`.".into()),
         (!history.is_disk_full && headroom_bytes < MIN_DISK_HEADROOM_BYTES, Cause::DiskAlmostFull, format!("It refuses orders after {} MiB more. Enlarge the volume.", headroom_bytes >> 20)),
         (execution.is_final_state_missing && history.missing_batch_count == 0, Cause::HistoryIncomplete, "It lacks the final state of a moved shard.".into()),
         (history.is_audit_base_missing, Cause::AuditBaseMissing, format!("Replace no other disk: {}.", qcx_replica::checkpoints::AUDIT_BASE_REMEDY)),
@@ -236,6 +251,8 @@ fn diagnose_operator(
     let (observed, is_peer) = (&ordering.operators[operator.index()], operator != own);
     let is_reachable = !is_peer || group.connected_peers.contains(&operator);
     let is_voting = is_reachable && observed.is_responsive;
+    // Before its move, no replica of an added group executes.
+    let is_lagging = observed.is_lagging && group.execution.is_ready;
     let is_excluded = ordering.excluded == Some(operator);
     let max_delay_us =
         if is_excluded { SLOW_EXCLUDED_LEADER_DELAY_US } else { SLOW_LEADER_DELAY_US };
@@ -254,6 +271,7 @@ fn diagnose_operator(
         (group.equivocators.contains(&operator), Cause::Equivocation, "It has signed conflicting statements. Save the proof with `qcx evidence export`.".into()),
         (!is_reachable, Cause::Unreachable, "This node has no connection to it. It is down, or a firewall or topology.toml is wrong.".into()),
         (is_peer && is_reachable && !is_voting, Cause::NotVoting, format!("It is connected but does not vote. It is at height {} of {}.", observed.committed_height, ordering.committed_height)),
+        (is_voting && is_lagging, Cause::Lagging, "It signs results over 1 s late, or not at all. It should check its CPU, disk and network, and run `qcx doctor`.".into()),
         (is_disk_full, Cause::DiskFull, "Its disk is full, and two full disks make every node refuse orders. It must enlarge the volume.".into()),
         (is_voting && is_slow, Cause::Slow, format!("It is a slow leader, with views of {} ms. It should check its fsync time, CPU and network.", observed.leader_delay_us / 1000)),
         (unlinked_peer.is_some(), Cause::BrokenLink, format!("It has no connection to the operator of seat {unlinked_seat}. Both should check their firewall and topology.toml.")),

@@ -71,7 +71,7 @@ impl NodeStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// The replica does not vote or does not answer clients, or its node is stopping.
+    /// The replica does not vote, does not answer clients or is over a second behind, or its node is stopping.
     NotReady,
     /// The replica lacks batches, or a moved shard's final state.
     Backfilling,
@@ -94,6 +94,9 @@ pub struct GroupStatus {
     /// The replica admits orders, a quorum votes, and the replica holds the whole history, so another operator may replace its disk.
     pub is_ready: bool,
     pub state: ReplicaState,
+    /// The added group's shards are known to be trading in their source groups.
+    #[serde(default)]
+    pub is_awaiting_move: bool,
     pub connected_peers: Vec<OperatorId>,
     /// The operators against whose current keys `ordering.evidence` has a proof, once per proof.
     #[serde(default)]
@@ -195,7 +198,7 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         && !history.is_refusing_orders()
     {
         ReplicaState::AwaitingShard
-    } else if !is_serving {
+    } else if !is_serving || ordering.operators[shared.identity.operator.index()].is_lagging {
         ReplicaState::NotReady
     } else if history.missing_batch_count > 0
         || execution.is_final_state_missing
@@ -225,6 +228,7 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         is_serving,
         is_ready: state == ReplicaState::Ready,
         state,
+        is_awaiting_move: handle.reports.is_awaiting_move.load(),
         connected_peers,
         equivocators: proofs.map(|evidence| evidence.operator).collect(),
         ordering,

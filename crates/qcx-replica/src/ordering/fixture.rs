@@ -155,7 +155,7 @@ impl Components {
         consensus.restore_record(&components.env, 0, &create_first_record());
         for peer in PEERS {
             components.health[peer].record_message(START_TIME);
-            components.health[peer].record_heartbeat(&create_heartbeat(), 0);
+            components.health[peer].record_heartbeat(&create_heartbeat(), 0, START_TIME);
             assert!(!consensus.record_restart_answer(&components.env, peer, &create_heartbeat()));
         }
         consensus.try_resume_voting(&mut components.borrow_dependencies(), true).unwrap();

@@ -69,7 +69,10 @@ impl Heartbeats {
                 .cloned()
                 .collect(),
             can_lead: safety.is_voting() && !recovery.is_leadership_delayed(),
-            health: HealthFlags::new(recovery.has_complete_history(), silent_peers),
+            health: HealthFlags::new(recovery.has_complete_history(), silent_peers).with_lags(
+                health.is_execution_lagging(),
+                health[recipient].commit_lag.is_lagging(),
+            ),
             height: chain.height(),
             log_clock: env.now + logs.clock_offset(),
             wall_clock: logs.clock().create_report(env.now),

@@ -182,6 +182,9 @@ pub struct OrderingStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OperatorStatus {
     pub is_responsive: bool,
+    /// Whether it signs results over a second late, or not at all.
+    #[serde(default)]
+    pub is_lagging: bool,
     /// Whether it last reported that it holds all history, verified. It may have stopped since.
     #[serde(default)]
     pub has_complete_history: bool,

@@ -151,7 +151,8 @@ pub struct Heartbeat {
     pub rejoin_view: Option<View>,
 }
 
-/// What a replica reports about itself, in one byte: a bit for each operator, then one for history.
+/// What a replica reports about itself, in one byte: a bit for each operator, one for history,
+/// and two for lags.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HealthFlags(u8);
 
@@ -159,6 +160,21 @@ impl HealthFlags {
     pub fn new(has_complete_history: bool, silent_peers: [bool; OPERATOR_COUNT]) -> Self {
         let flags = silent_peers.into_iter().chain([has_complete_history]);
         Self((0..).zip(flags).map(|(index, flag)| u8::from(flag) << index).sum())
+    }
+
+    pub fn with_lags(self, is_execution_lagging: bool, is_recipient_lagging: bool) -> Self {
+        let lags = u8::from(is_execution_lagging) | u8::from(is_recipient_lagging) << 1;
+        Self(self.0 | lags << (OPERATOR_COUNT + 1))
+    }
+
+    /// Whether the sender's execution is over a second behind its commits, or has no state.
+    pub fn is_execution_lagging(self) -> bool {
+        self.0 >> (OPERATOR_COUNT + 1) & 1 == 1
+    }
+
+    /// Whether the recipient's commits are over a second behind the sender's.
+    pub fn is_recipient_lagging(self) -> bool {
+        self.0 >> (OPERATOR_COUNT + 2) & 1 == 1
     }
 
     /// Whether the sender holds all history, and has verified that since its start.

@@ -191,6 +191,7 @@ impl Reporter {
             };
             OperatorStatus {
                 is_responsive,
+                is_lagging: health.is_lagging(env, operator),
                 has_complete_history,
                 silent_peers: health[operator].silent_peers,
                 committed_height,

@@ -364,7 +364,7 @@ impl Ordering {
         if !self.memory.is_suspended() {
             logs.fetch_lost_segments(env, health, sender, &heartbeat.log_tip);
         }
-        health[sender].record_heartbeat(heartbeat, chain.height());
+        health[sender].record_heartbeat(heartbeat, chain.height(), env.now);
         if consensus.record_peer_nonce(sender, heartbeat.nonce) {
             self.send_heartbeats(&[sender]);
         }
@@ -644,6 +644,7 @@ impl Stage for Ordering {
                 consensus.send_durable_statements(borrow_dependencies!(self), sequence)
             }
             OrderingInput::Executed { height, certified_height, deadline } => {
+                health.has_execution = true;
                 chain.record_execution(env, height, certified_height, deadline)
             }
             OrderingInput::Stored { height } => {
@@ -696,6 +697,8 @@ impl Stage for Ordering {
         }
         self.store.poll(&mut self.env, &self.chain);
         if self.heartbeats.poll_timer(&mut self.env, self.consensus.is_voting()) {
+            let (height, now) = (self.chain.height(), self.env.now);
+            self.health.execution_lag.record_heights(self.chain.executed_height(), height, now);
             self.send_heartbeats(&self.env.operator.peers());
             self.logs.fetch_watermarks(&mut self.env, &self.chain);
             self.sweep_requests();

@@ -394,3 +394,37 @@ fn every_order_commits_within_two_seconds_while_any_node_is_paused() -> TestResu
     }
     Ok(())
 }
+
+#[test]
+fn every_replica_knows_which_one_commits_or_executes_over_a_second_late() -> TestResult {
+    for stage in [StageKind::Execution, StageKind::Ordering] {
+        let mut simulation = start_simulation(0)?;
+        let list_lags = |simulation: &Simulation, node| {
+            get_status(simulation, node).ordering.operators.map(|operator| operator.is_lagging)
+        };
+        commit_orders(&mut simulation, 5)?;
+        simulation.run_for(2 * SECOND)?;
+        assert!((0..4).all(|node| list_lags(&simulation, node) == [false; 4]));
+        let fault = Fault::SlowStage { node: 3, stage, extra_delay: 3 * SECOND };
+        simulation.inject_fault(fault, 30 * SECOND);
+        let mut has_seen_lag = [false; 4];
+        for _ in 0..250 {
+            commit_orders(&mut simulation, 1)?;
+            simulation.run_for(SECOND / 10)?;
+            for (node, has_seen_lag) in has_seen_lag.iter_mut().enumerate() {
+                let lags = list_lags(&simulation, node);
+                assert!(
+                    node == 3 || lags[..3] == [false; 3],
+                    "{stage:?}: node {node} has {lags:?}"
+                );
+                *has_seen_lag |= lags[3];
+            }
+        }
+        assert_eq!(has_seen_lag, [true; 4], "{stage:?}");
+        simulation.heal_faults();
+        simulation.run_for(6 * SECOND)?;
+        assert!((0..4).all(|node| list_lags(&simulation, node) == [false; 4]));
+        simulation.finish()?;
+    }
+    Ok(())
+}

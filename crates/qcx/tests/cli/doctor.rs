@@ -106,3 +106,15 @@ fn doctor_allows_no_disk_replacement_until_a_restarted_peer_has_listed_its_archi
     resume_backfill(&workspace);
     wait_for_diagnosis(&workspace, &cluster, 0, &[], json!([1, true, true]));
 }
+
+#[test]
+fn doctor_does_not_count_a_replica_that_votes_without_its_shard() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    crate::shard_move::start_cell(&workspace, &mut cluster, &[0]);
+    wait_for_diagnosis(&workspace, &cluster, 4, &[], json!([1, true, true]));
+    cluster.nodes[1].stop().unwrap();
+    workspace.run_command("admin move-shards");
+    wait_for_diagnosis(&workspace, &cluster, 4, &[("lagging", 1)], json!([0, false, false]));
+    wait_for_diagnosis(&workspace, &cluster, 5, &[("shard_missing", 1)], json!([0, true, true]));
+}

@@ -105,6 +105,10 @@ impl CommittedChain {
         self.height
     }
 
+    pub fn executed_height(&self) -> Height {
+        self.executed_height
+    }
+
     /// Whether the block at `height + 1` is committed, but lacks a request, a verdict or its committee.
     pub fn has_incomplete_block(&self) -> bool {
         self.incomplete.is_some()

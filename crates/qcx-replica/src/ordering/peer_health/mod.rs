@@ -1,5 +1,6 @@
 //! Each peer's standing: liveness, leader delay, faults and evidence. It selects the complaint.
 
+mod lag;
 mod peer;
 mod probes;
 #[cfg(test)]
@@ -9,6 +10,7 @@ use super::Defence;
 use super::environment::Environment;
 use super::message::PeerError;
 use crate::stage::Lane;
+use lag::LagTimer;
 use peer::Peer;
 use qcx_consensus::{Conflict, Evidence, EvidenceError, Reputation, View};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
@@ -18,6 +20,10 @@ use std::time::Duration;
 #[derive(Default)]
 pub(super) struct PeerHealth {
     peers: [Peer; OPERATOR_COUNT],
+    /// How far this replica's execution trails its commits.
+    pub execution_lag: LagTimer,
+    /// False while an added group lacks its shards.
+    pub has_execution: bool,
     reputation: Reputation,
     evidence: Vec<Evidence>,
     has_unwritten_evidence: bool,
@@ -39,6 +45,20 @@ impl IndexMut<OperatorId> for PeerHealth {
 }
 
 impl PeerHealth {
+    /// Whether `operator`, which may be this replica's, signs results over a second late or not at all.
+    /// A replica's own messages can be as late as its blocks, so its peers judge its commits.
+    pub fn is_lagging(&self, env: &Environment, operator: OperatorId) -> bool {
+        if operator != env.operator {
+            return self[operator].is_execution_lagging || self[operator].commit_lag.is_lagging();
+        }
+        let witnesses = operator.peers().into_iter().filter(|&peer| self[peer].reports_own_lag);
+        self.is_execution_lagging() || witnesses.count() >= WEAK_QUORUM
+    }
+
+    pub fn is_execution_lagging(&self) -> bool {
+        !self.has_execution || self.execution_lag.is_lagging()
+    }
+
     pub fn reputation(&self) -> &Reputation {
         &self.reputation
     }

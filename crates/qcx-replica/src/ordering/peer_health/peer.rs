@@ -1,5 +1,6 @@
 //! One peer's liveness and service budget.
 
+use super::lag::LagTimer;
 use super::probes::Probes;
 use crate::ordering::Heartbeat;
 use qcx_consensus::View;
@@ -25,6 +26,11 @@ pub struct Peer {
     pub probes: Probes,
     /// Of its latest heartbeat.
     pub silent_peers: [bool; OPERATOR_COUNT],
+    pub(super) is_execution_lagging: bool,
+    /// Whether its latest heartbeat said that this replica's commits lag.
+    pub(super) reports_own_lag: bool,
+    /// How far its commits trail this replica's.
+    pub commit_lag: LagTimer,
     height: Height,
     rejoin_view: Option<View>,
     /// When one of its views timed out, if it has been silent since.
@@ -76,7 +82,10 @@ impl Peer {
         (self.last_received_at, self.suspected_at) = (Some(now), None);
     }
 
-    pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, own_height: Height) {
+    pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, own_height: Height, now: Timestamp) {
+        self.commit_lag.record_heights(heartbeat.height, own_height, now);
+        self.is_execution_lagging = heartbeat.health.is_execution_lagging();
+        self.reports_own_lag = heartbeat.health.is_recipient_lagging();
         self.silent_peers = heartbeat.health.list_silent_peers();
         (self.height, self.rejoin_view) = (heartbeat.height, heartbeat.rejoin_view);
         self.is_current =
@@ -84,7 +93,7 @@ impl Peer {
     }
 
     pub fn record_disconnect(&mut self) {
-        (self.last_received_at, self.is_current) = (None, false);
+        (self.last_received_at, self.is_current, self.reports_own_lag) = (None, false, false);
     }
 
     pub(super) fn ignore_messages(&mut self, now: Timestamp) {
