@@ -126,8 +126,8 @@ impl Frontend {
             committee_changes: self.context.committees.get_chain().changes().to_vec(),
         };
         outbox.push(Effect::SendToClient(connection, welcome));
-        let topology = self.topology.as_deref().cloned().map(NodeMessage::Topology);
-        let messages = topology.into_iter().chain(self.admission.routes.iter_announcements());
+        self.send_topology([connection], outbox);
+        let messages = self.admission.routes.iter_announcements();
         outbox.extend(messages.map(|message| Effect::SendToClient(connection, message)));
     }
 
@@ -144,8 +144,8 @@ impl Frontend {
     fn set_topology(&mut self, topology: Arc<ServedTopology>, outbox: &mut Outbox) {
         let previous =
             std::mem::replace(&mut self.topology, (topology.version > 0).then_some(topology));
-        if let Some(topology) = self.topology.as_deref().filter(|_| self.topology != previous) {
-            self.send_to_all_clients(NodeMessage::Topology(topology.clone()), outbox);
+        if self.topology != previous {
+            self.send_topology(self.sessions.list_connections(), outbox);
         }
     }
 

@@ -196,3 +196,28 @@ fn added_group_executes_no_request_that_expired_before_its_last_shard_was_frozen
         }
     }
 }
+
+#[test]
+fn topology_goes_only_to_clients_whose_protocol_has_it() {
+    let mut harness = create_earlier_frontend();
+    let list_recipients = |harness: &mut FrontendHarness, input| {
+        harness.handle_input(input);
+        Vec::from_iter(harness.poll_effects().into_iter().flat_map(|effect| match effect {
+            Effect::SendToClient(connection, NodeMessage::Topology(_)) => vec![connection],
+            Effect::SendToClients(connections, NodeMessage::Topology(_)) => connections,
+            _ => Vec::new(),
+        }))
+    };
+    let create_input = |version| FrontendInput::Topology {
+        served: topology::Topology { version, ..Default::default() }.to_served().into(),
+        retired_groups: Default::default(),
+    };
+    assert_eq!(list_recipients(&mut harness, create_input(1)), []);
+    let [earlier, current] = [100, 101].map(|serial| ConnectionId { frontend_index: 0, serial });
+    for connection in [earlier, current] {
+        assert_eq!(list_recipients(&mut harness, FrontendInput::Connected(connection)), []);
+    }
+    let hello = ClientMessage::Hello { protocol_version: PROTOCOL_VERSION };
+    assert_eq!(list_recipients(&mut harness, FrontendInput::Message(current, hello)), [current]);
+    assert_eq!(list_recipients(&mut harness, create_input(2)), [current]);
+}

@@ -4,6 +4,9 @@ use super::*;
 use crate::frontend::KeyChange;
 use qcx_protocol::message::NodeVersions;
 
+/// The first client protocol with `NodeMessage::Topology`.
+const TOPOLOGY_PROTOCOL_VERSION: u32 = 2;
+
 impl Frontend {
     pub(super) fn answer_hello(
         &mut self,
@@ -14,8 +17,29 @@ impl Frontend {
         if protocol_version < self.min_protocol_version {
             self.evict_outdated_client(connection, protocol_version, outbox);
         } else if let Some(session) = self.sessions.get_mut(connection) {
-            session.protocol_version = protocol_version;
+            let previous_version =
+                std::mem::replace(&mut session.protocol_version, protocol_version);
             outbox.push(Effect::SendToClient(connection, NodeMessage::Versions(NodeVersions::OWN)));
+            if previous_version < TOPOLOGY_PROTOCOL_VERSION {
+                self.send_topology([connection], outbox);
+            }
+        }
+    }
+
+    /// Skips the connections whose client could not decode the message, and would disconnect.
+    pub(super) fn send_topology(
+        &self,
+        connections: impl IntoIterator<Item = ConnectionId>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(topology) = self.topology.as_deref() else { return };
+        let connections = Vec::from_iter(connections.into_iter().filter(|&connection| {
+            let session = self.sessions.get(connection);
+            session.is_some_and(|session| session.protocol_version >= TOPOLOGY_PROTOCOL_VERSION)
+        }));
+        if !connections.is_empty() {
+            outbox
+                .push(Effect::SendToClients(connections, NodeMessage::Topology(topology.clone())));
         }
     }
 
