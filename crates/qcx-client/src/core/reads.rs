@@ -210,7 +210,10 @@ impl Reads {
 
     fn accept_answer(&mut self, context: &mut Context, call: CallId, answer: Box<ReadAnswer>) {
         let shard = answer.read.shard;
-        context.observe_height(context.sessions.get_group(shard), answer.height);
+        // An answer names no group, so its height may be that of one which the topology lacks.
+        if !context.sessions.has_unlisted_start(shard) {
+            context.observe_height(context.sessions.get_group(shard), answer.height);
+        }
         let sequence = self.sequences.entry(shard).or_default();
         if answer.sequence < *sequence {
             // A concurrent read has already returned newer state.

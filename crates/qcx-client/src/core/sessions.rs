@@ -382,6 +382,11 @@ impl Sessions {
         })
     }
 
+    /// Whether a node of `shard` has announced a group that the topology does not list for it.
+    pub fn has_unlisted_start(&self, shard: ShardId) -> bool {
+        self.iter_nodes(shard).any(|node| !node.claims.unlisted_starts.is_empty())
+    }
+
     pub fn observe_height(&mut self, group: GroupId, height: Height) {
         if let Some(group) = self.groups.get_mut(group) {
             group.verified_height = height.max(group.verified_height);

@@ -25,6 +25,7 @@ impl ClientCore {
             return;
         }
         self.context.sealing.inherit_subkeys(&self.context.sessions, group);
+        self.submissions.remove_moved_chain_ends(&self.context);
         // The deduplication state has moved too, so no event executes twice.
         self.submissions.retry_group(&self.context, group);
         for &shard in &shards {

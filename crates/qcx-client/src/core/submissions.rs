@@ -185,6 +185,12 @@ impl Submissions {
         Some(DraftRound { drafts, jobs: jobs.into() })
     }
 
+    /// A request of another group never arrives, so a seal that named it would wait for 250 ms.
+    pub fn remove_moved_chain_ends(&mut self, context: &Context) {
+        self.chain_ends
+            .retain(|&(_, group), space| context.sessions.get_group(space.shard) == group);
+    }
+
     fn find_last_key(&self, chain: ChainId) -> Option<RequestKey> {
         self.pipelines.get(self.chain_ends.get(&chain)?)?.find_chained_key(RequestSerial::MAX)
     }

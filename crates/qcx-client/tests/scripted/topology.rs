@@ -182,3 +182,29 @@ fn logins_at_a_group_that_waits_for_its_shards_are_paced() {
     assert!(login_counts.iter().all(|&count| count <= 64), "{login_counts:?}");
     assert_eq!(login_counts.iter().sum::<usize>(), 200);
 }
+
+#[test]
+fn height_of_an_unlisted_group_does_not_block_later_reads() {
+    let mut venue = Venue::new();
+    for (replica, key) in venue.replicas.iter_mut().zip(venue.operator_keys.clone()) {
+        let cluster_id = venue.committee.cluster_id;
+        replica.set_filter(move |mut message| {
+            if let NodeMessage::ReadReply { answer, signature, .. } = &mut message {
+                answer.height += 1_000_000;
+                *signature = key.sign(&cluster_id, &**answer);
+            }
+            Some(message)
+        });
+    }
+    for node in 0..OPERATOR_COUNT {
+        let time = venue.get_client_time();
+        venue.core.on_message(time, node, NodeMessage::GroupStarted(ADDED_GROUP));
+    }
+    for _ in 0..2 {
+        let id = venue.core.start_read(SHARD, Query::Markets, None).unwrap();
+        venue.run_milliseconds(100);
+        let is_answer = |event: &ClientEvent| matches!(event, ClientEvent::ReadCompleted(read, Ok(_)) if *read == id);
+        assert!(venue.events.iter().any(is_answer));
+        venue.update_replicas(|replica| replica.set_filter(Some));
+    }
+}

@@ -61,6 +61,9 @@ pub struct Rank {
 #[derive(Default)]
 struct GroupAdmission {
     bit: GroupBit,
+    /// Both are indexed by shard. A shard's former group keeps the values of the time of its move.
+    authorities: Vec<Arc<Authorities>>,
+    rules_versions: Vec<RulesVersion>,
     controller: OverloadController,
     load: OrderingLoad,
     /// The node's backlog as it affects this group. See `Admission::set_load`.
@@ -118,10 +121,6 @@ pub struct Admission {
     config: FrontendConfig,
     /// As of the latest `FrontendNotice::CommitteeChanged`.
     pub committees: Arc<CommitteeChain>,
-    /// Indexed by shard.
-    authorities: Vec<Arc<Authorities>>,
-    /// Indexed by shard.
-    rules_versions: Vec<RulesVersion>,
     peer_rules: PeerRules,
     groups: HashMap<GroupId, GroupAdmission>,
     pub routes: Routes,
@@ -131,22 +130,19 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(context: &FrontendContext, config: FrontendConfig) -> Self {
+        let (authorities, shard_count) = (
+            Arc::new(Authorities::from_genesis(&context.genesis)),
+            context.genesis.shard_groups.len(),
+        );
         let create_state = |index| GroupAdmission {
+            authorities: vec![authorities.clone(); shard_count],
+            rules_versions: vec![context.genesis.get_initial_rules(); shard_count],
             bit: GroupBit::from_index(index),
             controller: OverloadController::new(&config),
             ..Default::default()
         };
         Self {
             committees: context.committees.get_chain(),
-            authorities: std::iter::repeat_n(
-                Arc::new(Authorities::from_genesis(&context.genesis)),
-                context.genesis.shard_groups.len(),
-            )
-            .collect(),
-            rules_versions: vec![
-                context.genesis.get_initial_rules();
-                context.genesis.shard_groups.len()
-            ],
             peer_rules: context.peer_rules.clone(),
             groups: context
                 .groups
@@ -192,11 +188,11 @@ impl Admission {
             let (account, key, is_added) = match *change {
                 KeyChange::Account { account, key, is_added } => (account, key, is_added),
                 KeyChange::Authorities { shard, ref authorities } => {
-                    self.authorities[usize::from(shard.0)] = authorities.clone();
+                    state.authorities[usize::from(shard.0)] = authorities.clone();
                     continue;
                 }
                 KeyChange::Rules { shard, version } => {
-                    self.rules_versions[usize::from(shard.0)] = version;
+                    state.rules_versions[usize::from(shard.0)] = version;
                     continue;
                 }
             };
@@ -295,7 +291,7 @@ impl Admission {
         let sender = if request.class() == RequestClass::Authenticated
             && request.part_count() == 1
             && let part = request.decode_part(0)
-            && self.has_authority_threshold(&part)
+            && self.has_authority_threshold(group, &part)
         {
             Sender::Approved(hash_approvals(&part))
         } else if let Some(slot) = self.senders.find_account(request.account)
@@ -323,7 +319,7 @@ impl Admission {
     fn has_unsupported_activation(&self, group: GroupId, request: &SignedRequest) -> bool {
         request.class() == RequestClass::Authenticated
             && request.decode_parts().any(|part| {
-                let active = self.rules_versions[usize::from(part.shard.0)].into();
+                let active = self.groups[&group].rules_versions[usize::from(part.shard.0)].into();
                 part.events.iter().any(|event| {
                     matches!(event.action, Action::ActivateRules { version }
                         if version > active && !self.peer_rules.has_quorum(group, version))
@@ -334,12 +330,14 @@ impl Admission {
     /// Returns no key unless `group` is an added group that waits for its shards.
     pub fn list_administrators(&self, group: GroupId) -> &[PublicKey] {
         let shard = self.routes.find_awaited_shard(group);
-        shard.map_or(&[], |shard| &self.authorities[usize::from(shard.0)].administrators.keys)
+        shard.map_or(&[], |shard| {
+            &self.groups[&group].authorities[usize::from(shard.0)].administrators.keys
+        })
     }
 
     /// Whether the approvals name a threshold of distinct keys of the authority and no other key.
-    fn has_authority_threshold(&self, request: &Request) -> bool {
-        let authorities = &self.authorities[usize::from(request.shard.0)];
+    fn has_authority_threshold(&self, group: GroupId, request: &Request) -> bool {
+        let authorities = &self.groups[&group].authorities[usize::from(request.shard.0)];
         let authorizer = request.events.first().map(|event| event.action.authorizer());
         let Some(authority) = authorizer.and_then(|value| authorities.get_authority(value)) else {
             return false;
@@ -351,13 +349,13 @@ impl Admission {
 
     /// Returns the tokens for the largest results of the management events that no shard limits.
     /// `record_batch` charges too late for those, because one batch can hold a whole burst.
-    fn compute_result_cost(&self, request: &SignedRequest) -> u64 {
+    fn compute_result_cost(&self, group: GroupId, request: &SignedRequest) -> u64 {
         if request.class() == RequestClass::Cancellation || !request.is_readable() {
             return 0;
         }
         let mut event_count = 0;
         for (index, summary) in request.iter_part_summaries().enumerate() {
-            let rules = self.rules_versions[usize::from(summary.shard.0)];
+            let rules = self.groups[&group].rules_versions[usize::from(summary.shard.0)];
             if !rules.has_capability(Capability::ResultLimits) {
                 let is_management =
                     |event: &&Event| event.get_authorizer() == Authorizer::AccountManagement;
@@ -377,7 +375,7 @@ impl Admission {
         now: Timestamp,
     ) -> Result<Rank, RefusalCause> {
         let cost = compute_cost(request);
-        let token_count = cost + self.compute_result_cost(request);
+        let token_count = cost + self.compute_result_cost(group, request);
         let state = self.groups.get_mut(&group).ok_or(RefusalCause::UnknownShard)?;
         let usage = self.senders.get_usage_mut(sender);
         let is_account = matches!(sender, Sender::Account(_));

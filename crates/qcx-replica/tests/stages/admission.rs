@@ -380,3 +380,29 @@ fn added_group_admits_copies_only_after_an_administrator_has_announced_its_plan(
         );
     }
 }
+
+#[test]
+fn former_group_of_a_shard_does_not_restore_its_former_authority() {
+    let group = GroupId(20_000);
+    let anonymous_limit = RateLimit { per_second: 1, burst: 1 };
+    let config = FrontendConfig { anonymous_limit, ..FrontendConfig::default() };
+    let mut harness = FrontendHarness::new(config.clone());
+    let shards = vec![MovedShard { shard: ShardId(0), source: GroupId(0) }];
+    let mut context = harness.venue.create_frontend_context();
+    context.groups.push(group);
+    context.definitions.push(GroupDefinition { group, shards }.into());
+    harness.frontend = Frontend::new(context, config, [0; 32]);
+    let load = OrderingLoad { is_accepting: true, ..Default::default() };
+    harness.send_notice(group.0, FrontendNotice::Load(load));
+    harness.send_notice(group.0, FrontendNotice::Started);
+    let keys = [7, 8].map(|index| derive_account_key(index).public_key()).into();
+    let custodians = Authority { threshold: 2, keys };
+    let authorities = Authorities { administrators: custodians.clone(), custodians }.into();
+    let changes = [KeyChange::Authorities { shard: ShardId(0), authorities }].into();
+    harness.send_notice(0, FrontendNotice::Keys { changes, is_complete: true });
+    let connection = qcx_replica::ConnectionId { frontend_index: 0, serial: 100 };
+    harness.handle_input(FrontendInput::Connected(connection));
+    harness.poll_effects();
+    let registrations = [1, 2, 3].map(|account| harness.venue.sign_registration(0, account));
+    assert_eq!(harness.submit_requests(connection, &registrations), [Ok(()); 3]);
+}

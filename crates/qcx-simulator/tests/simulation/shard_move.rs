@@ -350,3 +350,26 @@ fn waiting_group_with_many_copies_votes_again_after_a_power_loss() -> TestResult
     assert!(simulation.run_until(LIVENESS_LIMIT, has_executed_copies)?);
     Ok(())
 }
+
+#[test]
+fn sealed_order_of_a_shard_that_stayed_waits_for_no_request_of_the_added_group() -> TestResult {
+    let mut simulation = start_with_added_group()?;
+    let submit_action = |simulation: &mut Simulation, shard: u16| {
+        let action = Action::CancelAll { pair: PairId(shard.into()) };
+        simulation.submit_action(0, ShardId(shard), action, Default::default())
+    };
+    let first = submit_action(&mut simulation, 1);
+    simulation.wait_for_receipt(first, SECOND)?;
+    for step in 0..100 {
+        if step == 10 {
+            simulation.start_shard_move();
+        }
+        simulation.run_for(SECOND / 1000)?;
+        submit_action(&mut simulation, 0);
+    }
+    simulation.run_for(SECOND / 5000)?;
+    assert!(get_status(&simulation, 4).execution.is_ready);
+    let order = submit_action(&mut simulation, 1);
+    simulation.wait_for_receipt(order, SECOND / 10)?;
+    simulation.finish().map(drop)
+}
