@@ -702,9 +702,8 @@ impl Stage for Ordering {
             self.send_heartbeats(&self.env.operator.peers());
             self.logs.fetch_watermarks(&mut self.env, &self.chain);
             self.sweep_requests();
-            if self.store.request_count() > 0 || self.consensus.has_rotation_failed() {
-                self.health.sample_round_trips(&self.env);
-            }
+            let is_busy = self.store.request_count() > 0 || self.consensus.has_rotation_failed();
+            self.health.sample_round_trips(&self.env, is_busy);
             self.env.halt_if_retired();
         }
         if self.store.poll_write_deadline(&mut self.env) {

@@ -177,9 +177,12 @@ impl PeerHealth {
         round_trips[OPERATOR_COUNT - WEAK_QUORUM]
     }
 
-    pub fn sample_round_trips(&mut self, env: &Environment) {
+    /// An idle replica takes one sample too, because a first one under load would measure the queue.
+    pub fn sample_round_trips(&mut self, env: &Environment, is_busy: bool) {
         for peer in env.operator.peers() {
-            self[peer].probes.record_fetch(Lane::Consensus, env.now);
+            if is_busy || self[peer].probes.round_trip().is_none() {
+                self[peer].probes.record_fetch(Lane::Consensus, env.now);
+            }
         }
     }
 

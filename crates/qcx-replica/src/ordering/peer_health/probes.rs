@@ -60,8 +60,9 @@ impl Probes {
     pub fn record_reply(&mut self, lane: Lane, sent_at: Timestamp, now: Timestamp) {
         let sent_at = sent_at.min(now);
         if lane == Lane::Consensus {
-            let growth =
-                (now - std::mem::replace(&mut self.sampled_at, now)) / ROUND_TRIP_GROWTH_DIVISOR;
+            // An outage earns no growth, because the first replies after it wait behind its backlog.
+            let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
+            let growth = elapsed.min(WINDOW_DURATION) / ROUND_TRIP_GROWTH_DIVISOR;
             let limit = self.round_trip.map_or(Duration::MAX, |round_trip| round_trip + growth);
             self.round_trip = Some(limit.min(now - sent_at));
             if sent_at >= self.window_started_at + WINDOW_DURATION {
@@ -91,5 +92,19 @@ impl Probes {
                 env.send_message(peer, OrderingMessage::Probe { lane, sent_at });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queue_after_an_outage_does_not_look_like_a_distant_peer() {
+        let (mut probes, round_trip) = (Probes::default(), Duration::from_millis(2));
+        probes.record_reply(Lane::Consensus, Timestamp::ZERO, Timestamp::ZERO + round_trip);
+        let healed_at = Timestamp::ZERO + Duration::from_secs(600);
+        probes.record_reply(Lane::Consensus, healed_at, healed_at + Duration::from_secs(1));
+        assert_eq!(probes.round_trip(), Some(round_trip + Duration::from_millis(1)));
     }
 }
