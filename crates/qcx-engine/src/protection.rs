@@ -17,12 +17,16 @@ const MILLION: u64 = 1_000_000;
 #[repr(C, align(64))]
 pub(crate) struct ProtectionState {
     pub protection: Protection,
+    /// Of the mode. Without `Capability::SeparateProtectionProposals`, `band_proposals` equal it.
     pub proposal: LatestProposal,
     /// 0 before the first trade.
     last_price: u64,
     last_trade_time: Timestamp,
     /// The last price at the end of each step before that of `last_trade_time`, oldest first.
     closing_prices: [u64; STEP_COUNT],
+    /// Of `band_ppm` and of `band_window_s`. A snapshot has them in a table of their own.
+    #[serde(skip)]
+    pub band_proposals: [LatestProposal; 2],
 }
 
 impl ProtectionState {

@@ -84,6 +84,8 @@ pub enum Capability {
     NoWaitForEvictedStream,
     /// An added group executes no request that expired before the last of its shards was frozen.
     GroupStartTime,
+    /// A change of a pair's mode, band or window supersedes only earlier changes of the same setting.
+    SeparateProtectionProposals,
 }
 
 impl Capability {
@@ -125,7 +127,8 @@ impl Capability {
             | Self::BandIgnoresTarget
             | Self::CreditedBeforeOverflow
             | Self::NoWaitForEvictedStream
-            | Self::GroupStartTime => V6,
+            | Self::GroupStartTime
+            | Self::SeparateProtectionProposals => V6,
         }
     }
 }

@@ -26,8 +26,18 @@ impl ShardEngine {
             band_window_s: change.band_window_s.unwrap_or(state.protection.band_window_s),
         };
         reject_if(!protection.is_valid(), RejectReason::InvalidRules)?;
-        state.proposal.check_order(change.proposed_at)?;
-        state.proposal.record_change(change.proposed_at, self.time);
+        let is_shared = !self.rules_version.has_capability(Capability::SeparateProtectionProposals);
+        let [ppm_proposal, window_proposal] = &mut state.band_proposals;
+        let mut proposals = vec![
+            (&mut state.proposal, change.mode.is_some()),
+            (ppm_proposal, change.band_ppm.is_some()),
+            (window_proposal, change.band_window_s.is_some()),
+        ];
+        proposals.retain(|&(_, is_changed)| is_changed || is_shared);
+        proposals.iter().try_for_each(|(proposal, _)| proposal.check_order(change.proposed_at))?;
+        for (proposal, _) in proposals {
+            proposal.record_change(change.proposed_at, self.time);
+        }
         if std::mem::replace(&mut state.protection, protection).mode != protection.mode {
             self.publish_status(market);
         }

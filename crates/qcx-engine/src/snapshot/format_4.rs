@@ -6,6 +6,7 @@ use crate::account::iter_prefetched;
 use crate::controls::ShardControlState;
 use crate::metering::ScanState;
 use crate::state::ShardState;
+use qcx_protocol::capability::Capability;
 use qcx_protocol::codec::DecodeError;
 use std::convert::identity;
 
@@ -47,6 +48,9 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     writer.write_value(WaitingV1::from_state(&state.waiting));
     writer.write_value(&state.streams);
     writer.write_value(StopsV1::from_state(&state.stops));
+    if state.rules_version.has_capability(Capability::SeparateProtectionProposals) {
+        state.protections.iter().for_each(|pair| writer.write_value(pair.band_proposals));
+    }
 }
 
 /// Reads what follows the format version. The fields are evaluated in the order of `write_state`.
@@ -98,5 +102,9 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         stops: Default::default(),
     };
     StopsV1::extend_state(reader.read_value()?, &mut state);
+    let is_stored = state.rules_version.has_capability(Capability::SeparateProtectionProposals);
+    for pair in &mut state.protections {
+        pair.band_proposals = if is_stored { reader.read_value()? } else { [pair.proposal; 2] };
+    }
     Ok(state)
 }

@@ -192,6 +192,32 @@ fn invalid_and_superseded_changes_are_rejected() {
 }
 
 #[test]
+fn change_supersedes_only_changes_of_the_same_setting_from_rules_version_6() {
+    let changes = [
+        ProtectionChange { mode: Some(TradingMode::PostOnly), ..Default::default() },
+        ProtectionChange { band_ppm: Some(5), ..Default::default() },
+        ProtectionChange { band_window_s: Some(5), ..Default::default() },
+    ];
+    let create_action = |change, time| {
+        Action::SetProtection(Box::new(ProtectionChange { proposed_at: Timestamp(time), ..change }))
+    };
+    for (later, earlier) in
+        changes.into_iter().flat_map(|later| changes.map(|earlier| (later, earlier)))
+    {
+        for format_version in [5, 6] {
+            let mut shard = TestShard::new(&Genesis { format_version, ..GENESIS.clone() }, 0);
+            shard.assert_applied(A, create_action(later, 2));
+            // A change under version 5 keeps superseding all settings.
+            shard.execute_action(A, Action::ActivateRules { version: RulesVersion::V6.into() });
+            match format_version == 5 || later == earlier {
+                true => shard.assert_rejected(A, create_action(earlier, 1), Superseded),
+                false => shard.assert_applied(A, create_action(earlier, 1)),
+            }
+        }
+    }
+}
+
+#[test]
 fn market_feed_has_each_status_of_one_block() {
     use MarketStatus::{Halted, Open};
     let mut shard = create_banded_shard();

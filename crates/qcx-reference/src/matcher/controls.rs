@@ -19,7 +19,9 @@ pub(super) enum Setting {
     Freeze(AccountId),
     OwnerKey(AccountId),
     Rules(PairId),
-    Protection(PairId),
+    Mode(PairId),
+    Band(PairId),
+    BandWindow(PairId),
     FeeTier(AccountId),
 }
 

@@ -29,8 +29,19 @@ impl ReferenceShard {
         *band_ppm = change.band_ppm.unwrap_or(*band_ppm);
         *band_window_s = change.band_window_s.unwrap_or(*band_window_s);
         require_that(*band_ppm <= 1_000_000 && (1..=86_400).contains(band_window_s), InvalidRules)?;
-        self.controls.check_order(Setting::Protection(change.pair), change.proposed_at)?;
-        self.record_change(Setting::Protection(change.pair), change.proposed_at);
+        let changes_all = self.rules_version < RulesVersion::V6;
+        let settings = [
+            (changes_all || change.mode.is_some()).then_some(Setting::Mode(change.pair)),
+            (changes_all || change.band_ppm.is_some()).then_some(Setting::Band(change.pair)),
+            (changes_all || change.band_window_s.is_some())
+                .then_some(Setting::BandWindow(change.pair)),
+        ];
+        for setting in settings.into_iter().flatten() {
+            self.controls.check_order(setting, change.proposed_at)?;
+        }
+        for setting in settings.into_iter().flatten() {
+            self.record_change(setting, change.proposed_at);
+        }
         self.listings.insert(change.pair, listing);
         Ok(())
     }
