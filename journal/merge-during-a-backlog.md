@@ -47,3 +47,18 @@ With 2,000,000 pending requests, a block of 1,000 allocated 616 MB. `tests/costs
 ## Under load
 
 The question for one machine of 32 cores: with two cores per node, does a venue commit new orders within 2 s of a stall, does a paused node catch up, and does a hung disk leave memory flat?
+
+All runs were sealed and single-signature, on an AMD EPYC guest with AVX-512. Each row is one run, and up to three venues shared the guest, on separate cores.
+
+| fault | load, events/s | steal time | result |
+| --- | --- | --- | --- |
+| No quorum for 12 s | 50,000 | 1%; 27% | The first receipt came after 1.2 and 2.1 s. Most of the backlog had expired. |
+| No quorum for 6 s | 50,000 | 0% | 3.8 s, with a profiler on one node |
+| No quorum for 6 s | 85,000 | 20% | 4.8 s |
+| One node pauses for 3 s | 63,000 | 1% | Within 3 s it was current, and refused 2%. |
+| The same | 63,000 | 13% | It was 0.5 s behind after 4 s, and still refused most requests after 9 s. |
+| One disk hangs (unsealed, batched) | 150,000 | 1% | The node grew from 352 to 879 MiB, and then no further. |
+
+**A stall of 6 s still misses 2 s.** The backlog no longer sustains itself, but it holds 210,000 requests, which is 2 s of the capacity, and its steps do not overlap.
+The returning nodes first fetch and log it, one block then merges it, and only then is it opened, verified and executed. In the profile of a node that had kept running, the merge's own functions had under a tenth of the CPU time.
+The next steps are to limit a stall's backlog in time, and to sequence it in several blocks.

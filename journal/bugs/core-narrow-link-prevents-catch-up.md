@@ -4,9 +4,12 @@
 
 **Cause.** A replica refused requests once it was 512 views behind, which is 2 s at that load. So it had to fetch every later request over the narrow link.
 
-**Fix.** It pools requests while it is up to 30 s behind, within the pool's bytes.
+**Partial fix.** It pools requests while it is up to 30 s behind, within the pool's bytes.
 The log quota no longer applies while it lags, because it then sheds requests and does not know their rate.
 
-**What remains.** A replica that lacks one request of a block still fetches a range of whole blocks, because a peer of 0.4.0 serves single requests only from memory. So does one that already votes. A link must have room for the four logs.
+**The bug is still open.** In the same test the node now pools every request, and votes about 7 s after its start. From then on its ordering stage refuses most requests, and it is 8,000 blocks behind after 40 s.
+The probable cause, not yet confirmed, is the [limit on an account's large requests](../limits-in-bytes.md#large-requests). The link's queue delays the certificates too, so the replica counts as current although it is 3 s behind. Its lag should be judged in time.
+
+A replica that lacks one request of a block still fetches a range of whole blocks, because a peer of 0.4.0 serves single requests only from memory. So does one that already votes. A link must have room for the four logs.
 
 **Test.** `replica_that_is_many_views_but_few_seconds_behind_pools_requests`.

@@ -4,7 +4,7 @@
 
 **Cause.** The limit on unstored blocks counted events, and stopped only admission. The node then fetched every request from its peers, and committed, executed and kept it.
 
-**Fix.** [The limit counts bytes](../limits-in-bytes.md#unstored-blocks). At 384 MiB the replica stops following the chain until it has stored a quarter of them.
+**Fix.** [The limit counts bytes](../limits-in-bytes.md#unstored-blocks). At 384 MiB the replica stops following the chain until it has stored a quarter of them. The two tests now end flat, at 879 and 858 MiB. That is 530 and 740 MiB of growth, so the estimate of a block's memory is too low.
 
 **Cost.** Such a node no longer signs results from memory, so it uses up the tolerated fault a few seconds earlier. It could not vote anyway. A slow history causes shedding from about 700,000 batched events on, instead of 1,300,000.
 

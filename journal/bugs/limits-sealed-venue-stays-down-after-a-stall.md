@@ -7,6 +7,6 @@ The pool also filled its 64 MiB before shedding began, which paused the fetches 
 
 **Fix.** [A merge costs what its block holds](../merge-during-a-backlog.md), and runs once. [Shedding counts the pool's bytes](../limits-in-bytes.md).
 
-**Cost.** See those entries.
+**Result.** The first receipt now takes [1.2 to 4.8 s](../merge-during-a-backlog.md#under-load), so a stall near the capacity can still miss 2 s.
 
 **Tests.** `block_allocates_for_its_own_requests_and_not_for_the_backlog` and `merge_equals_its_plain_statement`.
