@@ -8,6 +8,7 @@ import subprocess
 import ccxt
 import ccxt.pro
 import pytest
+from known_issues import expect_failure
 from local_cluster import EXECUTABLE
 
 from qcx.ccxt import register_exchange
@@ -295,3 +296,14 @@ def test_edit_moves_only_the_funds_that_it_lacks(cluster, gateway):
     stop = buyer.edit_order(stop["id"], "SOL/USD", "market", "buy", 20, None, {"triggerPrice": 300})
     assert select_fields(stop, "status amount") == ["open", 20]
     assert buyer.fetch_balance()["USD"]["total"] == 10000
+
+
+@expect_failure("the fee is that of another shard's tier")
+def test_known_issue_fee_of_an_unentered_shard_has_the_tier_of_another(cluster, gateway):
+    cluster.run_command("admin set-rules SOL-USD --taker-fee-ppm 2000")
+    cluster.run_command("admin set-fee-tier -a 2 --shard 0 --maker-fee-ppm 0 --taker-fee-ppm 1000")
+    buyer = ccxt.qcx(gateway.create_config(2) | {"timeout": 60_000})
+    # After this order, the gateway's reads of shard 0 have the tier.
+    buyer.create_order("BTC/USD", "limit", "buy", 1, 100)
+    fee = buyer.fetch_trading_fee("SOL/USD")
+    assert fee["taker"] == 0.002, "the fee is that of another shard's tier"

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 
 function startVenue(context) {
   return Venue.start(context, (config) =>
@@ -98,3 +99,23 @@ test("a repeated FIX order or cancel whose order is pruned is not rejected", asy
   for (const request of [order, cancellation])
     await client.assertExchange(...request, "35=j|380=0");
 });
+
+testKnownIssue(
+  "a repeated FIX order gets its outcome after the retention period",
+  /^the repetition got a BusinessMessageReject/,
+  async (context) => {
+    const venue = await startVenue(context);
+    const client = new FixClient(venue);
+    const order = ["D", "11=ask|55=BTC-USD|54=2|40=2|44=100|38=1"];
+    await client.assertLogon("141=Y", "35=A");
+    await client.assertExchange(...order, "150=0");
+    await venue.placeOrder("bid", "buy", "100", "1");
+    await client.assertAnswers("150=F");
+    const readOrder = () => venue.sendRequest(SELLER, "GET", "orders/client:ask");
+    await waitUntil(async () => (await readOrder()).error);
+    await venue.waitUntilPruned();
+    const [answer] = await client.assertExchange(...order, `56=account-${SELLER}`);
+    assert.notEqual(answer[35], "j", "the repetition got a BusinessMessageReject");
+    assertIncludes(answer, { 35: "8", 11: "ask", 39: "2" });
+  },
+);

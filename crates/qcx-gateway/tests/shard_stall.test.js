@@ -13,6 +13,7 @@ import {
   createOrder,
   waitUntil,
 } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 import { addProxiedGateway, waitForAnswers } from "./proxy.js";
 import { applySettings } from "./settings.js";
 
@@ -153,7 +154,8 @@ test("a repeated mass cancel that waits for a stalled shard delays no later one"
   await client.assertExchange("q", "11=second|530=7", "11=later|150=4");
 });
 
-test("a repeated mass cancel executes in a later shard only if its end cannot be read", async (context) => {
+/** The mass cancel "all" ends before the account enters shard 1 and places the order "later". */
+async function placeOrderAfterMassCancel(context) {
   const venue = startCluster(context);
   venue.runCommand(`deposit 10 BTC -a ${SELLER}`);
   venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
@@ -162,6 +164,11 @@ test("a repeated mass cancel executes in a later shard only if its end cannot be
   await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=0");
   venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
   await waitUntil(async () => (await placeAsk(venue, "later", 1)).order);
+  return { venue, client };
+}
+
+test("a repeated mass cancel executes in a later shard only if its end cannot be read", async (context) => {
+  const { venue, client } = await placeOrderAfterMassCancel(context);
   await stallShard(venue, 0, async () => {
     await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=0");
     assert.equal(await getStatus(venue, "later", 1), "open");
@@ -172,6 +179,28 @@ test("a repeated mass cancel executes in a later shard only if its end cannot be
     await waitUntil(async () => (await getStatus(venue, "later", 1)) === "cancelled");
   });
 });
+
+testKnownIssue(
+  "an unflagged repetition of a mass cancel spares a shard that the account joined since",
+  /^the repetition has cancelled the later order/,
+  async (context) => {
+    const { venue } = await placeOrderAfterMassCancel(context);
+    await stallShard(venue, 0, async () => {
+      const settings = applySettings({ request_timeout_ms: TIMEOUT_MS / 2 });
+      const other = await venue.addGateway(context, settings);
+      await waitUntil(async () => (await getStatus(other, "later", 1)) === "open");
+      const client = await logOn(other);
+      const messages = client.recordMessages();
+      client.sendMessage("q", "11=all|530=7");
+      const finalStatus = await waitUntil(async () => {
+        const isAnswered = messages.some((fields) => ["r", "j"].includes(fields[35]));
+        const status = await getStatus(venue, "later", 1);
+        return (isAnswered || status === "cancelled") && status;
+      });
+      assert.equal(finalStatus, "open", "the repetition has cancelled the later order");
+    });
+  },
+);
 
 test("a mass cancel is answered within its timeout if two shards stall in turn", async (context) => {
   const [direct, timeoutMs] = [await startVenue(context), 12_000];

@@ -111,6 +111,26 @@ fn cancellation_overtakes_only_the_refused_orders_that_it_does_not_depend_on() {
     assert!(ids.map(|id| venue.get_execution(id).sequence()).is_sorted());
 }
 
+/// The nodes refuse such a request whole, so only its sender can split it.
+#[test]
+#[should_panic(expected = "the cancellation is refused with the order")]
+fn known_issue_full_disks_refuse_a_cancellation_that_shares_a_request_with_an_order() {
+    let mut venue = Venue::new();
+    venue.submit_event(create_buy(1));
+    venue.run_milliseconds(100);
+    set_refusal(&mut venue, Some(RefusalCause::DiskFull));
+    venue.update_replicas(|replica| replica.refuses_only_orders = true);
+    let separate = submit_cancellation(&mut venue, 2, 99);
+    venue.run_milliseconds(100);
+    venue.get_execution(separate);
+
+    let cancellation = submit_cancellation(&mut venue, 3, 1);
+    venue.submit_event(create_buy(4));
+    venue.run_milliseconds(2000);
+    let is_executed = venue.find_result(cancellation).is_some_and(Result::is_ok);
+    assert!(is_executed, "the cancellation is refused with the order");
+}
+
 #[test]
 fn cancellation_passes_a_refused_event_of_the_other_authorizer() {
     for is_queued_before_refusal in [false, true] {

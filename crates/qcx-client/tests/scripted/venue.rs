@@ -77,6 +77,8 @@ pub struct Replica {
     /// Its messages stay queued.
     pub is_delayed: bool,
     pub refusal: Option<RefusalCause>,
+    /// Exempts a request without an order from `refusal`, as a full disk does.
+    pub refuses_only_orders: bool,
     /// Accepts requests and never orders them.
     pub is_censoring: bool,
     pub ignores_delivery_mode: bool,
@@ -450,7 +452,11 @@ impl Venue {
                 let part = open_request(&request).decode_parts().next();
                 replica.received_requests.extend(part.clone());
                 replica.received_originals.push(request.clone());
-                if let Some(cause) = replica.refusal {
+                let mut events = part.iter().flat_map(|part| &part.events);
+                let has_order = events.any(|event| matches!(event.action, Action::Place(_)));
+                if let Some(cause) = replica.refusal
+                    && (has_order || !replica.refuses_only_orders)
+                {
                     connection
                         .outbox
                         .push_back(NodeMessage::Refused { request: request.digest(), cause });

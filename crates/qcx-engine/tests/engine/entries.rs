@@ -189,6 +189,23 @@ fn local_change_in_the_registry_narrows_a_grant_and_never_widens_it() {
 }
 
 #[test]
+#[should_panic(expected = "the key has withdrawn the funds of shard 0")]
+fn known_issue_withdraw_scope_in_one_shard_reaches_the_funds_of_another() {
+    let mut venue = TestVenue::new();
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+    // A fix can refuse this change, the debit or the withdrawal.
+    _ = venue.execute_action(1, OWNER, Action::SetKey(ApiKey { key: TRADER, scopes: Scopes::ALL }));
+    _ = venue.execute_action(0, TRADER, create_debit(1));
+    if let Some((_, proof)) = TransferProof::from_receipt(&venue.certify_last_event(0)) {
+        _ = venue.execute_action(1, TRADER, Action::TransferIn(proof.into()));
+    }
+    let withdrawal = Action::Withdraw { asset: QUOTE, amount: Amount(1), address: "x".into() };
+    let result = venue.execute_action(1, TRADER, withdrawal);
+    let is_refused = matches!(result, Err(_) | Ok(Outcome::Rejected(_)));
+    assert!(is_refused, "the key has withdrawn the funds of shard 0");
+}
+
+#[test]
 fn later_entry_revokes_a_grant_in_either_order() {
     for is_stale_entry_first in [false, true] {
         let mut venue = TestVenue::new();
@@ -290,6 +307,21 @@ fn no_proof_restores_a_key_after_a_replacement_and_the_owner_can_always_grant_ag
             assert!(venue.can_read(1, OTHER) && !venue.can_read(1, TRADER));
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the proof has restored the revoked key")]
+fn known_issue_shard_that_went_from_rules_version_4_to_5_accepts_a_stale_entry() {
+    let mut venue = TestVenue::from_versions([5, 4, 4]);
+    let stale_entry = venue.authorize_entry(TRADER, 1);
+    for index in [0, 1] {
+        assert_eq!(venue.replace_owner(index, OWNER, 50), APPLIED);
+        venue.activate_rules(index, 5);
+        venue.activate_rules(index, 6);
+    }
+    assert!(!venue.can_read(1, TRADER));
+    _ = venue.execute_action(1, TRADER, stale_entry);
+    assert!(!venue.can_read(1, TRADER), "the proof has restored the revoked key");
 }
 
 #[test]

@@ -54,6 +54,21 @@ fn market_buy_needs_the_escrow_of_its_guard() {
     assert_eq!(send_event(&mut shard, 1000, add_guard(100)), Ok(create_placed(&[(2, 50)], 0, 0)));
 }
 
+/// Two clients have each read the best ask, and moved its price from a shard with ample funds.
+#[test]
+#[should_panic(expected = "the payable buy is cancelled")]
+fn known_issue_market_buy_of_another_client_cancels_a_payable_one() {
+    let mut shard = TestShard::with_escrow(100);
+    for price in [50, 60] {
+        shard.rest_order(B, create_sell(1, price));
+    }
+    let order = Action::Place(Order { price: None, ..create_buy(1, 1) })
+        .with_guard(create_guard(50, Some(1_000_000)));
+    assert_eq!(send_event(&mut shard, 1000, order.clone()), Ok(create_placed(&[(1, 50)], 0, 0)));
+    let result = send_event(&mut shard, 1001, order);
+    assert_ne!(result, Ok(create_placed(&[], 0, 1)), "the payable buy is cancelled");
+}
+
 #[test]
 fn guard_is_checked_after_a_late_predecessor() {
     let mut shard = TestShard::with_escrow(100);

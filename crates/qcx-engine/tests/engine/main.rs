@@ -11,6 +11,7 @@ mod later_releases;
 mod matching_rules;
 mod metering;
 mod number_zones;
+mod proof_privacy;
 mod protection;
 mod reference;
 mod reference_transfers;

@@ -65,6 +65,27 @@ fn deferral_is_earned_limited_and_ended_by_an_invalid_signature() {
     assert_eq!(submit_orders(&mut harness, 1), []);
 }
 
+/// Any deferred signature can be invalid, and peers skip a leader that logs over 128 invalid ones; see
+/// `honest_peer_that_two_accounts_flood_is_in_deficit_for_100_seconds`.
+#[test]
+#[should_panic(expected = "unverified signatures exceed the peers' allowance")]
+fn known_issue_two_accounts_can_get_an_honest_leader_skipped() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut deferred_count = 0;
+    for account in [1, 2] {
+        let connection = harness.connect_registered_account(account);
+        // The first round earns the deferral of the second.
+        for _ in 0..2 {
+            let requests = harness.sign_orders(account, 100);
+            deferred_count += list_deferred(&mut harness, connection, &requests).len();
+        }
+    }
+    assert!(
+        deferred_count <= 128,
+        "{deferred_count} unverified signatures exceed the peers' allowance"
+    );
+}
+
 #[test]
 fn deferral_limit_of_a_busy_account_grows_to_its_bound_and_expired_requests_free_it() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());

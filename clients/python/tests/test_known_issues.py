@@ -1,0 +1,64 @@
+"""Open bugs. Each test asserts the correct behavior, and must fail with its stated message."""
+
+import asyncio
+import json
+
+from known_issues import expect_failure
+
+import qcx
+from qcx import wire
+
+REGISTRY_PAIR, OTHER_PAIR = "BTC-USD", "SOL-USD"
+RECENT_TRANSFER_COUNT = 128
+API_KEY = qcx.SigningKey(bytes(range(32)))
+
+
+@expect_failure("the operators can read each order")
+async def test_known_issue_default_venue_is_not_sealed(client):
+    keys = [operator.sealing_key for operator in client.venue.genesis.operators]
+    assert all(keys), "the operators can read each order"
+
+
+@expect_failure("the total lacks the oldest debit")
+async def test_known_issue_old_uncredited_transfer_is_missing_from_the_totals(client, maker):
+    debit = wire.ActionTransferOut(1, client.venue.genesis.assets.index("USD"), 100)
+    # No credit follows these debits, as when their destination is down.
+    executions = await asyncio.gather(
+        *(
+            maker._submit_action(REGISTRY_PAIR, lambda _: debit, number)
+            for number in range(RECENT_TRANSFER_COUNT + 1)
+        )
+    )
+    assert not any(execution.reject_reason for execution in executions)
+    total = (await maker.get_total_balances())["USD"].total
+    assert total == 1_000_000, "the total lacks the oldest debit"
+
+
+@expect_failure("the grant is not valid in shard 1")
+async def test_known_issue_grant_misses_a_shard_that_was_registered_later(cluster, client):
+    cluster.run_command("deposit 1 USD --shard 0 --account 1")
+    cluster.run_command(f"api-key add {API_KEY.public_key.hex()} --scopes read,trade --account 1")
+    cluster.run_command("deposit 1000 USD --shard 1 --account 1")
+    try:
+        order = await client.open_account(1, API_KEY).place_order(OTHER_PAIR, "buy", 1, price=100)
+    except qcx.UnauthorizedError as error:
+        raise AssertionError("the grant is not valid in shard 1") from error
+    assert order.open_quantity == 1
+
+
+@expect_failure("the repetition has revoked the key in shard 1")
+def test_known_issue_repeated_revocation_removes_a_key_that_was_added_since(cluster):
+    key = API_KEY.public_key.hex()
+
+    def list_key_shards():
+        rows = json.loads(cluster.run_command("api-key list --account 1 --json"))["keys"]
+        return [row["shard"] for row in rows if row["key"] == key]
+
+    for shard in (0, 1):
+        cluster.run_command(f"deposit 1 USD --shard {shard} --account 1")
+    cluster.run_command(f"api-key add {key} --scopes read --shard 0 --account 1 --id 1")
+    cluster.run_command(f"api-key revoke {key} --account 1 --id 2")
+    cluster.run_command(f"api-key add {key} --scopes read --shard 1 --account 1 --id 3")
+    assert list_key_shards() == [1]
+    cluster.run_command(f"api-key revoke {key} --account 1 --id 2")
+    assert list_key_shards() == [1], "the repetition has revoked the key in shard 1"
