@@ -7,7 +7,7 @@ A superseded entry says in its first line what replaced it.
 
 ## Bugs
 
-[`bugs/`](bugs) has one file for each bug that was found or fixed for 0.3.0. A name starts with the bug's area or number.
+[`bugs/`](bugs) has one file for each bug that was found or fixed from 0.3.0 on. A name starts with the bug's area or number.
 
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Verified backups](verified-backups.md)
@@ -19,6 +19,8 @@ A superseded entry says in its first line what replaced it.
 - [What a vote vouches for, and what the sequencer remembers](arrival-logs.md)
 - [The intake watermark across frontend threads](intake-watermark.md)
 - [Fairness by the clients' send times](fairness-by-send-times.md)
+- [The merge during a backlog](merge-during-a-backlog.md)
+- [Limits in bytes](limits-in-bytes.md)
 - [The commit path](commit-path.md)
 - [Latency between distant operators](wide-area-latency.md)
 - [The ordering stage's CPU time](ordering-cost.md)
@@ -50,6 +52,8 @@ A superseded entry says in its first line what replaced it.
 
 ## Execution and matching
 
+- [The size of a batch's results](result-sizes.md)
+- [Owner replacements that differ between shards](owner-replacements.md)
 - [The engine's memory layout](engine-memory-layout.md)
 - [The deduplication window](engine-deduplication.md) (partly superseded)
 - [Zones of event numbers](event-number-zones.md)
@@ -153,6 +157,7 @@ A superseded entry says in its first line what replaced it.
 
 ## Gateway
 
+- [Fences for all refusals](fences-for-all-refusals.md)
 - [String client order IDs that survive a kill](gateway-order-ids.md) (superseded)
 - [Recovering the gateway's store](gateway-store-recovery.md) (superseded)
 - [Client order IDs in the replicated history](replicated-order-ids.md) (partly superseded)
@@ -209,3 +214,4 @@ A superseded entry says in its first line what replaced it.
 - [Reports, gateway data and controls in the conformance suite](go-live-conformance.md)
 - [A review of refunds, fences, view timeouts and the depth index](review-of-refunds-and-fences.md)
 - [Slow recoveries, a deadlock and three checks](slow-recoveries.md)
+- [A review of the merge, the memory limit and rules version 6](review-of-the-merge-and-version-6.md)

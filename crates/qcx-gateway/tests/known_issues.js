@@ -1,4 +1,4 @@
-/** Strict expected failures, for the tests of the open bugs in docs/known-issues.md. */
+/** Strict expected failures, for the tests of the open bugs in the README. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
