@@ -11,4 +11,7 @@ which is at most 2 minutes above the lowest wall clock. By induction over the st
 
 **Cost.** A node whose wall clock two peers do not confirm, and that reaches only those two, waits 500 ms for the third. Their log clocks used to confirm it at once.
 
+**A regression remains,** which a review found. With one node down, two starting nodes wait beside a running one whose wall clock is over 2 minutes behind, if their clocks are above its log clock. That takes two faults.
+We tried adopting that log clock if it is at most 5 s below the median. It adds no lead, but lets one liar hold back a right clock, which `one_lying_peer_neither_moves_nor_blocks_a_right_clock` forbids, so we dropped it.
+
 **Test.** `start_with_two_wrong_wall_clocks_adds_no_lead_to_the_log_clocks` tries every combination of twelve leads for the two wall clocks and the log clocks, with three and with four nodes.

@@ -1,6 +1,8 @@
 //! What a replica holds while it cannot store or execute its blocks, or is far behind.
 
 use crate::*;
+use qcx_protocol::event::Action;
+use qcx_protocol::{PairId, ShardId};
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage::Chain;
 
@@ -76,6 +78,30 @@ fn replica_with_a_stalled_log_stops_following_the_chain() -> TestResult {
         [SLOW_NODE, 0].map(|node| get_status(&simulation, node).ordering.committed_height);
     assert!(height < peer_height / 2, "it has committed {height} of {peer_height} blocks");
     simulation.finish().map(drop)
+}
+
+/// Without shedding, the orders would suspend all replicas, and the cancellation would wait.
+#[test]
+fn lagging_history_sheds_orders_before_it_suspends_the_replica() -> TestResult {
+    let mut config = SimulationConfig {
+        is_sealed: false,
+        client_count: 3,
+        checkpoint_interval: 1 << 30,
+        ..SimulationConfig::new(0)
+    };
+    config.replica.ordering.max_unstored_bytes = 15 * MAX_UNSTORED_BYTES;
+    let mut simulation = Simulation::start(config, None)?;
+    commit_orders(&mut simulation, 1)?;
+    for node in 0..4 {
+        let (stage, extra_delay) = (StageKind::History, 5 * SECOND);
+        simulation.inject_fault(Fault::SlowStage { node, stage, extra_delay }, extra_delay);
+    }
+    run_load(&mut simulation)?;
+    run_load(&mut simulation)?;
+    assert!(simulation.get_client_statistics(0).refusal_count > 0);
+    let action = Action::CancelAll { pair: PairId(0) };
+    let cancellation = simulation.submit_action(2, ShardId(0), action, Default::default());
+    simulation.wait_for_receipt(cancellation, SECOND / 10).map(drop)
 }
 
 #[test]

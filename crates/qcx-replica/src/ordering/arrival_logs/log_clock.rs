@@ -260,6 +260,14 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "the replica waits for the fourth clock")]
+    fn known_issue_two_starting_replicas_wait_beside_a_peer_whose_wall_clock_is_behind() {
+        let reports =
+            [(0, Some(START_TIME), START_TIME - 600 * SECOND), (1, None, START_TIME + SECOND)];
+        synchronize_wrong_clock(SECOND, &reports).expect("the replica waits for the fourth clock");
+    }
+
     /// This replica's wall clock and that of peer 0 are wrong. The running peers' log clocks have any
     /// lead from earlier starts, and peer 0 runs or starts too.
     #[test]
