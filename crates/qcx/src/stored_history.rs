@@ -192,7 +192,7 @@ impl StoredHistory {
     pub fn check_waiting_groups(&self, range: &RangeArguments) -> Result<()> {
         for &group in &self.waiting_groups {
             let message = format!("group {group} has no state on this node yet");
-            ensure!(!self.disks.is_empty(), message);
+            ensure!(!self.disks.is_empty(), "{message}; repeat this once the shard has moved");
             ensure!(
                 range.end_time.is_none() || self.are_shards_in_sources(group)?,
                 "{message}, and its shards may have moved there; wait until it has them, or pass --group"
