@@ -245,6 +245,11 @@ fn replace_disk_and_archive(workspace: &Workspace, cluster: &mut Cluster) -> Str
     {
         std::fs::write(&path, vec![1; path.metadata().unwrap().len() as usize]).unwrap();
     }
+    // These peers have read the intact file at their start, and would serve it from their caches.
+    restart_serving_nodes(&mut cluster.nodes[2..]);
+    for node in &cluster.nodes[2..] {
+        wait_for_status(node, |status| status["history"]["is_audit_base_missing"] == true);
+    }
     let node = &mut cluster.nodes[0];
     for _ in 0..2 {
         node.stop().and_then(|()| node.start()).unwrap();
