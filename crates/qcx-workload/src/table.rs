@@ -198,6 +198,7 @@ impl Header {
                         "the header has no column {column:?}; expected {expected}"
                     ));
                 }
+                0 => header.check_no_misspelling(column, columns)?,
                 2.. => return Err(format!("the header has the column {column:?} more than once")),
                 _ => {}
             }
@@ -205,14 +206,34 @@ impl Header {
         check_title(&prefix[..title_length], required_count)?;
         Ok(header)
     }
+
+    /// Fails if an extra column may mean the absent `column`, whose default would replace its values.
+    fn check_no_misspelling(&self, column: &str, columns: &[&str]) -> Result<(), String> {
+        let mut extra_names = self.names.iter().filter(|name| !columns.contains(&&name[..]));
+        extra_names.find(|name| resembles_column(name, column)).map_or(Ok(()), |name| {
+            Err(format!(
+                "the header has {name:?} but no column {column:?}; correct the name, or add an \
+                 empty column {column:?} to ignore it"
+            ))
+        })
+    }
+}
+
+/// Whether `name` has the first word of `column` or a typing error of it, in any letter case.
+fn resembles_column(name: &str, column: &str) -> bool {
+    let normalize = |text: &str| -> String {
+        text.chars().filter(char::is_ascii_alphanumeric).map(|c| c.to_ascii_lowercase()).collect()
+    };
+    let (name, first_word) = (normalize(name), column.split('_').next().unwrap_or(column));
+    let column = normalize(column);
+    name.contains(first_word) || strsim::osa_distance(&name, &column) <= column.len() / 4
 }
 
 /// Returns the element of `columns` that `name` spells, or `name` itself.
 fn match_column(name: &[u8], columns: &[&str]) -> String {
-    match columns.iter().find(|column| matches_keyword(name.trim_ascii(), column)) {
-        Some(column) => (*column).to_owned(),
-        None => String::from_utf8_lossy(name.trim_ascii()).into_owned(),
-    }
+    let name = String::from_utf8_lossy(name);
+    let column = columns.iter().find(|column| matches_keyword(name.trim().as_bytes(), column));
+    column.map_or(name.trim(), |column| column).to_owned()
 }
 
 /// Compares `text` with a snake_case `keyword`, ignoring letter case and word separators.

@@ -194,3 +194,24 @@ fn band_percent_covers_its_documented_range() {
         assert_eq!(listing.ok().map(|listing| listing.bands[0].band_ppm), expected, "{text}");
     }
 }
+
+#[test]
+fn misspelled_optional_column_is_read_or_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let read_bands = |names: &str| {
+        let markets = MARKETS.replace("shard\n", &format!("shard,{names}\n"));
+        std::fs::write(&file, format!("{},2\n", markets.trim_end())).unwrap();
+        let listing = qcx_workload::Listing::read(file.path());
+        listing.map(|listing| listing.bands.len()).map_err(|error| error.to_string())
+    };
+    for name in ["band_percent\u{a0}", "\u{2003}Band Percent"] {
+        assert_eq!(read_bands(name), Ok(1), "{name}");
+    }
+    for name in ["band %", "Band (percent)", "PriceBand", "bnad_percent", "band\u{a0}percent"] {
+        assert!(read_bands(name).unwrap_err().contains("\"band_percent\""), "{name}");
+    }
+    assert!(read_bands("expcted_load").unwrap_err().contains("\"expected_load\""));
+    for names in ["note", "fee_percent", "band_note,band_percent"] {
+        assert_eq!(read_bands(names), Ok(0), "{names}");
+    }
+}
