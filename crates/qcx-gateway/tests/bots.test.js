@@ -115,7 +115,12 @@ test("a drop copy has the orders of every interface", async (context) => {
   await venue.placeOrder("bid", "buy", "100", "1");
   venue.runCommand(`replace 1 sell 1 BTC-USD -p 101 -a ${SELLER} --id 2`);
   venue.runCommand(`cancel 2 BTC-USD -a ${SELLER} --id 3`);
-  await session.assertAnswers("150=F|31=100", "150=4|37=0-1", "150=0|37=0-2", "150=4|37=0-2");
+  await session.assertAnswers(
+    "150=F|31=100",
+    "150=4|37=0-1|38=2|14=1",
+    "150=0|37=0-2|39=0|38=1|14=0|6=0",
+    "150=4|37=0-2|38=1|14=0",
+  );
   await session.assertExchange("D", "11=order|55=BTC-USD|54=2|40=2|38=1|44=100", "150=8|37=NONE");
 
   venue.runCommand(`order sell 1 BTC-USD -p 102 -a ${SELLER} --id 4`);
@@ -125,6 +130,20 @@ test("a drop copy has the orders of every interface", async (context) => {
   await venue.startGateway();
   const resumed = Object.assign(new FixClient(venue), { optionalTags: [11] });
   await resumed.assertLogon(`34=${session.nextSequence}`, "35=A", "150=F|37=0-4|31=102");
+});
+
+test("a FIX mass cancel of one pair reports only the session's orders", async (context) => {
+  const venue = await Venue.start(context);
+  await venue.placeOrder("rest", "sell", "100", "1");
+  const session = new FixClient(venue);
+  await session.assertLogon("141=Y", "35=A");
+  await session.assertExchange("D", "11=own|55=BTC-USD|54=2|40=2|38=1|44=101", "150=0");
+  const messages = session.recordMessages();
+  session.sendMessage("q", "11=all|530=1|55=BTC-USD");
+  session.sendMessage("D", "11=last|55=BTC-USD|54=2|40=2|38=1|44=101");
+  await waitUntil(() => messages.some((fields) => fields[11] === "last"));
+  const ids = messages.flatMap((fields) => fields[11] ?? []);
+  assert.deepEqual(ids.sort(), ["all", "last", "own"]);
 });
 
 test("cancel on disconnect", async (context) => {

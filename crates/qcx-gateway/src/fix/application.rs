@@ -325,6 +325,12 @@ impl Application {
                 let target_command = (echo.request_type != RequestType::NewOrder)
                     .then(|| self.unanswered_orders.find_command(echo.get_target_id()));
                 let command = target_command.flatten().or(echo.command.clone());
+                let order = match order {
+                    Ok(order) if self.principal.is_drop_copy => {
+                        Ok(reports::omit_prior_fills(order))
+                    }
+                    order => order,
+                };
                 reports::create_reply(&echo, &latest_result, &order, command.as_deref())
             }
         };

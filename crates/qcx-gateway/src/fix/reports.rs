@@ -79,7 +79,10 @@ pub fn translate_update(update: &FeedUpdate, source: Option<&Source>) -> Vec<Bui
     let messages = update.reports.iter().enumerate().filter_map(|(index, report)| {
         let builder = match source {
             Some(source) => translate_report(report, source),
-            None => describe_order_change(report),
+            None => {
+                let order = report.order.clone().map(omit_prior_fills);
+                describe_order_change(report, order.as_ref()?)
+            }
         };
         let builder = builder?.add_field(TRANSACT_TIME, &time);
         if builder.message_type != EXECUTION_REPORT {
@@ -104,7 +107,7 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
         ReportKind::Accepted => describe_order(target.map_or(NEW, |_| REPLACED), order?),
         ReportKind::Cancelled if target.is_some() => describe_order(CANCELED, order?)
             .add_optional(TEXT, order?.removal_cause.map(format_variant)),
-        ReportKind::Rejected if request.is_some() => describe_order_change(report)?,
+        ReportKind::Rejected if request.is_some() => describe_order_change(report, order?)?,
         ReportKind::CancelRejected => create_cancel_reject(false, error.as_ref()?, order),
         ReportKind::ReplaceRejected => create_cancel_reject(true, error.as_ref()?, order),
         ReportKind::CancelledAll | ReportKind::CancelAllRejected => {
@@ -112,16 +115,23 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
             create_mass_cancel_report(true, result).add_field(ORDER_ID, request?.event_id)
         }
         ReportKind::Replaced if request.is_some() => return None,
-        _ => return describe_order_change(report),
+        // A request can also close the orders of the account's other clients.
+        _ if order?.source.as_ref() != Some(source) => return None,
+        _ => return describe_order_change(report, order?),
     };
     let builder = builder.add_optional(CL_ORD_ID, request?.client_order_id.as_ref());
     Some(builder.add_optional(ORIG_CL_ORD_ID, target).add_optional(TEXT, report.reject_reason))
 }
 
-/// Describes what `report` does to its order, without reference to a request.
-fn describe_order_change(report: &Report) -> Option<Builder> {
+/// A drop copy does not link an order to the one that it replaced, so each has only its own fills.
+pub fn omit_prior_fills(order: OrderState) -> OrderState {
+    let (prior_filled_quantity, prior_filled_value) = Default::default();
+    OrderState { prior_filled_quantity, prior_filled_value, ..order }
+}
+
+/// Describes what `report` does to its `order`, without reference to a request.
+fn describe_order_change(report: &Report, order: &OrderState) -> Option<Builder> {
     use ReportKind::*;
-    let order = report.order.as_ref()?;
     Some(match report.kind {
         Accepted => describe_order(NEW, order),
         Rejected => describe_order(REJECTED, order)
