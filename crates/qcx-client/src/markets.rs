@@ -183,7 +183,9 @@ impl MarketDirectory {
 
     /// Yields all known listings of the name of `pair` in its shard, including replaced ones.
     pub fn iter_listings(&self, pair: &Pair) -> impl Iterator<Item = &Pair> {
-        self.pairs.values().filter(|other| other.shard == pair.shard && other.name == pair.name)
+        self.pairs.values().filter(|other| {
+            other.shard == pair.shard && other.name.eq_ignore_ascii_case(&pair.name)
+        })
     }
 
     /// Yields the listings that `find_pair` returns. `get_pair` also finds the others.

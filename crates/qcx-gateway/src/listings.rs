@@ -46,10 +46,11 @@ pub async fn read_listings(
     let latest_ids: HashMap<_, _> = markets
         .listings
         .iter()
-        .map(|Listing { market, .. }| (market.name.clone(), market.pair))
+        .map(|Listing { market, .. }| (market.name.to_ascii_uppercase(), market.pair))
         .collect();
-    let is_latest =
-        |(Listing { market, .. }, _): &(Listing, _)| latest_ids[&market.name] == market.pair;
+    let is_latest = |(Listing { market, .. }, _): &(Listing, _)| {
+        latest_ids[&market.name.to_ascii_uppercase()] == market.pair
+    };
     let directory = sdk.get_directory();
     let describe_listing =
         |(Listing { market, rules }, PairProtection { protection, band })| ListedMarket {

@@ -43,3 +43,17 @@ test("a gateway resolves a reserved name only with the answer of its name shard"
   });
   assertIncludes(repetition, { duplicate: true, order: { order_id: order.order_id } });
 });
+
+test("a pair keeps its spelling and its outcomes when it is listed again", async (context) => {
+  const pair = "kBTC-USD";
+  const venue = await startVenue(
+    context,
+    `pair,base,quote,tick_size,lot_size,shard\n${pair},BTC,USD,1,1,0\nSOL-USD,SOL,USD,1,1,1\n`,
+  );
+  const firstOrder = `order sell 1 ${pair} -p 5 -a ${SELLER} --id 1`;
+  venue.runCommand(firstOrder);
+  venue.runCommand(`admin delist ${pair}`);
+  venue.runCommand(`admin list-pair BTC USD --name ${pair} --tick-size 1 --lot-size 1`);
+  assertIncludes(venue.runCommand(firstOrder), { is_resubmission: true });
+  assertIncludes(await venue.placeOrder("ask", "sell", "6", "1", { pair }), { order: { pair } });
+});

@@ -187,7 +187,8 @@ fn is_same_pair_change(
     use Action::{ChangeTickSize, SetProtection, SetRules};
     let is_same_name = |first: PairId, second: PairId| {
         let directory = session.client.get_directory();
-        let get_name = |pair| directory.get_pair(shard, pair).map(|listing| &listing.name);
+        let get_name =
+            |pair| directory.get_pair(shard, pair).map(|listing| listing.name.to_ascii_uppercase());
         first == second || get_name(first).is_some_and(|name| Some(name) == get_name(second))
     };
     match (executed, submitted) {

@@ -58,7 +58,7 @@ impl PairFeed {
             let has_name = |status: &PairStatus| {
                 directory
                     .get_pair(update.shard, status.pair)
-                    .is_some_and(|pair| pair.name == self.name)
+                    .is_some_and(|pair| pair.name.eq_ignore_ascii_case(&self.name))
             };
             let statuses = Vec::from_iter(update.statuses.iter().copied().filter(has_name));
             if !statuses.is_empty() {
@@ -113,8 +113,9 @@ impl PairFeed {
     /// Returns `None` if the directory lacks one of the update's pairs.
     fn select_changes(&self, update: &MarketUpdate) -> Option<PairChanges> {
         let directory = self.client.get_directory();
-        let has_name =
-            |pair: PairId| Some(directory.get_pair(update.shard, pair)?.name == self.name);
+        let has_name = |pair: PairId| {
+            Some(directory.get_pair(update.shard, pair)?.name.eq_ignore_ascii_case(&self.name))
+        };
         update.statuses.iter().try_for_each(|status| has_name(status.pair).map(drop))?;
         let mut changes = Vec::new();
         for (change, trade_id) in update.iter_changes() {

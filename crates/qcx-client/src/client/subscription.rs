@@ -330,7 +330,9 @@ impl Client {
         // A listing that has been replaced has no orders.
         if bid_pages.iter().chain(&ask_pages).all(|page| page.orders.is_empty()) {
             let listings = client.get_markets(pair.shard).await?.value.listings;
-            let latest = listings.iter().rfind(|listing| listing.market.name == pair.name);
+            let latest = listings
+                .iter()
+                .rfind(|listing| listing.market.name.eq_ignore_ascii_case(&pair.name));
             if latest.is_some_and(|listing| listing.market.pair != pair.pair) {
                 return Err(ClientError::PairReplaced(pair.name.clone()));
             }

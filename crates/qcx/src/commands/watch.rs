@@ -216,7 +216,9 @@ fn watch_market(
                 (&market.name, update.feed_index, format_time(feed.time()));
             let directory = resolve_listings(session, &update)?;
             let find_listing = |pair| {
-                directory.get_pair(market.shard, pair).filter(|listed| listed.name == market.name)
+                directory
+                    .get_pair(market.shard, pair)
+                    .filter(|listed| listed.name.eq_ignore_ascii_case(&market.name))
             };
             let describe_change = |(change, trade_id): (BookChange, Option<TradeId>)| {
                 let market = find_listing(change.pair).unwrap_or(&market);

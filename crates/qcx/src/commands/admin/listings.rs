@@ -100,6 +100,7 @@ pub fn propose_pair(session: &Session, arguments: PairArguments) -> Result<Repor
     let predecessor = directory.find_pair(&name).ok().filter(|market| {
         controls.pairs.iter().any(|pair| pair.pair == market.pair && pair.is_delisted)
     });
+    let name = predecessor.map_or(name, |market| market.name.clone());
     let others = directory.iter_pairs().filter(|&market| Some(market) != predecessor);
     let listed: Vec<_> = others.map(|market| (market.pair.0, &*market.name)).collect();
     let pair_id = pair_id.or(predecessor.map(|market| compute_successor(market)));

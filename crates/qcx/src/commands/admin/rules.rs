@@ -108,7 +108,7 @@ pub fn propose_rules(
                 VENUE_ACCOUNT,
             )?
             && let Some(listing) = listings.iter().find(|listing| listing.market.pair == pair)
-            && listing.market.name == market.name
+            && listing.market.name.eq_ignore_ascii_case(&market.name)
         {
             return create_action(&listing.market, *base);
         }
