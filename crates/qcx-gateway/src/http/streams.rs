@@ -99,11 +99,14 @@ impl Subscriber {
         skip_pruned: bool,
         responder: SubscriptionResponder,
     ) -> Option<()> {
+        let start_time = jiff::Timestamp::now();
         self.services.orders.wait_until_started(account).await;
         if !skip_pruned && let Err(error) = self.services.orders.check_no_feed_gap(account) {
             responder.into_inner().send_error(error);
             return None;
         }
+        let mut unread_shards = self.services.orders.list_unread_shards(account);
+        unread_shards.retain(|shard| !after.contains_key(shard));
         let mut stream = self.services.orders.subscribe_reports(account);
         for (shard, cursor) in after {
             if let Err(error) = stream.resume_at_cursor(shard, &cursor, skip_pruned) {
@@ -131,6 +134,15 @@ impl Subscriber {
                 }
             };
             let (shard, feed_index) = (update.receipt_id.shard, update.receipt_id.feed_index);
+            // The gateway reads such a shard's history after the subscription has started.
+            if unread_shards.contains(&shard) {
+                if update.time.to_utc() < start_time
+                    && !self.services.orders.is_live_update(account, update.receipt_id)
+                {
+                    continue;
+                }
+                unread_shards.remove(&shard);
+            }
             let message =
                 AccountMessage { channel: Channel::Account, shard, feed_index, update: &update };
             let encode_message = || update.run_job(|| encode_json(&message));

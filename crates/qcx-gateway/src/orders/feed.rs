@@ -17,7 +17,7 @@ use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::QueryError;
 use qcx_protocol::{AccountId, Sequence, ShardId};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
@@ -235,7 +235,7 @@ impl OrderEntry {
         let mut orders = update.reports.iter().flat_map(|report| &report.order);
         if orders.all(|order| order.client_order_id.is_some())
             || self.sdk.genesis().get_initial_rules().has_capability(Capability::Tags)
-            || feed.start_index.get().is_some_and(|&start| id.feed_index > start)
+            || self.is_live_update(account, id)
         {
             return Ok(update.clone());
         }
@@ -246,6 +246,18 @@ impl OrderEntry {
 
     pub fn save_fix_position(&self, Principal { account, name, .. }: &Principal, id: ReceiptId) {
         self.write_record(*account, Key::FixFeedIndex(*account, name, id.shard), &id.feed_index);
+    }
+
+    /// Returns the shards whose history this process has not yet read completely.
+    pub fn list_unread_shards(&self, account: AccountId) -> BTreeSet<ShardId> {
+        let is_unread = |&shard: &ShardId| !self.get_feed(account, shard).has_caught_up();
+        iter_shards(&self.sdk).filter(is_unread).collect()
+    }
+
+    /// Whether the update `id` is known to follow this process's first read of its shard.
+    pub fn is_live_update(&self, account: AccountId, id: ReceiptId) -> bool {
+        let start_index = self.get_feed(account, id.shard).start_index.get();
+        start_index.is_some_and(|&start_index| id.feed_index > start_index)
     }
 
     /// Delivers the updates after the latest ones. See also `ReportStream::resume_after`.
