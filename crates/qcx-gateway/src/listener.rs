@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
@@ -22,7 +22,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
 const LISTEN_BACKLOG: u32 = 4096;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that reads nothing for this long is disconnected.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Without this limit, a write waits until the client has read a third of a send buffer of several
@@ -173,28 +173,43 @@ impl Listener {
         })
     }
 
-    /// Runs the TLS handshake and `serve` in a task for each connection.
+    /// Runs `serve` in a task for each connection.
     pub async fn serve_connections<F: Future<Output = ()> + Send>(
         mut self,
-        serve: impl FnOnce(Socket, SocketAddr) -> F + Clone + Send + 'static,
+        serve: impl FnOnce(PendingSocket, SocketAddr) -> F + Clone + Send + 'static,
     ) -> ! {
         loop {
             let permit = self.connection_permits.clone().acquire_owned().await;
             let permit = permit.expect("the semaphore is never closed");
             // This method retries after errors such as an aborted connection.
             let (socket, address) = axum::serve::Listener::accept(&mut self.listener).await;
-            let (tls, serve) = (self.tls.clone(), serve.clone());
-            let connection_count = self.connection_count.clone();
-            tokio::spawn(async move {
-                match complete_handshake(tls, socket).await {
-                    Ok(stream) => {
-                        connection_count.inc();
-                        serve(Socket { stream, _permit: permit, connection_count }, address).await;
-                    }
-                    Err(error) => tracing::info!(%address, %error, "a TLS handshake failed"),
-                }
-            });
+            let (tls, connection_count) = (self.tls.clone(), self.connection_count.clone());
+            let socket = PendingSocket { socket, address, tls, permit, connection_count };
+            let serve = serve.clone();
+            tokio::spawn(async move { serve(socket, address).await });
         }
+    }
+}
+
+/// An accepted connection from which nothing has been read. Dropping it closes it.
+pub struct PendingSocket {
+    socket: TcpStream,
+    address: SocketAddr,
+    tls: Option<TlsAcceptor>,
+    permit: OwnedSemaphorePermit,
+    connection_count: IntGauge,
+}
+
+impl PendingSocket {
+    /// Returns `None` if the listener has TLS and the handshake fails or exceeds `timeout`.
+    pub async fn establish_connection(self, timeout: Duration) -> Option<Socket> {
+        let Self { socket, address, tls, permit, connection_count } = self;
+        let result = tokio::time::timeout(timeout, complete_handshake(tls, socket)).await;
+        let stream = (result.unwrap_or_else(|elapsed| Err(elapsed.into())))
+            .inspect_err(|error| tracing::info!(%address, %error, "a TLS handshake failed"))
+            .ok()?;
+        connection_count.inc();
+        Some(Socket { stream, _permit: permit, connection_count })
     }
 }
 
@@ -205,7 +220,7 @@ async fn complete_handshake(
     let mut socket = Box::pin(TimeoutWriter::new(socket));
     socket.as_mut().set_timeout_pinned(Some(WRITE_TIMEOUT));
     Ok(match tls {
-        Some(tls) => Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??),
+        Some(tls) => Box::new(tls.accept(socket).await?),
         None => Box::new(socket),
     })
 }

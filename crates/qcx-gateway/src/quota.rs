@@ -9,6 +9,8 @@ use std::time::Instant;
 use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore};
 
 const MAX_CONNECTION_COUNT: usize = 4096;
+/// The connections above a visitor's limit that wait for their refusal.
+const MAX_REFUSED_CONNECTION_COUNT: usize = 16;
 const MAX_SUBSCRIPTION_COUNT: usize = 4096;
 /// The limit on encoded output that the client has not read.
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
@@ -75,6 +77,7 @@ pub struct Quota {
     max_subscription_count: usize,
     max_output_bytes: usize,
     connections: Arc<Semaphore>,
+    refused_connections: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     output_bytes: Arc<Semaphore>,
     bulk_job_lock: Mutex<()>,
@@ -115,6 +118,7 @@ impl Quota {
             max_subscription_count: MAX_SUBSCRIPTION_COUNT,
             max_output_bytes: MAX_OUTPUT_BYTES,
             connections: Semaphore::new(max_connection_count).into(),
+            refused_connections: Semaphore::new(MAX_REFUSED_CONNECTION_COUNT).into(),
             subscriptions: Semaphore::new(MAX_SUBSCRIPTION_COUNT).into(),
             output_bytes: Semaphore::new(MAX_OUTPUT_BYTES).into(),
             bulk_job_lock: Mutex::default(),
@@ -157,6 +161,11 @@ impl Quota {
             self.max_connection_count,
             "connections",
         )
+    }
+
+    /// Returns `None` if a connection that `admit_connection` refused must close without an answer.
+    pub fn admit_refusal(&self) -> Option<OwnedSemaphorePermit> {
+        self.refused_connections.clone().try_acquire_owned().ok()
     }
 
     pub fn admit_subscription(&self) -> ApiResult<QuotaPermit> {

@@ -129,7 +129,7 @@ async fn serve_connection(
     let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
     application.start_connection();
     let session = Session::new(id, store, read_clock());
-    let mut driver = Driver { session, application, decoder, output };
+    let mut driver = Driver { session, application, decoder, output, garbled_count: 0 };
     tracing::info!(client = id.client, "a FIX client connected");
     driver.process_message(logon)?;
     if matches!(driver.session.get_phase(), Phase::LoggedOn) {
@@ -164,6 +164,8 @@ struct Driver<'a> {
     application: &'a mut Application,
     decoder: Decoder,
     output: mpsc::Sender<Output>,
+    /// How often the decoder has skipped input. Only powers of two are logged.
+    garbled_count: u64,
 }
 
 impl Driver<'_> {
@@ -250,8 +252,12 @@ impl Driver<'_> {
                 Ok(Some(message)) => self.process_message(message)?,
                 Ok(None) => return Ok(false),
                 Err(error) => {
-                    let client = &*self.application.principal.name;
-                    tracing::warn!(client, %error, "skipped FIX input");
+                    self.garbled_count += 1;
+                    if self.garbled_count.is_power_of_two() {
+                        let (client, count) =
+                            (&*self.application.principal.name, self.garbled_count);
+                        tracing::warn!(client, count, %error, "skipped FIX input");
+                    }
                 }
             }
             tokio::task::coop::consume_budget().await;

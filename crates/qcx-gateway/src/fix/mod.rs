@@ -28,11 +28,13 @@ mod unanswered_orders;
 mod validation;
 
 use crate::config::FixSection;
-use crate::listener::Listener;
+use crate::listener::{HANDSHAKE_TIMEOUT, Listener, PendingSocket};
 use crate::services::Services;
 use crate::tasks::Tasks;
 use acceptor::Acceptor;
 use std::sync::Arc;
+
+const MAX_LOGGED_ERROR_LENGTH: usize = 256;
 
 pub fn start_acceptor(
     services: Arc<Services>,
@@ -42,8 +44,11 @@ pub fn start_acceptor(
 ) {
     let acceptor = Arc::new(Acceptor::new(services.clone(), section.comp_id.clone()));
     tasks.spawn(acceptor.clone().start_sessions());
-    let serve = |socket, address| async move {
+    let serve = |socket: PendingSocket, address| async move {
+        let Some(socket) = socket.establish_connection(HANDSHAKE_TIMEOUT).await else { return };
         if let Err(error) = acceptor.accept_connection(socket).await {
+            // The error can quote a field of the unauthenticated message.
+            let error = format!("{:.MAX_LOGGED_ERROR_LENGTH$}", error.to_string());
             tracing::warn!(%address, %error, "refused a FIX connection");
         }
     };

@@ -13,10 +13,12 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 
-/// The limit on a request body and on a WebSocket message.
+/// The limit on a request's header, on its body, and on a WebSocket message.
 pub const MAX_REQUEST_BYTES: usize = 64 * 1024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub type SharedServices = extract::State<Arc<Services>>;
 
@@ -31,6 +33,16 @@ pub fn to_invalid_request(error: impl ToString) -> ApiError {
     ErrorCode::InvalidRequest.with_message(error)
 }
 
+async fn read_body(request: extract::Request, state: &(impl Send + Sync)) -> ApiResult<Bytes> {
+    match tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await {
+        Ok(Ok(bytes)) => Ok(bytes),
+        Ok(Err(error)) => {
+            Err(to_invalid_request(format!("{error}; the limit is {MAX_REQUEST_BYTES} bytes")))
+        }
+        Err(_) => Err(to_invalid_request(format!("the body is incomplete after {BODY_TIMEOUT:?}"))),
+    }
+}
+
 /// A JSON body. Any content type is accepted, because `curl -d` sends that of a form.
 pub struct Json<T>(pub T);
 
@@ -43,10 +55,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
                 "pass {query:?} in the body, not in the query"
             )));
         }
-        let bytes = Bytes::from_request(request, state).await.map_err(|error| {
-            to_invalid_request(format!("{error}; the limit is {MAX_REQUEST_BYTES} bytes"))
-        })?;
-        decode_json(&bytes).map(Self)
+        decode_json(&read_body(request, state).await?).map(Self)
     }
 }
 
@@ -57,7 +66,7 @@ impl<S: Send + Sync> FromRequest<S> for NoBody {
     type Rejection = ApiError;
 
     async fn from_request(request: extract::Request, state: &S) -> ApiResult<Self> {
-        match Bytes::from_request(request, state).await {
+        match read_body(request, state).await {
             Ok(body) if matches!(body.trim_ascii(), b"" | b"{}") => Ok(Self),
             _ => Err(to_invalid_request("DELETE takes no body; pass its fields in the query")),
         }
@@ -172,5 +181,18 @@ impl IntoResponse for ApiError {
         let challenge =
             (self.code == Unauthenticated).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         (status, challenge, Json(serde_json::json!({"error": self}))).into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn incomplete_body_times_out() {
+        let stream = futures_util::stream::pending::<std::io::Result<Bytes>>();
+        let request = extract::Request::new(axum::body::Body::from_stream(stream));
+        let result = tokio::time::timeout(2 * BODY_TIMEOUT, Json::<()>::from_request(request, &()));
+        assert_eq!(result.await.unwrap().err().unwrap().code, ErrorCode::InvalidRequest);
     }
 }

@@ -20,7 +20,7 @@ mod websocket;
 
 use crate::config::PublicSection;
 use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError};
-use crate::listener::Listener;
+use crate::listener::{HANDSHAKE_TIMEOUT, Listener, PendingSocket};
 use crate::orders::HistoryKind;
 use crate::services::Services;
 use axum::extract::{DefaultBodyLimit, State};
@@ -155,14 +155,21 @@ async fn serve_router(
     let router = router.layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
     let listener_services = services.clone();
     let service = TowerToHyperService::new(router.with_state(services.clone()));
-    let serve = |socket, address: SocketAddr| async move {
+    let serve = |socket: PendingSocket, address: SocketAddr| async move {
         let quota = ConnectionQuota::default();
         // A visitor's quota lasts while its reader does.
         let reader = visitors
             .filter(|visitors| !visitors.has_proxy())
             .map(|visitors| visitors.get_reader(address.ip()));
-        let is_refused =
-            reader.as_ref().is_some_and(|reader| quota.admit_connection(&reader.quota).is_err());
+        let refusal_permit = (reader.as_ref())
+            .filter(|reader| quota.admit_connection(&reader.quota).is_err())
+            .map(|reader| reader.quota.admit_refusal());
+        let (handshake_timeout, header_timeout) = match &refusal_permit {
+            None => (HANDSHAKE_TIMEOUT, HEADER_TIMEOUT),
+            Some(Some(_)) => (REFUSAL_TIMEOUT, REFUSAL_TIMEOUT),
+            Some(None) => return,
+        };
+        let Some(socket) = socket.establish_connection(handshake_timeout).await else { return };
         let shutdown = &services.shutdown;
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(quota.clone());
@@ -185,11 +192,8 @@ async fn serve_router(
             }
         });
         let mut builder = hyper::server::conn::http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(if is_refused {
-            REFUSAL_TIMEOUT
-        } else {
-            HEADER_TIMEOUT
-        });
+        builder.timer(TokioTimer::new()).header_read_timeout(header_timeout);
+        builder.max_buf_size(MAX_REQUEST_BYTES);
         let connection = builder.serve_connection(TokioIo::new(socket), service).with_upgrades();
         let (mut connection, mut shutdown) =
             (std::pin::pin!(connection), services.shutdown.subscribe());

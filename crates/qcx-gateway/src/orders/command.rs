@@ -5,7 +5,9 @@ use crate::clients::Protocol;
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::{OrderId, Time};
 use qcx_client::Pair;
-use qcx_protocol::event::{self, Action, Authorizer, Order, SelfTradePrevention, Side};
+use qcx_protocol::event::{
+    self, Action, Authorizer, MAX_TEXT_BYTES, Order, SelfTradePrevention, Side,
+};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::stop::ReplaceTarget;
 use qcx_protocol::{Amount, Price, Quantity, ShardId, WideAmount};
@@ -35,6 +37,20 @@ impl Request {
     pub fn new(client_order_id: Option<Arc<str>>, command: Command) -> Self {
         let (target_pair, deadline, is_auto_funded, is_retransmission) = Default::default();
         Self { client_order_id, command, target_pair, deadline, is_auto_funded, is_retransmission }
+    }
+
+    /// Refuses a name that is too long to exist, because a queued request would hold its bytes.
+    pub fn check_name_lengths(&self) -> ApiResult<()> {
+        let target = self.command.get_target_client_order_id();
+        for (field, code, name) in [
+            ("pair", ErrorCode::UnknownPair, self.get_pair()),
+            ("the target's client_order_id", ErrorCode::InvalidRequest, target.as_deref()),
+        ] {
+            if name.is_some_and(|name| name.len() > MAX_TEXT_BYTES) {
+                return Err(code.with_message(format!("{field} exceeds {MAX_TEXT_BYTES} bytes")));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the name of the request's pair, if the request states it.

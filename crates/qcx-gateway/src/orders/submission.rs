@@ -138,6 +138,9 @@ impl Dispatcher<'_> {
         {
             return self.answers.push((reply, Err(error)));
         }
+        if let Err(error) = request.check_name_lengths() {
+            return self.answers.push((reply, Err(error)));
+        }
         let deadline = received_at + timeout;
         let expires_at = request.deadline.map_or(deadline, |time| {
             let lifetime = time.duration_since(jiff::Timestamp::now()).try_into();

@@ -75,6 +75,8 @@ pub struct Session<'a, S> {
     last_receive_time: Instant,
     last_send_time: Instant,
     test_request_time: Option<Instant>,
+    /// The rejections that the client has sent. Only powers of two are logged.
+    rejection_count: u64,
     output: Vec<u8>,
 }
 
@@ -99,6 +101,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
             last_receive_time: now.monotonic,
             last_send_time: now.monotonic,
             test_request_time: None,
+            rejection_count: 0,
             output: Vec::new(),
         }
     }
@@ -313,12 +316,11 @@ impl<'a, S: SessionStore> Session<'a, S> {
         // Rejecting a rejection could start an endless exchange.
         if matches!(message_type, REJECT | BUSINESS_MESSAGE_REJECT) {
             let (sequence, text) = (message.find_number(REF_SEQ_NUM), message.find_text(TEXT));
-            tracing::warn!(
-                client = self.id.client,
-                sequence,
-                text,
-                "a FIX client rejected a message"
-            );
+            self.rejection_count += 1;
+            if self.rejection_count.is_power_of_two() {
+                let (client, count) = (&self.id.client, self.rejection_count);
+                tracing::warn!(client, count, sequence, text, "a FIX client rejected a message");
+            }
             return Ok(false);
         }
         validate_message(message)?;
