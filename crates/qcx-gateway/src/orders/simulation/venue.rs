@@ -113,14 +113,15 @@ impl Shard {
         self.feed.push(update.clone());
         for record in &update.records {
             if let Record::Tagged { event_tag, .. } = record {
-                self.next_label = Label::from_tag(event_tag).filter(|label| {
-                    label.source.is_some()
-                        && !matches!(label.purpose, Some(Purpose::Reservation { .. }))
-                });
+                self.next_label = Label::from_tag(event_tag).filter(|label| label.source.is_some());
             }
             let &Record::Executed { sequence, ref event, .. } = record else { continue };
             self.number_indexes.insert(event.number, feed_index);
             let Some(label) = self.next_label.take() else { continue };
+            if matches!(label.purpose, Some(Purpose::Reservation { .. })) {
+                assert_eq!(event.action, Action::NoOperation, "{label:?} is not on a fence");
+                continue;
+            }
             if label.purpose == Some(Purpose::UnknownOrder) {
                 let target = self.executions.get(label.target_client_order_id.as_ref().unwrap());
                 assert!(
