@@ -11,7 +11,7 @@ use crate::router::Router;
 use crate::shared::Shared;
 use mio::{Registry, Token};
 use qcx_config::{AuthorizedFollower, ConfigError};
-use qcx_protocol::{GroupId, Timestamp};
+use qcx_protocol::{Committee, CommitteeChain, GroupId, PublicKey, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_replica::follower::{FollowerId, FollowerMessage};
 use qcx_replica::stage::{Lane, MAX_PEER_FRAME_BYTES};
@@ -45,9 +45,20 @@ struct FollowerLink {
     error: Option<LinkError>,
 }
 
-/// Reads `followers.toml` again. Without the file, no follower is authorized.
+/// Whether `tls_key` was an operator's and is not one in the latest committee.
+fn is_retired_key(chain: &CommitteeChain, tls_key: PublicKey) -> bool {
+    let has_key =
+        |committee: &Committee| committee.operators.iter().any(|seat| seat.tls_key == tls_key);
+    let committees = chain.list_committees(chain.epoch()).expect("the latest epoch is known");
+    committees.iter().any(has_key) && !has_key(chain.latest())
+}
+
+/// Reads `followers.toml` again. Without the file, no follower is authorized. A successor's entry
+/// can outlast its seat, so a retired key is never authorized.
 pub(crate) fn reload_followers(shared: &Shared) -> Result<(), ConfigError> {
-    let followers = qcx_config::load_followers(&shared.config.genesis_file)?;
+    let mut followers = qcx_config::load_followers(&shared.config.genesis_file)?;
+    let chain = shared.identity.committees.get_chain();
+    followers.retain(|follower| !is_retired_key(&chain, follower.tls_key));
     if followers != shared.authorized_followers.load() {
         tracing::info!(follower_count = followers.len(), "the authorized followers changed");
         shared.authorized_followers.store(followers);

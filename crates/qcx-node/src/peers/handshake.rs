@@ -144,9 +144,9 @@ impl PeerPolicy<'_> {
             Purpose::Bulk => Lane::Bulk,
             Purpose::Following => {
                 let follower = key.and_then(|key| self.shared.find_follower(key));
-                return follower
-                    .map(Remote::Follower)
-                    .ok_or("followers.toml does not list the key");
+                return follower.map(Remote::Follower).ok_or(
+                    "followers.toml does not list the key, or a committee change retired it",
+                );
             }
         };
         let mut peers = identity.operator.peers().into_iter();

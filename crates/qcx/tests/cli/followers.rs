@@ -1,7 +1,7 @@
 //! Followers copy, verify and serve history without a seat.
 
 use crate::backup::{archive_first_segments, place_orders, start_cluster};
-use crate::committee::propose_change;
+use crate::committee::{propose_change, rotate_keys};
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::harness::*;
 use crate::history::{resume_backfill, wait_for_status};
@@ -125,6 +125,23 @@ fn follower_gets_history_only_while_followers_toml_lists_it() {
     let height = deposit_coin(&workspace);
     let status = wait_for_status(&follower, |status| status["state"] == "not_ready");
     assert!(status["ordering"]["committed_height"].as_u64() < height.as_u64());
+}
+
+#[test]
+fn retired_key_is_refused_although_followers_toml_lists_it() {
+    let (mut workspace, cluster) = start_cluster();
+    workspace.cluster = Some(cluster);
+    let key_file = "qcx-local/keys/operator-0-tls.key";
+    let key_path = workspace.get_path(key_file);
+    authorize_follower(&workspace, key_file);
+    rotate_keys(&mut workspace, "next", 0);
+    let cluster = workspace.cluster.as_mut().unwrap();
+    let mut follower =
+        cluster.create_follower("retired", &key_path, toml::toml!(sources = [0])).unwrap();
+    follower.start().unwrap();
+    // The source has restarted since the change, and its peers have only current keys.
+    wait_until("refusal", || cluster.nodes[0].read_log_tail().contains("handshake failed"));
+    assert_eq!(wait_for_status(&follower, Value::is_object)["connected_peers"], json!([]));
 }
 
 #[test]
