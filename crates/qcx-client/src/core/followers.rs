@@ -5,6 +5,7 @@
 
 use super::ClientCore;
 use super::assembler::VerifiedLeaf;
+use super::context::Context;
 use super::leaves::LeafFormat;
 use super::lookups::LookupTarget;
 use super::messages::LeafSource;
@@ -22,7 +23,9 @@ const PING_INTERVAL: Duration = Duration::from_millis(400);
 const PONG_LIFETIME: Duration = Duration::from_secs(1);
 /// A connection without a pong for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A follower that has sent an invalid proof is not used for this long.
+/// A follower has withheld a market update that a lookup delivers this long after its batch.
+const MAX_MARKET_UPDATE_AGE: Duration = Duration::from_secs(2);
+/// A follower that has sent an invalid proof or withheld an update is not used for this long.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
 
 /// The follower at `index` of the topology has the node index `NodeIndex::MAX - index`.
@@ -40,6 +43,8 @@ struct Follower {
     address: FollowerAddress,
     session: Option<Session>,
     suspended_until: Timestamp,
+    /// Until then it is not selected, but it still counts in the search for pruned history.
+    lagging_until: Timestamp,
 }
 
 #[derive(Default)]
@@ -47,6 +52,8 @@ pub(super) struct Followers {
     followers: Vec<Follower>,
     /// Each subscribed market feed, with the follower that delivers it instead of the voters.
     market_sources: BTreeMap<ShardId, Option<NodeIndex>>,
+    /// When each of `market_sources` was last subscribed.
+    subscription_times: BTreeMap<ShardId, Timestamp>,
     /// Spreads the clients over the followers.
     seed: usize,
     next_ping_at: Timestamp,
@@ -58,6 +65,7 @@ impl Followers {
             address: address.clone(),
             session: None,
             suspended_until: Timestamp::ZERO,
+            lagging_until: Timestamp::ZERO,
         };
         let followers = addresses.iter().map(create_follower).collect();
         Self { followers, seed: seed as u32 as usize, ..Self::default() }
@@ -84,9 +92,10 @@ impl Followers {
     pub fn select_follower(&self, now: Timestamp, group: GroupId) -> Option<NodeIndex> {
         let count = self.followers.len();
         let is_usable = |&index: &usize| {
-            let Follower { address, session, suspended_until } = &self.followers[index];
+            let Follower { address, session, suspended_until, lagging_until } =
+                &self.followers[index];
             session.as_ref().is_some_and(|session| now < session.usable_until)
-                && now >= *suspended_until
+                && now >= *suspended_until.max(lagging_until)
                 && address.groups.contains(&group)
         };
         (0..count)
@@ -152,6 +161,7 @@ impl Followers {
         shard: ShardId,
         is_enabled: bool,
     ) {
+        self.subscription_times.insert(shard, now);
         let previous = self.market_sources.remove(&shard);
         let next = is_enabled.then(|| self.select_follower(now, sessions.get_group(shard)));
         self.market_sources.extend(next.map(|source| (shard, source)));
@@ -200,6 +210,26 @@ impl ClientCore {
         for shard in Vec::from_iter(changed.map(|(&shard, _)| shard)) {
             context.followers.set_market_delivery(context.now, &mut context.sessions, shard, true);
             self.feeds.synchronize_feed(context, &mut self.lookups, FeedId::Market(shard));
+        }
+    }
+
+    /// Stops selecting a follower that has not pushed a market update of the lookup's reply in
+    /// `leaf_buffer`, although the update followed the subscription.
+    pub(super) fn detect_withheld_updates(&mut self) {
+        let Context { now, followers, sessions, .. } = &mut self.context;
+        for leaf in &self.leaf_buffer {
+            if let VerifiedLeaf::Market(update, certificate) = leaf
+                && let Some(&Some(node)) = followers.market_sources.get(&update.shard)
+                && self.feeds.get_next_index(FeedId::Market(update.shard))
+                    == Some(update.feed_index)
+                && let Some(shard_time) = sessions.estimate_time(*now, update.shard)
+                && let age = shard_time - certificate.header().time
+                && age > MAX_MARKET_UPDATE_AGE
+                && age + PONG_LIFETIME < *now - followers.subscription_times[&update.shard]
+                && let Some(follower) = followers.followers.get_mut(convert_follower_index(node))
+            {
+                follower.lagging_until = *now + SUSPENSION_DURATION;
+            }
         }
     }
 
@@ -256,18 +286,29 @@ impl ClientCore {
                 _ = self.apply_committee_changes(&changes)
             }
             (NodeMessage::Batch(batch), _) => {
-                self.apply_follower_batches(node, vec![batch], LeafSource::History)
+                self.verify_follower_batches(node, vec![batch]);
+                self.dispatch_leaves(LeafSource::History);
             }
             (NodeMessage::LookupReply { call, batches }, _) if self.lookups.is_pending(call) => {
                 let (batch_count, delivered_count) = (batches.len(), self.feeds.delivered_count());
                 let source = self.lookups.get_leaf_source(call);
-                self.apply_follower_batches(node, batches, source);
+                let leaves = batches.iter().flat_map(|batch| &batch.leaves);
+                let is_full = batch_count >= MAX_LOOKUP_REPLY_BATCHES
+                    || leaves.map(|leaf| leaf.bytes.len()).sum::<usize>()
+                        >= MAX_LOOKUP_REPLY_LEAF_BYTES;
+                self.verify_follower_batches(node, batches);
+                self.detect_withheld_updates();
+                self.dispatch_leaves(source);
                 let has_progressed = self.feeds.delivered_count() > delivered_count;
                 if let Some(result @ (LookupTarget::Feed(_) | LookupTarget::Gaps(_), _)) =
                     self.lookups.end_follower_attempt(call, node, true)
                     && has_progressed
                 {
                     self.continue_lookup(result, Some(batch_count));
+                    // Otherwise a follower could set the feed's pace with one batch per reply.
+                    if !is_full {
+                        self.lookups.skip_follower(result.0);
+                    }
                 }
             }
             (NodeMessage::CallRefused { call, cause }, _) => {
@@ -277,13 +318,9 @@ impl ClientCore {
         }
     }
 
+    /// Appends the valid leaves to `leaf_buffer`.
     /// Stops at a header of an unknown committee, or of a retired one, for which two voters must vouch.
-    fn apply_follower_batches(
-        &mut self,
-        node: NodeIndex,
-        batches: Vec<ProvenLeaves>,
-        source: LeafSource,
-    ) {
+    fn verify_follower_batches(&mut self, node: NodeIndex, batches: Vec<ProvenLeaves>) {
         let (context, mut byte_count) = (&mut self.context, 0);
         let committees = &context.verifier.committees;
         let epochs = committees.find_oldest_trusted_epoch(committees.epoch())..=committees.epoch();
@@ -306,7 +343,6 @@ impl ClientCore {
             self.leaf_buffer.extend(leaves.into_iter().map(convert_leaf));
             Some(())
         });
-        self.dispatch_leaves(source);
         if result.is_none() {
             self.context.statistics.node_fault_count += 1;
             let follower = &mut self.context.followers.followers[convert_follower_index(node)];

@@ -61,6 +61,7 @@ impl ClientCore {
         self.lookups.record_reply_size(leaves.map(|leaf| leaf.bytes.len()).sum());
         let certificates = verify_history(&mut self.context, node, batches, &mut self.leaf_buffer);
         let source = self.lookups.get_leaf_source(call);
+        self.detect_withheld_updates();
         self.dispatch_leaves(source);
         for certificate in certificates {
             self.assembler.apply_certificate(&mut self.context, certificate, &mut self.leaf_buffer);

@@ -288,6 +288,13 @@ impl Lookups {
         }
     }
 
+    /// Gives the first attempt of the new lookup of `target` to a voter.
+    pub fn skip_follower(&mut self, target: LookupTarget) {
+        if let Some(pending) = self.calls.get(&target).and_then(|&call| self.table.get_mut(call)) {
+            pending.has_started = true;
+        }
+    }
+
     pub fn cancel_lookup(&mut self, target: LookupTarget) {
         if let Some(call) = self.calls.remove(&target) {
             self.table.remove(call);

@@ -90,6 +90,8 @@ pub struct ClientCore {
     topology: Topology,
     /// The version that `take_served_topology` last returned, or 0.
     served_topology_version: u64,
+    /// An unused group whose nodes are dialed for the topology that they serve.
+    probed_group: Option<GroupId>,
     assembler: Assembler,
     delivery_modes: DeliveryModes,
     login_checks: LoginChecks,
@@ -153,6 +155,7 @@ impl ClientCore {
             genesis: Arc::new(genesis.clone()),
             topology: topology.clone(),
             served_topology_version: 0,
+            probed_group: None,
             assembler: Assembler::new(topology.nodes.len()),
             delivery_modes: DeliveryModes::default(),
             submissions,
@@ -492,6 +495,7 @@ impl ClientCore {
     }
 
     fn on_tick(&mut self) {
+        self.probed_group = self.select_probed_group();
         if self.context.pending_submission_count > 0 {
             self.context.sessions.reconnect_silent_nodes(self.context.now);
         }
@@ -599,7 +603,7 @@ impl ClientCore {
                 .any(|group| address.groups.contains(&group) && self.is_group_needed(group));
         }
         let groups = sessions.list_hosted_groups(node);
-        groups.iter().any(|&group| self.is_group_needed(group))
+        groups.iter().any(|&group| self.is_group_needed(group) || Some(group) == self.probed_group)
     }
 
     /// Whether the connection to `node` has delivered a valid `Welcome`.

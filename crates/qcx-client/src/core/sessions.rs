@@ -436,6 +436,12 @@ impl Sessions {
         self.groups[self.get_group(shard)].connected
     }
 
+    /// Whether fewer than two of the shard's nodes have a session or a first attempt to connect.
+    pub fn is_unreachable(&self, shard: ShardId) -> bool {
+        let is_candidate = |node: &&Node| node.session.is_some() || !node.has_disconnected;
+        self.iter_nodes(shard).filter(is_candidate).count() < WEAK_QUORUM
+    }
+
     pub fn allocate_call(&mut self) -> CallId {
         self.next_call += 1;
         self.next_call

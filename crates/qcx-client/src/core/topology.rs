@@ -4,6 +4,10 @@ use super::{ClientCore, InputError, NodeIndex, OperatorSet};
 use qcx_protocol::topology::{NodeAddress, ServedTopology, Topology};
 use qcx_protocol::{GroupId, WEAK_QUORUM};
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// A probed group that is not reached within this time is replaced by the next.
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 
 impl ClientCore {
     /// Routes to the nodes of `topology`. Pending calls and subscriptions continue, and unchanged
@@ -39,6 +43,22 @@ impl ClientCore {
             }
         }
         Ok(changed_nodes)
+    }
+
+    /// With `connects_on_demand`, the used groups may all have new addresses. Returns an unused group
+    /// while a used one is unreachable and no group has the two nodes that confirm a topology.
+    pub(super) fn select_probed_group(&self) -> Option<GroupId> {
+        let sessions = &self.context.sessions;
+        let is_used = |shard| self.is_group_needed(sessions.get_group(shard));
+        if sessions.iter_shards().any(|shard| sessions.list_connected(shard).len() >= WEAK_QUORUM)
+            || !sessions.iter_shards().any(|shard| is_used(shard) && sessions.is_unreachable(shard))
+        {
+            return None;
+        }
+        let unused_shards = sessions.iter_shards().filter(|&shard| !is_used(shard));
+        let groups = BTreeSet::from_iter(unused_shards.map(|shard| sessions.get_group(shard)));
+        let step = self.context.now.0 / PROBE_INTERVAL.as_nanos() as u64;
+        groups.iter().nth((step as usize).checked_rem(groups.len())?).copied()
     }
 
     pub(super) fn on_served_topology(&mut self, node: NodeIndex, served: ServedTopology) {

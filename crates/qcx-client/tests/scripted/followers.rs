@@ -144,6 +144,46 @@ fn follower_that_denies_or_withholds_results_hides_none() {
 }
 
 #[test]
+fn voters_replace_a_follower_that_answers_only_pings() {
+    for (filter, expected_count) in [
+        (Some as fn(_) -> _, 0),
+        (|message| matches!(message, NodeMessage::Pong { .. }).then_some(message), 4),
+    ] {
+        let mut followed = FollowedVenue::new();
+        followed.filter = filter;
+        // A rotation polls each of the three feeds only every third interval.
+        followed.venue.core.subscribe_account(followed.venue.origin, FeedStart::Live).unwrap();
+        let origin = Origin { account: AccountId(99), ..followed.venue.origin };
+        followed.venue.core.subscribe_account(origin, FeedStart::Upcoming(1)).unwrap();
+        for number in 1..30 {
+            followed.place_orders(number..number + 1);
+            followed.run_milliseconds(500);
+        }
+        followed.venue.assert_feed_complete(MARKET_FEED, 1);
+        assert_eq!(followed.count_subscribed_voters(), expected_count);
+    }
+}
+
+#[test]
+fn follower_that_truncates_its_replies_does_not_slow_a_feed() {
+    let mut followed = FollowedVenue::new();
+    followed.place_orders(1..100);
+    followed.filter = |mut message| {
+        if let NodeMessage::LookupReply { batches, .. } = &mut message {
+            batches.truncate(1);
+        }
+        Some(message)
+    };
+    let initial_count = followed.venue.core.statistics().follower_leaf_count;
+    followed.venue.core.subscribe_account(followed.venue.origin, FeedStart::Resume(1)).unwrap();
+    followed.run_milliseconds(1500);
+    followed.venue.assert_feed_complete(FeedId::Account(SHARD, TRADER), 1);
+    // A scripted voter's reply has three batches, and follows each reply of the follower.
+    let count = followed.venue.core.statistics().follower_leaf_count - initial_count;
+    assert!(count < 30, "the follower has delivered {count} of about 100 updates");
+}
+
+#[test]
 fn follower_that_sends_an_invalid_proof_is_dropped() {
     let mut followed = FollowedVenue::new();
     followed.filter = |mut message| {

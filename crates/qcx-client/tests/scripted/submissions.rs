@@ -79,6 +79,13 @@ fn on_demand_client_needs_only_the_nodes_of_used_groups() {
     core.subscribe_market(ShardId(1), FeedStart::Upcoming(1)).unwrap();
     assert_eq!(list_needed(&core), [4, 5, 6, 7]);
     assert!(!core.is_ready());
+
+    // Only the other group can serve the new addresses of an unreachable one.
+    for (node, expected_count) in [(4, 4), (5, 4), (6, 8)] {
+        core.on_disconnected(node);
+        core.flush(Timestamp::ZERO + std::time::Duration::from_secs(node as u64));
+        assert_eq!(list_needed(&core).len(), expected_count);
+    }
 }
 
 #[test]
