@@ -283,6 +283,10 @@ def test_edit_moves_only_the_funds_that_it_lacks(cluster, gateway):
     assert seller.edit_order(ask["id"], "BTC/USD", "limit", "sell", 15, 100)["remaining"] == 15
 
     bid = buyer.create_limit_buy_order("SOL/USD", 10, 100)
+    balance = buyer.fetch_balance({"pair": "BTC-USD"})["USD"]
+    for price in (99.99, 99.98, 100):
+        bid = buyer.edit_order(bid["id"], "SOL/USD", "limit", "buy", 10, price)
+    assert buyer.fetch_balance({"pair": "BTC-USD"})["USD"] == balance
     with pytest.raises(ccxt.InsufficientFunds):
         buyer.edit_order(bid["id"], "SOL/USD", "limit", "buy", 20, 100, {"auto_fund": False})
     with pytest.raises(ccxt.InsufficientFunds):

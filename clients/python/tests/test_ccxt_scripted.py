@@ -257,6 +257,9 @@ async def test_cancellations_omit_their_id_if_history_is_pruned(gateway, exchang
     order = await exchange.cancel_order("0-1", SYMBOL)
     assert [order[key] for key in ("id", "symbol", "status")] == ["0-1", SYMBOL, "canceled"]
     assert (await exchange.cancel_all_orders())[0]["info"] == {"order": None}
+    for key in ("clientOrderId", "client_order_id"):
+        with pytest.raises(ccxt.OperationFailed):
+            await exchange.cancel_all_orders(SYMBOL, {key: "all"})
 
 
 async def test_closed_orders_are_selected_by_creation_time(gateway, exchange):

@@ -20,13 +20,17 @@ def calculate_buy_value(order, quantity):
     return Precise.string_mul(price, quantity)
 
 
+def calculate_fee(value, fee_ppm):
+    return Precise.string_div(Precise.string_mul(value, str(fee_ppm)), "1e6", MAX_DECIMAL_PLACES)
+
+
 def calculate_added_escrow(target, fields, listing):
     """Returns the asset, the amount beyond the target's, and an upper bound of the added fee."""
     if target["side"] == "sell":
         return listing["base"], Precise.string_sub(fields["quantity"], target["open_quantity"]), "0"
     fee_ppm = max(listing["maker_fee_ppm"], listing["taker_fee_ppm"])
     value = calculate_buy_value(target | fields, fields["quantity"])
-    fee = Precise.string_div(Precise.string_mul(value, str(fee_ppm)), "1e6", MAX_DECIMAL_PLACES)
+    fee = calculate_fee(value, fee_ppm)
     added_value = Precise.string_sub(value, calculate_buy_value(target, target["open_quantity"]))
     return listing["quote"], added_value, fee
 
@@ -35,6 +39,16 @@ class Funding:
     def _read_available_amounts(self, asset, pair=None):
         rows = (yield self._send_request("GET", ["balances"], {"pair": pair}))["balances"]
         return {row["shard"]: row["available"] for row in rows if row["asset"] == asset}
+
+    def _read_reserved_fee(self, target, listing):
+        """Returns the fee that `target` reserves, which has the account's maker rate."""
+        if target["side"] == "sell":
+            return "0"
+        fee_ppm = listing["maker_fee_ppm"]
+        account = yield self._send_request("GET", ["account"], {"pair": target["pair"]})
+        for tier in (shard["fee_tier"] for shard in account["shards"] if shard["fee_tier"]):
+            fee_ppm = max(0, min(fee_ppm, tier["maker_fee_ppm"]) - tier["maker_rebate_ppm"])
+        return calculate_fee(calculate_buy_value(target, target["open_quantity"]), fee_ppm)
 
     def _fund_replacement(self, target, fields):
         """Moves what the replace lacks, starting with the largest available balance."""
@@ -48,6 +62,11 @@ class Funding:
             amounts = yield from self._read_available_amounts(asset, target["pair"])
             shortfall = Precise.string_sub(shortfall, amounts.get(shard, "0"))
         if Precise.string_le(shortfall, "0"):
+            return
+        # An edit that the target's own escrow covers must not depend on another shard.
+        if Precise.string_le(shortfall, fee) and Precise.string_le(
+            shortfall, (yield from self._read_reserved_fee(target, listing))
+        ):
             return
         try:
             amounts = yield from self._read_available_amounts(asset)

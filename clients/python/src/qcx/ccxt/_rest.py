@@ -165,7 +165,10 @@ class RestMethods(Funding, OrderFields, Parsers):
         try:
             return (yield self._send_request("DELETE", segments, fields))
         except HistoryPruned:
-            # Such a gateway cannot check an ID, but cancels without one.
+            # Such a gateway cannot check an ID, but cancels without one. The caller's own ID may
+            # have executed before.
+            if any((params or {}).get(key) for key in ("clientOrderId", "client_order_id")):
+                raise
             return (yield self._send_request("DELETE", segments, fields, {"client_order_id": None}))
 
     @adapt_generator
