@@ -48,6 +48,27 @@ test("a gateway that returns after a failover cancels only earlier orders", asyn
   assertIncludes(await readOrder("new"), { status: "open" });
 });
 
+test("an unanswered order is cancelled only if this gateway has placed it", async (context) => {
+  const venue = await Venue.start(context);
+  const proxied = await addProxiedGateway(context, venue);
+  const client = await placeCoveredAsk(proxied);
+  proxied.proxy.setState("stalled");
+  for (const id of ["repeated", "own"]) client.sendMessage("D", formatAsk(id));
+  await client.assertExchange("1", "112=queued", "35=0");
+  proxied.proxy.setState("closed");
+  await client.assertExchange("5", "58=failover", "35=5");
+  await client.waitUntilClosed();
+  await sleep(1100);
+  const successor = new FixClient(venue);
+  await successor.assertLogon("141=Y", "35=A");
+  await successor.assertExchange("D", `97=Y|${formatAsk("repeated")}`, "150=0");
+  proxied.proxy.setState("open");
+  const readStatus = async (id) =>
+    (await venue.sendRequest(SELLER, "GET", `orders/client:${id}`)).status;
+  await waitUntil(async () => (await readStatus("own")) === "cancelled");
+  assert.deepEqual([await readStatus("old"), await readStatus("repeated")], ["cancelled", "open"]);
+});
+
 test("a cancellation that waits for a halt survives a tick change and a restart", async (context) => {
   const venue = await Venue.start(context);
   venue.runCommand("admin set-tick-size BTC-USD 0.5");

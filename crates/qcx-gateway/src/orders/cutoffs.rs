@@ -10,6 +10,19 @@ use qcx_protocol::{OrderNumber, PairId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// An order that another gateway sends this soon after the disconnection may be cancelled.
+const FAILOVER_MARGIN: Duration = Duration::from_secs(1);
+
+fn create_fix_source(client: &Arc<str>) -> Source {
+    Source { client: client.clone(), protocol: Protocol::Fix }
+}
+
+/// Returns the number that a gateway allocates at `time`.
+fn to_order_number(time: Timestamp) -> OrderNumber {
+    OrderNumber((time - Timestamp::ZERO).as_micros() as u64)
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Cutoff {
@@ -34,7 +47,8 @@ impl OrderEntry {
         let mut state = self.lock_state(*account);
         let now = Time::from_utc(jiff::Timestamp::now()).unwrap_or_default();
         let time = state.open_orders.values().map(|order| order.created_at).fold(now, Ord::max).0;
-        let source = Source { client: name.clone(), protocol: Protocol::Fix };
+        let source = create_fix_source(name);
+        state.queues.events_after_cutoff.insert(source.clone(), Default::default());
         let calls = state.queues.iter_calls(&source);
         let unanswered_ids =
             calls.filter_map(|call| call.request.client_order_id.clone()).collect();
@@ -50,13 +64,15 @@ impl OrderEntry {
     }
 
     pub fn remove_cutoff(&self, Principal { account, name, .. }: &Principal) {
-        self.lock_state(*account).store.remove(Key::FixCutoff(*account, name));
+        let mut state = self.lock_state(*account);
+        state.queues.events_after_cutoff.remove(&create_fix_source(name));
+        state.store.remove(Key::FixCutoff(*account, name));
     }
 
     /// Reads the open orders in `shard` that precede `cutoff`.
     pub async fn read_earlier_orders(
         &self,
-        &Principal { account, .. }: &Principal,
+        &Principal { account, ref name, .. }: &Principal,
         shard: ShardId,
         cutoff: &Cutoff,
     ) -> ApiResult<EarlierOrders> {
@@ -69,18 +85,25 @@ impl OrderEntry {
             Ok((time, _)) => {
                 let state = self.lock_state(account);
                 let range = to_id(OrderNumber(0))..=to_id(OrderNumber(u64::MAX));
-                let orders = state.open_orders.range(range).filter(|(_, order)| {
+                let own_events = state.queues.events_after_cutoff.get(&create_fix_source(name));
+                // The client repeats an unanswered request on another gateway under the same ID.
+                let may_be_own = |id: &OrderId| {
+                    own_events.is_none_or(|events| events.contains(id))
+                        || id.number <= to_order_number(cutoff.time + FAILOVER_MARGIN)
+                };
+                let orders = state.open_orders.range(range).filter(|(order_id, order)| {
                     let id = order.client_order_id.as_ref();
                     order.created_at.0 <= cutoff.time
                         || id.is_some_and(|id| cutoff.unanswered_ids.contains(id))
+                            && may_be_own(order_id)
                 });
                 (time, orders.map(|(&id, order)| (id, order.pair_id)).collect())
             }
             // Without the feed, an order has only its number, which a gateway takes from its clock.
             Err(error) if error.code == ErrorCode::Pruned => {
                 let read = self.get_account(account).list_open_orders(shard).await?;
-                let max_number = (cutoff.time - Timestamp::ZERO).as_micros() as u64;
-                let orders = read.value.iter().filter(|order| order.number.0 <= max_number);
+                let max_number = to_order_number(cutoff.time);
+                let orders = read.value.iter().filter(|order| order.number <= max_number);
                 (read.time, orders.map(|order| (to_id(order.number), order.pair)).collect())
             }
             Err(error) => return Err(error),

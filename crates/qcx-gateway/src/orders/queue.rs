@@ -147,6 +147,8 @@ pub struct Queues {
     /// For each shard whose first update this process has applied: `last_serial` then, and a later
     /// time once a call needs one.
     pub shard_entries: foldhash::HashMap<ShardId, (u64, Option<Instant>)>,
+    /// For each client with a `Cutoff` of this process, its events that have executed since.
+    pub events_after_cutoff: foldhash::HashMap<Source, foldhash::HashSet<OrderId>>,
     /// When an order in each shard last expired after the nodes had refused it.
     pub order_refusal_times: foldhash::HashMap<ShardId, Instant>,
     /// A queue that is built again gets a new stream, so its abandoned events delay no later one.
@@ -297,6 +299,9 @@ impl Queues {
             (queue.was_refused, queue.window) = (false, queue.window.map(|window| window + 1));
             Some(sent)
         })?;
+        if let Some(event_ids) = self.events_after_cutoff.get_mut(&sent.call.source) {
+            event_ids.insert(info.event_id);
+        }
         self.unregister_call(&sent.call);
         self.take_reply(sent.call)
     }
