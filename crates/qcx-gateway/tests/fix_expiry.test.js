@@ -93,6 +93,22 @@ test("without a reset, an earlier gateway requests an Expired order and does not
   await client.assertExchange("D", `97=Y|${ASK}`, "150=I|39=0");
 });
 
+test("a denied retransmission ends a later attempt on another gateway", async (context) => {
+  const venue = await expireOrderElsewhere(context);
+  const other = await addProxiedGateway(context, venue, (config) =>
+    config.replace(/request_timeout_ms = \d+/, `request_timeout_ms = ${TIMEOUT_MS}`),
+  );
+  await waitUntil(async () => (await other.sendRequest(SELLER, "GET", "orders")).orders);
+  const [first, second] = [new FixClient(other), new FixClient(venue)];
+  for (const client of [first, second]) await client.assertLogon("141=Y", "35=A");
+  other.proxy.setState("closed");
+  first.sendMessage("D", ASK);
+  await first.assertExchange("1", "112=queued", "35=0");
+  await second.assertExchange("D", `97=Y|${ASK}`, "35=j|380=0");
+  other.proxy.setState("open");
+  await first.assertAnswers("150=C");
+});
+
 test("an order that a reload refused is not reported as rejected, and its repetition executes", async (context) => {
   const venue = await addProxiedGateway(context, await Venue.start(context));
   const first = new FixClient(venue);

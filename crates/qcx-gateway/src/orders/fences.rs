@@ -84,12 +84,19 @@ impl State {
         }
     }
 
+    /// Whether `call` is a FIX retransmission of an ID of which an attempt was refused.
+    pub fn is_refused_retransmission(&mut self, call: &Call) -> ApiResult<bool> {
+        match &call.request.client_order_id {
+            Some(id) if call.request.is_retransmission => {
+                Ok(self.store.get::<()>(Key::RefusedFixId(self.account, id))?.is_some())
+            }
+            _ => Ok(false),
+        }
+    }
+
     /// Fails if a fence has ended `call`.
     pub fn check_not_fenced(&mut self, call: &Call) -> ApiResult<()> {
-        if let Some(id) = &call.request.client_order_id
-            && call.request.is_retransmission
-            && self.store.get::<()>(Key::RefusedFixId(self.account, id))?.is_some()
-        {
+        if self.is_refused_retransmission(call)? {
             return Err(ErrorCode::InvalidRequest.with_message(
                 "an earlier attempt was refused; for a new one, send the request without \
                  PossDupFlag(43) and PossResend(97)",

@@ -111,6 +111,8 @@ impl Dispatcher<'_> {
             NotExecuted if matches!(call.request.command, Command::MassCancelStart { .. }) => false,
             NotExecuted | Overloaded | UnknownOrder | DeadlineExceeded => true,
             ClientOrderIdConflict => !self.state.is_reservation_impossible(&call.request)?,
+            // It may repeat a later attempt without the flags, which another gateway can execute.
+            InvalidRequest => self.state.is_refused_retransmission(call)?,
             _ => false,
         };
         // An overloaded client needs the venue's capacity for its admitted requests first.
