@@ -9,6 +9,7 @@ import {
   FREE_PORTS,
   SELLER,
   TIMEOUT_MS,
+  Venue,
   assertIncludes,
   createOrder,
   waitUntil,
@@ -234,5 +235,16 @@ test("a WebSocket's calls for a stalled shard delay no cancellation in another",
       stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "0.001"));
     await stream.callMethod("cancel_order", { pair: "SOL-USD" }, "client:ask");
     assertIncludes(stream.messages, [{ result: { order: { status: "cancelled" } } }]);
+  });
+});
+
+test("the list of tickers does not wait for a shard that has just stalled", async (context) => {
+  const venue = await Venue.start(context, undefined, undefined, "--cells 2");
+  const readTickers = () => venue.sendRequest(SELLER, "GET", "tickers");
+  await waitUntil(async () => (await readTickers()).unavailable_shards.length === 0);
+  await stallShard(venue, 1, async () => {
+    const startTime = performance.now();
+    assertIncludes(await readTickers(), { unavailable_shards: [1] });
+    assert(performance.now() - startTime < TIMEOUT_MS / 2);
   });
 });

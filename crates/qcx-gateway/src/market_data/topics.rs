@@ -13,6 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
 
+/// A list of tickers omits a shard whose answer follows the first shard's by more than this.
+const MAX_TICKER_READ_LAG: Duration = Duration::from_secs(2);
+
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
 /// The health probes read the listings less often, and this interval adds little to their delay.
 const LISTINGS_INTERVAL: Duration = Duration::from_millis(100);
@@ -116,20 +119,40 @@ impl MarketData {
     ) -> BTreeSet<ShardId> {
         self.health.list_unread_shards().await;
         let directory = self.reader.sdk.get_directory();
+        let has_answer = &watch::Sender::new(false);
         let mut loads = Vec::new();
         for pair in directory.iter_pairs().filter(|pair| matches_pair(filter, &pair.name)) {
-            loads.push(
-                async move { self.load_ticker(pair, freshness).await.err().map(|_| pair.shard) },
-            );
+            loads.push(async move {
+                self.load_ticker(pair, freshness, has_answer).await.err().map(|_| pair.shard)
+            });
         }
         futures_util::future::join_all(loads).await.into_iter().flatten().collect()
     }
 
-    async fn load_ticker(&self, pair: &Pair, freshness: Freshness) -> ApiResult<()> {
+    /// `has_answer` says whether any shard has answered its read for this request.
+    async fn load_ticker(
+        &self,
+        pair: &Pair,
+        freshness: Freshness,
+        has_answer: &watch::Sender<bool>,
+    ) -> ApiResult<()> {
         self.follow_pair(pair);
-        // A known outage must not delay the other shards' tickers by a timeout.
+        // An outage must not delay the other shards' tickers by a timeout.
         self.find_min_index(pair, Freshness::Cached).await?;
-        self.get_market(&pair.name, freshness).await?.history.wait_for_statistics().await;
+        let pair = &self.find_pair(&pair.name, freshness).await?;
+        let wait_for_lag = async {
+            _ = has_answer.subscribe().wait_for(|&value| value).await;
+            tokio::time::sleep(MAX_TICKER_READ_LAG).await;
+        };
+        let min_index = tokio::select! {
+            biased;
+            result = self.find_min_index(pair, freshness) => result?,
+            () = wait_for_lag => return Err(super::describe_outage(pair.shard)),
+        };
+        has_answer.send_if_modified(|value| !std::mem::replace(value, true));
+        let market = self.follow_pair(pair);
+        self.wait_for_update(&market, min_index).await?;
+        market.history.wait_for_statistics().await;
         Ok(())
     }
 
