@@ -439,14 +439,16 @@ impl Admission {
     /// Removes an admitted request from the backlog because it will not reach ordering. Anyone
     /// can copy approvals into a request with an invalid signature, so their tokens are refunded.
     pub fn revoke_admission(&mut self, request: &SignedRequest, group: GroupId, sender: Sender) {
-        let Some(state) = self.groups.get_mut(&group) else { return };
+        let Some(state) = self.groups.get(&group) else { return };
         if let Sender::Approved(_) | Sender::Entrant(_) = sender {
+            let result_cost = self.compute_result_cost(group, request);
             let (usage, cost) = (self.senders.get_usage_mut(sender), compute_cost(request));
-            usage.bucket.refund_tokens(cost);
+            usage.bucket.refund_tokens(cost + result_cost);
             if state.is_disk_full {
                 usage.disk_full_mixed_bucket.refund_tokens(cost);
             }
         }
+        let state = self.groups.get_mut(&group).expect("the group was found above");
         let event_count = state.get_unreported_count_mut(sender);
         *event_count = event_count.saturating_sub(request.event_count() as u64);
     }

@@ -199,7 +199,18 @@ fn create_entry(harness: &FrontendHarness) -> entry::EntryProof {
 
 #[test]
 fn entry_is_admitted_despite_anonymous_forged_and_granted_traffic() {
+    assert_entry_limits(create_limited_harness());
+}
+
+#[test]
+fn forged_entry_costs_its_account_nothing_under_rules_without_result_limits() {
     let mut harness = create_limited_harness();
+    let changes = [KeyChange::Rules { shard: ShardId(1), version: rules::RulesVersion::V5 }].into();
+    harness.send_notice(1, FrontendNotice::Keys { changes, is_complete: false });
+    assert_entry_limits(harness);
+}
+
+fn assert_entry_limits(mut harness: FrontendHarness) {
     let (proof, mut number) = (create_entry(&harness), 0);
     let mut forged = proof.clone();
     forged.keys.grants[0].api_key.key = derive_account_key(9).public_key();
