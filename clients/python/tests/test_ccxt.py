@@ -268,6 +268,14 @@ def test_history_ranges_include_both_ends(gateway):
         assert counts == [1, 0, 0]
 
 
+async def test_concurrent_edits_do_not_count_the_same_balance(cluster, gateway):
+    cluster.run_command("deposit 450 USD --shard 1 -a 2")
+    async with ccxt.pro.qcx(gateway.create_config(2)) as buyer:
+        bids = [await buyer.create_limit_buy_order("SOL/USD", 1, 100) for _ in range(3)]
+        edits = [buyer.edit_order(bid["id"], "SOL/USD", "limit", "buy", 2, 100) for bid in bids]
+        assert [bid["remaining"] for bid in await asyncio.gather(*edits)] == [2, 2, 2]
+
+
 def test_edit_moves_only_the_funds_that_it_lacks(cluster, gateway):
     cluster.run_command("admin set-rules SOL-USD --maker-fee-ppm 1000 --taker-fee-ppm 2000")
     cluster.run_command("deposit 10 BTC --shard 1 -a 1")

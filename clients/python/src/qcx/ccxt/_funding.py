@@ -2,6 +2,7 @@
 # mypy: ignore-errors
 """Funds a replace, for which the gateway has no `auto_fund`."""
 
+import contextlib
 import functools
 
 import ccxt
@@ -36,6 +37,19 @@ def calculate_added_escrow(target, fields, listing):
 
 
 class Funding:
+    @functools.cached_property
+    def _escrow_claims(self):
+        """The shard, asset and amount that each unanswered edit will reserve."""
+        return {}
+
+    @contextlib.contextmanager
+    def _open_escrow_claim(self):
+        claim_id = object()
+        try:
+            yield claim_id
+        finally:
+            self._escrow_claims.pop(claim_id, None)
+
     def _read_available_amounts(self, asset, pair=None):
         rows = (yield self._send_request("GET", ["balances"], {"pair": pair}))["balances"]
         return {row["shard"]: row["available"] for row in rows if row["asset"] == asset}
@@ -50,7 +64,7 @@ class Funding:
             fee_ppm = max(0, min(fee_ppm, tier["maker_fee_ppm"]) - tier["maker_rebate_ppm"])
         return calculate_fee(calculate_buy_value(target, target["open_quantity"]), fee_ppm)
 
-    def _fund_replacement(self, target, fields):
+    def _fund_replacement(self, target, fields, claim_id):
         """Moves what the replace lacks, starting with the largest available balance."""
         if target["open_quantity"] == "0":
             return
@@ -58,9 +72,14 @@ class Funding:
         shard = listing["shard"]
         asset, added_amount, fee = calculate_added_escrow(target, fields, listing)
         shortfall = Precise.string_add(added_amount, fee)
+        # Concurrent edits read the same balance, so each leaves the earlier ones their part.
+        claims = [claim[2] for claim in self._escrow_claims.values() if claim[:2] == (shard, asset)]
+        if Precise.string_gt(added_amount, "0"):
+            self._escrow_claims[claim_id] = (shard, asset, shortfall)
         if Precise.string_gt(shortfall, "0"):
             amounts = yield from self._read_available_amounts(asset, target["pair"])
-            shortfall = Precise.string_sub(shortfall, amounts.get(shard, "0"))
+            unclaimed = functools.reduce(Precise.string_sub, claims, amounts.get(shard, "0"))
+            shortfall = Precise.string_sub(shortfall, Precise.string_max(unclaimed, "0"))
         if Precise.string_le(shortfall, "0"):
             return
         # An edit that the target's own escrow covers must not depend on another shard.

@@ -310,9 +310,10 @@ class RestMethods(Funding, OrderFields, Parsers):
         if params.get("clientOrderId") == target["clientOrderId"]:
             params.pop("clientOrderId", None)
         fields = self._create_replacement(target, type, side, amount, price, params)
-        if fields.pop("auto_fund", self.options["autoFund"]):
-            yield from self._fund_replacement(target["info"], fields)
-        response = yield self._send_request("POST", ["orders", target["id"], "replace"], fields)
+        with self._open_escrow_claim() as claim_id:
+            if fields.pop("auto_fund", self.options["autoFund"]):
+                yield from self._fund_replacement(target["info"], fields, claim_id)
+            response = yield self._send_request("POST", ["orders", target["id"], "replace"], fields)
         return self.parse_order(response["order"])
 
     @adapt_generator

@@ -90,6 +90,8 @@ class AsyncExchange(RestMethods, ccxt.async_support.Exchange):
                     call = generator.send(result)
         except StopIteration as stop:
             return stop.value
+        finally:
+            generator.close()
 
     def client(self, url):
         client = super().client(url)
