@@ -17,6 +17,8 @@ A replica is lagging after 1 s by its own timer or by two peers' bits. It is the
 | Each replica compares itself with the peers' heartbeats | Behind a narrow link these are as old as its blocks, so it sees no lag. |
 | A time in the heartbeat | 0.4.0 could not decode it. |
 
+A test of the upgrade found that the first version reported `shard_missing` for every waiting node of 0.4.0, whose status lacks the field. The field now names the problem, so its absence is healthy.
+
 **Cost.** `/ready` returns up to 400 ms later, and fails on all nodes while one block executes for over 1 s. A peer of 0.4.0 sets neither bit, so only its commits are judged. Leader selection is unchanged.
 The clock metrics of a lagging node still show the heartbeats' delay; only the doctor discounts them.
 

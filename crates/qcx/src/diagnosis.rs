@@ -184,7 +184,7 @@ fn diagnose_replica(status: &NodeStatus, group: &GroupStatus) -> Vec<Finding> {
         (is_clock_unconfirmed, Cause::ClockUnconfirmed, "It does not vote, because the clocks disagree. Correct them, or start the fourth node.".into()),
         (!status.is_disk_responsive, Cause::DiskUnresponsive, "Its disk has completed no write for 5 s.".into()),
         (!ordering.is_voting && !is_clock_unconfirmed, Cause::NotVoting, format!("It does not vote. {voting_cause}")),
-        (group.state == ReplicaState::AwaitingShard && !group.is_awaiting_move, Cause::ShardMissing, "It lacks its shards, which may be frozen in their source groups. Check its connection to this operator's nodes of those groups, and complete an approved move with `qcx submit`.".into()),
+        (group.is_shard_missing, Cause::ShardMissing, "It lacks its shards, which may be frozen in their source groups. Check its connection to this operator's nodes of those groups, and complete an approved move with `qcx submit`.".into()),
         (!history.is_disk_full && headroom_bytes < MIN_DISK_HEADROOM_BYTES, Cause::DiskAlmostFull, format!("It refuses orders after {} MiB more. Enlarge the volume.", headroom_bytes >> 20)),
         (execution.is_final_state_missing && history.missing_batch_count == 0, Cause::HistoryIncomplete, "It lacks the final state of a moved shard.".into()),
         (history.is_audit_base_missing, Cause::AuditBaseMissing, format!("Replace no other disk: {}.", qcx_replica::checkpoints::AUDIT_BASE_REMEDY)),

@@ -94,9 +94,9 @@ pub struct GroupStatus {
     /// The replica admits orders, a quorum votes, and the replica holds the whole history, so another operator may replace its disk.
     pub is_ready: bool,
     pub state: ReplicaState,
-    /// The added group's shards are known to be trading in their source groups.
+    /// The added group lacks its shards, and they are not known to be trading in their source groups.
     #[serde(default)]
-    pub is_awaiting_move: bool,
+    pub is_shard_missing: bool,
     pub connected_peers: Vec<OperatorId>,
     /// The operators against whose current keys `ordering.evidence` has a proof, once per proof.
     #[serde(default)]
@@ -228,7 +228,8 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         is_serving,
         is_ready: state == ReplicaState::Ready,
         state,
-        is_awaiting_move: handle.reports.is_awaiting_move.load(),
+        is_shard_missing: state == ReplicaState::AwaitingShard
+            && !handle.reports.is_awaiting_move.load(),
         connected_peers,
         equivocators: proofs.map(|evidence| evidence.operator).collect(),
         ordering,
