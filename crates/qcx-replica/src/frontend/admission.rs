@@ -3,7 +3,7 @@
 //! A request is charged to its account only if its key belongs to that account and is logged in on
 //! the connection. A forged request or a foreign key therefore costs the named account nothing.
 
-use super::entries::hash_entry;
+use super::entries::{hash_entry, hash_revocation};
 use super::overload::{Backlog, OverloadController};
 use super::rate::RateEstimator;
 use super::routes::Routes;
@@ -374,10 +374,32 @@ impl Admission {
         sender: Sender,
         now: Timestamp,
     ) -> Result<Rank, RefusalCause> {
+        match self.charge_request(request, group, sender, sender, now) {
+            // A key can exhaust its account's limits, which must not block its own revocation.
+            Err(RefusalCause::RateLimited | RefusalCause::DiskFull)
+                if matches!(sender, Sender::Account(_))
+                    && let has_result_limits = self.compute_result_cost(group, request) == 0
+                    && let Some(hash) = hash_revocation(request, has_result_limits) =>
+            {
+                self.charge_request(request, group, sender, Sender::Entrant(hash), now)
+            }
+            result => result,
+        }
+    }
+
+    /// Like `admit_request`, with the limits and the usage of `payer`.
+    fn charge_request(
+        &mut self,
+        request: &SignedRequest,
+        group: GroupId,
+        sender: Sender,
+        payer: Sender,
+        now: Timestamp,
+    ) -> Result<Rank, RefusalCause> {
         let cost = compute_cost(request);
         let token_count = cost + self.compute_result_cost(group, request);
         let state = self.groups.get_mut(&group).ok_or(RefusalCause::UnknownShard)?;
-        let usage = self.senders.get_usage_mut(sender);
+        let usage = self.senders.get_usage_mut(payer);
         let is_account = matches!(sender, Sender::Account(_));
         let is_cancellation = is_account && request.class() == RequestClass::Cancellation;
         let class = if is_cancellation { &mut usage.cancellations } else { &mut usage.orders };
@@ -393,7 +415,7 @@ impl Admission {
         {
             return Err(RefusalCause::DiskFull);
         }
-        let limit = sender.get_limit(&self.config);
+        let limit = payer.get_limit(&self.config);
         let may_scan = || usage.scan_bucket.has_tokens(0, REJECTED_SCAN_LIMIT, now);
         // A request that costs more than the burst needs a full bucket, and leaves a deficit.
         if !(usage.bucket.has_tokens(token_count.min(limit.burst.max(1)), limit, now)

@@ -7,6 +7,7 @@ use qcx_protocol::request::Request;
 use qcx_protocol::{Committee, CommitteeChain, RequestClass, SignedRequest};
 
 const ENTRY_DOMAIN: HashDomain = HashDomain::new("qcx/1/admission-entry");
+const REVOCATION_DOMAIN: HashDomain = HashDomain::new("qcx/1/admission-revocation");
 
 fn get_proof<'a>(
     request: &'a Request,
@@ -32,6 +33,21 @@ pub(super) fn hash_entry(request: &SignedRequest, committees: &CommitteeChain) -
     let owner_key = Some(get_proof(&part, committees)?.0.keys.owner_key);
     let sender = (part.account, owner_key.filter(|key| *key == part.key));
     Some(ENTRY_DOMAIN.hash_value(&sender).get_prefix())
+}
+
+/// Names the signing key's own rate limit, if the request has only the steps of revocations.
+/// Without `has_result_limits`, only the account's limit bounds the size of the entries' results.
+pub(super) fn hash_revocation(request: &SignedRequest, has_result_limits: bool) -> Option<u64> {
+    let is_step = |event: &Event| match event.action {
+        Action::RevokeKey { .. } => true,
+        Action::AuthorizeEntry(_) | Action::EnterShard(_) => has_result_limits,
+        _ => false,
+    };
+    let is_revocation = request.lowers_risk()
+        && request.is_readable()
+        && request.decode_parts().all(|part| part.events.iter().all(is_step));
+    let sender = (request.account, request.key);
+    is_revocation.then(|| REVOCATION_DOMAIN.hash_value(&sender).get_prefix())
 }
 
 pub(super) fn verify_entry(request: &SignedRequest, committees: &CommitteeChain) -> bool {

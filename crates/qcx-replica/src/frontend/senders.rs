@@ -35,7 +35,7 @@ pub enum Sender {
     /// The hash of a request's approvals and of what they approve. Approvals outlive it, so
     /// their replays need a limit. A forgery has another hash, and is charged to nobody else.
     Approved(u64),
-    /// An entry into a group that lacks its key. See `hash_entry`.
+    /// An entry into a group that lacks its key. See `hash_entry`, and also `hash_revocation`.
     Entrant(u64),
     Anonymous,
 }

@@ -327,6 +327,36 @@ fn full_disk_admits_controls_and_revocations_but_no_deposit() {
 }
 
 #[test]
+fn exhausted_account_limits_leave_each_key_its_own_limit_for_revocations() {
+    for (is_disk_full, cause) in [(false, RateLimited), (true, DiskFull)] {
+        let config = FrontendConfig::default();
+        let account_limit = RateLimit { per_second: 1, burst: 2_000 };
+        let mut harness = FrontendHarness::new(FrontendConfig { account_limit, ..config });
+        let connection = harness.connect_registered_account(1);
+        let [owner_key, api_key] = [1, 2].map(derive_account_key);
+        let key = api_key.public_key();
+        let changes = [KeyChange::Account { account: AccountId(1), key, is_added: true }].into();
+        harness.send_notice(0, FrontendNotice::Keys { changes, is_complete: false });
+        harness.send_notice(0, FrontendNotice::DiskFull(is_disk_full));
+        let (api_connection, mut number) = (harness.log_in_accounts([2]), 0);
+        let mut submit_actions = |connection, signer, actions: Vec<Action>| {
+            number += 1000;
+            let request = harness.venue.sign_request(create_request(0, 1, number, actions), signer);
+            harness.submit_requests(connection, &[request])[0]
+        };
+        let revocation = Action::RevokeKey { key };
+        for count in [250, 1] {
+            let actions = vec![revocation.clone(); count];
+            let is_refused = |_| submit_actions(api_connection, &api_key, actions.clone()).is_err();
+            assert!((0..1000).any(is_refused));
+        }
+        let mixed = vec![revocation.clone(), Action::CancelAll { pair: PairId(0) }];
+        assert_eq!(submit_actions(connection, &owner_key, mixed), Err(cause));
+        assert_eq!(submit_actions(connection, &owner_key, vec![revocation]), Ok(()));
+    }
+}
+
+#[test]
 fn move_is_admitted_only_shortly_after_its_destination_was_ready() {
     let config = FrontendConfig { requires_ready_destination: true, ..FrontendConfig::default() };
     let mut harness = FrontendHarness::new(config);
