@@ -4,6 +4,7 @@
 //! replaces the markers of consecutive files.
 
 use crate::ObjectDirectory;
+use crate::object_directory::PROBE_TIMEOUT;
 use parking_lot::Mutex;
 use qcx_storage::disk::SegmentChange;
 use qcx_storage::listing::{Listing, ListingKind};
@@ -45,6 +46,26 @@ pub struct Catalog {
 /// If not, the next start imports the archive's files.
 pub fn is_archive_imported(local: &dyn Disk) -> bool {
     local.open_reader(IMPORTED_MARKER).is_ok()
+}
+
+/// Makes this start import a directory that has files, but not the newest known one. It is another
+/// volume, and may hold batches that no peer has. A hung mount delays the start by `PROBE_TIMEOUT`.
+pub fn detect_other_volume(local: &dyn Disk, archive: &ObjectDirectory) -> io::Result<()> {
+    let Some((name, size)) = parse_markers(&local.list_files()?).pop_last() else { return Ok(()) };
+    if !archive.is_local_directory() || !is_archive_imported(local) {
+        return Ok(());
+    }
+    let (archive, (sender, receiver)) = (archive.clone(), std::sync::mpsc::channel());
+    std::thread::Builder::new().name("archive-probe".into()).spawn(move || {
+        sender.send(
+            archive.find_file_size(&name).is_ok_and(|actual| actual != Some(size))
+                && list_archived_files(&archive).is_ok_and(|files| !files.is_empty()),
+        )
+    })?;
+    match receiver.recv_timeout(PROBE_TIMEOUT) {
+        Ok(true) => local.remove_file(IMPORTED_MARKER),
+        _ => Ok(()),
+    }
 }
 
 pub fn is_marker(name: &str) -> bool {

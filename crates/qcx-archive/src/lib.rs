@@ -19,7 +19,10 @@ pub use backup::{
     Backup, CopySummary, JOIN_MARKER, Recoveries, create_backup, find_abandoned_height,
     holds_backup, write_join_marker,
 };
-pub use catalog::{is_archive_imported, list_archived_heights, remove_markers, replace_markers};
+pub use catalog::{
+    detect_other_volume, is_archive_imported, list_archived_heights, remove_markers,
+    replace_markers,
+};
 pub use object_directory::{ObjectDirectory, StorageLocation};
 pub use pruning::{Disposal, PruneSummary, prune_files};
 pub use recoveries::ArchiveRecoveries;

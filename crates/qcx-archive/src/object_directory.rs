@@ -33,7 +33,7 @@ pub(crate) fn read_parts(
 
 /// How long a cancelled upload may take to remove its parts.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread()

@@ -310,6 +310,7 @@ fn open_replica(
     claim_directory(&directory, identity)?;
     let objects = open_archive(config, identity, group)?;
     let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+    objects.iter().try_for_each(|archive| qcx_archive::detect_other_volume(&*disk, archive))?;
     check_stored_epochs(config, identity, group, &*disk, objects.as_ref())?;
     check_log_is_current(&disk, group, &recoveries)?;
     discard_abandoned_files(&disk, &recoveries)?;

@@ -89,6 +89,27 @@ fn volume_that_replaces_an_imported_one_loses_its_abandoned_files_before_an_uplo
 }
 
 #[test]
+fn first_start_with_another_volume_imports_its_files() {
+    let local = Arc::new(MemoryDisk::new());
+    let create_volume = |heights, epoch| {
+        let files = Arc::new(MemoryDisk::new());
+        write_segment(&files, heights, epoch);
+        backup::store_by_name(&files)
+    };
+    let (mount_point, volume) = (create_volume(4..8, 4), create_volume(1..6, 0));
+    drop(start_recovered_disk(&local, &mount_point));
+    for (directory, is_other) in
+        [(&mount_point, false), (&TempDir::new().unwrap(), false), (&volume, true)]
+    {
+        qcx_archive::detect_other_volume(&*local, &open_objects(directory)).unwrap();
+        assert_eq!(is_archive_imported(&*local), !is_other);
+    }
+    let disk = start_recovered_disk(&local, &volume);
+    wait_until(|| disk.take_segment_changes().is_some());
+    assert_eq!(Vec::from_iter(list_archived_heights(&*local).unwrap()).pop(), Some(1..4));
+}
+
+#[test]
 fn abandoned_files_that_return_from_cold_storage_are_not_imported() {
     for is_disk_new in [false, true] {
         let files = Arc::new(MemoryDisk::new());
