@@ -20,7 +20,7 @@ release and with intact disks, makes clients check every old cursor. Those of th
 `recoveries.toml`, then a later recovery, and then no segment with an abandoned batch. It names those files and moves none.
 
 An earlier check at each start was removed because it stopped venues without a remedy, and blocked a rejoin during an archive outage. This one has a tested remedy, and runs once per directory, because no later release creates such a history.
-An unreachable archive is checked at a later start. That leaves one window: abandoned batches that only this archive holds can be read if it returns before then.
+An unreachable archive is checked at a later start, and prevents this one only [if the directory has imported it](bugs/storage-unchecked-archive-returns.md).
 
 ## Other old data
 

@@ -25,7 +25,8 @@ pub(crate) const CHECK_MARKER: &str = "recoveries.checked";
 /// A disaster recovery replaces at least this many keys at once.
 const MIN_EPOCH_STEP: Epoch = QUORUM as Epoch;
 
-/// An unreachable `archive` does not prevent a start, and is checked at the next one.
+/// An unreachable `archive` is checked at the next start. It prevents this one only if the directory
+/// has imported its files, which the node would read as soon as the archive returns.
 pub(crate) fn check_old_recoveries(
     config: &NodeConfig,
     identity: &NodeIdentity,
@@ -39,14 +40,27 @@ pub(crate) fn check_old_recoveries(
     let stored_epoch = FileName::find_committee_epoch(&FileName::list_files(&**local_disk)?);
     if stored_epoch.max(identity.committees.get_epoch().into()) >= MIN_EPOCH_STEP.into() {
         let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+        let has_imported_files = qcx_archive::is_archive_imported(&**local_disk)
+            && !qcx_archive::list_archived_heights(&**local_disk)?.is_empty();
         let open_archive = |archive: &ObjectDirectory| {
             archive.check_responsive()?;
+            if has_imported_files && archive.list_files()?.is_empty() {
+                return Err(io::Error::other("it is empty"));
+            }
             create_archive_recoveries(&recoveries).discard_abandoned_files(local_disk, archive)?;
             ArchivedDisk::open_read_only(local_disk.clone(), archive.clone())
         };
         match archive.map(open_archive) {
             None => check_history(config, identity, group, local_disk.clone())?,
             Some(Ok(disk)) => check_history(config, identity, group, Arc::new(disk))?,
+            Some(Err(error)) if has_imported_files => {
+                let cause = io::Error::other(format!(
+                    "the first start after an upgrade or a restore must check the archive, but cannot \
+                     read it: {error}. Make it reachable or, if it is lost, delete the group's \
+                     archive.imported"
+                ));
+                return Err(NodeError::Group { group, cause });
+            }
             Some(Err(_)) => return check_history(config, identity, group, local_disk.clone()),
         }
     }

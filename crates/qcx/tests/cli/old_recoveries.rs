@@ -1,6 +1,6 @@
 //! A node refuses what a disaster recovery by release 0.2.0 has left, and each remedy works.
 
-use crate::backup::{place_orders, start_cluster};
+use crate::backup::{archive_first_segments, place_orders, start_cluster};
 use crate::compatibility::unpack_fixture;
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::harness::*;
@@ -45,6 +45,26 @@ fn feed_detects_a_recovery_by_the_second_release_after_the_required_steps() {
     workspace.assert_error("watch changes BTC-USD -n 1 --from 4", 1, "resynchronize");
     cluster.stop().unwrap();
     run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
+
+#[test]
+fn unchecked_directory_does_not_start_without_its_imported_archive() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    recover_venue(&workspace, &cluster.nodes);
+    archive_first_segments(&workspace, &mut cluster);
+    // This start imports the archive.
+    restart_and_stop(&mut cluster);
+    let directory = cluster.nodes[0].data_directory().join("group-0");
+    fs::remove_file(directory.join("recoveries.checked")).unwrap();
+    let [archive, volume] = ["archive", "volume"].map(|name| workspace.get_path(name));
+    fs::rename(&archive, &volume).unwrap();
+    fs::create_dir(&archive).unwrap();
+    assert_start_error(&workspace, &cluster, "must check the archive");
+    fs::remove_dir_all(&archive).unwrap();
+    fs::rename(volume, archive).unwrap();
+    cluster.start().unwrap();
+    assert!(directory.join("recoveries.checked").exists());
 }
 
 fn list_history_files(directory: &Path) -> Vec<PathBuf> {
