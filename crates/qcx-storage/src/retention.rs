@@ -6,6 +6,7 @@ use crate::names::FileName;
 use std::io;
 
 const TEMPORARY_NAME: &str = "retention.tmp";
+const BASE_SUFFIX: &str = ".audit-base";
 
 fn list_heights(disk: &dyn Disk) -> io::Result<impl Iterator<Item = u64>> {
     Ok(disk.list_local_files()?.into_iter().filter_map(|name| match FileName::parse(&name)? {
@@ -32,4 +33,21 @@ pub fn write_retention_height(disk: &dyn Disk, height: u64) -> io::Result<()> {
     disk.rename_file(TEMPORARY_NAME, &format_name(height))?;
     let mut old_heights = list_heights(disk)?.filter(|&other| other < height);
     old_heights.try_for_each(|height| disk.remove_file(&format_name(height)))
+}
+
+/// Returns the height of the retained checkpoint from which the replica could last audit its history.
+pub fn read_base_height(disk: &dyn Disk) -> io::Result<Option<u64>> {
+    let names = disk.list_local_files()?;
+    Ok(names.iter().find_map(|name| name.strip_suffix(BASE_SUFFIX)?.parse().ok()))
+}
+
+/// Records the result of `read_base_height`, as an empty file.
+pub fn write_base_height(disk: &dyn Disk, height: Option<u64>) -> io::Result<()> {
+    let format_name = |height: u64| format!("{height:014}{BASE_SUFFIX}");
+    match (read_base_height(disk)?.map(format_name), height.map(format_name)) {
+        (Some(old_name), Some(name)) if old_name != name => disk.rename_file(&old_name, &name),
+        (Some(old_name), None) => disk.remove_file(&old_name),
+        (None, Some(name)) => disk.open_writer(&name).map(drop),
+        _ => Ok(()),
+    }
 }

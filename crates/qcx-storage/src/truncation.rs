@@ -2,6 +2,7 @@
 
 use crate::names::FileName;
 use crate::record_file::{RecordReader, RecordWriter};
+use crate::retention::{read_base_height, write_base_height};
 use crate::{Disk, is_data_loss};
 use std::io;
 
@@ -14,6 +15,7 @@ pub fn truncate_history(
     end_height: u64,
     remove_file: impl Fn(&str) -> io::Result<()>,
 ) -> io::Result<()> {
+    write_base_height(disk, read_base_height(disk)?.filter(|&height| height < end_height))?;
     for file in FileName::list_files(disk)?.iter().filter(|file| !file.is_below(end_height)) {
         if let Some(segment) = RecordReader::open_segment(disk, file)? {
             copy_prefix(disk, &segment, end_height)?;

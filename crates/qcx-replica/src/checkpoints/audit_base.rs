@@ -13,6 +13,7 @@ use crate::audit::{Audit, AuditError, CertifiedHistory};
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext};
 use qcx_protocol::{Height, OperatorId, Timestamp};
 use qcx_storage::names::FileName;
+use qcx_storage::retention::{read_base_height, write_base_height};
 use qcx_storage::{Disk, RecordReader, is_data_loss};
 use std::io;
 use std::ops::Range;
@@ -101,14 +102,14 @@ impl AuditBase {
             && find_base(&*self.disk, retention_height..height)?.is_none()
         {
             tracing::warn!(height, retention_height, "{AUDIT_BASE_REMEDY}");
-            self.disk.open_writer(&format!("{height}{MARKER_SUFFIX}"))?;
-            self.download_height = Some(height);
+            self.write_marker(height)?;
         }
         Ok(())
     }
 
-    /// Reads one record of the base. A damaged base is missing, and so is downloaded again, unless no
-    /// peer has one below the replica's next state or `newest_height`. Returns when to call it again.
+    /// Reads one record of the base. A damaged or deleted base is missing, and so is downloaded again,
+    /// unless no peer has one below the replica's next state or `newest_height`. Returns when to call
+    /// it again.
     pub fn scrub_base(
         &mut self,
         retention_height: Height,
@@ -122,11 +123,20 @@ impl AuditBase {
                 .filter(|_| !self.is_missing())
                 .map(|_| self.next_scrub_at));
         }
-        if self.scrub.is_none()
-            && let Some((_, file)) = find_base(&*self.disk, retention_height..Height::MAX)?
-            && let FileName::RetainedCheckpoint { record_count, .. } = file
-        {
-            self.scrub = Some((file, 0..record_count));
+        if self.scrub.is_none() {
+            let base = find_base(&*self.disk, retention_height..Height::MAX)?;
+            let height = base.as_ref().map(|&(height, _)| height);
+            let next_height = height.unwrap_or(newest_height);
+            if let Some(expected_height) = read_base_height(&*self.disk)?
+                && (retention_height..next_height).contains(&expected_height)
+            {
+                tracing::warn!(height = expected_height, "a retained checkpoint is absent");
+                return self.write_marker(next_height).map(|()| Some(now));
+            }
+            write_base_height(&*self.disk, height)?;
+            if let Some((_, file @ FileName::RetainedCheckpoint { record_count, .. })) = base {
+                self.scrub = Some((file, 0..record_count));
+            }
         }
         self.next_scrub_at = now + SCRUB_PASS_INTERVAL;
         let Some((file, mut numbers)) = self.scrub.take() else { return Ok(None) };
@@ -138,9 +148,7 @@ impl AuditBase {
             Err(error) if is_data_loss(&error) && end_height > retention_height => {
                 tracing::warn!(name, %error, "removing a damaged retained checkpoint");
                 let next_base = find_base(&*self.disk, end_height..Height::MAX)?;
-                let height = next_base.map_or(newest_height, |(height, _)| height);
-                self.disk.open_writer(&format!("{height}{MARKER_SUFFIX}"))?;
-                self.download_height = Some(height);
+                self.write_marker(next_base.map_or(newest_height, |(height, _)| height))?;
                 return self.disk.remove_file(&name).map(|()| Some(now));
             }
             Err(_) => return Ok(None),
@@ -152,7 +160,15 @@ impl AuditBase {
         Ok(Some(self.next_scrub_at))
     }
 
+    /// The replica has no state to audit from below `height`.
+    fn write_marker(&mut self, height: Height) -> io::Result<()> {
+        self.disk.open_writer(&format!("{height}{MARKER_SUFFIX}"))?;
+        self.download_height = Some(height);
+        write_base_height(&*self.disk, None)
+    }
+
     fn remove_marker(&mut self) -> io::Result<()> {
+        self.next_scrub_at = Timestamp::ZERO;
         (self.discovery, self.download) = Default::default();
         let Some(height) = self.download_height.take() else { return Ok(()) };
         self.disk.remove_file(&format!("{height}{MARKER_SUFFIX}"))
@@ -197,7 +213,7 @@ impl AuditBase {
         }
         published.write_retained(&manifest, &chunks)?;
         tracing::info!(height, "downloaded a retained checkpoint");
-        self.remove_marker().map(|()| None)
+        self.remove_marker().map(|()| Some(now))
     }
 
     /// Removes the marker once the disk has a base, and otherwise asks the peers for

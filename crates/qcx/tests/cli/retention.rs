@@ -416,12 +416,24 @@ fn prune_writes_the_checkpoint_that_a_replica_takes_at_the_retention_height() {
     let mut damaged = expected.clone();
     damaged[100] ^= 1;
     std::fs::write(&path, damaged).unwrap();
+    let record_path = path.with_file_name(format!("{height:014}.audit-base"));
+    let wait_for_repair = || {
+        let deadline = Instant::now() + TIMEOUT;
+        while !(std::fs::read(&path).is_ok_and(|contents| contents == expected)
+            && record_path.exists())
+        {
+            assert!(Instant::now() < deadline, "{name:?} is not repaired");
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    };
     cluster.start().unwrap();
-    let deadline = Instant::now() + TIMEOUT;
-    while !std::fs::read(&path).is_ok_and(|contents| contents == expected) {
-        assert!(Instant::now() < deadline, "{name:?} is not repaired");
-        std::thread::sleep(std::time::Duration::from_millis(20));
-    }
+    wait_for_repair();
+
+    // So is a deleted one.
+    cluster.nodes[0].stop().unwrap();
+    std::fs::remove_file(&path).unwrap();
+    cluster.nodes[0].start().unwrap();
+    wait_for_repair();
 }
 
 #[test]
