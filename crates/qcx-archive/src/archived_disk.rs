@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +83,7 @@ impl ArchivedDisk {
             report_failure: Box::new(report_failure),
             damaged_names: Default::default(),
             mount_deadline: None,
+            next_part_at: Instant::now(),
         };
         let thread =
             thread::Builder::new().name("archive".into()).spawn(|| mover.run_until_stopped())?;
@@ -224,6 +227,11 @@ impl Disk for ArchivedDisk {
 
     fn take_segment_changes(&self) -> Option<Vec<SegmentChange>> {
         self.catalog.take_segment_changes()
+    }
+
+    fn request_archive_copy(&self, height: u64) -> bool {
+        self.catalog.copy_height.fetch_max(height, Ordering::Relaxed);
+        self.mover.is_some()
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 const MARKER_INFIX: &str = ".archived-";
 /// Exists once the markers include the files that were archived before this disk was created.
@@ -41,6 +41,8 @@ pub struct Catalog {
     was_archive_empty: AtomicBool,
     /// Whether the latest request for an archived segment has failed.
     pub is_unreachable: AtomicBool,
+    /// The highest height of `Disk::request_archive_copy`, or 0.
+    pub copy_height: AtomicU64,
 }
 
 /// If not, the next start imports the archive's files.
@@ -141,6 +143,7 @@ impl Catalog {
             absent_files: Mutex::default(),
             was_archive_empty: false.into(),
             is_unreachable: false.into(),
+            copy_height: 0.into(),
         })
     }
 

@@ -1,5 +1,6 @@
 //! The thread that moves the oldest permanent files from the local disk to the archive.
 
+use crate::backup::compute_hash;
 use crate::catalog::{Catalog, list_archived_files};
 use crate::read_cache::ReadCache;
 use crate::scrub::ArchiveScrub;
@@ -31,6 +32,8 @@ pub struct Mover {
     pub damaged_names: BTreeSet<String>,
     /// Until then, an empty directory archive may be an unmounted volume, and receives no upload.
     pub mount_deadline: Option<Instant>,
+    /// Enforces `ArchiveConfig::upload_bytes_per_second`.
+    pub next_part_at: Instant,
 }
 
 impl Mover {
@@ -48,7 +51,7 @@ impl Mover {
             }
             let result = (self.verify_archive(&mut verify_at))
                 .and_then(|()| self.move_files())
-                .and_then(|()| scrub.read_segment(&self.catalog, &self.archive, &*self.local));
+                .and_then(|()| self.scrub_segment(&mut scrub));
             match result {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => {
                     tracing::warn!(%error, "cannot archive history; it stays on the local disk");
@@ -93,39 +96,51 @@ impl Mover {
                 "the archive has become empty; mount its volume, or restart the node",
             ));
         }
-        let mut next_part_at = Instant::now();
-        for (file, size) in self.select_files()? {
-            let name = file.to_string();
-            let reader = Arc::from(self.local.open_reader(&name)?);
-            if !verify_file(&file, Arc::clone(&reader))?.is_intact {
-                tracing::warn!(name, "a damaged file is not archived");
-                self.damaged_names.insert(name);
-                continue;
+        for file in self.select_files()? {
+            if self.copy_file(&file)? {
+                self.local.remove_file(&file.to_string())?;
             }
-            // Readers know the archived file's size, and a copy can have another padding.
-            if self.is_archived(&file, &reader)? {
-                self.local.remove_file(&name)?;
-                continue;
-            }
-            self.catalog.check_upload_target(&self.archive, &name).inspect_err(|error| {
-                // An archive with other files is no empty mount point, so it has lost its newest file.
-                if error.kind() == io::ErrorKind::NotFound
-                    && list_archived_files(&self.archive).is_ok_and(|files| !files.is_empty())
-                {
-                    self.cache.is_listing_due.store(true, Ordering::Relaxed);
-                }
-            })?;
-            self.recoveries.prepare_upload(&self.local, &self.archive)?;
-            self.archive.upload_file(&name, &*reader, |part_size| {
-                self.archive.wait_until(next_part_at)?;
-                let seconds = part_size as f64 / self.config.upload_bytes_per_second.get() as f64;
-                next_part_at = Instant::now() + Duration::from_secs_f64(seconds);
-                Ok(())
-            })?;
-            self.catalog.insert_file(name.clone(), size)?;
-            self.local.remove_file(&name)?;
+        }
+        for file in self.select_requested_files()? {
+            self.copy_file(&file)?;
         }
         self.catalog.compact_markers()
+    }
+
+    fn scrub_segment(&mut self, scrub: &mut ArchiveScrub) -> io::Result<()> {
+        let damaged_file = scrub.read_segment(&self.catalog, &self.archive, &*self.local)?;
+        damaged_file.map_or(Ok(()), |file| self.copy_file(&file).map(drop))
+    }
+
+    /// Returns false if the local file is damaged. Otherwise the archive has it on return.
+    fn copy_file(&mut self, file: &FileName) -> io::Result<bool> {
+        let name = file.to_string();
+        let reader: Arc<dyn FileReader> = self.local.open_reader(&name)?.into();
+        if !verify_file(file, reader.clone())?.is_intact {
+            tracing::warn!(name, "a damaged file is not archived");
+            self.damaged_names.insert(name);
+            return Ok(false);
+        }
+        // Readers know the archived file's size, and a copy can have another padding.
+        if self.is_archived(file, &reader)? {
+            return Ok(true);
+        }
+        self.catalog.check_upload_target(&self.archive, &name).inspect_err(|error| {
+            // An archive with other files is no empty mount point, so it has lost its newest file.
+            if error.kind() == io::ErrorKind::NotFound
+                && list_archived_files(&self.archive).is_ok_and(|files| !files.is_empty())
+            {
+                self.cache.is_listing_due.store(true, Ordering::Relaxed);
+            }
+        })?;
+        self.recoveries.prepare_upload(&self.local, &self.archive)?;
+        self.archive.upload_file(&name, &*reader, |part_size| {
+            self.archive.wait_until(self.next_part_at)?;
+            let seconds = part_size as f64 / self.config.upload_bytes_per_second.get() as f64;
+            self.next_part_at = Instant::now() + Duration::from_secs_f64(seconds);
+            Ok(())
+        })?;
+        self.catalog.insert_file(name, reader.get_size()?).map(|()| true)
     }
 
     /// Whether the archive has an intact file of this name with the records of `local_file`.
@@ -137,8 +152,14 @@ impl Mover {
             return Ok(false);
         };
         let compare_records = || {
-            let local = RecordReader::new(local_file.clone(), heights.clone())?;
             let archived_file = Arc::new(self.archive.open_reader(&name, size));
+            // A hash needs one request for each part, instead of one for each record.
+            if size == local_file.get_size()?
+                && compute_hash(&*archived_file)? == compute_hash(&**local_file)?
+            {
+                return Ok(true);
+            }
+            let local = RecordReader::new(local_file.clone(), heights.clone())?;
             let archived = RecordReader::new(archived_file, heights.clone())?;
             heights.clone().try_fold(true, |is_equal, height| {
                 Ok(is_equal && local.read_record(height)? == archived.read_record(height)?)
@@ -150,8 +171,36 @@ impl Mover {
         }
     }
 
+    /// Returns the files of `Disk::request_archive_copy` that the archive lacks, oldest first.
+    fn select_requested_files(&self) -> io::Result<Vec<FileName>> {
+        let copy_height = self.catalog.copy_height.load(Ordering::Relaxed);
+        if copy_height == 0 {
+            return Ok(Vec::new());
+        }
+        let mut files = FileName::list_files(&*self.local)?;
+        files.retain(|file| {
+            let name = file.to_string();
+            let is_missing = || self.catalog.get_size(&name).is_none();
+            !self.damaged_names.contains(&name)
+                && match file {
+                    // `get_size` omits the files of an unopened listing.
+                    FileName::SealedSegment { heights } => {
+                        heights.start <= copy_height
+                            && is_missing()
+                            && (self.catalog.find_segment(heights.start))
+                                .is_none_or(|(archived, _)| archived != *heights)
+                    }
+                    FileName::RetainedCheckpoint { height, .. } => {
+                        *height <= copy_height && is_missing()
+                    }
+                    _ => false,
+                }
+        });
+        Ok(files)
+    }
+
     /// Returns the files beyond `retained_local_bytes` that no restart replays, oldest first.
-    fn select_files(&self) -> io::Result<Vec<(FileName, u64)>> {
+    fn select_files(&self) -> io::Result<Vec<FileName>> {
         let checkpoint_heights = FileName::list_checkpoint_heights(&*self.local)?;
         let replay_height = checkpoint_heights.first().copied().unwrap_or(0);
         let (mut selected, mut newer_bytes) = (Vec::new(), 0);
@@ -166,13 +215,12 @@ impl Mover {
                 continue;
             };
             let name = file.to_string();
-            let size = self.local.open_reader(&name)?.get_size()?;
-            newer_bytes += size;
+            newer_bytes += self.local.open_reader(&name)?.get_size()?;
             if newer_bytes > self.config.retained_local_bytes
                 && end_height <= replay_height
                 && !self.damaged_names.contains(&name)
             {
-                selected.push((file.clone(), size));
+                selected.push(file.clone());
             }
         }
         selected.reverse();
@@ -205,6 +253,7 @@ mod tests {
             report_failure: Box::new(|| {}),
             damaged_names: BTreeSet::new(),
             mount_deadline: None,
+            next_part_at: Instant::now(),
         }
     }
 
@@ -231,11 +280,52 @@ mod tests {
             let mover = create_mover(local.clone(), directory.path());
             let selected = mover.select_files().unwrap();
             assert_eq!(selected.len(), expected_count, "{page_counts:?}");
-            let name = selected[0].0.to_string();
+            let name = selected[0].to_string();
             mover.catalog.insert_file(name.clone(), 1).unwrap();
             local.remove_file(&name).unwrap();
             assert_eq!(mover.select_files().unwrap(), selected[1..]);
         }
+    }
+
+    #[test]
+    fn requested_files_are_copied_once_stay_local_and_repair_their_copies() {
+        let (local, directory) = (Arc::new(MemoryDisk::new()), tempfile::tempdir().unwrap());
+        let mut history = HistoryStore::open(local.clone(), 1).unwrap();
+        (1..600).for_each(|height| history.append_record(height, b"record").unwrap());
+        let mut checkpoints = qcx_storage::CheckpointStore::open(local.clone()).unwrap();
+        for height in [1, 2, 3] {
+            let mut writer = checkpoints.create_checkpoint().unwrap();
+            writer.append_record(b"state").unwrap();
+            checkpoints.publish_checkpoint(writer, height).unwrap();
+            if height == 1 {
+                checkpoints.retain_checkpoint(height).unwrap();
+            }
+        }
+        let (local_names, archived_path) =
+            (local.list_files().unwrap(), directory.path().join("group"));
+        let start_mover = || {
+            let mut mover = create_mover(local.clone(), directory.path());
+            mover.config.retained_local_bytes = u64::MAX;
+            assert_eq!(mover.select_requested_files().unwrap(), []);
+            mover.catalog.copy_height.store(550, Ordering::Relaxed);
+            mover
+        };
+        start_mover().move_files().unwrap();
+        assert_eq!(archived_path.read_dir().unwrap().count(), 551);
+        assert!(local_names.iter().all(|name| local.open_reader(name).is_ok()));
+
+        let mut mover = start_mover();
+        assert_eq!(mover.catalog.get_listings().len(), 1);
+        assert_eq!(mover.select_requested_files().unwrap(), []);
+        let name = FileName::SealedSegment { heights: 1..2 }.to_string();
+        let mut bytes = local.read_file(&name).unwrap();
+        bytes[0] ^= 1;
+        std::fs::write(archived_path.join(&name), bytes).unwrap();
+        let mut scrub = ArchiveScrub::new(&mover.catalog);
+        (0..550).for_each(|_| mover.scrub_segment(&mut scrub).unwrap());
+        assert!(
+            std::fs::read(archived_path.join(&name)).unwrap() == local.read_file(&name).unwrap()
+        );
     }
 
     /// No read fails first, so only the periodic listing can find the empty mount point.

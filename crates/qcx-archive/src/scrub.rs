@@ -48,33 +48,33 @@ impl ArchiveScrub {
         result.unwrap_or(false)
     }
 
-    /// Verifies one segment if its read is due.
+    /// Verifies one segment if its read is due. Returns it if it is damaged and a local file can replace it.
     pub fn read_segment(
         &mut self,
         catalog: &Catalog,
         archive: &ObjectDirectory,
         local: &dyn Disk,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<FileName>> {
         if Instant::now() < self.next_read_at {
-            return Ok(());
+            return Ok(None);
         }
         let Some((heights, size)) = select_segment(catalog, &mut self.read_height) else {
-            return Ok(());
+            return Ok(None);
         };
         self.next_read_at = Instant::now() + Duration::from_secs(size / BYTES_PER_SECOND);
         let file = FileName::SealedSegment { heights: heights.clone() };
         let name = file.to_string();
         let verification = verify_file(&file, Arc::new(archive.open_reader(&name, size)))?;
-        // Only a listing shows whether an absent file is lost. A local one replaces it soon.
-        if verification.is_intact
-            || archive.find_file_size(&name)? != Some(size)
-            || local.open_reader(&name).is_ok()
-        {
-            return Ok(());
+        // Only a listing shows whether an absent file is lost.
+        if verification.is_intact || archive.find_file_size(&name)? != Some(size) {
+            return Ok(None);
         }
         tracing::warn!(name, "an archived segment is damaged");
+        if local.open_reader(&name).is_ok() {
+            return Ok(Some(file));
+        }
         let gaps = verification.intact_heights.gaps(&heights);
         gaps.for_each(|gap| catalog.report_damage(heights.clone(), gap));
-        Ok(())
+        Ok(None)
     }
 }

@@ -180,6 +180,13 @@ impl HistoryStore {
         RecordCatalog::read_record(&self.catalog, height)
     }
 
+    /// Seals the open segment that holds `height`, if there is one.
+    pub fn seal_segment_at(&mut self, height: u64) -> io::Result<()> {
+        let index = self.writers.iter().position(|writer| writer.file.numbers().contains(&height));
+        let Some(writer) = index.map(|index| self.writers.remove(index)) else { return Ok(()) };
+        self.seal_segment(writer.file)
+    }
+
     /// Returns the heights of each segment that is being appended.
     pub fn list_open_heights(&self) -> Vec<Range<u64>> {
         self.writers.iter().map(|writer| writer.file.numbers()).collect()

@@ -422,6 +422,11 @@ impl GroupState {
             .is_some_and(|index| self.lanes[index].get_published_final_state().is_some())
     }
 
+    /// Returns the number of shards for which `is_shard_frozen` holds.
+    pub fn count_frozen_shards(&self) -> usize {
+        self.lanes.iter().filter(|lane| lane.get_published_final_state().is_some()).count()
+    }
+
     /// Whether each shard that `definition` takes from this group can move there, or has moved there.
     pub fn can_supply_shards(&self, definition: &GroupDefinition) -> bool {
         definition.iter_shards_of_source(self.group).all(|shard| {

@@ -104,6 +104,8 @@ pub struct Execution {
     reported_progress: Option<(Height, Height, Option<Timestamp>)>,
     /// Of the latest `CheckpointInput::SetApprovedHeight`.
     reported_approved_height: Height,
+    /// The number of frozen shards at the latest `HistoryInput::ArchiveMove`.
+    reported_frozen_count: usize,
     status: ExecutionStatus,
     reporter: StatusReporter<ExecutionStatus>,
 }
@@ -150,6 +152,7 @@ impl Execution {
             has_published_keys: false,
             reported_progress: None,
             reported_approved_height: 0,
+            reported_frozen_count: 0,
             status: ExecutionStatus::default(),
             reporter: StatusReporter::default(),
             context,
@@ -603,6 +606,10 @@ impl Execution {
         if self.reported_progress.replace(progress) != Some(progress) {
             let input = OrderingInput::Executed { height, certified_height, deadline };
             self.deliver_input(ReplicaInput::Ordering(input), outbox);
+        }
+        let frozen_count = self.state.count_frozen_shards();
+        if std::mem::replace(&mut self.reported_frozen_count, frozen_count) < frozen_count {
+            self.deliver_input(ReplicaInput::History(HistoryInput::ArchiveMove(height)), outbox);
         }
         let height = self.state.approved_heights.get_height(self.context.group);
         if std::mem::replace(&mut self.reported_approved_height, height) != height {

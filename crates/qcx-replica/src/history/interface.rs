@@ -38,6 +38,9 @@ pub enum HistoryInput {
     Installed(Box<Header>),
     /// From checkpoints: the batches below this height need not be kept. A lower one is ignored.
     SetRetentionHeight(Height),
+    /// From execution: the header of this height covers a shard's move out of the group. A disaster
+    /// recovery of the added group needs that batch, so it is archived however little follows it.
+    ArchiveMove(Height),
     /// From checkpoints: see `HistoryStatus::is_audit_base_missing`.
     SetAuditBaseMissing(bool),
     /// From ordering, in a rejoin. The answer is `OrderingInput::Backfilled` for at least `height`.

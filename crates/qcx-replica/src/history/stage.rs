@@ -51,6 +51,8 @@ pub struct HistoryStage {
     /// Both are of the latest `HistoryInput::AwaitBackfill`.
     awaited_height: Height,
     lost_peer: Option<OperatorId>,
+    /// Of the latest `HistoryInput::ArchiveMove`, until its segment is sealed.
+    unsealed_move_height: Option<Height>,
     stored_epoch: Epoch,
     scrub: Option<Scrub>,
     /// The highest header from execution or a checkpoint.
@@ -107,6 +109,7 @@ impl HistoryStage {
             is_in_doubt: true,
             awaited_height: 0,
             lost_peer: None,
+            unsealed_move_height: None,
             latest_header: None,
             local_chain_requests: Vec::new(),
             replay_reader: ReplayReader::default(),
@@ -187,6 +190,10 @@ impl HistoryStage {
                     qcx_storage::retention::write_retention_height(&*self.disk, height)?;
                     self.store.set_retention_height(height)?;
                 }
+            }
+            HistoryInput::ArchiveMove(height) => {
+                self.unsealed_move_height =
+                    self.disk.request_archive_copy(height).then_some(height);
             }
             HistoryInput::SetAuditBaseMissing(is_missing) => {
                 self.status.is_audit_base_missing = is_missing;
@@ -612,6 +619,10 @@ impl HistoryStage {
         if !std::mem::replace(&mut self.has_started, true) {
             self.sync_batches(outbox)?;
             self.report_replay_end(outbox);
+        }
+        let records = &mut self.store.records;
+        if let Some(height) = self.unsealed_move_height.take_if(|it| records.contains_height(*it)) {
+            records.seal_segment_at(height)?;
         }
         if self.sync_at.take_if(|sync_at| *sync_at <= now).is_some() {
             self.sync_batches(outbox)?;

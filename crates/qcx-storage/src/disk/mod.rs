@@ -71,6 +71,12 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
         Some(Vec::new())
     }
 
+    /// Has the sealed segments and retained checkpoints that begin at or below `height` copied to the
+    /// archive, now or once they exist, although they stay local. Returns false without an archive.
+    fn request_archive_copy(&self, _height: u64) -> bool {
+        false
+    }
+
     /// Opens an archived file for reads that the caller will probably need soon. They fail with
     /// `ResourceBusy` instead of delaying other reads. Returns `None` for any other file.
     fn open_speculative_reader(&self, _name: &str) -> Option<Box<dyn FileReader>> {

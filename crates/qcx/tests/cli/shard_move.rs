@@ -562,6 +562,52 @@ fn disaster_recovery_keeps_both_moves_of_a_merged_group_or_refuses() {
     assert_eq!(get_receipt_group(&workspace, "deposit 1 SOL -a 1"), 20_000);
 }
 
+/// The source group loses its disks after a move, and its backup precedes the move. `settings` are
+/// those of all nodes.
+fn recover_source_group_from_earlier_backup(settings: &str, wait_for_move: impl Fn(&Node, u64)) {
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        spec.group_count = 1;
+        spec.config_overrides = format!("threads.core_count = 1\n{settings}").parse().unwrap();
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 2 BTC -a 1");
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup older");
+    cluster.start().unwrap();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    let move_height = workspace.run_command("admin move-shards")["height"].as_u64();
+    workspace.run_command(SELL_ORDER);
+    cluster.start().unwrap();
+    cluster.nodes[..4].iter().for_each(|node| wait_for_move(node, move_height.unwrap()));
+    cluster.stop().unwrap();
+    cluster.nodes[..4].iter_mut().try_for_each(Node::wipe).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..4], "restore older");
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    workspace.assert_result(SELL_ORDER, json!({"is_resubmission": true}));
+}
+
+#[test]
+fn archive_keeps_the_move_of_an_idle_source_group() {
+    let archive = tempfile::tempdir().unwrap();
+    let settings = format!("archive.location = {:?}", archive.path());
+    recover_source_group_from_earlier_backup(&settings, |node, height| {
+        let disk = qcx_storage::DirectoryDisk::open_unlocked(node.data_directory().join("group-0"))
+            .unwrap();
+        let deadline = Instant::now() + TIMEOUT;
+        while !qcx_archive::list_archived_heights(&disk).unwrap().contains(&height) {
+            assert!(Instant::now() < deadline, "{} has not archived the move", node.name());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "may have lost the move of shard 0")]
+fn known_issue_lost_move_discards_an_intact_added_group() {
+    recover_source_group_from_earlier_backup("", |_, _| {});
+}
+
 #[test]
 fn second_shard_moves_to_the_nodes_of_the_first() {
     let mut workspace = Workspace::start_funded_cluster();
