@@ -6,10 +6,10 @@ use crate::maintenance::open_groups_read_only;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{Disposal, PruneSummary, StorageLocation};
 use qcx_protocol::GroupId;
-use qcx_replica::audit::CertifiedHistory;
+use qcx_replica::audit::{AuditError, CertifiedHistory};
 use qcx_replica::checkpoints::CommonBase;
 use qcx_storage::verification::verify_file;
-use qcx_storage::{DirectoryDisk, Disk};
+use qcx_storage::{DirectoryDisk, Disk, HistoryStore};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
@@ -62,20 +62,32 @@ pub fn prune_history(
     open_groups_read_only(config)?.into_iter().map(prune_group).collect()
 }
 
-/// Returns `None` if `disk` has an intact file of the base.
+/// Returns `None` if `disk` has an intact file of the base, or no file of a batch that it needs.
 fn compute_missing_base(
     identity: &NodeIdentity,
     group: GroupId,
     disk: Arc<dyn Disk>,
 ) -> io::Result<Option<CommonBase>> {
-    let base = CertifiedHistory::open(&identity.genesis, group, disk.clone())
-        .and_then(|mut history| {
+    let result =
+        CertifiedHistory::open(&identity.genesis, group, disk.clone()).and_then(|mut history| {
             history.add_committees(&identity.committees.get_chain());
             CommonBase::compute(&mut history)
-        })
-        .map_err(|error| {
-            io::Error::other(format!("cannot replay to the retention height: {error}"))
-        })?;
+        });
+    let base = match result {
+        // An audit also reports an unreadable released batch as pruned.
+        Err(AuditError::PrunedBatch { height, .. }) => {
+            if !HistoryStore::open_read_only(disk.clone())?.contains_height(height) {
+                return Ok(None);
+            }
+            Err(format!(
+                "the batch at height {height} is unreadable. If it is damaged, repair it with `qcx \
+                 salvage --from`, or delete its segment to give up the audit up to the next retained \
+                 checkpoint"
+            ))
+        }
+        result => result.map_err(|error| error.to_string()),
+    }
+    .map_err(|cause| io::Error::other(format!("cannot replay to the retention height: {cause}")))?;
     let Some(file) = base.as_ref().map(CommonBase::get_file_name) else { return Ok(None) };
     let reader = disk.open_reader(&file.to_string());
     let verification = reader.and_then(|reader| verify_file(&file, reader.into()));

@@ -22,15 +22,8 @@ pub struct CommonBase {
 }
 
 impl CommonBase {
-    /// Returns `None` if nothing is released, or if the replay needs a batch that is already pruned.
+    /// Returns `None` if nothing is released.
     pub fn compute(history: &mut CertifiedHistory) -> Result<Option<Self>, AuditError> {
-        match Self::replay_history(history) {
-            Err(AuditError::PrunedBatch { .. }) => Ok(None),
-            result => result,
-        }
-    }
-
-    fn replay_history(history: &mut CertifiedHistory) -> Result<Option<Self>, AuditError> {
         let retention_height = history.retention_height();
         if retention_height == 1 {
             return Ok(None);

@@ -327,6 +327,37 @@ fn audit_starts_above_a_gap_below_the_retention_height() {
 }
 
 #[test]
+fn prune_deletes_nothing_while_damage_prevents_the_retained_checkpoint() {
+    let (workspace, mut cluster) = start_cluster();
+    let height = approve_retention_height(&workspace, &mut cluster);
+    cluster.stop().unwrap();
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    let [archive, peer_archive] = [0, 1].map(|operator| {
+        workspace.get_path(&format!("archive/{cluster_id}/operator-{operator}/group-0"))
+    });
+    let list_paths = |directory: &std::path::Path, extension: &str| {
+        let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension() == Some(extension.as_ref())))
+    };
+    // The replay then starts at genesis.
+    for directory in [&archive, &cluster.nodes[0].data_directory().join("group-0")] {
+        list_paths(directory, "retained").into_iter().try_for_each(std::fs::remove_file).unwrap();
+    }
+    let path = list_paths(&archive, "history").into_iter().min().unwrap();
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    let command = format!("prune --delete --config {}", cluster.nodes[0].config_path().display());
+    workspace.assert_error(&command, 1, "the batch at height 1 is unreadable");
+    assert!(path.exists());
+
+    let salvage = format!("salvage --from {}", peer_archive.display());
+    run_on_nodes(&workspace, &cluster.nodes[..1], &salvage);
+    workspace.run_command(&command);
+    assert_eq!(get_audit_start_height(&workspace, &cluster.nodes[0]), height);
+}
+
+#[test]
 fn full_disks_adopt_the_retention_height_without_a_checkpoint() {
     let (workspace, mut cluster) = start_cluster();
     place_orders(&workspace, 1..4, false);
