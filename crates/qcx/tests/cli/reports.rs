@@ -174,8 +174,14 @@ fn continuous_export_follows_a_move_and_its_start_time() {
     assert_eq!(later_export.poll_exit_code(), None);
     assert_eq!(workspace.get_path("later").read_dir().unwrap().count(), 0);
 
-    // A range is incomplete without the group that has the shard.
+    // Release 0.4.0 refuses any other key after a rollback.
     drop((export, later_export, audit));
+    let position: toml::Table =
+        workspace.read_file("stream/position-group-0.toml").parse().unwrap();
+    let keys = std::collections::BTreeSet::from_iter(position.keys().map(String::as_str));
+    assert_eq!(keys, ["first_height", "header_digest", "last_height", "outputs"].into());
+
+    // A range is incomplete without the group that has the shard.
     let end_time = format_current_time();
     export_rows(&workspace, node, &format!("trades --to {end_time}"));
     cluster.stop().unwrap();

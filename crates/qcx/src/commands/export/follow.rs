@@ -34,10 +34,30 @@ struct Position {
     /// Of the header at `last_height`, which a disaster recovery may abandon.
     header_digest: Option<Digest>,
     /// Of that header. It shows the abandonment of a batch that the node does not have.
+    #[serde(skip)]
     header_epoch: Option<Epoch>,
 }
 
+/// `Position::header_epoch` by height, for the saved position and the next one. It has its own file,
+/// because release 0.4.0 must read the position after a rollback, and refuses an unknown key.
+type HeaderEpochs = BTreeMap<String, Epoch>;
+const EPOCHS_EXTENSION: &str = "epochs.toml";
+
 impl Position {
+    fn load(path: &Path) -> Result<Self> {
+        let (mut position, epochs_path): (Self, _) =
+            (qcx_config::load_toml(path)?, path.with_extension(EPOCHS_EXTENSION));
+        if epochs_path.try_exists()? {
+            let epochs: HeaderEpochs = qcx_config::load_toml(&epochs_path)?;
+            position.header_epoch = epochs.get(&position.last_height.to_string()).copied();
+        }
+        Ok(position)
+    }
+
+    fn get_epoch_entry(&self) -> Option<(String, Epoch)> {
+        self.header_epoch.map(|epoch| (self.last_height.to_string(), epoch))
+    }
+
     fn set_last_header(&mut self, header: Option<Header>) {
         self.header_digest = header.map(|header| header.compute_digest());
         self.header_epoch = header.map(|header| header.epoch);
@@ -141,7 +161,7 @@ impl<'a> FollowedGroup<'a> {
         let names = arguments.tables.iter().map(|table| table.name());
         let outputs = Vec::from_iter(names.chain([arguments.format.name()]).map(String::from));
         let position = if position_path.try_exists()? {
-            qcx_config::load_toml(&position_path)?
+            Position::load(&position_path)?
         } else {
             let heights = stored.resolve_range(&mut history, &arguments.range)?;
             if heights.is_empty() && arguments.range.start_time.is_some() {
@@ -189,8 +209,11 @@ impl<'a> FollowedGroup<'a> {
             );
             let header = history.read_header(height)?;
             audit.replay_until(history, height, |_| {})?;
+            let mut epochs = HeaderEpochs::from_iter(position.get_epoch_entry());
             position.set_last_header(header);
             position.last_height = height;
+            epochs.extend(position.get_epoch_entry());
+            qcx_config::save_toml(&position_path.with_extension(EPOCHS_EXTENSION), &epochs)?;
             qcx_config::save_toml(position_path, position)?;
         }
         let Position { first_height, last_height, .. } = *position;
