@@ -4,7 +4,15 @@ from datetime import timedelta
 from os import PathLike
 from typing import Any, Generic, Self, TypeAlias, TypeVar, final, type_check_only
 
-__all__ = ["Client", "Directory", "NativeError", "SigningKey", "Update", "format_trade_id"]
+__all__ = [
+    "Client",
+    "Directory",
+    "NativeError",
+    "SigningKey",
+    "Update",
+    "format_trade_id",
+    "read_clock",
+]
 
 _Output_co = TypeVar("_Output_co", covariant=True)
 _Node: TypeAlias = tuple[int, list[int], str]
