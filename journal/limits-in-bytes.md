@@ -36,3 +36,9 @@ A replica that catches up applies no such limit: its pool holds what the peers h
 - A key without an account can name any account in a request, and so use up its limit. `anonymous_limit` allows 5 MB once and then 0.5 MB/s, so that matters only during a stall.
 - Enough accounts can still fill half of the pool, at 256 KiB each.
 - The 512 unconnected blocks that a lagging replica keeps are still limited by their number.
+
+## The simulator's limit was below a healthy replica's working set
+
+Two tests of a stalled replica set `max_unstored_bytes` to 100 kB. The default delays of the history's sync keep more than that unstored, so healthy replicas were suspended too, and both tests failed at seed 0.
+The first guess was that a suspended leader cost the views. With `can_lead` false during a suspension, the views spun whenever several replicas were suspended, so that change was reverted.
+The tests now sync the history after 5 ms, with unchanged assertions, and pass at seeds 0 to 2. The product's default limit is far above the working set.

@@ -16,6 +16,8 @@ fn start_limited_simulation(is_sealed: bool) -> Result<Simulation, Violation> {
     let mut config =
         SimulationConfig { is_sealed, checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
     config.replica.ordering.max_unstored_bytes = MAX_UNSTORED_BYTES;
+    // The blocks of the default delays exceed so low a limit, which would suspend healthy replicas too.
+    (config.replica.history.sync_delay_ms, config.replica.history.max_sync_delay_ms) = (5, 5);
     let mut simulation = Simulation::start(config, None)?;
     commit_orders(&mut simulation, 1)?;
     Ok(simulation)
