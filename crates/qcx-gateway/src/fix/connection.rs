@@ -180,7 +180,8 @@ impl Driver<'_> {
         let principal = self.application.principal.clone();
         let mut revocation = std::pin::pin!(principal.wait_for_revocation());
         let mut shutdown = std::pin::pin!(shutdown.wait_for_shutdown());
-        let mut has_input = true;
+        // Messages that arrived with the Logon precede the reports that are waiting.
+        let mut has_input = self.process_input().await?;
         loop {
             let is_flushed = self.flush_output();
             if let Phase::Closed { cause } = self.session.get_phase() {
