@@ -10,6 +10,7 @@ A superseded entry says in its first line what replaced it.
 [`bugs/`](bugs) has one file for each bug that was found or fixed from 0.3.0 on. A name starts with the bug's area or number.
 
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Cost and checks of the first fixes after 0.4.0](cost-of-the-first-fixes-after-0.4.0.md)
 - [Verified backups](verified-backups.md)
 - [The gateway's request queues](gateway-request-queues.md)
 - [The changes that CI refused](refused-changes.md), with [their open failures](open-liveness-failures.md) and [first refund design](transfer-refunds.md)
