@@ -80,13 +80,8 @@ test("every interface gives a trade the time of its match, also under a later he
   client.sendMessage("q", "11=all|530=1|55=ETH-USD");
   client.sendMessage("D", "11=ask|55=BTC-USD|54=2|40=2|44=100|38=1");
   client.socket.uncork();
-  const answers = await client.assertAnswers(
-    "150=0",
-    `533=${ORDER_COUNT}`,
-    ...Array(ORDER_COUNT).fill("150=4"),
-    "150=0",
-    "150=F",
-  );
+  // The cancelled orders belong to the WebSocket client, so the FIX session gets no reports of them.
+  const answers = await client.assertAnswers("150=0", `533=${ORDER_COUNT}`, "150=0", "150=F");
   const { trades } = await venue.sendRequest(BUYER, "GET", "markets/BTC-USD/trades");
   const [{ time }] = trades;
   assert.equal(answers.at(-1)[60], time.slice(0, 23).replaceAll("-", "").replace("T", "-"));

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { PAIRS, listRecords, placeAsk } from "./cells.js";
 import { SELLER, TIMEOUT_MS, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
-import { addGatewayWithKey, applySettings } from "./settings.js";
+import { addApiKey, addGatewayWithKey, applySettings } from "./settings.js";
 
 async function startVenue(context) {
   const venue = await Venue.start(context);
@@ -81,19 +81,27 @@ test("an ID that two shards have executed keeps both outcomes", async (context) 
 test("a conflict with another shard's ID denies no attempt that executes", async (context) => {
   const venue = await startVenue(context);
   const settings = { request_timeout_ms: 8000 };
-  const informed = await venue.addGateway(context, applySettings(settings));
-  const blind = await addGatewayWithKey(context, venue, SELLER, [null, "read,trade"], settings);
+  const key_file = addApiKey(venue, SELLER, [null, "read,trade"]);
+  const informed = await addProxiedGateway(context, venue, applySettings(settings));
+  const blind = await addProxiedGateway(context, venue, applySettings({ key_file, ...settings }));
   for (const id of ["refused", "executed"]) await placeAsk(informed, id, 0);
-  const stream = await informed.openStream(SELLER);
-  const ids = ["refused", "executed"].map((id) =>
-    stream.sendCall("place_order", createOrder(id, "sell", "100", "1", { pair: PAIRS[1] })),
-  );
-  await waitUntilQueued(stream);
-  const { receipt_id } = await placeAsk(blind, "executed", 1);
-  assertIncludes(await waitForAnswers(stream, ids), [
+  /** Queues an order for shard 1 at `stalled`, and lets `other` answer the same order first. */
+  const placeAtBothGateways = async (id, stalled, other) => {
+    const stream = await stalled.openStream(SELLER);
+    stalled.proxy.setState("stalled");
+    const order = createOrder(id, "sell", "100", "1", { pair: PAIRS[1] });
+    const callId = stream.sendCall("place_order", order);
+    await waitUntilQueued(stream);
+    const answer = await placeAsk(other, id, 1);
+    stalled.proxy.setState("open");
+    return [answer, ...(await waitForAnswers(stream, [callId]))];
+  };
+  assertIncludes(await placeAtBothGateways("refused", blind, informed), [
     { error: { code: "client_order_id_conflict" } },
-    { result: { duplicate: true, receipt_id } },
+    { error: { code: "not_executed" } },
   ]);
+  const [{ receipt_id }, repetition] = await placeAtBothGateways("executed", informed, blind);
+  assertIncludes(repetition, { result: { duplicate: true, receipt_id } });
   assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 3);
 });
 

@@ -6,12 +6,18 @@ export function applySettings(settings) {
     );
 }
 
-/** Starts a gateway with a new API key. `scopes` has the key's scopes by shard, or null for none. */
-export function addGatewayWithKey(context, venue, account, scopes, settings = {}) {
+/** Returns the file name of a new API key. `scopes` has its scopes by shard, or null for none. */
+export function addApiKey(venue, account, scopes) {
   const name = `${scopes.join("-").replaceAll(",", "_")}.key`;
   const { public_key } = venue.runCommand(`keygen qcx-local/gateway/${name}`);
   for (const [shard, list] of scopes.entries())
     if (list)
       venue.runCommand(`api-key add ${public_key} --scopes ${list} --shard ${shard} -a ${account}`);
-  return venue.addGateway(context, applySettings({ key_file: name, ...settings }));
+  return name;
+}
+
+/** Starts a gateway with the key that `addApiKey` creates. */
+export function addGatewayWithKey(context, venue, account, scopes, settings = {}) {
+  const key_file = addApiKey(venue, account, scopes);
+  return venue.addGateway(context, applySettings({ key_file, ...settings }));
 }
