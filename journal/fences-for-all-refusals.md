@@ -28,3 +28,7 @@ got its answer up to 8 s later.
 
 **Cost.** One standalone tag and one more round trip for each such refusal, with at most 8,192 in flight for an account. A gateway that reads a fence late also ends a repetition that it received after that
 refusal, which then gets `not_executed`. A FIX client must send a refused request without flags.
+
+**Tests that relied on the old proof.** The test of a conflict with another shard's ID sent its second attempt within the refusal's former wait of 8 s. With a fence, that attempt could begin after the answer, and was then a new one.
+The test now stalls each gateway in turn, and checks both orders. The conformance suite's FIX client repeated conflicting orders with PossResend, and counted the BusinessMessageReject as an undocumented error.
+It now treats that answer as an attempt without effect, and omits the flag next time.

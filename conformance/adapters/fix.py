@@ -68,6 +68,7 @@ class Tag(IntEnum):
     TAKE_PROFIT_PX = 7930
 
 
+EARLIER_REFUSAL_TEXT = "an earlier attempt was refused"
 DUPLICATE_ID_REASON = "6"
 MESSAGE_END = re.compile(rb"(?<=\x0110=\d{3})\x01")
 PENDING_STATES = ("A", "6", "E")
@@ -129,6 +130,8 @@ def classify_message(fields: Fields) -> tuple[Status, Json]:
     if fields.get(Tag.BUSINESS_REJECT_REASON) == "4":
         return Status.UNKNOWN, {}
     if fields[Tag.MSG_TYPE] == "j":
+        if EARLIER_REFUSAL_TEXT in fields[Tag.TEXT]:
+            return Status.UNAVAILABLE, {}
         is_conflict = "was used for a different request" in fields[Tag.TEXT]
         return Status.CONFLICT if is_conflict else Status.ERROR, {}
     if DUPLICATE_ID_REASON in (fields.get(Tag.ORD_REJ_REASON), fields.get(Tag.CXL_REJ_REASON)):
@@ -314,6 +317,8 @@ class FixAdapter(Adapter):
                 self._refusable_ids.add(order_id)
         send = self._send_message(message_type, fields)
         answer = await self._calls.wait_for_answer((order_id, is_read), send, GATEWAY_TIMEOUT_S)
-        if answer.status == Status.NOT_EXECUTED:
+        # A refusal that is still due on this connection would seem to answer the next attempt.
+        was_refused = EARLIER_REFUSAL_TEXT in answer.message and order_id not in self._refusable_ids
+        if answer.status == Status.NOT_EXECUTED or was_refused:
             self._attempted_requests.discard(request)
         return answer
