@@ -94,16 +94,8 @@ No seed violated safety. Of the new version's passing seeds, 14 needed over 1 s 
 
 ### The failing seed
 
-`qcx-lab simulate --twins --seed 5109271` fails repeatably with `Liveness: no receipt within 2s`. **Its cause is not established.** The seed passes on 0.4.0, where it draws another run.
-One failure against none in 10,000 neither shows nor excludes a regression. The trace shows this:
-
-- The venue is sealed, and nodes 2 and 4 are the twins. The partitions heal at 3.51 s, and nothing commits by 5.51 s.
-- Honest node 1 sends no vote after view 10, at 1.79 s, although it reports `is_voting` and sends timeouts. It skips the proposals of views 18, 19, 20, 22 and 23.
-- Node 1 has committed height 2, and keeps sending `FetchVerdicts(3)`. Nodes 0 and 3 stay at height 1. Its peers keep sending it shares.
-- In views 18, 19 and 23, nodes 0 and 3 and a twin vote for one block, but only the twins send order votes. Views 19, 20 and 21 each end by a timeout of 500 ms.
-
-Why node 1 withholds its vote is open. The code that could do so includes two changes since 0.4.0: `refuse_late_block` now refuses a block without a preview, and `resume_candidate_checks` then uses the committed horizon.
-Neither was shown to be involved. Whether the venue recovers after the 2 s was not tested.
+`qcx-lab simulate --twins --seed 5109271` failed with `Liveness: no receipt within 2s`. [Its cause](bugs/late-verdicts-prevent-a-needed-vote.md) is also in 0.4.0, where the seed draws another run.
+The sweeps were not repeated after that fix.
 
 ## Not run
 

@@ -41,4 +41,4 @@ A replica that catches up applies no such limit: its pool holds what the peers h
 
 Two tests of a stalled replica set `max_unstored_bytes` to 100 kB. The default delays of the history's sync keep more than that unstored, so healthy replicas were suspended too, and both tests failed at seed 0.
 The first guess was that a suspended leader cost the views. With `can_lead` false during a suspension, the views spun whenever several replicas were suspended, so that change was reverted.
-The tests now sync the history after 5 ms, with unchanged assertions, and pass at seeds 0 to 2. The product's default limit is far above the working set.
+The tests, and a third with the same set-up, now sync the history after 5 ms, with unchanged assertions. The two pass at seeds 0 to 2. The product's default limit is far above the working set.

@@ -118,6 +118,12 @@ fn twins_scenarios_keep_the_invariants() {
     check_seeds(0..60, run_twins_seed);
 }
 
+/// One honest replica alone commits a sealed block, and lacks the parent of the later proposals.
+#[test]
+fn replica_that_awaits_verdicts_fetches_the_blocks_for_its_vote() {
+    run_twins_seed(5_109_271).unwrap();
+}
+
 #[test]
 fn equal_seeds_give_equal_traffic() {
     for run in [run_seed, run_twins_seed] {

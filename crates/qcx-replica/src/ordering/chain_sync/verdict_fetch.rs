@@ -1,7 +1,7 @@
 //! Asks for the verdicts of a committed block that has all its requests.
 //!
 //! They are late most often because a link is congested. So the block is not fetched again, unless a
-//! peer has its verdicts only in history.
+//! peer has its verdicts only in history, or the peers cannot commit it without this replica's vote.
 
 use super::{Environment, GAP_TOLERANCE, PeerHealth};
 use crate::ordering::OrderingMessage;

@@ -202,11 +202,13 @@ impl Consensus {
 
     /// Whether a block, QC or request that this replica needs is missing.
     pub fn has_gap(&self, chain: &CommittedChain) -> bool {
+        self.get_view_lag() > 0 || chain.has_incomplete_block() || self.lacks_certified_block()
+    }
+
+    /// Whether the block of the highest QC, or one of its ancestors, is missing.
+    pub fn lacks_certified_block(&self) -> bool {
         let high_block = self.pacemaker.high_qc().block();
-        self.get_view_lag() > 0
-            || chain.has_incomplete_block()
-            || (high_block.view > self.tree.root().view
-                && self.tree.find_path(high_block).is_none())
+        high_block.view > self.tree.root().view && self.tree.find_path(high_block).is_none()
     }
 
     /// Whether a certified block with segments still needs a further view in order to commit, or
