@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack
 from datetime import datetime
 from decimal import Decimal
 from enum import IntEnum
+from time import monotonic
 from typing import TypeAlias
 
 import simplefix
@@ -171,6 +172,8 @@ class FixAdapter(Adapter):
         self._latest_attempts: dict[str, tuple[Request, bool]] = {}
         # The ClOrdIDs with an attempt on this connection that had no PossResend and has no answer.
         self._refusable_ids: set[str] = set()
+        # By ClOrdID: until when a refusal of its latest attempt without PossResend can arrive.
+        self._refusal_deadlines: dict[str, float] = {}
         task = asyncio.create_task(self._calls.maintain_connection(self._run_connection))
         stack.push_async_callback(stop_task, task)
 
@@ -269,6 +272,9 @@ class FixAdapter(Adapter):
                 # The refusal has crossed the retransmission, and covers only the earlier attempt.
                 if is_retransmission:
                     return
+            # It answers an earlier attempt, because only one with PossResend can get it.
+            if EARLIER_REFUSAL_TEXT in answer.message and not is_retransmission:
+                return
             # The report concerns the order with this ClOrdID in the other shard.
             if fields.get(Tag.SYMBOL, request.pair) != request.pair:
                 return
@@ -315,10 +321,13 @@ class FixAdapter(Adapter):
                 fields = {Tag.POSS_RESEND: "Y", **fields}
             else:
                 self._refusable_ids.add(order_id)
+                self._refusal_deadlines[order_id] = monotonic() + GATEWAY_TIMEOUT_S
         send = self._send_message(message_type, fields)
         answer = await self._calls.wait_for_answer((order_id, is_read), send, GATEWAY_TIMEOUT_S)
         # A refusal that is still due on this connection would seem to answer the next attempt.
-        was_refused = EARLIER_REFUSAL_TEXT in answer.message and order_id not in self._refusable_ids
+        was_refused = EARLIER_REFUSAL_TEXT in answer.message and (
+            order_id not in self._refusable_ids or monotonic() > self._refusal_deadlines[order_id]
+        )
         if answer.status == Status.NOT_EXECUTED or was_refused:
             self._attempted_requests.discard(request)
         return answer

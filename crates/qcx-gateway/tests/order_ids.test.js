@@ -80,11 +80,11 @@ test("an ID that two shards have executed keeps both outcomes", async (context) 
 
 test("a conflict with another shard's ID denies no attempt that executes", async (context) => {
   const venue = await startVenue(context);
-  const settings = { request_timeout_ms: 8000 };
   const key_file = addApiKey(venue, SELLER, [null, "read,trade"]);
-  const informed = await addProxiedGateway(context, venue, applySettings(settings));
-  const blind = await addProxiedGateway(context, venue, applySettings({ key_file, ...settings }));
-  for (const id of ["refused", "executed"]) await placeAsk(informed, id, 0);
+  const informed = await addProxiedGateway(context, venue);
+  const blind = await addProxiedGateway(context, venue, applySettings({ key_file }));
+  for (const id of ["refused", "executed"])
+    assertIncludes(await placeAsk(informed, id, 0), { duplicate: false });
   /** Queues an order for shard 1 at `stalled`, and lets `other` answer the same order first. */
   const placeAtBothGateways = async (id, stalled, other) => {
     const stream = await stalled.openStream(SELLER);
