@@ -8,11 +8,14 @@ view 12, so it could neither vote nor propose. Without the faulty operator's vot
 
 **Wrong guesses.** The changes to `refuse_late_block` and the memory limit were suspected first. A print in `try_vote` showed that the candidate never had a cut, because its parent was missing.
 
-**Fix.** After 100 ms without verdicts, a voter also fetches the chain if it lacks a certified block and two peers have not delivered the awaited one. A replica behind a congested link has peers that are ahead, so it still asks only for verdicts.
+**Fix.** After 250 ms without verdicts, a voter also fetches the chain if it lacks a certified block and a responsive peer has not delivered the awaited one. A replica behind a congested link has peers that are ahead, so it still asks only for verdicts.
 
 | option | result |
 | --- | --- |
+| Require two such peers | The first version. A review showed that a faulty operator can send its shares to one honest peer and claim the height itself, which leaves one. That case has no test. |
 | Repeat `FetchBlock` | Not built. It asks only for a block whose parent is present, so a gap of two blocks would remain. |
 | Always fetch the chain while verdicts are late | Not built. It would fetch blocks again over the link that delays the verdicts. |
+
+**What remains,** by reading. These fetches start at the awaited block, so a gap beyond their first 2 MiB stays open. They deliver nothing, so they count against their source, and can start a checkpoint fetch.
 
 **Test.** `replica_that_awaits_verdicts_fetches_the_blocks_for_its_vote` runs the seed, and failed before the fix. A change of the simulator's draws can take the seed out of this state; a scripted scenario would not have that weakness.

@@ -23,7 +23,7 @@ use crate::checkpoints::CheckpointInput;
 use crate::history::HistoryInput;
 use early_replies::EarlyReplies;
 use qcx_consensus::{BlockId, BlockTree, View};
-use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
 use retired_certificates::RetiredCertificates;
 use sources::{ChainFetch, Sources};
 use std::sync::Arc;
@@ -33,7 +33,7 @@ use verdict_fetch::VerdictFetch;
 /// A gap that lasts this long is not just reordering.
 const GAP_TOLERANCE: Duration = Duration::from_millis(2);
 /// After this wait for a block's verdicts, a voter also fetches the later blocks that it lacks.
-const LATE_VERDICT_TIMEOUT: Duration = Duration::from_millis(100);
+const LATE_VERDICT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Charged even for a reply that came early, so that small early replies do not look fast.
 const MIN_REPLY_COST: Duration = Duration::from_micros(100);
 const CHECKPOINT_FETCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -244,11 +244,12 @@ impl ChainSync {
             let height = chain.height() + 1;
             // Peers send a block's verdicts only after they commit it, which may need this
             // replica's vote for a later block.
-            let peers = env.operator.peers();
+            let is_behind = |peer: OperatorId| {
+                health[peer].is_responsive(env.now) && health[peer].height() < height
+            };
             let is_vote_needed = consensus.is_voting()
                 && consensus.lacks_certified_block()
-                && peers.iter().filter(|&&peer| health[peer].height() < height).count()
-                    >= WEAK_QUORUM
+                && env.operator.peers().into_iter().any(is_behind)
                 && env.poll_deadline(noticed_at + LATE_VERDICT_TIMEOUT);
             return self.verdict_fetch.poll(env, health, height) || is_vote_needed;
         }
