@@ -137,6 +137,8 @@ struct Report {
     latency_budget: Option<LatencyBudget>,
     /// Present if an event was refused or the profile is `overload`.
     overload: Option<OverloadReport>,
+    /// The sum over all nodes. Two are needed.
+    verifications_per_request: Option<f64>,
     violations: u64,
     violation_examples: Vec<Violation>,
     checked: Coverage,
@@ -172,6 +174,9 @@ impl Run<'_> {
                 latency,
             ),
             overload: self.report_overload(&index),
+            verifications_per_request: (observations.resources.as_ref())
+                .and_then(|usage| usage.request_verification_count)
+                .map(|count| count as f64 / self.result.signature_count.max(1) as f64),
             violations: check.count_violations(),
             checked: Coverage {
                 events: check.event_count,

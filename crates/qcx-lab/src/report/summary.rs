@@ -103,7 +103,13 @@ fn write_key_figures(output: &mut Formatter<'_>, report: &Report) -> Result {
         ("syscalls", resources.and_then(|usage| usage.node_system_calls_per_event)),
         ("sent", resources.and_then(|usage| usage.client_sent_bytes_per_event)),
         ("received", resources.and_then(|usage| usage.client_received_bytes_per_event)),
+        ("verifications", report.verifications_per_request),
         ("steal%", resources.and_then(|usage| usage.steal_percent)),
+        (
+            "max_steal%",
+            resources
+                .and_then(|usage| usage.steal_percent_by_second.iter().copied().reduce(f64::max)),
+        ),
     ];
     write!(output, "summary:")?;
     for (name, value) in figures {

@@ -6,11 +6,24 @@ use qcx_protocol::topology::Topology;
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::process::{Child, Command, Stdio};
+use std::time::Instant;
 
-/// Returns the clock ticks that the hypervisor has withheld since boot, per CPU.
-pub fn read_steal_ticks() -> Option<f64> {
-    let statistics = KernelStats::current().ok()?;
-    Some(statistics.total.steal? as f64 / statistics.cpu_time.len() as f64)
+pub struct StealSample {
+    pub taken_at: Instant,
+    /// The time that the hypervisor has withheld since boot, per CPU.
+    seconds: f64,
+}
+
+impl StealSample {
+    pub fn read_current() -> Option<Self> {
+        let statistics = KernelStats::current().ok()?;
+        let seconds = statistics.total.steal_duration()?.as_secs_f64();
+        Some(Self { taken_at: Instant::now(), seconds: seconds / statistics.cpu_time.len() as f64 })
+    }
+
+    pub fn compute_percent_since(&self, earlier: &Self) -> f64 {
+        100.0 * (self.seconds - earlier.seconds) / (self.taken_at - earlier.taken_at).as_secs_f64()
+    }
 }
 
 /// The bytes sent and received on each open client connection, TLS included, by its two addresses.

@@ -1,8 +1,8 @@
 //! The nodes' use of CPU, memory and disk during the timed phase, as the kernel reports it.
 
 use super::Testbed;
-use super::host_counters::{ClientSockets, SystemCallCounter, read_steal_ticks};
-use super::stages::{StageHistograms, StageLatency};
+use super::host_counters::{ClientSockets, StealSample, SystemCallCounter};
+use super::stages::{StageHistograms, StageLatency, fetch_verification_count};
 use anyhow::Result;
 use procfs::process::Process;
 use qcx_cluster::Cluster;
@@ -34,6 +34,10 @@ pub struct ResourceReport {
     pub client_received_bytes_per_event: Option<f64>,
     /// The part of the machine's CPU time that the hypervisor withheld.
     pub steal_percent: Option<f64>,
+    /// A last interval below half a second is omitted, because one clock tick would dominate it.
+    pub steal_percent_by_second: Vec<f64>,
+    /// The request signatures that the nodes verified. A node that no longer answers adds nothing.
+    pub request_verification_count: Option<u64>,
     pub busiest_node_thread: (String, f64),
     pub proxy_cpu_cores: f64,
     /// The peak resident memory of one operator.
@@ -76,13 +80,14 @@ pub struct ResourceMonitor {
     started_at: Instant,
     observed_operator: OperatorId,
     initial_counters: OperatorCounters,
-    initial_steal_ticks: Option<f64>,
+    initial_verification_counts: Vec<Option<u64>>,
     initial_sockets: Option<ClientSockets>,
     system_call_counter: Option<SystemCallCounter>,
     /// By thread ID. A thread that has exited keeps its last sample.
     node_threads: BTreeMap<i32, ThreadUsage>,
     own_threads: BTreeMap<i32, ThreadUsage>,
     memory_samples: Vec<u64>,
+    steal_samples: Vec<StealSample>,
 }
 
 fn open_process(node: &mut qcx_cluster::Node) -> Option<Process> {
@@ -104,6 +109,10 @@ fn read_counters(cluster: &mut Cluster, operator: OperatorId) -> OperatorCounter
         histograms.add_node(node);
     }
     OperatorCounters { retained_bytes, written_bytes, histograms }
+}
+
+fn fetch_verification_counts(cluster: &Cluster) -> Vec<Option<u64>> {
+    cluster.nodes.iter().map(fetch_verification_count).collect()
 }
 
 fn sample_threads(process: &Process, threads: &mut BTreeMap<i32, ThreadUsage>, is_initial: bool) {
@@ -135,13 +144,14 @@ impl ResourceMonitor {
         let mut monitor = Self {
             system_call_counter,
             initial_sockets: ClientSockets::read_counters(&testbed.client_topology),
-            initial_steal_ticks: read_steal_ticks(),
+            initial_verification_counts: fetch_verification_counts(cluster),
             observed_operator,
             initial_counters: read_counters(cluster, observed_operator),
             started_at: Instant::now(),
             node_threads: BTreeMap::new(),
             own_threads: BTreeMap::new(),
             memory_samples: Vec::new(),
+            steal_samples: Vec::new(),
         };
         monitor.take_sample(cluster);
         Ok(monitor)
@@ -150,7 +160,7 @@ impl ResourceMonitor {
     /// Excludes the time so far, in which the load generator waits for its first send time.
     pub fn restart_cpu_accounting(&mut self, cluster: &mut Cluster) {
         (self.node_threads, self.own_threads, self.memory_samples) = Default::default();
-        (self.started_at, self.initial_steal_ticks) = (Instant::now(), read_steal_ticks());
+        (self.started_at, self.steal_samples) = (Instant::now(), Vec::new());
         self.take_sample(cluster);
     }
 
@@ -162,6 +172,7 @@ impl ResourceMonitor {
 
     fn take_sample(&mut self, cluster: &mut Cluster) {
         let is_initial = self.memory_samples.is_empty();
+        self.steal_samples.extend(StealSample::read_current());
         let mut resident_pages = [0; OPERATOR_COUNT];
         for node in &mut cluster.nodes {
             if let Some(process) = open_process(node) {
@@ -179,7 +190,6 @@ impl ResourceMonitor {
 
     pub fn finish(mut self, testbed: &mut Testbed, event_count: u64) -> Result<ResourceReport> {
         let (cluster, seconds) = (&mut testbed.cluster, self.started_at.elapsed().as_secs_f64());
-        let steal_ticks = read_steal_ticks().zip(self.initial_steal_ticks);
         let ticks_per_core = seconds * procfs::ticks_per_second() as f64;
         self.take_sample(cluster);
         let compute_cores = |usage: &ThreadUsage| {
@@ -215,15 +225,24 @@ impl ResourceMonitor {
         let client_bytes = (ClientSockets::read_counters(&testbed.client_topology))
             .zip(self.initial_sockets)
             .map(|(current, initial)| current.count_bytes_since(&initial).map(to_per_event));
+        let verification_counts = (fetch_verification_counts(cluster).into_iter())
+            .zip(self.initial_verification_counts)
+            .filter_map(|(current, initial)| Some(current?.saturating_sub(initial?)));
+        let steal_intervals = (self.steal_samples.windows(2))
+            .filter(|pair| pair[1].taken_at - pair[0].taken_at >= SAMPLE_INTERVAL / 2);
         Ok(ResourceReport {
+            request_verification_count: verification_counts.reduce(|sum, count| sum + count),
             node_cpu_us_per_event: us_by_thread.values().sum(),
             node_cpu_us_per_event_by_thread: us_by_thread,
             node_context_switches_per_event: to_per_event(switch_counts.sum()),
             node_system_calls_per_event: system_call_count.map(to_per_event),
             client_sent_bytes_per_event: client_bytes.map(|[sent, _]| sent),
             client_received_bytes_per_event: client_bytes.map(|[_, received]| received),
-            steal_percent: steal_ticks
-                .map(|(current, initial)| 100.0 * (current - initial) / ticks_per_core),
+            steal_percent: (self.steal_samples.last().zip(self.steal_samples.first()))
+                .map(|(last, first)| last.compute_percent_since(first)),
+            steal_percent_by_second: steal_intervals
+                .map(|pair| pair[1].compute_percent_since(&pair[0]))
+                .collect(),
             node_process_count: cluster.nodes.len(),
             group_count: cluster.genesis.list_groups().len(),
             node_cpu_cores: cores_by_thread.values().sum(),

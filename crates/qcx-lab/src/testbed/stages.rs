@@ -1,4 +1,4 @@
-//! Stage latencies from the nodes' Prometheus histograms.
+//! Stage latencies and counts from the nodes' Prometheus metrics.
 
 use qcx_cluster::{Node, fetch_endpoint};
 use serde::Serialize;
@@ -29,11 +29,30 @@ fn find_label<'a>(labels: &'a str, name: &str) -> Option<&'a str> {
         .find_map(|label| label.strip_prefix(name)?.strip_prefix("=\"")?.split('"').next())
 }
 
+/// Returns an empty text if `node` does not answer.
+fn fetch_exposition(node: &Node) -> String {
+    fetch_endpoint(&node.info.status_address.to_string(), "/metrics").unwrap_or_default()
+}
+
+/// Returns the request signatures that `node` has verified, at intake or later.
+pub fn fetch_verification_count(node: &Node) -> Option<u64> {
+    parse_verification_count(&fetch_exposition(node))
+}
+
+fn parse_verification_count(text: &str) -> Option<u64> {
+    let sum_series = |name: &str| {
+        let lines = text.lines().filter(|line| line.starts_with(name));
+        let values = lines.filter_map(|line| line.rsplit_once(' ')?.1.parse::<u64>().ok());
+        values.reduce(|sum, value| sum + value)
+    };
+    let intake_count = sum_series("qcx_intake_verifications_total").unwrap_or(0);
+    Some(sum_series("qcx_request_verifications_total")? + intake_count)
+}
+
 impl StageHistograms {
     /// A node that does not answer adds nothing.
     pub fn add_node(&mut self, node: &Node) {
-        let text = fetch_endpoint(&node.info.status_address.to_string(), "/metrics");
-        self.add_exposition(&text.unwrap_or_default());
+        self.add_exposition(&fetch_exposition(node));
     }
 
     fn add_exposition(&mut self, text: &str) {
@@ -94,6 +113,16 @@ mod tests {
              qcx_stage_wait_seconds_sum{{index=\"0\",stage=\"log\"}} {sum_seconds}\n"
         ));
         histograms
+    }
+
+    #[test]
+    fn verification_count_includes_all_frontends_and_needs_the_later_verifications() {
+        let intake = "qcx_intake_verifications_total{frontend=\"0\"} 3\n\
+                      qcx_intake_verifications_total{frontend=\"1\"} 40\n";
+        let later = "# TYPE qcx_request_verifications_total counter\n\
+                     qcx_request_verifications_total 500\n";
+        assert_eq!(parse_verification_count(&format!("{intake}{later}")), Some(543));
+        assert_eq!(parse_verification_count(intake), None);
     }
 
     #[test]

@@ -5,7 +5,9 @@ use super::status::{GroupStatus, NodeStatus};
 use prometheus::core::{AtomicF64, AtomicU64};
 use qcx_protocol::OperatorId;
 use qcx_replica::frontend::FrontendStatus;
+use qcx_replica::verification::VERIFICATION_COUNT;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 /// A name, a help text and a value. A name that ends in `_total` is a counter.
 type Sample = (&'static str, &'static str, u64);
@@ -65,6 +67,11 @@ fn add_process_metrics(metrics: &Metrics, status: &NodeStatus) {
         ("uptime_seconds", "Time since the node started.", status.uptime_seconds as u64),
         ("resident_memory_bytes", "Resident set size.", status.memory_bytes),
         ("clients", "Open client connections.", status.client_count as u64),
+        (
+            "request_verifications_total",
+            "Request signatures verified after intake, including repetitions.",
+            VERIFICATION_COUNT.load(Ordering::Relaxed),
+        ),
     ];
     add_samples(&scope, &samples);
     if let Some((free, headroom)) = status.disk_free_bytes.zip(status.disk_headroom_bytes) {

@@ -5,6 +5,7 @@ use qcx_protocol::signature::{SignatureDomain, verify_batch};
 use qcx_protocol::{Digest, SignedRequest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
@@ -14,6 +15,9 @@ pub const MAX_JOB_DURATION: Duration = Duration::from_millis(8);
 pub const MIN_JOB_DURATION: Duration = Duration::from_micros(600);
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
+
+/// The request signatures that this process has verified outside its frontends. Only metrics read it.
+pub static VERIFICATION_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// The digests of requests whose signatures this replica has verified, or knows from its peers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -47,6 +51,7 @@ pub fn verify_together<'a>(
     let digests: Vec<_> = batch.clone().map(|request| request.digest().0).collect();
     let mut rng = ChaCha20Rng::from_seed(COEFFICIENT_DOMAIN.hash_bytes(digests.as_flattened()).0);
     let items: Vec<_> = batch.map(SignedRequest::as_signed_bytes).collect();
+    VERIFICATION_COUNT.fetch_add(items.len() as u64, Ordering::Relaxed);
     verify_batch(SignatureDomain::Request, cluster_id, &items, &mut rng)
 }
 

@@ -11,10 +11,10 @@ mod stage;
 mod verdict_table;
 mod verified_block;
 
-pub use batch::Verdicts;
 pub(crate) use batch::{
     MAX_JOB_DURATION, MIN_JOB_DURATION, compute_batch_size, split_into_batches, verify_requests,
 };
+pub use batch::{VERIFICATION_COUNT, Verdicts};
 pub use relayed::RelayedRequest;
 pub use shared_batch::SharedBatch;
 pub use stage::{Verification, VerificationInput};
