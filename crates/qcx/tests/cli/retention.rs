@@ -240,12 +240,13 @@ fn replace_disk_and_archive(workspace: &Workspace, cluster: &mut Cluster) -> Str
         assert!(Instant::now() < deadline, "a retained checkpoint is not archived");
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
+    // A running peer has read the intact file, and would repair the other one from its cache.
+    cluster.nodes[2..].iter_mut().for_each(|node| node.stop().unwrap());
     for path in
         [2, 3].into_iter().flat_map(|operator| list_archived_bases(workspace, cluster, operator))
     {
         std::fs::write(&path, vec![1; path.metadata().unwrap().len() as usize]).unwrap();
     }
-    // These peers have read the intact file at their start, and would serve it from their caches.
     restart_serving_nodes(&mut cluster.nodes[2..]);
     for node in &cluster.nodes[2..] {
         wait_for_status(node, |status| status["history"]["is_audit_base_missing"] == true);
