@@ -195,7 +195,7 @@ impl Frontend {
     ) {
         match notice {
             FrontendNotice::Load(load) => {
-                self.admission.set_load(group, load);
+                self.admission.set_load(group, load, now);
                 if load.is_clock_synchronized {
                     self.share_clock_offset(group, load.clock_offset, outbox);
                 }
