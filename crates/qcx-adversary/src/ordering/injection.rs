@@ -5,7 +5,7 @@ use crate::{VICTIM_ACCOUNT, corrupt_signature};
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::request::Request;
 use qcx_protocol::{AccountId, OrderNumber, PairId, ShardId, SignedRequest};
-use qcx_replica::ordering::{AdmittedRequest, OrderingInput};
+use qcx_replica::ordering::{AdmittedRequest, OrderingInput, SenderKind};
 use std::time::Duration;
 
 const OPERATOR_ACCOUNT: AccountId = AccountId(1 << 62);
@@ -31,6 +31,7 @@ fn sign_request(request: Request, context: &AttackContext) -> Option<AdmittedReq
         received_at: context.now,
         is_verified: false,
         connection: None,
+        sender: SenderKind::Account,
     })
 }
 

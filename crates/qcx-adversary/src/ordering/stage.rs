@@ -5,7 +5,7 @@ use qcx_consensus::{Block, ProposalStatement, Signed};
 use qcx_protocol::signature::Statement;
 use qcx_protocol::{OperatorId, Timestamp};
 use qcx_replica::ordering::{
-    AdmittedRequest, OrderingInput, OrderingMessage, OrderingStatus, Proposal,
+    AdmittedRequest, OrderingInput, OrderingMessage, OrderingStatus, Proposal, SenderKind,
 };
 use qcx_replica::stage::StageReport;
 use qcx_replica::{Effect, Outbox, PeerMessage, ReplicaContext, Stage};
@@ -59,6 +59,7 @@ impl AttackContext {
                 received_at: self.now,
                 is_verified: false,
                 connection: None,
+                sender: SenderKind::Account,
             })
             .collect()
     }

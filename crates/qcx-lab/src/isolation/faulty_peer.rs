@@ -100,7 +100,13 @@ impl FaultyStage {
             };
             let request = SignedRequest::sign(request, cluster_id, signing_key);
             let request = request.expect("one event is within the limits");
-            AdmittedRequest { request, received_at: now, is_verified: false, connection: None }
+            AdmittedRequest {
+                request,
+                received_at: now,
+                is_verified: false,
+                connection: None,
+                sender: SenderKind::Account,
+            }
         });
         self.stage.handle(OrderingInput::Admit(requests.collect()), now, outbox);
     }

@@ -4,6 +4,7 @@ use super::admission::DISK_FULL_MIXED_LIMIT;
 use super::rate::RateEstimator;
 use super::{FrontendConfig, RateLimit};
 use crate::ConnectionId;
+use crate::ordering::SenderKind;
 use foldhash::HashMap;
 use qcx_protocol::prefetch::PrefetchQueue;
 use qcx_protocol::rate_limit::TokenBucket;
@@ -41,6 +42,14 @@ pub enum Sender {
 }
 
 impl Sender {
+    pub fn get_kind(self) -> SenderKind {
+        match self {
+            Self::Account(_) => SenderKind::Account,
+            Self::Approved(_) | Self::Entrant(_) => SenderKind::Approved,
+            Self::Anonymous => SenderKind::Anonymous,
+        }
+    }
+
     pub fn get_limit(self, config: &FrontendConfig) -> RateLimit {
         match self {
             Self::Account(_) => config.account_limit,

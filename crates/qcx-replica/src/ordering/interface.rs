@@ -82,6 +82,17 @@ pub struct AdmittedRequest {
     pub is_verified: bool,
     /// The recipient of a refusal, unless the node has created the request itself.
     pub connection: Option<crate::ConnectionId>,
+    pub sender: SenderKind,
+}
+
+/// Who has sent an admitted request. Anyone can name any account in one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SenderKind {
+    /// A logged-in key of the account.
+    Account,
+    /// A holder of approvals or of an entry proof for the account.
+    Approved,
+    Anonymous,
 }
 
 /// A block with its QC, as history stores it and catch-up transfers it.

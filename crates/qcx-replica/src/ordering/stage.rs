@@ -174,15 +174,15 @@ impl Ordering {
         let limits_accounts = consensus.is_voting() && !consensus.is_lagging();
         // Requests of one socket read share a time. Distinct timestamps keep their order.
         for (index, admitted) in (0..).zip(requests) {
-            if limits_accounts && store.exceeds_account_limit(&admitted.request) {
+            if limits_accounts && store.exceeds_account_limit(&admitted.request, admitted.sender) {
                 refused.push(admitted);
                 continue;
             }
-            let AdmittedRequest { request, received_at, is_verified, .. } = admitted;
+            let AdmittedRequest { request, received_at, is_verified, sender, .. } = admitted;
             let key = RequestKey::from(&request);
             if let Some(entry) = store.insert_admitted(env, health, chain, request, is_verified) {
                 if limits_accounts {
-                    store.charge_account(&entry);
+                    store.charge_account(&entry, sender);
                 }
                 // A replica logs its whole pool when it begins to vote.
                 if consensus.is_voting() {
@@ -768,7 +768,9 @@ mod tests {
         let connection = crate::ConnectionId { frontend_index: 1, serial: 2 };
         let expected = [(connection, request.digest())];
         let (received_at, connection) = (START_TIME, Some(connection));
-        let admitted = AdmittedRequest { request, received_at, is_verified: true, connection };
+        let sender = crate::ordering::SenderKind::Account;
+        let admitted =
+            AdmittedRequest { request, received_at, is_verified: true, connection, sender };
         let mut outbox = Vec::new();
         ordering.handle(OrderingInput::Admit(vec![admitted]), START_TIME, &mut outbox);
         assert!(outbox.iter().any(|effect| matches!(

@@ -12,7 +12,7 @@ use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::shard_move::*;
 use qcx_protocol::*;
 use qcx_replica::frontend::*;
-use qcx_replica::ordering::OrderingInput;
+use qcx_replica::ordering::{OrderingInput, SenderKind};
 use qcx_replica::{Effect, ReplicaInput};
 use std::time::Duration;
 
@@ -266,6 +266,38 @@ fn forged_approvals_do_not_shed_the_orders_of_the_same_poll() {
     });
     harness.queue_requests(flooder, &forged);
     assert_eq!(harness.submit_orders(trader, 1, 5), 5);
+}
+
+#[test]
+fn ordering_learns_whether_a_key_of_the_named_account_has_sent_a_request() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let requests = [1, 9].map(|signer| {
+        let request = create_request(0, 1, signer, [create_place()]);
+        harness.venue.sign_request(request, &derive_account_key(signer))
+    });
+    harness.queue_requests(connection, &requests);
+    let senders = harness.poll_effects().into_iter().flat_map(|effect| match effect {
+        Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Admit(requests))) => requests,
+        _ => Vec::new(),
+    });
+    let senders = Vec::from_iter(senders.map(|admitted| admitted.sender));
+    assert_eq!(senders, [SenderKind::Account, SenderKind::Anonymous]);
+}
+
+#[test]
+fn stalled_group_refuses_orders_after_a_second_unless_only_this_replica_is_behind() {
+    for (is_lagging, expected) in [(false, Err(Overloaded)), (true, Ok(()))] {
+        let mut harness = FrontendHarness::new(FrontendConfig::default());
+        let connection = harness.connect_registered_account(1);
+        let load =
+            OrderingLoad { is_accepting: true, backlog_event_count: 50_000, ..Default::default() };
+        harness.send_notice(0, FrontendNotice::Load(OrderingLoad { is_lagging, ..load }));
+        assert_eq!(harness.submit_action(connection, 0, 1, create_place()), Ok(()));
+        harness.now = harness.now + Duration::from_secs(1);
+        assert_eq!(harness.submit_action(connection, 0, 1, create_place()), expected);
+        assert_eq!(harness.submit_action(connection, 1, 1, create_place()), Ok(()));
+    }
 }
 
 #[test]

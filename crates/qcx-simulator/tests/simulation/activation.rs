@@ -8,7 +8,7 @@ use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::{AccountId, OrderNumber, ShardId, SignedRequest, Timestamp};
 use qcx_replica::frontend::FrontendInput;
-use qcx_replica::ordering::{AdmittedRequest, OrderingInput};
+use qcx_replica::ordering::{AdmittedRequest, OrderingInput, SenderKind};
 use qcx_replica::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
 
 /// Admits the activation beside each request of a client.
@@ -38,8 +38,13 @@ impl Stage for RelayingFrontend {
     fn handle(&mut self, input: FrontendInput, now: Timestamp, outbox: &mut Outbox) {
         if let FrontendInput::Message(_, ClientMessage::Submit(request)) = &input {
             let request = self.sign_activation(request.expires_at);
-            let admitted =
-                AdmittedRequest { request, received_at: now, is_verified: true, connection: None };
+            let admitted = AdmittedRequest {
+                request,
+                received_at: now,
+                is_verified: true,
+                connection: None,
+                sender: SenderKind::Account,
+            };
             let input = ReplicaInput::Ordering(OrderingInput::Admit(vec![admitted]));
             outbox.push(Effect::Deliver(self.context.group, input));
         }

@@ -172,6 +172,7 @@ impl Frontend {
                 self.revoke_admission(&submission, RefusalCause::InvalidSignature, outbox);
                 continue;
             }
+            let sender = submission.sender.get_kind();
             let Submission { connection, request, received_at, group, verdict, .. } = submission;
             let (is_verified, connection) = (verdict.is_some(), Some(connection));
             self.status.admitted_request_count += 1;
@@ -179,7 +180,7 @@ impl Frontend {
             admitted
                 .entry(group)
                 .or_insert_with(|| Vec::with_capacity(capacity))
-                .push(AdmittedRequest { request, received_at, is_verified, connection });
+                .push(AdmittedRequest { request, received_at, is_verified, connection, sender });
         }
         for (group, mut requests) in admitted {
             // The limits on the backlog count only admitted requests, and only this group's.

@@ -13,6 +13,7 @@ mod quarantine;
 mod tests;
 mod verification_queue;
 
+use super::SenderKind;
 use super::committed_chain::CommittedChain;
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
@@ -92,17 +93,17 @@ impl RequestStore {
         self.pool.get_used_share()
     }
 
-    /// Whether `request` is large and new, and the pool holds too many such bytes of its account.
-    pub fn exceeds_account_limit(&self, request: &SignedRequest) -> bool {
-        self.pool.exceeds_account_limit(request)
+    /// Whether `request` is large and new, and the pool holds too many such bytes of its sender.
+    pub fn exceeds_account_limit(&self, request: &SignedRequest, sender: SenderKind) -> bool {
+        self.pool.exceeds_account_limit(request, sender)
     }
 
-    /// Counts an admitted request towards its account's limit while it is pooled. A fetched one does not
+    /// Counts an admitted request towards its sender's limit while it is pooled. A fetched one does not
     /// count, because a peer can name any account.
-    pub fn charge_account(&mut self, logged: &LoggedRequest) {
+    pub fn charge_account(&mut self, logged: &LoggedRequest, sender: SenderKind) {
         // This spares most requests the lookup.
         if logged.size != RequestSize::MIN {
-            self.pool.charge_account(&logged.key);
+            self.pool.charge_account(&logged.key, sender);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::account_limit::AccountLimit;
 use super::multiset::Multiset;
+use crate::ordering::SenderKind;
 use qcx_protocol::{SignedRequest, Timestamp};
 use qcx_sequencer::{ArrivalMap, Cursor, RequestKey};
 use std::cell::Cell;
@@ -34,8 +35,8 @@ pub(super) struct PooledRequest {
     /// The write-ahead log record that holds, or will hold, the request.
     pub wal_sequence: u64,
     state: PoolState,
-    /// Whether it counts towards its account's limit.
-    is_charged: bool,
+    /// The sender towards whose limit it counts.
+    charged_sender: Option<SenderKind>,
 }
 
 #[derive(Debug, Default)]
@@ -83,8 +84,8 @@ impl PoolTotals {
         self.load.subtract_request(pooled);
         self.expiries.remove_value(pooled.request.expires_at.0);
         self.wal_sequences.remove_value(pooled.wal_sequence);
-        if pooled.is_charged {
-            self.account_limit.refund_request(&pooled.request);
+        if let Some(sender) = pooled.charged_sender {
+            self.account_limit.refund_request(&pooled.request, sender);
         }
     }
 }
@@ -116,18 +117,19 @@ impl RequestPool {
         self.totals.load.byte_count as f64 / MAX_POOL_BYTES as f64
     }
 
-    pub fn exceeds_account_limit(&self, request: &SignedRequest) -> bool {
+    pub fn exceeds_account_limit(&self, request: &SignedRequest, sender: SenderKind) -> bool {
         AccountLimit::is_chargeable(request)
-            && self.totals.account_limit.is_reached(request.account)
+            && self.totals.account_limit.is_reached(request, sender)
             && self.get(&request.into()).is_none()
     }
 
-    pub fn charge_account(&mut self, key: &RequestKey) {
+    pub fn charge_account(&mut self, key: &RequestKey, sender: SenderKind) {
         if let Some(pooled) = self.requests.get_mut(key)
             && AccountLimit::is_chargeable(&pooled.request)
-            && !std::mem::replace(&mut pooled.is_charged, true)
+            && pooled.charged_sender.is_none()
         {
-            self.totals.account_limit.charge_request(&pooled.request);
+            pooled.charged_sender = Some(sender);
+            self.totals.account_limit.charge_request(&pooled.request, sender);
         }
     }
 
@@ -156,7 +158,7 @@ impl RequestPool {
         let mut is_new = false;
         let pooled = self.requests.get_or_insert_with(request.into(), || {
             is_new = true;
-            PooledRequest { request: request.clone(), wal_sequence, state, is_charged: false }
+            PooledRequest { request: request.clone(), wal_sequence, state, charged_sender: None }
         });
         if is_new {
             self.totals.add_request(pooled);

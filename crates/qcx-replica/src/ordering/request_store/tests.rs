@@ -183,23 +183,30 @@ fn pool_is_scanned_only_once_a_request_has_expired() {
 
 /// Returns how many bytes of large requests the store takes from `account`.
 fn fill_account_limit(components: &mut Components, account: u64) -> usize {
+    fill_sender_limit(components, account, SenderKind::Account)
+}
+
+fn fill_sender_limit(components: &mut Components, account: u64, sender: SenderKind) -> usize {
     let Components { env, health, chain, store, .. } = components;
     let (key, mut byte_count) = (derive_test_key("account", 0), 0);
     loop {
         let mut request = Request::clone(&create_request(0, SECOND).decode_part(0));
-        let first_number = u64::MAX / 2 + byte_count as u64;
+        let first_number = u64::MAX / 2 + ((sender as u64) << 32) + byte_count as u64;
         let action = Action::Cancel { pair: PairId(0), target: OrderNumber(u64::MAX) };
         let numbers = (first_number..).take(MAX_EVENTS_PER_REQUEST);
         request.events = numbers.map(|it| Event::new(OrderNumber(it), action.clone())).collect();
         request.account = AccountId(account as _);
         let request = SignedRequest::sign(request, &Digest::ZERO, &key).unwrap();
-        if store.exceeds_account_limit(&request) {
+        if store.exceeds_account_limit(&request, sender) {
             return byte_count;
         }
         byte_count += request.as_bytes().len();
         let logged = store.insert_admitted(env, health, chain, request.clone(), false).unwrap();
-        store.charge_account(&logged);
-        assert!(!store.exceeds_account_limit(&request), "a repeated request takes no memory");
+        store.charge_account(&logged, sender);
+        assert!(
+            !store.exceeds_account_limit(&request, sender),
+            "a repeated request takes no memory"
+        );
     }
 }
 
@@ -209,7 +216,20 @@ fn large_requests_of_few_accounts_neither_fill_the_pool_nor_exclude_others() {
     let kibibytes = [0, 1, 2, 3].map(|account| fill_account_limit(&mut components, account) >> 10);
     let ranges = [4096..5200, 4000..5200, 256..330, 256..330];
     assert!(ranges.iter().zip(&kibibytes).all(|(range, it)| range.contains(it)), "{kibibytes:?}");
-    assert!(!components.store.exceeds_account_limit(&create_request(1, SECOND)));
+    assert!(
+        !components.store.exceeds_account_limit(&create_request(1, SECOND), SenderKind::Account)
+    );
     components.store.remove_expired_requests(START_TIME + 2 * SECOND);
     assert_eq!(fill_account_limit(&mut components, 3) >> 10, kibibytes[0]);
+}
+
+#[test]
+fn large_requests_of_other_senders_do_not_count_against_the_account_that_they_name() {
+    for (sender, has_shared_limit) in [(SenderKind::Anonymous, true), (SenderKind::Approved, false)]
+    {
+        let mut components = Components::start().0;
+        assert!(fill_sender_limit(&mut components, 0, sender) >= 4 << 20);
+        assert!(fill_account_limit(&mut components, 0) >= 4_000 << 10, "{sender:?}");
+        assert_eq!(fill_sender_limit(&mut components, 1, sender) == 0, has_shared_limit);
+    }
 }
