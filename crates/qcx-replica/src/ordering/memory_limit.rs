@@ -8,15 +8,23 @@ use super::committed_chain::CommittedChain;
 use super::consensus::Consensus;
 use super::environment::Environment;
 use super::request_store::RequestStore;
+use qcx_protocol::Timestamp;
+use std::time::Duration;
 
 /// The share of the limit below which a suspended replica resumes.
 const RESUMPTION_SHARE: f64 = 0.75;
+/// A replica whose log has synced nothing for this long casts no vote either, so it gains nothing from
+/// holding many blocks. Its limit is then divided by `HUNG_DISK_DIVISOR`.
+const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(1);
+const HUNG_DISK_DIVISOR: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct MemoryLimit {
     is_suspended: bool,
-    /// Of `max_unstored_bytes`, as of the latest `update_state`.
+    /// Of the limit, as of the latest `update_state`.
     used_share: f64,
+    /// The oldest record of the log that is not durable, and since when it is the oldest.
+    unsynced_record: (Option<u64>, Timestamp),
 }
 
 impl MemoryLimit {
@@ -27,6 +35,13 @@ impl MemoryLimit {
     /// The used share of this limit or of the pool's, whichever is larger.
     pub fn get_used_share(&self, store: &RequestStore) -> f64 {
         self.used_share.max(store.get_used_share())
+    }
+
+    fn is_disk_hung(&mut self, unsynced_sequence: Option<u64>, now: Timestamp) -> bool {
+        if unsynced_sequence.is_none() || unsynced_sequence != self.unsynced_record.0 {
+            self.unsynced_record = (unsynced_sequence, now);
+        }
+        now >= self.unsynced_record.1 + HUNG_DISK_TIMEOUT
     }
 
     pub fn update_state(
@@ -43,7 +58,9 @@ impl MemoryLimit {
         let is_exempt = !has_replayed_history || chain.is_awaiting_final_state(env);
         let unstored_bytes = if is_exempt { 0 } else { chain.count_unstored_bytes(committed_view) };
         let byte_count = unstored_bytes.max(store.count_unsynced_bytes());
-        self.used_share = byte_count as f64 / env.config.max_unstored_bytes as f64;
+        let is_disk_hung = self.is_disk_hung(store.find_unsynced_sequence(), env.now);
+        let divisor = if is_disk_hung { HUNG_DISK_DIVISOR } else { 1 };
+        self.used_share = (byte_count * divisor) as f64 / env.config.max_unstored_bytes as f64;
         let is_suspended =
             self.used_share >= if self.is_suspended { RESUMPTION_SHARE } else { 1.0 };
         let (group, height) = (env.group, chain.height());

@@ -82,6 +82,26 @@ fn replica_with_a_stalled_log_stops_following_the_chain() -> TestResult {
     simulation.finish().map(drop)
 }
 
+/// Its backlog stays below the limit of a replica that still votes.
+#[test]
+fn replica_whose_log_hangs_for_a_second_stops_at_an_eighth_of_the_limit() -> TestResult {
+    let mut config = SimulationConfig { checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+    config.replica.ordering.max_unstored_bytes = 80 * MAX_UNSTORED_BYTES;
+    let mut simulation = Simulation::start(config, None)?;
+    commit_orders(&mut simulation, 1)?;
+    let extra_delay = 3 * SECOND;
+    for stage in [StageKind::Log, StageKind::History] {
+        let fault = Fault::SlowStage { node: SLOW_NODE, stage, extra_delay };
+        simulation.inject_fault(fault, extra_delay);
+    }
+    run_load(&mut simulation)?;
+    run_load(&mut simulation)?;
+    let [height, peer_height] =
+        [SLOW_NODE, 0].map(|node| get_status(&simulation, node).ordering.committed_height);
+    assert!(height < peer_height * 2 / 3, "it has committed {height} of {peer_height} blocks");
+    simulation.finish().map(drop)
+}
+
 /// Without shedding, the orders would suspend all replicas, and the cancellation would wait.
 #[test]
 fn lagging_history_sheds_orders_before_it_suspends_the_replica() -> TestResult {

@@ -377,6 +377,11 @@ impl RequestStore {
             .map_or(0, |(_, preceding)| self.written_byte_count - preceding)
     }
 
+    /// The oldest of those records.
+    pub fn find_unsynced_sequence(&self) -> Option<u64> {
+        self.unsynced_records.front().map(|&(wal_sequence, _)| wal_sequence)
+    }
+
     /// The oldest WAL record that a pooled request needs.
     pub fn find_min_wal_sequence(&self) -> u64 {
         let replaced_sequence = self.rewrite.as_ref().map(|sequences| sequences.start);
