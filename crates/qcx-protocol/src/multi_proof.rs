@@ -4,6 +4,7 @@
 //! order, and then the 32-byte siblings, level by level from the leaves and left to right.
 
 use crate::merkle::{MerkleProof, MerkleTree, NODE_DOMAIN, hash_leaf};
+use crate::prefetch::prefetch;
 use crate::{Digest, codec};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -11,6 +12,7 @@ use smallvec::SmallVec;
 /// Bounds the memory that the verification of an invalid proof needs.
 pub const MAX_LEAF_COUNT: usize = 4096;
 const MAX_DEPTH: u8 = 32;
+const MAX_PREFETCHED_BYTES: usize = 128;
 
 type InlineVec<T> = SmallVec<[T; 16]>;
 
@@ -21,6 +23,10 @@ pub fn encode_multi_proof(
     indexes: impl Iterator<Item = u32>,
 ) -> Vec<u8> {
     let mut indexes: InlineVec<u32> = indexes.collect();
+    // Another thread wrote the leaves, so each one is a cache miss.
+    for leaf in indexes.iter().map(|&index| &leaves[index as usize]) {
+        prefetch(&leaf[..leaf.len().min(MAX_PREFETCHED_BYTES)]);
+    }
     let leaf_sizes = indexes.iter().map(|&index| leaves[index as usize].len() + 8);
     let sibling_count = indexes.len() * (tree.depth() + 1 - indexes.len().max(1).ilog2() as usize);
     let mut output = Vec::with_capacity(leaf_sizes.sum::<usize>() + 32 * sibling_count);

@@ -149,7 +149,13 @@ impl<K: Eq + Hash, V> ArrivalMap<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.slots[self.find_slot(key)?].as_ref().map(|(_, value)| value)
+        self.get_by_hash(self.hasher.hash_one(key), key)
+    }
+
+    #[inline]
+    pub(crate) fn get_by_hash(&self, hash: u64, key: &K) -> Option<&V> {
+        let (_, index) = self.probe_buckets(hash, |_, index| self.has_key_at(index, key));
+        self.slots[index?].as_ref().map(|(_, value)| value)
     }
 
     #[inline]

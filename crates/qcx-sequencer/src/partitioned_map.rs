@@ -7,6 +7,8 @@ use foldhash::quality::RandomState;
 use std::hash::{BuildHasher, Hash};
 
 const PARTITION_COUNT: usize = 128;
+/// The items from the prefetch of a bucket to that of its slot, and from there to the lookup.
+const PREFETCH_DISTANCE: usize = 8;
 
 pub struct PartitionedMap<K, V> {
     partitions: Box<[ArrivalMap<K, V>]>,
@@ -35,7 +37,31 @@ impl<K: Eq + Hash, V> PartitionedMap<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.partitions[select_partition(self.hasher.hash_one(key))].get(key)
+        let hash = self.hasher.hash_one(key);
+        self.partitions[select_partition(hash)].get_by_hash(hash, key)
+    }
+
+    /// Yields each item with the value of its key. The lookups of later items are already in
+    /// progress, so their cache misses overlap with each other and with the caller's work.
+    pub fn iter_values<'a, T>(
+        &'a self,
+        items: &'a [T],
+        get_key: impl Fn(&T) -> &K,
+    ) -> impl Iterator<Item = (&'a T, Option<&'a V>)> {
+        let hashes = Vec::from_iter(items.iter().map(|item| self.hasher.hash_one(get_key(item))));
+        let get_partition = |hash| &self.partitions[select_partition(hash)];
+        (0..items.len() + 2 * PREFETCH_DISTANCE).filter_map(move |step| {
+            let get_hash = |distance| hashes.get(step.checked_sub(distance)?).copied();
+            if let Some(hash) = get_hash(0) {
+                get_partition(hash).prefetch_bucket(hash);
+            }
+            if let Some(hash) = get_hash(PREFETCH_DISTANCE) {
+                get_partition(hash).prefetch_slot(hash);
+            }
+            let hash = get_hash(2 * PREFETCH_DISTANCE)?;
+            let item = &items[step - 2 * PREFETCH_DISTANCE];
+            Some((item, get_partition(hash).get_by_hash(hash, get_key(item))))
+        })
     }
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
@@ -93,6 +119,11 @@ mod tests {
             assert!(hash_count < 20_000, "{hash_count} hashes from key {first_key} on");
         }
         map.prefetch_keys((0..100).map(CountedKey));
+        for key_count in [0, 1, 100] {
+            let keys = Vec::from_iter((KEY_COUNT - 50..).take(key_count).map(CountedKey));
+            let values = map.iter_values(&keys, |key| key).map(|(key, value)| (key.0, value));
+            assert!(values.eq(keys.iter().map(|key| (key.0, map.get(key)))));
+        }
         assert!((0..KEY_COUNT).step_by(2).all(|key| map.remove(&CountedKey(key)) == Some(key)));
         assert!(
             (0..KEY_COUNT).all(|key| map.get(&CountedKey(key)) == (key % 2 == 1).then_some(&key))

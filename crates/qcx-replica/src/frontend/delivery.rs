@@ -31,12 +31,10 @@ pub fn deliver_batch(
     let mut add_deliveries = |connections: &[ConnectionId], leaf_index: u32| {
         deliveries.extend(connections.iter().map(|&connection| (connection, leaf_index)));
     };
-    sessions.prefetch_keys(batch.recipients.iter().map(|&(key, _)| key));
     let mut has_shared_key = false;
-    for (key, leaf_index) in &batch.recipients {
-        let connections = sessions.find_connections(key);
+    for (connections, leaf_index) in sessions.iter_connections(&batch.recipients) {
         has_shared_key |= connections.len() > 1;
-        add_deliveries(connections, *leaf_index);
+        add_deliveries(connections, leaf_index);
     }
     let mut shared_updates = Vec::new();
     for leaves in batch.market_leaves.chunk_by(|left, right| left.0 == right.0) {
@@ -47,7 +45,10 @@ pub fn deliver_batch(
             leaves.iter().for_each(|&(_, leaf_index)| add_deliveries(subscribers, leaf_index));
         }
     }
-    deliveries.sort_unstable();
+    // One frontend's connections differ only in their serial. One integer compares without a branch.
+    deliveries.sort_unstable_by_key(|&(connection, leaf_index)| {
+        u128::from(connection.serial) << u32::BITS | u128::from(leaf_index)
+    });
     deliveries.dedup();
     let encoder = BatchEncoder { batch, header_digest: batch.header.compute_digest(), signature };
     // One key can be logged in on many connections, which then share its large messages.

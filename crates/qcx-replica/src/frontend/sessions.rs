@@ -156,6 +156,15 @@ impl Sessions {
         self.connections_by_key.get(key).map_or(&[], |connections| connections)
     }
 
+    /// Yields the connections of each recipient's key, with the recipient's leaf index.
+    pub fn iter_connections<'a>(
+        &'a self,
+        recipients: &'a [(PublicKey, u32)],
+    ) -> impl Iterator<Item = (&'a [ConnectionId], u32)> {
+        let values = self.connections_by_key.iter_values(recipients, |(key, _)| key);
+        values.filter_map(|(&(_, leaf_index), connections)| Some((&connections?[..], leaf_index)))
+    }
+
     pub fn find_subscribers(&self, shard: ShardId) -> &[ConnectionId] {
         self.subscribers_by_shard.get(&shard).map_or(&[], |connections| connections)
     }
