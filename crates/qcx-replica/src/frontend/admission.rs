@@ -7,7 +7,7 @@ use super::entries::{hash_entry, hash_revocation};
 use super::overload::{Backlog, OverloadController};
 use super::rate::RateEstimator;
 use super::routes::Routes;
-use super::senders::{GroupBit, Sender, Senders};
+use super::senders::{AccountSlot, GroupBit, Sender, Senders};
 use super::sessions::Sessions;
 use super::shedding::{CANCELLATION_WEIGHT, compute_cancellation_allowance, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, PeerRules, RateLimit};
@@ -259,12 +259,14 @@ impl Admission {
         self.groups.contains_key(&group).then_some(group).ok_or(RefusalCause::UnknownShard)
     }
 
-    /// Checks the limits that do not depend on the sender's usage, and identifies the sender.
+    /// Checks the limits that do not depend on the sender's usage, and identifies the sender. `slot` is
+    /// that of the request's account, if the caller has found it.
     pub fn classify_request(
         &mut self,
         connection: ConnectionId,
         request: &SignedRequest,
         copy_group: Option<GroupId>,
+        slot: Option<AccountSlot>,
         sessions: &Sessions,
         now: Timestamp,
     ) -> Result<(GroupId, Sender), RefusalCause> {
@@ -299,7 +301,7 @@ impl Admission {
             && self.has_authority_threshold(group, &part)
         {
             Sender::Approved(hash_approvals(&part))
-        } else if let Some(slot) = self.senders.find_account(request.account)
+        } else if let Some(slot) = slot
             && self.senders.get_account_mut(slot).authorization.contains(&login, state.bit)
         {
             Sender::Account(slot)

@@ -89,7 +89,7 @@ impl Deferral {
                 completed.push((request, digest, is_valid));
             }
         });
-        senders.prefetch_records(completed.iter().map(|(request, ..)| request.account));
+        senders.prefetch_signatures(completed.iter().map(|(request, ..)| request.account));
         let failures = completed.into_iter().filter_map(|(request, digest, is_valid)| {
             let history = &mut senders.get_account_mut(request.account).signatures;
             history.unverified_count -= 1;

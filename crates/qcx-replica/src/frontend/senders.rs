@@ -6,7 +6,7 @@ use super::{FrontendConfig, RateLimit};
 use crate::ConnectionId;
 use crate::ordering::SenderKind;
 use foldhash::HashMap;
-use qcx_protocol::prefetch::PrefetchQueue;
+use qcx_protocol::prefetch::{PrefetchQueue, prefetch};
 use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::{AccountId, PublicKey, Timestamp};
 use qcx_sequencer::PartitionedMap;
@@ -154,15 +154,24 @@ impl Senders {
         self.account_slots.get(&account).copied()
     }
 
-    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
-        self.account_slots.prefetch_keys(accounts.clone());
-        self.prefetch_records(accounts.filter_map(|account| self.find_account(account)));
+    pub fn find_accounts(&self, accounts: &[AccountId]) -> Vec<Option<AccountSlot>> {
+        let mut slots = Vec::with_capacity(accounts.len());
+        let values = self.account_slots.iter_values(accounts, |account| account);
+        slots.extend(values.map(|(_, slot)| slot.copied()));
+        slots
     }
 
-    pub fn prefetch_records(&self, slots: impl Iterator<Item = AccountSlot>) {
+    pub fn prefetch_record(&self, slot: AccountSlot) {
+        let (chunk_index, index) = slot.split_index();
+        prefetch(&self.accounts[chunk_index][index]);
+    }
+
+    pub fn prefetch_signatures(&self, slots: impl Iterator<Item = AccountSlot>) {
         let mut queue = PrefetchQueue::default();
         for (chunk_index, index) in slots.map(AccountSlot::split_index) {
-            queue.push_value(&self.accounts[chunk_index][index]);
+            queue.push_line(
+                std::ptr::from_ref(&self.accounts[chunk_index][index].signatures).cast(),
+            );
         }
         queue.flush();
     }

@@ -29,7 +29,8 @@ use qcx_protocol::query::Read;
 use qcx_protocol::signature::{SignatureDomain, SignedBytes};
 use qcx_protocol::topology::ServedTopology;
 use qcx_protocol::{
-    Digest, Epoch, GroupId, PublicKey, ShardId, Signature, SignedRequest, Timestamp, codec,
+    AccountId, Digest, Epoch, GroupId, PublicKey, ShardId, Signature, SignedRequest, Timestamp,
+    codec,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -39,6 +40,8 @@ use std::time::Duration;
 
 /// The log clocks of a node's groups may differ by this much, which delays a read as long.
 const MAX_GROUP_CLOCK_SKEW: Duration = Duration::from_millis(10);
+/// The records of more requests would exceed the cache misses that a core can have in progress.
+const RECORD_PREFETCH_DISTANCE: usize = 4;
 
 pub struct Frontend {
     context: FrontendContext,
@@ -300,13 +303,20 @@ impl Frontend {
     fn process_messages(&mut self, now: Timestamp, outbox: &mut Outbox) -> Vec<Submission> {
         let mut messages = std::mem::take(&mut self.queued_messages);
         let mut submissions = Vec::with_capacity(messages.len());
-        self.admission.senders.prefetch_accounts(messages.iter().filter_map(|(_, message, _)| {
-            match message {
-                ClientMessage::Submit(request) => Some(request.account),
-                _ => None,
+        let accounts = Vec::from_iter(messages.iter().map(|(_, message, _)| match message {
+            ClientMessage::Submit(request) | ClientMessage::SubmitCopy { request, .. } => {
+                request.account
             }
+            _ => AccountId(0),
         }));
-        for (connection, message, received_at) in messages.drain(..) {
+        let slots = self.admission.senders.find_accounts(&accounts);
+        let mut later_slots = slots.iter().flatten();
+        let first_slots = later_slots.by_ref().take(RECORD_PREFETCH_DISTANCE);
+        first_slots.for_each(|&slot| self.admission.senders.prefetch_record(slot));
+        for ((connection, message, received_at), &slot) in messages.drain(..).zip(&slots) {
+            if let Some(&later_slot) = later_slots.next() {
+                self.admission.senders.prefetch_record(later_slot);
+            }
             let (request, group) = match message {
                 ClientMessage::Submit(request) => (request, None),
                 ClientMessage::SubmitCopy { group, request } => (request, Some(group)),
@@ -315,8 +325,14 @@ impl Frontend {
                     continue;
                 }
             };
-            let result =
-                self.admission.classify_request(connection, &request, group, &self.sessions, now);
+            let result = self.admission.classify_request(
+                connection,
+                &request,
+                group,
+                slot,
+                &self.sessions,
+                now,
+            );
             let Some(session) = self.sessions.get_mut(connection) else { continue };
             match result {
                 Ok((group, sender)) => {
