@@ -5,6 +5,7 @@ use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32}
 use blake3::{BLOCK_LEN, CHUNK_LEN};
 use serde::Serialize;
 use smallvec::SmallVec;
+use std::cell::Cell;
 
 // Flag values from table 3 of the BLAKE3 specification.
 const CHUNK_START: u8 = 1;
@@ -13,6 +14,12 @@ const KEYED_HASH: u8 = 16;
 /// `hash_slices` groups this many inputs by size at a time.
 const BATCH_SIZE: usize = 64;
 const MIN_LANE_COUNT: usize = 4;
+const MAX_REUSED_BYTES: usize = 1 << 20;
+
+thread_local! {
+    /// A new buffer would be copied each time that it doubles, and would not be in the cache.
+    static ENCODING_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 define_byte_array!(
     /// A BLAKE3 hash.
@@ -56,7 +63,14 @@ impl HashDomain {
     }
 
     pub fn hash_value<T: Serialize + ?Sized>(&self, value: &T) -> Digest {
-        self.hash_bytes(&codec::encode(value))
+        let mut encoding = ENCODING_BUFFER.take();
+        codec::encode_into(value, &mut encoding);
+        let digest = self.hash_bytes(&encoding);
+        if encoding.capacity() <= MAX_REUSED_BYTES {
+            encoding.clear();
+            ENCODING_BUFFER.set(encoding);
+        }
+        digest
     }
 
     /// Sets `outputs[i]` to `hash_bytes(inputs[i])`, using all SIMD lanes. `SIZE` is a multiple of
