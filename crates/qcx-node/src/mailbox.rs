@@ -179,9 +179,9 @@ impl<T> Inbox<T> {
     }
 
     /// Waits for the mailbox only, so that socket events wake nobody.
-    pub fn wait_for_items(&mut self, timeout: Duration) {
-        if self.begin_wait(Some(Sleeper::Parked(thread::current())), None) {
-            thread::park_timeout(timeout);
+    pub fn wait_for_items(&mut self, now: Timestamp, deadline: Timestamp) {
+        if self.begin_wait(Some(Sleeper::Parked(thread::current())), Some(deadline)) {
+            thread::park_timeout(deadline - now);
         }
         self.end_wait();
     }

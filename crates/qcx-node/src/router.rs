@@ -21,6 +21,8 @@ use std::time::Duration;
 const MAX_HEADER_DELAY: Duration = Duration::from_millis(2);
 /// The same for attestations. It exceeds a log write, but a committed block may already wait for them.
 const MAX_ATTESTATION_DELAY: Duration = Duration::from_micros(700);
+/// A reply to a read or lookup waits this long for a busy frontend's next read of its clients.
+const MAX_REPLY_DELAY: Duration = Duration::from_micros(500);
 
 /// A stage's input. One from a peer counts against that peer's quota until it has been handled.
 pub(crate) struct Delivery<T> {
@@ -78,7 +80,9 @@ impl<'a> Router<'a> {
             }
             Effect::SendToClient(connection, message) => {
                 let command = FrontendCommand::Send(connection, codec::encode(&message));
-                self.send_to_frontend(connection, command);
+                let deadline = self.shared.clock.now() + MAX_REPLY_DELAY;
+                let frontend = &self.shared.frontends[usize::from(connection.frontend_index)];
+                frontend.mailbox.push_with_deadline(command, deadline, &mut self.wake_list);
             }
             Effect::DeliverAfterWrite(connection, group, input) => {
                 let command = FrontendCommand::DeliverAfterWrite(connection, group, input);

@@ -8,7 +8,6 @@ use crate::shared::{GroupIndex, Shared};
 use qcx_protocol::Timestamp;
 use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{Outbox, Stage};
-use std::time::Duration;
 
 /// `writers` is in the order of `shared.groups`.
 pub(crate) fn run_wal_thread(
@@ -29,7 +28,7 @@ pub(crate) fn run_wal_thread(
         let mut router = Router::new(shared, Lane::Consensus);
         outbox.drain(..).try_for_each(|effect| router.route_effect(effect))?;
         drop(router);
-        inbox.wait_for_items(deadline.map_or(Duration::MAX, |deadline| deadline - now));
+        inbox.wait_for_items(now, deadline.unwrap_or(Timestamp::MAX));
     }
     for writer in &mut writers {
         writer.poll(Timestamp::MAX, &mut outbox);

@@ -82,12 +82,11 @@ pub(crate) fn run_frontend_thread(
     }
     while !shared.lifecycle.is_stopped() {
         thread.send_results(&mut inbox)?;
-        let read_delay = thread.read_schedule.next_read_at() - shared.clock.now();
-        if !read_delay.is_zero() {
-            inbox.wait_for_items(read_delay);
+        let (now, next_read_at) = (shared.clock.now(), thread.read_schedule.next_read_at());
+        if now < next_read_at {
+            inbox.wait_for_items(now, next_read_at);
             continue;
         }
-        let now = shared.clock.now();
         if now >= next_eviction_at {
             next_eviction_at = now + EVICTION_INTERVAL;
             thread.clients.evict_clients(now);
