@@ -9,7 +9,7 @@ use super::context::Context;
 use super::leaves::LeafFormat;
 use super::lookups::LookupTarget;
 use super::messages::LeafSource;
-use super::sessions::Sessions;
+use super::sessions::{Sessions, list_lookup_keys};
 use super::types::{FeedId, NodeIndex, OperatorSet};
 use foldhash::HashSet;
 use qcx_protocol::message::*;
@@ -137,14 +137,11 @@ impl Followers {
     ) {
         let Follower { address, session, .. } = &mut self.followers[convert_follower_index(node)];
         let session = session.as_mut().expect("a selected follower has a session");
-        let keys = match &lookup {
-            Lookup::Outcome { key, .. } | Lookup::AccountFeed { key, .. } => vec![*key],
-            Lookup::MarketFeed { .. } => Vec::new(),
-            Lookup::Feeds(ranges) => {
-                ranges.iter().filter_map(|range| Some(range.reader?.key)).collect()
-            }
-        };
-        for key in keys.into_iter().filter(|&key| session.logged_in_keys.insert(key)) {
+        // The operators' nodes deliver a feed's later updates.
+        sessions.advance_lookup_logins(&lookup);
+        for key in
+            list_lookup_keys(&lookup).into_iter().filter(|&key| session.logged_in_keys.insert(key))
+        {
             let Ok(id) = sessions.find_key(&key) else { continue };
             let statement = LoginStatement::for_follower(&address.tls_key, session.challenge);
             let signature = sessions.get_key(id).sign(&sessions.cluster_id, &statement);

@@ -8,19 +8,21 @@ use std::time::Duration;
 /// Fewer keys are signed within half a millisecond.
 const MIN_PACED_KEY_COUNT: usize = 32;
 /// Bounds how long a step delays a request. Over 8,000 keys therefore exceed `PACING_DURATION`.
-const MAX_KEYS_PER_STEP: usize = 64;
+pub(super) const MAX_KEYS_PER_STEP: usize = 64;
 /// The same while fewer than three other operators are connected, when no request can complete.
 const MAX_KEYS_PER_URGENT_STEP: usize = 1024;
+/// Requests wait for fewer keys, whose logins at four nodes take about 0.2 s to sign.
+const MAX_AWAITED_KEY_COUNT: usize = 4096;
 /// Short, because one of the other three operators may be faulty.
 const PACING_DURATION: Duration = Duration::from_millis(250);
-const STEP_INTERVAL: Duration = Duration::from_millis(2);
+pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) struct PacedLogins {
     pub challenge: Digest,
     node_time: Timestamp,
     started_at: Timestamp,
     pub next_step_at: Timestamp,
-    pub keys: Vec<KeyId>,
+    keys: Vec<KeyId>,
     sent_count: usize,
 }
 
@@ -48,6 +50,16 @@ impl PacedLogins {
 
     pub fn is_complete(&self) -> bool {
         self.sent_count == self.keys.len()
+    }
+
+    pub fn is_too_slow_to_await(&self) -> bool {
+        self.keys.len() - self.sent_count > MAX_AWAITED_KEY_COUNT
+    }
+
+    /// Returns the keys that have logged in, and the others.
+    pub fn split_keys(mut self) -> (Vec<KeyId>, Vec<KeyId>) {
+        let unsent_keys = self.keys.split_off(self.sent_count);
+        (self.keys, unsent_keys)
     }
 
     pub fn estimate_node_time(&self, now: Timestamp) -> Timestamp {

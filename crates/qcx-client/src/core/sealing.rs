@@ -266,6 +266,7 @@ impl Fetch {
         let operator = sessions.get_operator(node);
         if sessions.has_session(node) && !self.asked.contains(operator) {
             self.asked.insert(operator);
+            sessions.advance_login_at_node(key, node);
             let key = sessions.get_key(key).public_key();
             sessions.outputs.push_message([node], ClientMessage::GetSubkeys { key });
         }

@@ -1,9 +1,14 @@
 //! Routing from shards to nodes, and each connection's logins and clock samples.
 
+mod background_logins;
+
+pub(super) use background_logins::list_lookup_keys;
+
 use super::group_table::GroupTable;
 use super::outputs::OutputQueue;
 use super::paced_logins::{PacedLogins, needs_pacing};
 use super::types::{InputError, KeyId, NodeIndex, OperatorSet};
+use background_logins::BackgroundLogins;
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::message::{
@@ -58,6 +63,7 @@ struct Session {
     silence: Duration,
     /// How much longer the node may be verifying logins, which it does not acknowledge.
     login_allowance: Duration,
+    background_logins: BackgroundLogins,
 }
 
 impl Session {
@@ -145,6 +151,8 @@ pub(super) struct Sessions {
     keys: Vec<Arc<SecretKey>>,
     key_ids: HashMap<PublicKey, KeyId>,
     new_logins: BTreeMap<GroupId, Vec<KeyId>>,
+    /// False only if no session has a key in its `background_logins`.
+    has_background_logins: bool,
     next_call: CallId,
     next_resample_at: Timestamp,
     silence_checked_at: Timestamp,
@@ -171,6 +179,7 @@ impl Sessions {
             keys: Vec::new(),
             key_ids: HashMap::default(),
             new_logins: BTreeMap::new(),
+            has_background_logins: false,
             next_call: 0,
             next_resample_at: Timestamp::ZERO,
             silence_checked_at: Timestamp::ZERO,
@@ -468,11 +477,17 @@ impl Sessions {
     fn log_in_at_group(&mut self, key: KeyId, id: GroupId) {
         let group = &mut self.groups[id];
         if group.latest_key.replace(key) != Some(key) && group.keys.insert(key) {
-            self.new_logins.entry(id).or_default().push(key);
-            let nodes = group.nodes;
-            self.send_shared_login(nodes, key);
-            nodes.into_iter().flatten().for_each(|node| self.send_login(node, key));
+            self.send_group_logins(key, id);
+        } else {
+            self.advance_login(key, id);
         }
+    }
+
+    fn send_group_logins(&mut self, key: KeyId, group: GroupId) {
+        self.new_logins.entry(group).or_default().push(key);
+        let nodes = self.groups[group].nodes;
+        self.send_shared_login(nodes, key);
+        nodes.into_iter().flatten().for_each(|node| self.send_login(node, key));
     }
 
     /// Logs `key` in with one signature at those of `nodes` that have reported their versions.
@@ -509,7 +524,13 @@ impl Sessions {
 
     /// Logs in the keys of the groups that an open session's node has gained.
     pub fn send_missing_logins(&mut self, node: NodeIndex) {
-        self.list_keys(node).into_iter().for_each(|key| self.send_login(node, key));
+        let keys = self.list_keys(node);
+        match &mut self.nodes[node].session {
+            Some(Session { background_logins: logins, .. }) if !logins.keys.is_empty() => {
+                logins.keys = keys;
+            }
+            _ => keys.into_iter().for_each(|key| self.send_login(node, key)),
+        }
     }
 
     fn push_login(&mut self, nodes: &[NodeIndex], login: ClientMessage) {
@@ -518,6 +539,9 @@ impl Sessions {
             self.nodes[node].sent_login_count += 1;
             if self.nodes[node].sent_login_count.is_multiple_of(LOGINS_PER_PING) {
                 self.outputs.push_message([node], ClientMessage::Ping { call: LOGIN_PING_CALL });
+                if let Some(session) = &mut self.nodes[node].session {
+                    session.background_logins.unanswered_ping_count += 1;
+                }
             }
         }
     }
@@ -609,8 +633,9 @@ impl Sessions {
         self.nodes[node].paced_logins.is_some()
     }
 
-    /// Returns the arguments of `open_session` for a node whose logins are complete.
+    /// Returns the arguments of `open_session` for a node whose session waits for no further login.
     pub fn send_paced_logins(&mut self, now: Timestamp) -> Option<(NodeIndex, Digest, Timestamp)> {
+        self.send_background_logins(now);
         (0..self.nodes.len()).find_map(|node| {
             self.nodes[node].paced_logins.as_ref().filter(|logins| logins.next_step_at <= now)?;
             let is_urgent = self.is_session_urgent(node);
@@ -618,8 +643,7 @@ impl Sessions {
             let logins = paced_logins.as_mut()?;
             let statement = LoginStatement { operator: *operator, challenge: logins.challenge };
             let keys = logins.take_due_keys(now, is_urgent).to_vec();
-            let session = logins
-                .is_complete()
+            let session = (logins.is_complete() || (is_urgent && logins.is_too_slow_to_await()))
                 .then(|| (node, logins.challenge, logins.estimate_node_time(now)));
             for key in keys {
                 self.push_login(
@@ -633,7 +657,9 @@ impl Sessions {
 
     pub fn get_login_deadline(&self) -> Timestamp {
         let logins = self.nodes.iter().filter_map(|node| node.paced_logins.as_ref());
-        logins.map(|logins| logins.next_step_at).min().unwrap_or(Timestamp::MAX)
+        let sessions = self.nodes.iter().filter_map(|node| node.session.as_ref());
+        let background = sessions.filter_map(|session| session.background_logins.get_deadline());
+        logins.map(|logins| logins.next_step_at).chain(background).min().unwrap_or(Timestamp::MAX)
     }
 
     pub fn open_session(
@@ -644,7 +670,11 @@ impl Sessions {
         node_time: Timestamp,
     ) {
         let entry = &mut self.nodes[node];
-        let sent_keys = entry.paced_logins.take().map(|logins| logins.keys).unwrap_or_default();
+        let (sent_keys, unsent_keys) =
+            entry.paced_logins.take().map(PacedLogins::split_keys).unwrap_or_default();
+        let mut background_logins = BackgroundLogins::default();
+        self.has_background_logins |= !unsent_keys.is_empty();
+        background_logins.keys = unsent_keys;
         let login_allowance = LOGIN_ALLOWANCE * sent_keys.len() as u32;
         entry.session = Some(Session {
             usable_at: now + THIRD_SESSION_TIMEOUT,
@@ -654,6 +684,7 @@ impl Sessions {
             silent_ping_count: 0,
             silence: Duration::ZERO,
             login_allowance,
+            background_logins,
         });
         entry.first_welcome_at.get_or_insert(now);
         entry.has_reported_fault = false;
@@ -739,6 +770,7 @@ impl Sessions {
         operators: OperatorSet,
         message: &ClientMessage,
     ) {
+        self.advance_message_logins(group, message);
         let recipients = self.get_group_nodes(group).into_iter().flatten().filter(|&index| {
             self.nodes[index].session.is_some() && operators.contains(self.nodes[index].operator)
         });
@@ -799,6 +831,11 @@ impl Sessions {
         time: Timestamp,
     ) -> bool {
         let node = &mut self.nodes[node];
+        if call == LOGIN_PING_CALL
+            && let Some(Session { background_logins: logins, .. }) = &mut node.session
+        {
+            logins.unanswered_ping_count = logins.unanswered_ping_count.saturating_sub(1);
+        }
         let ping = (node.session.as_mut())
             .and_then(|session| session.ping.take_if(|(expected, _)| *expected == call));
         let Some((_, sent_at)) = ping else { return false };

@@ -254,3 +254,42 @@ fn order_that_shares_its_number_and_request_with_a_skipped_event_gets_its_execut
     let expected = SubmissionFailure::TagRefused(SkipCause::UnsupportedEvent);
     assert_eq!(venue.get_failure(unsupported), expected);
 }
+
+/// Returns a venue whose client has lost all its connections. The key of `origin` is between many idle ones.
+fn disconnect_many_keys(idle_key_count: u64) -> Venue {
+    let mut venue = Venue::new();
+    venue.core.subscribe_account(venue.origin, FeedStart::Upcoming(2)).unwrap();
+    venue.submit_event(create_order(1, Side::Buy, 10, 1000));
+    venue.replicas[3].is_unreachable = true;
+    venue.run_milliseconds(50);
+    for index in 0..idle_key_count {
+        let key = venue.core.add_key(derive_account_key(AccountId(1000 + index)));
+        venue.core.log_in(key, SHARD).unwrap();
+        if index == idle_key_count / 2 {
+            venue.origin.key = venue.core.add_key(derive_account_key(COUNTERPARTY));
+            venue.origin.account = COUNTERPARTY;
+            venue.core.log_in(venue.origin.key, SHARD).unwrap();
+        }
+    }
+    venue.run_milliseconds(1000);
+    (0..OPERATOR_COUNT).for_each(|node| venue.disconnect_node(node));
+    venue
+}
+
+#[test]
+fn order_after_an_outage_does_not_wait_for_the_logins_of_idle_keys() {
+    let mut venue = disconnect_many_keys(5500);
+    let id = venue.submit_event(create_order(1, Side::Sell, 10, 1));
+    venue.run_milliseconds(40);
+    venue.get_execution(id);
+    assert!(venue.replicas[0].count_logins() < 2000, "{}", venue.replicas[0].count_logins());
+    venue.assert_feed_complete(FeedId::Account(SHARD, TRADER), 2);
+
+    venue.replicas[0].is_delayed = true;
+    venue.run_milliseconds(500);
+    let counts = venue.replicas.each_ref().map(Replica::count_logins);
+    assert!(counts[0] < 2600 && counts[1..] == [5502, 5502, 0], "{counts:?}");
+    venue.replicas[0].is_delayed = false;
+    venue.run_milliseconds(500);
+    assert_eq!(venue.replicas[0].count_logins(), 5502);
+}

@@ -112,6 +112,10 @@ impl Replica {
         self.set_filter(answer_pruned);
     }
 
+    pub fn count_logins(&self) -> usize {
+        self.connection.as_ref().map_or(0, |connection| connection.keys.len())
+    }
+
     pub fn withhold_batches(&mut self) {
         self.set_filter(|message| (!is_batch(&message)).then_some(message));
     }
