@@ -7,7 +7,7 @@ use super::entries::{hash_entry, hash_revocation};
 use super::overload::{Backlog, OverloadController};
 use super::rate::RateEstimator;
 use super::routes::Routes;
-use super::senders::{AccountSlot, GroupBit, Sender, Senders};
+use super::senders::{AccountSlot, GroupBit, Sender, Senders, compute_entry_limit};
 use super::sessions::Sessions;
 use super::shedding::{CANCELLATION_WEIGHT, compute_cancellation_allowance, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, PeerRules, RateLimit};
@@ -381,6 +381,9 @@ impl Admission {
         sender: Sender,
         now: Timestamp,
     ) -> Result<Rank, RefusalCause> {
+        if let Sender::Entrant(_) = sender {
+            return self.admit_entry(request, group, sender, now);
+        }
         match self.charge_request(request, group, sender, sender, now) {
             // A key can exhaust its account's limits, which must not block its own revocation.
             Err(RefusalCause::RateLimited | RefusalCause::DiskFull)
@@ -392,6 +395,27 @@ impl Admission {
             }
             result => result,
         }
+    }
+
+    /// Also charges the signing key, so that a revoked one cannot keep the limit of the grants exhausted.
+    fn admit_entry(
+        &mut self,
+        request: &SignedRequest,
+        group: GroupId,
+        sender: Sender,
+        now: Timestamp,
+    ) -> Result<Rank, RefusalCause> {
+        let (key, limit) =
+            ((request.account, request.key), compute_entry_limit(self.config.approved_limit));
+        let mut bucket = self.senders.entry_buckets.get(&key).copied().unwrap_or_default();
+        let token_count = compute_cost(request) + self.compute_result_cost(group, request);
+        if !bucket.has_tokens(token_count.min(limit.burst.max(1)), limit, now) {
+            return Err(RefusalCause::RateLimited);
+        }
+        let rank = self.charge_request(request, group, sender, sender, now)?;
+        bucket.consume_tokens(token_count, limit, now);
+        self.senders.entry_buckets.insert(key, bucket);
+        Ok(rank)
     }
 
     /// Like `admit_request`, with the limits and the usage of `payer`.
@@ -475,6 +499,12 @@ impl Admission {
             usage.bucket.refund_tokens(cost + result_cost);
             if state.is_disk_full {
                 usage.disk_full_mixed_bucket.refund_tokens(cost);
+            }
+            if let Sender::Entrant(_) = sender
+                && let Some(bucket) =
+                    self.senders.entry_buckets.get_mut(&(request.account, request.key))
+            {
+                bucket.refund_tokens(cost + result_cost);
             }
         }
         let state = self.groups.get_mut(&group).expect("the group was found above");

@@ -16,6 +16,9 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 /// The usage of approvals whose offered rate has decayed below this value is deleted.
 const IDLE_RATE: f64 = 0.001;
 
+/// All keys that an account can have at once then sustain half the rate of their shared limit.
+const ENTRY_RATE_DIVISOR: u64 = 2 * qcx_protocol::event::MAX_API_KEYS as u64;
+
 const CHUNK_LENGTH: usize = 256;
 
 /// The index of an `AccountRecord`.
@@ -57,6 +60,12 @@ impl Sender {
             Self::Anonymous => config.anonymous_limit,
         }
     }
+}
+
+/// Returns the limit of one key's entries. The group cannot know whether that key is revoked.
+pub fn compute_entry_limit(approved_limit: RateLimit) -> RateLimit {
+    let per_second = approved_limit.per_second.div_ceil(ENTRY_RATE_DIVISOR);
+    RateLimit { per_second, ..approved_limit }
 }
 
 #[derive(Default)]
@@ -145,6 +154,8 @@ pub struct Senders {
     /// `CHUNK_LENGTH` records, so that a new account copies none.
     accounts: Vec<Vec<AccountRecord>>,
     approved: HashMap<u64, SenderUsage>,
+    /// For `compute_entry_limit`. An absent bucket is full.
+    pub entry_buckets: HashMap<(AccountId, PublicKey), TokenBucket>,
     anonymous: SenderUsage,
     next_cleanup: Timestamp,
 }
@@ -211,7 +222,9 @@ impl Senders {
     pub fn remove_idle_approvals(&mut self, limit: RateLimit, now: Timestamp) {
         if now >= self.next_cleanup {
             self.next_cleanup = now + CLEANUP_INTERVAL;
-            let disk_limit = DISK_FULL_MIXED_LIMIT;
+            let (disk_limit, entry_limit) = (DISK_FULL_MIXED_LIMIT, compute_entry_limit(limit));
+            self.entry_buckets
+                .retain(|_, bucket| !bucket.has_tokens(limit.burst, entry_limit, now));
             self.approved.retain(|_, usage| {
                 usage.orders.offered.get_rate(now) > IDLE_RATE
                     || !usage.bucket.has_tokens(limit.burst, limit, now)

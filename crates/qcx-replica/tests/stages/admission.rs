@@ -169,9 +169,14 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
 
 /// Returns a certified entry of account 1 into shard 1, with the key of account 2 as a grant.
 fn create_entry(harness: &FrontendHarness) -> entry::EntryProof {
+    create_grant_entry(harness, 2)
+}
+
+/// Like `create_entry`, with the key of the account `grantee`.
+fn create_grant_entry(harness: &FrontendHarness, grantee: u64) -> entry::EntryProof {
     use qcx_protocol::event::{ApiKey, Event, Scopes};
     use qcx_protocol::outcome::{AccountUpdate, Leaf, Outcome, Record};
-    let api_key = ApiKey { key: derive_account_key(2).public_key(), scopes: Scopes::ALL };
+    let api_key = ApiKey { key: derive_account_key(grantee).public_key(), scopes: Scopes::ALL };
     let keys = entry::RegistryKeys {
         owner_key: derive_account_key(1).public_key(),
         owner_proposed_at: Timestamp::ZERO,
@@ -229,6 +234,28 @@ fn assert_entry_limits(mut harness: FrontendHarness) {
         let request = harness.venue.sign_request(request, &derive_account_key(signer));
         let connection = harness.log_in_accounts([signer]);
         assert_eq!(harness.submit_requests(connection, &[request]), [expected], "case {number}");
+    }
+}
+
+#[test]
+fn replays_of_one_grant_do_not_block_the_entry_of_another() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut number = 0;
+    let mut submit_entries = |harness: &mut FrontendHarness, signer, count| {
+        let action = Action::EnterShard(create_grant_entry(harness, signer).into());
+        let requests = Vec::from_iter((0..count).map(|_| {
+            number += 1;
+            let request = create_request(1, 1, number, vec![action.clone()]);
+            harness.venue.sign_request(request, &derive_account_key(signer))
+        }));
+        let connection = harness.log_in_accounts([signer]);
+        harness.submit_requests(connection, &requests).pop().unwrap()
+    };
+    assert_eq!(submit_entries(&mut harness, 2, 130), Err(RateLimited));
+    for _ in 0..3 {
+        harness.now = harness.now + Duration::from_secs(1);
+        assert_eq!(submit_entries(&mut harness, 2, 5), Err(RateLimited));
+        assert_eq!(submit_entries(&mut harness, 3, 1), Ok(()));
     }
 }
 
