@@ -73,7 +73,6 @@ fn relayed_activation_that_skips_a_version_stops_no_node() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "this release supports only versions up to")]
-fn known_issue_relayed_activation_of_the_next_version_stops_the_nodes() {
-    trade_during_relayed_activation(RulesVersion::LATEST.to_number() + 1).unwrap();
+fn relayed_activation_of_the_next_version_stops_no_node() -> TestResult {
+    trade_during_relayed_activation(RulesVersion::LATEST.to_number() + 1)
 }

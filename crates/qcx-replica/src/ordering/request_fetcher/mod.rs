@@ -22,7 +22,9 @@ use super::{Defence, OrderingMessage, heartbeats};
 use early_replies::EarlyReplies;
 use foldhash::HashMap;
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, RequestClass, SignedRequest, Timestamp};
 use qcx_sequencer::{Entry, MAX_SEGMENT_ENTRIES, RequestKey, RequestSize, Segment};
 use relay_quota::RelayQuota;
 use std::time::Duration;
@@ -65,6 +67,18 @@ impl Fetch {
             quota.refund_fetch(self.source, self.charged_size);
         }
     }
+}
+
+/// Whether `request` could stop this replica. No frontend of this release admits it, so it is accepted
+/// only from a second holder. One log cannot sequence it.
+fn activates_missing_rules(request: &SignedRequest) -> bool {
+    let is_missing = |event: &Event| match event.action {
+        Action::ActivateRules { version } => version > RulesVersion::LATEST.into(),
+        _ => false,
+    };
+    // A request with approvals is never sealed.
+    request.class() == RequestClass::Authenticated
+        && request.decode_parts().any(|part| part.events.iter().any(is_missing))
 }
 
 /// Under overload, fetching every request from all three peers would double the inbound traffic.
@@ -406,7 +420,10 @@ impl RequestFetcher {
                 return Err(PeerError::Malformed("logged request is for a shard of another group"));
             }
             let Some(fetch) = fetch else {
-                if !store.is_full() && self.quota.charge_unrequested(sender, &request) {
+                if !store.is_full()
+                    && self.quota.charge_unrequested(sender, &request)
+                    && !activates_missing_rules(&request)
+                {
                     self.relayed_count += 1;
                     qcx_protocol::compact_requests([&mut request]);
                     let needs_commit = !self.quota.charge_forwarding(sender, &request);
@@ -419,7 +436,8 @@ impl RequestFetcher {
             let is_accepted = fetch.has_second_holder
                 || store.is_available(chain.sequencer(), &key)
                 || ((is_leader || !store.is_quarantine_full(fetch.author))
-                    && self.quota.charge_body(sender, &request, fetch.charged_size));
+                    && self.quota.charge_body(sender, &request, fetch.charged_size)
+                    && !activates_missing_rules(&request));
             if is_accepted {
                 self.relayed_count += 1;
                 let needs_commit =
