@@ -42,11 +42,12 @@ Heartbeats carry the wall clock beside the log clock, because a log clock that h
 | Two peers' wall clocks are at most 5 s behind its own, or two peers' clocks are not behind it. | the wall clock |
 | All four | the third highest |
 | Three, for 500 ms, of which the lower two are within 2 minutes; the median is at most a peer's log clock, or 2 minutes above the lowest wall clock | the median |
+| Three, for 1.5 s, whose median has neither bound, but is at most 5 s above a peer's log clock | that log clock, and then any peer's up to the median |
 
 **Safety.** No rule for votes, locks or commits changes; one more condition delays the first vote.
 
-- Two wrong clocks: the third highest of four is at most a right one. So no log clock starts or steps more than 5 s above a right clock, and following log clocks or the horizon never exceeds the highest log clock. The last row raises that bound to 2 minutes if a right node is unreachable too.
-- One liar: a replica with a right wall clock that hears two honest peers takes its wall clock, whatever the liar says. With one honest peer and the liar, it takes its wall clock, takes the median, which lies between two honest clocks, or waits. So the liar cannot set a timestamp, and it can delay a start only while another node is absent, when it could as well withhold its vote.
+- Two wrong clocks: the third highest of four is at most a right one. So no log clock starts or steps more than 5 s above a right clock, and following log clocks or the horizon never exceeds the highest log clock. The median raises that bound to 2 minutes if a right node is unreachable too.
+- One liar: a replica with a right wall clock that hears two honest peers takes its wall clock, whatever the liar says. With one honest peer and the liar, it takes its wall clock, takes the median, which lies between two honest clocks, or waits. By the last row, the liar can [delay both honest clocks by 5 s](bugs/core-restarts-ratchet-consensus-time.md). It can do that, or delay a start, only while another node is absent, when it could as well withhold its vote.
 - A long outage: the wall clocks agree, so each confirms the others.
 
 **Wrong guesses.** The first design started from two agreeing log clocks, or else waited. The simulator's runs with 60 s between all four clocks would never have started, which led to the last two rows. Taking the lowest of three instead of the median would have let the liar hold time back after an outage, so that expired orders trade.

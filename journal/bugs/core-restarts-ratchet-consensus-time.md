@@ -11,7 +11,11 @@ which is at most 2 minutes above the lowest wall clock. By induction over the st
 
 **Cost.** A node whose wall clock two peers do not confirm, and that reaches only those two, waits 500 ms for the third. Their log clocks used to confirm it at once.
 
-**A regression remains,** which a review found. With one node down, two starting nodes wait beside a running one whose wall clock is over 2 minutes behind, if their clocks are above its log clock. That takes two faults.
-We tried adopting that log clock if it is at most 5 s below the median. It adds no lead, but lets one liar hold back a right clock, which `one_lying_peer_neither_moves_nor_blocks_a_right_clock` forbids, so we dropped it.
+**A regression,** which a review found. With one node down, two starting nodes waited beside a running one whose wall clock was over 2 minutes behind, if their clocks were above its log clock.
+A starting node cannot tell that from two clocks that are ahead of a log clock with a lead, or from a liar. So it must wait, add a lead, or accept a delay. We first chose to wait, because a liar could hold back one of two right clocks and so reorder requests.
+
+It now adopts that log clock after 1.5 s, if it is at most 5 s below the median. From then on it also follows any single peer up to that median, so a liar cannot keep the two honest clocks apart, and only delays both.
+That adds no lead: each value is a peer's log clock. The first heartbeat of the fourth node restores the wall clock. The cost is that a liar beside an absent node can hold consensus time back by 5 s, where it could already stop the group.
+`one_lying_peer_neither_moves_nor_blocks_a_right_clock` covers only the time before that timeout. The tests are `two_starting_replicas_adopt_the_log_clock_of_a_peer_whose_wall_clock_is_behind` and `third_peer_corrects_an_adopted_false_log_clock`.
 
 **Test.** `start_with_two_wrong_wall_clocks_adds_no_lead_to_the_log_clocks` tries every combination of twelve leads for the two wall clocks and the log clocks, with three and with four nodes.

@@ -17,6 +17,8 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 const THIRD_PEER_TIMEOUT: Duration = Duration::from_millis(500);
 /// After that timeout, it takes the median of three clocks unless the lowest is further behind.
 const MAX_MEDIAN_LEAD: Duration = Duration::from_secs(120);
+/// If that median is unconfirmed, it takes a running peer's log clock after this longer timeout.
+const LOG_CLOCK_ADOPTION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A wall clock that is this far from the group's is reported as wrong.
 pub const MAX_CLOCK_SKEW_MS: i64 = 1000;
 /// Reported differences are rounded towards zero to this, so that jitter causes no status report.
@@ -70,6 +72,9 @@ pub struct LogClock {
     reported_at: [Timestamp; OPERATOR_COUNT],
     /// When two peers first failed to confirm the wall clock of this starting replica.
     unconfirmed_since: Option<Timestamp>,
+    /// Set if the replica has started from one peer's log clock. Up to this offset, it follows any single
+    /// peer, so that a false log clock cannot keep two honest ones apart.
+    adoption_limit: Option<ClockOffset>,
     has_logged_skew: bool,
 }
 
@@ -85,6 +90,7 @@ impl LogClock {
             wall_offsets,
             reported_at: Default::default(),
             unconfirmed_since: None,
+            adoption_limit: None,
             has_logged_skew: false,
         }
     }
@@ -112,6 +118,7 @@ impl LogClock {
     pub fn record_peer_clock(&mut self, peer: OperatorId, clock: Timestamp, now: Timestamp) {
         self.log_offsets[peer.index()] = Some(ClockOffset::between(clock, now));
         self.floor = self.floor.max(select_by_rank(self.log_offsets, 2));
+        self.floor = self.floor.max(self.log_offsets[peer.index()].min(self.adoption_limit));
     }
 
     pub fn record_heartbeat(
@@ -170,10 +177,21 @@ impl LogClock {
             return Some(third);
         }
         let is_near_median = |offset: ClockOffset| second - offset <= MAX_MEDIAN_LEAD.into();
-        let is_lead_bounded = Some(second) <= select_by_rank(self.log_offsets, 1)
+        let log_offset = select_by_rank(self.log_offsets, 1);
+        let is_lead_bounded = Some(second) <= log_offset
             || select_by_rank(wall_offsets, QUORUM).is_some_and(is_near_median);
-        let is_overdue = now >= *self.unconfirmed_since.get_or_insert(now) + THIRD_PEER_TIMEOUT;
-        (is_overdue && is_near_median(third) && is_lead_bounded).then_some(second)
+        let duration = now - *self.unconfirmed_since.get_or_insert(now);
+        if duration >= THIRD_PEER_TIMEOUT && is_near_median(third) && is_lead_bounded {
+            return Some(second);
+        }
+        // This adds no lead. A false log clock delays this one until a third peer confirms the wall clock.
+        let adopted_offset = log_offset.filter(|&offset| {
+            duration >= LOG_CLOCK_ADOPTION_TIMEOUT
+                && !is_lead_bounded
+                && second - offset <= MAX_CONFIRMED_LEAD.into()
+        });
+        self.adoption_limit = adopted_offset.and(Some(second));
+        adopted_offset
     }
 
     /// After a restart with an earlier wall clock, new timestamps must exceed the sequenced ones.
@@ -229,9 +247,19 @@ mod tests {
         lead: Duration,
         reports: &[(usize, Option<Timestamp>, Timestamp)],
     ) -> Option<ClockOffset> {
+        let clock = record_reports(lead, reports, SECOND);
+        clock.is_synchronized().then(|| clock.offset())
+    }
+
+    /// Each of `reports` arrives at the start, and again after `duration`.
+    fn record_reports(
+        lead: Duration,
+        reports: &[(usize, Option<Timestamp>, Timestamp)],
+        duration: Duration,
+    ) -> LogClock {
         let mut clock = LogClock::new(OperatorId::ALL[0]);
         clock.record_wall_clock(OperatorId::ALL[0], lead.into(), START_TIME);
-        for elapsed in [Duration::ZERO, SECOND] {
+        for elapsed in [Duration::ZERO, duration] {
             for &(index, log_clock, time) in reports {
                 let is_log_clock_synchronized = log_clock.is_some();
                 let report = WallClockReport { time: time + elapsed, is_log_clock_synchronized };
@@ -239,7 +267,7 @@ mod tests {
                 clock.record_heartbeat(PEERS[index], log_clock, report, START_TIME + elapsed);
             }
         }
-        clock.is_synchronized().then(|| clock.offset())
+        clock
     }
 
     #[test]
@@ -261,11 +289,35 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the replica waits for the fourth clock")]
-    fn known_issue_two_starting_replicas_wait_beside_a_peer_whose_wall_clock_is_behind() {
-        let reports =
-            [(0, Some(START_TIME), START_TIME - 600 * SECOND), (1, None, START_TIME + SECOND)];
-        synchronize_wrong_clock(SECOND, &reports).expect("the replica waits for the fourth clock");
+    fn two_starting_replicas_adopt_the_log_clock_of_a_peer_whose_wall_clock_is_behind() {
+        for lead in [1, 5, 6, 100, 600].map(|seconds| seconds * SECOND) {
+            let reports =
+                [(0, Some(START_TIME), START_TIME - 600 * SECOND), (1, None, START_TIME + lead)];
+            let mut clock = record_reports(lead, &reports, 2 * SECOND);
+            let expected = (lead <= MAX_CONFIRMED_LEAD).then_some(ClockOffset::ZERO);
+            assert_eq!(clock.is_synchronized().then(|| clock.offset()), expected, "{lead:?}");
+
+            // That peer may have given the other starting replica a later time.
+            if expected.is_some() {
+                let now = START_TIME + 2 * SECOND;
+                clock.record_peer_clock(PEERS[1], now + lead / 2, now);
+                assert_eq!(clock.offset(), (lead / 2).into());
+                clock.record_peer_clock(PEERS[1], now + 2 * lead, now);
+                assert_eq!(clock.offset(), lead.into());
+            }
+        }
+    }
+
+    #[test]
+    fn third_peer_corrects_an_adopted_false_log_clock() {
+        for lead in [1, 5].map(|seconds| seconds * SECOND) {
+            let reports =
+                [(0, Some(START_TIME), START_TIME - 600 * SECOND), (1, None, START_TIME + lead)];
+            let mut clock = record_reports(lead, &reports, 2 * SECOND);
+            assert_eq!(clock.offset(), ClockOffset::ZERO);
+            clock.record_wall_clock(PEERS[2], lead.into(), START_TIME + 2 * SECOND);
+            assert_eq!(clock.offset(), lead.into());
+        }
     }
 
     /// This replica's wall clock and that of peer 0 are wrong. The running peers' log clocks have any
@@ -288,6 +340,9 @@ mod tests {
                 assert!(offset.is_some() || peer_log_clock.is_none(), "{own_lead:?} {reports:?}");
                 let limit = log_lead.max(MAX_MEDIAN_LEAD).into();
                 assert!(offset <= Some(limit), "{own_lead:?} {reports:?}");
+                let clock = record_reports(own_lead, &reports[..2], 2 * SECOND);
+                let is_bounded = !clock.is_synchronized() || clock.offset() <= limit;
+                assert!(is_bounded, "{own_lead:?} {reports:?}");
             }
         }
     }
