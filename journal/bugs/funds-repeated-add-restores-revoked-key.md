@@ -4,7 +4,8 @@
 
 **Cause.** The command was a `SetKey` under the ID in every shard that the account had at that time, plus a `GrantKey` under a new number in each run. Without `--id`, each shard's event had its own ID.
 
-**Fix.** `add` is one `GrantKey` under the ID. The other shards follow by entries, which copy the current keys. A command has one ID in all shards, and prints it when it is pending. The per-shard path remains for revocations, for rules before version 5 and for an account that shard 0 lacks. There, a repetition reaches no further shard if the key has changed in a shard that has executed the ID. A repeated revocation can still remove a key that was later added only to a shard that had lacked it.
+**Fix.** `add` is one `GrantKey` under the ID. The other shards follow by entries, which copy the current keys. A command has one ID in all shards, and prints it when it is pending. The per-shard path remains for revocations, for rules before version 5 and for an account that shard 0 lacks. There, a repetition reaches no further shard if the key has changed in a shard that has executed the ID.
+A completed `revoke --id` also uses its ID in the account's shards that lack the key, or its repetition would remove a key that was added there since (`repeated_revocation_spares_a_shard_that_lacked_the_key`). That can still happen in a shard that the account has joined since.
 
 **Cost.** `add` needs shard 0, and makes two entries in each shard: the first entry after a separate owner replacement installs no grant.
 

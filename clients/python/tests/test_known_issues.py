@@ -1,7 +1,6 @@
 """Open bugs. Each test asserts the correct behavior, and must fail with its stated message."""
 
 import asyncio
-import json
 
 from known_issues import expect_failure
 
@@ -44,21 +43,3 @@ async def test_known_issue_grant_misses_a_shard_that_was_registered_later(cluste
     except qcx.UnauthorizedError as error:
         raise AssertionError("the grant is not valid in shard 1") from error
     assert order.open_quantity == 1
-
-
-@expect_failure("the repetition has revoked the key in shard 1")
-def test_known_issue_repeated_revocation_removes_a_key_that_was_added_since(cluster):
-    key = API_KEY.public_key.hex()
-
-    def list_key_shards():
-        rows = json.loads(cluster.run_command("api-key list --account 1 --json"))["keys"]
-        return [row["shard"] for row in rows if row["key"] == key]
-
-    for shard in (0, 1):
-        cluster.run_command(f"deposit 1 USD --shard {shard} --account 1")
-    cluster.run_command(f"api-key add {key} --scopes read --shard 0 --account 1 --id 1")
-    cluster.run_command(f"api-key revoke {key} --account 1 --id 2")
-    cluster.run_command(f"api-key add {key} --scopes read --shard 1 --account 1 --id 3")
-    assert list_key_shards() == [1]
-    cluster.run_command(f"api-key revoke {key} --account 1 --id 2")
-    assert list_key_shards() == [1], "the repetition has revoked the key in shard 1"

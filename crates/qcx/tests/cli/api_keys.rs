@@ -57,3 +57,16 @@ fn key_has_the_scopes_of_its_last_command_whatever_is_repeated() {
         assert_eq!(list_scopes(&workspace, &key, 2), expected, "{repetition} after {history:#?}");
     }
 }
+
+#[test]
+fn repeated_revocation_spares_a_shard_that_lacked_the_key() {
+    let workspace = Workspace::start_funded_cluster();
+    workspace.run_command("deposit 10 SOL -a 2");
+    let key = workspace.generate_key("bot.key");
+    workspace.run_command(&format!("api-key add {key} --scopes read --shard 0 -a 2 --id 1"));
+    let revocation = format!("api-key revoke {key} -a 2 --id 2");
+    workspace.run_command(&revocation);
+    workspace.run_command(&format!("api-key add {key} --scopes read --shard 1 -a 2 --id 3"));
+    workspace.assert_result(&revocation, json!({"results": [{"is_resubmission": true}]}));
+    assert_eq!(list_scopes(&workspace, &key, 2), [Value::Null, json!(["read"])]);
+}

@@ -207,8 +207,11 @@ impl<'a> KeyChange<'a> {
 
     fn change_each_shard(&self, shards: &[ShardId]) -> Result<Vec<Report>> {
         let is_superseded = self.is_superseded(shards);
-        let is_selected =
-            |shard| if is_superseded { self.is_repetition(shard) } else { self.is_affected(shard) };
+        let is_selected = |shard| {
+            let is_selected =
+                if is_superseded { self.is_repetition(shard) } else { self.is_affected(shard) };
+            anyhow::Ok(is_selected? && !self.has_only_used_id(shard)?)
+        };
         if self.arguments.sender.event.receipt_path.is_some() {
             let counts = shards.iter().map(|&shard| is_selected(shard).map(usize::from));
             let count = counts.sum::<Result<usize>>()?;
@@ -223,7 +226,40 @@ impl<'a> KeyChange<'a> {
         // A failure in one shard must not keep the change from the others.
         let entries = self.update_entered_shards();
         let reports = reports?;
-        entries.map(|()| reports)
+        entries?;
+        if self.scopes.is_none() && !reports.is_empty() && !is_superseded {
+            self.use_revocation_id(shards);
+        }
+        Ok(reports)
+    }
+
+    /// Uses `--id` in the account's shards that lack the key, so that a repetition spares a later addition
+    /// there. A failure is ignored, because the key is revoked.
+    fn use_revocation_id(&self, shards: &[ShardId]) {
+        let account = &self.account.with_timeout(self.session.context.timeout / 3).start_timeout();
+        let use_id = async |shard| {
+            if let Ok(Some(None)) = self.read_scopes(account, shard).await {
+                _ = account
+                    .submit_event(shard, Event::new(self.id, self.create_local_action()))
+                    .await;
+            }
+        };
+        if self.arguments.sender.event.id.is_some() {
+            join_all(shards.iter().copied().map(use_id)).wait();
+        }
+    }
+
+    /// Whether `--id` has executed in `shard` as a revocation of a key that it lacked.
+    fn has_only_used_id(&self, shard: ShardId) -> Result<bool> {
+        if self.scopes.is_some() || self.arguments.sender.event.id.is_none() {
+            return Ok(false);
+        }
+        let authorizer = Authorizer::AccountManagement;
+        let execution = self.session.fetch_outcome(&self.account, shard, authorizer, self.id)?;
+        Ok(execution.is_some_and(|execution| {
+            execution.event().action == self.create_local_action()
+                && *execution.outcome() == Outcome::Rejected(RejectReason::UnknownKey)
+        }))
     }
 
     fn update_entered_shards(&self) -> Result<()> {
