@@ -28,7 +28,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 4. **A transfer proof may come from any added group.** The check of its group was never what made it genuine: three operators sign only a header that they have computed, and only the shard's own group computes its leaves.
 5. **A client switches after two announcements,** of which one is honest. A node that hosts both groups answers from the new one as soon as it has started. So a client ignores the answers of
    a node that has announced a group to which it has not switched yet. It would otherwise record the new group's height for the old one.
-6. **A disaster recovery** keeps an added group only if every source group keeps its shards' moves.
+6. **A disaster recovery** keeps an added group only if every source group keeps its shards' moves, or [freezes them at its anchor](lost-moves.md).
 
 **The move is not atomic.** Each shard executes the plan by itself, and a group starts only with all its shards. The rest can always follow, with the same or a new proposal, unless another plan has
 taken one of them. The topology rules that out, because it derives each source from the lower IDs, and a source reports no readiness for a shard that it lacks. The remaining way is to remove a group

@@ -43,4 +43,4 @@ in the simulator confirmed it, and reading the merge showed a far more likely st
 Making a vote wait for its ancestors' requests would also fix the first, but puts a fetch on the commit path.
 
 An operator that takes no part keeps its key, and can vote again in a view of the lost chain. A vote of the lost chain that was still
-in transit then became evidence against it in the simulator. This is not fixed. The manual tells that operator to rotate its keys.
+in transit then became evidence against it in the simulator. [A timeout certificate](bugs/k6-recovery-plan-checks.md) now ends those views.

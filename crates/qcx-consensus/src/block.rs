@@ -80,7 +80,8 @@ impl Block {
     /// Whether a disaster recovery created the block. The pending requests were only in
     /// write-ahead logs, so no replica may hold them any more.
     pub fn is_anchor(&self) -> bool {
-        self.extensions.iter().all(|segments| matches!(&segments[..], [only] if only.is_anchor()))
+        self.extensions.iter().all(|segments| !segments.is_empty())
+            && self.segments().all(|segment| segment.is_anchor())
     }
 
     /// Whether the block is an anchor at which every shard raises its sequence number.

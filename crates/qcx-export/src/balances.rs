@@ -8,6 +8,7 @@ use qcx_engine::ShardEngine;
 use qcx_protocol::query::Balance;
 use qcx_protocol::{AccountId, Amount, ShardId};
 use qcx_replica::audit::{Audit, CertifiedHistory};
+use qcx_replica::disaster_recovery::{LostMoves, decode_lost_moves};
 use serde::Serialize;
 
 define_row! {
@@ -44,7 +45,19 @@ pub fn write_balances(
     // A shard that moves before `end_time` is frozen in its source group. Otherwise its time in its
     // next group, which starts at that of the move, is not before `end_time`.
     let is_hosted = |engine: &&ShardEngine| !engine.is_frozen() && engine.time() < request.end_time;
-    for mut engine in state.iter_engines().filter(is_hosted) {
+    // Before the anchor of a lost move, this group has an outdated state of a shard that may be elsewhere.
+    let (next_height, mut lost_moves) = (state.height() + 1, LostMoves::new());
+    history.process_batches(
+        next_height..=next_height.min(history.last_height()),
+        |batch| Ok::<_, ExportError>(decode_lost_moves(&batch.block.block)),
+        |moves| {
+            lost_moves = moves;
+            Ok(())
+        },
+    )?;
+    for mut engine in
+        state.iter_engines().filter(is_hosted).filter(|it| !lost_moves.contains_key(&it.shard()))
+    {
         let shard = engine.shard();
         // A lagging shard has executed events that only a later header covers.
         let earlier_height =

@@ -4,8 +4,8 @@ use qcx_consensus::{BlockId, QuorumCertificate, View, VoteStatement};
 use qcx_operations::recovery::*;
 use qcx_protocol::header::Header;
 use qcx_protocol::testing::create_test_header;
-use qcx_protocol::{Digest, Epoch, GroupId, Height};
-use qcx_replica::disaster_recovery::ChainTip;
+use qcx_protocol::{Digest, Epoch, GroupId, Height, ShardId};
+use qcx_replica::disaster_recovery::{ChainTip, LostMoves};
 
 fn append_block(tip: &mut ChainTip, statement: VoteStatement) {
     tip.certificate = QuorumCertificate { statement, signatures: Vec::new() };
@@ -26,7 +26,7 @@ fn create_tip(views: &[View]) -> ChainTip {
 }
 
 fn apply_plan(mut tip: ChainTip, epoch: Epoch) -> ChainTip {
-    let statement = tip.create_anchor_statement(epoch);
+    let statement = tip.create_anchor_statement(epoch, &LostMoves::new());
     append_block(&mut tip, statement);
     tip
 }
@@ -124,4 +124,18 @@ fn intact_group_repeats_the_loss_of_a_plan_that_never_ran() {
     let proposal = propose_anchor(false, &[&apply_plan(tip, 4)], &[], 4).unwrap();
     assert_eq!(proposal.parent.height, 3);
     assert_eq!((proposal.surviving_height, proposal.may_lose_receipts), (2, true));
+}
+
+#[test]
+fn omitted_lost_moves_of_an_anchor_hide_no_loss_and_false_ones_prove_nothing() {
+    let [lost_moves, false_moves] = [1, 2].map(|shard| [(ShardId(shard), GroupId(20_000))].into());
+    for (reported_moves, proven_height) in [(&lost_moves, 2), (&false_moves, 0)] {
+        let mut tip = create_tip(&[1, 3]);
+        let statement = tip.create_anchor_statement(4, &lost_moves);
+        append_block(&mut tip, statement);
+        tip.anchor_moves.insert(LostMoves::clone(reported_moves));
+        assert_eq!(find_proven_height(&[&tip], &[], 4), proven_height);
+        let proposal = propose_anchor(false, &[&tip], &[], 4).unwrap();
+        assert_eq!((proposal.surviving_height, proposal.may_lose_receipts), (2, true));
+    }
 }

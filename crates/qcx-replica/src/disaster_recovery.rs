@@ -8,14 +8,17 @@
 mod anchor;
 mod chain_tip;
 mod dependencies;
+mod lost_moves;
 mod stored_chain;
 mod transfer_set;
 
 pub use anchor::{
     create_anchor_statement, create_anchor_tc, create_anchor_timeout, is_anchor_statement,
+    may_be_anchor_statement,
 };
 pub use chain_tip::{ChainTip, Rank, compute_rank};
 pub use dependencies::{MAX_OUTCOME_DELAY, SurvivingChain, UnbackedCredit};
+pub use lost_moves::{FinalStateSummary, LostMoves, decode_lost_moves};
 pub use stored_chain::{CheckpointTransfers, StoredChain};
 pub use transfer_set::{TransferRange, TransferSet};
 

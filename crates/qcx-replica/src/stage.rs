@@ -12,7 +12,7 @@ use crate::follower::{FollowerId, FollowerInput, FollowerMessage};
 use crate::frontend::FrontendNotice;
 use crate::history::{HistoryInput, HistoryMessage, LookupInput};
 use crate::ordering::{OrderingInput, OrderingMessage};
-use crate::shard_move::DestinationInput;
+use crate::shard_move::{DestinationInput, FinalStateMessage};
 use crate::verification::VerificationInput;
 use crate::wal_writer::WalInput;
 use qcx_protocol::message::NodeMessage;
@@ -185,6 +185,7 @@ pub enum PeerMessage {
     History(HistoryMessage),
     Checkpoint(CheckpointMessage),
     Follower(FollowerMessage),
+    FinalState(FinalStateMessage),
 }
 
 impl PeerMessage {
@@ -198,6 +199,7 @@ impl PeerMessage {
             [2, message @ ..] => has_unknown_variant::<HistoryMessage>(message),
             [3, message @ ..] => has_unknown_variant::<CheckpointMessage>(message),
             [4, message @ ..] => has_unknown_variant::<FollowerMessage>(message),
+            [5, message @ ..] => has_unknown_variant::<FinalStateMessage>(message),
             _ => has_unknown_variant::<Self>(bytes),
         }
     }
@@ -206,7 +208,9 @@ impl PeerMessage {
     pub fn select_lane(&self) -> Lane {
         match self {
             Self::Ordering(OrderingMessage::ProbeReply { lane, .. }) => *lane,
-            Self::Ordering(OrderingMessage::Hedged(..)) | Self::Follower(_) => Lane::Bulk,
+            Self::Ordering(OrderingMessage::Hedged(..))
+            | Self::Follower(_)
+            | Self::FinalState(_) => Lane::Bulk,
             _ => Lane::Consensus,
         }
     }
@@ -233,7 +237,11 @@ impl PeerMessage {
             }
             Self::History(HistoryMessage::Headers { headers, .. }) => headers.len(),
             Self::Checkpoint(CheckpointMessage::Offers(offers)) => offers.len(),
-            Self::Execution(_) | Self::History(_) | Self::Checkpoint(_) | Self::Follower(_) => 1,
+            Self::Execution(_)
+            | Self::History(_)
+            | Self::Checkpoint(_)
+            | Self::Follower(_)
+            | Self::FinalState(_) => 1,
         };
         item_count <= MAX_PEER_MESSAGE_ITEMS
     }
@@ -254,6 +262,7 @@ impl PeerMessage {
             Self::Follower(message) => ReplicaInput::Ordering(OrderingInput::Follower(
                 FollowerInput::Message(sender, message),
             )),
+            Self::FinalState(message) => DestinationInput::Peer(sender, message).into(),
         }
     }
 

@@ -1,8 +1,11 @@
-//! Keeps a shard from reusing the sequence numbers that a disaster recovery has lost.
+//! Keeps a shard from reusing the sequence numbers that a disaster recovery has lost, and from running
+//! in a group that has lost its move.
 
 use super::ShardEngine;
 use qcx_protocol::capability::Capability;
-use qcx_protocol::{RECOVERY_SEQUENCE_STEP, Sequence, compute_recovered_sequence};
+use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::shard_move::GroupDefinition;
+use qcx_protocol::{GroupId, RECOVERY_SEQUENCE_STEP, Sequence, compute_recovered_sequence};
 
 impl ShardEngine {
     /// Applies the anchor block of a disaster recovery, after `set_committees` for that block.
@@ -22,6 +25,24 @@ impl ShardEngine {
         let last_lost = compute_recovered_sequence(self.sequence, epoch);
         self.lost_sequences.push(self.sequence + 1..=last_lost);
         self.sequence = last_lost;
+    }
+
+    /// Freezes the shard at the end of an anchor's batch, because it has moved to `group` in the lost part of
+    /// the chain. Its definition lists no shard, so that no group can start from this earlier state.
+    pub fn apply_lost_move(&mut self, group: GroupId) {
+        if self.is_frozen {
+            return;
+        }
+        // An earlier snapshot format cannot store the definition.
+        if !self.has_capability(Capability::FlatSnapshot) {
+            self.activate_rules(RulesVersion::V4.into()).expect("version 4 follows the active one");
+        }
+        self.destination = Some(triomphe::Arc::new(GroupDefinition { group, shards: Vec::new() }));
+    }
+
+    /// Whether `apply_lost_move` has frozen the shard, which may then lack its last outcomes and updates.
+    pub fn has_lost_move(&self) -> bool {
+        self.destination.as_ref().is_some_and(|definition| definition.shards.is_empty())
     }
 
     /// Whether this chain has an event at `sequence`.

@@ -1,7 +1,6 @@
 //! Finds, from the participants' reports alone, a plan with which a group could not start.
 
 use super::{AnchorProposal, CopyRemedy, Plan, RecoveryError};
-use qcx_protocol::shard_move::{GroupDefinition, MovedShard};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{CommitteeChain, Epoch, Genesis, GroupId, Height, QUORUM, WEAK_QUORUM};
 use qcx_replica::disaster_recovery::ChainTip;
@@ -32,7 +31,7 @@ impl Plan {
             self.check_committees(chain, group, &proposal.parent)?;
             self.check_gaps(group, &proposal.parent)?;
         }
-        self.check_moves(genesis, topology, &proposals).map(|()| proposals)
+        self.check_moves(genesis, topology).map(|()| proposals)
     }
 
     /// An approval keeps its node from starting, so nobody should approve a plan that lacks voters.
@@ -156,40 +155,6 @@ impl Plan {
             is_group_lost: self.lost_groups.contains(&group),
             has_approval: self.has_approval(),
         }
-    }
-
-    /// A shard whose move is lost would trade in two groups.
-    fn check_moves(
-        &self,
-        genesis: &Genesis,
-        topology: &Topology,
-        proposals: &Proposals,
-    ) -> Result<(), RecoveryError> {
-        for GroupDefinition { group, shards } in self.define_started_groups(genesis, topology)? {
-            for MovedShard { shard, source } in shards {
-                let heights =
-                    self.list_tips(group).filter_map(|tip| tip.source_heights.get(&source));
-                let is_covered = heights.min().map_or(
-                    proposals[&group].parent.last_header.is_none(),
-                    |&height| {
-                        proposals
-                            .get(&source)
-                            .is_some_and(|proposal| height <= proposal.surviving_height)
-                    },
-                );
-                // A replica that fetched the final state later holds a later header. One of two claims is honest.
-                let claims =
-                    self.list_seats(source, |tip| tip.moved_shards.get(&shard) == Some(&group));
-                if !is_covered && claims.len() < WEAK_QUORUM {
-                    return Err(RecoveryError::LostMove {
-                        source_group: source,
-                        shard,
-                        destination: group,
-                    });
-                }
-            }
-        }
-        Ok(())
     }
 }
 

@@ -285,25 +285,19 @@ impl Recovery<'_> {
         let committee = self.chain.get_committee(self.plan.previous_epoch)?;
         let definitions = self.plan.define_started_groups(self.genesis, self.topology)?;
         let reported_debits = list_reported_debits(&self.plan, committee);
+        let moved_shards = self.plan.list_moved_shards();
         for (&group, chain) in chains {
             let surviving = chain
                 .extend_to_tip(parents[&group], &self.decode_blocks(group))
                 .map_err(RecoveryError::from_disk(group))?
                 .ok_or_else(|| self.describe_missing_blocks(chain, parents[&group]))?;
-            for definition in &definitions {
-                let mut shards = definition.iter_shards_of_source(group);
-                let destination = definition.group;
-                if let Some(shard) =
-                    shards.find(|&shard| !surviving.may_include_move(shard, destination))
-                {
-                    return Err(RecoveryError::LostMove {
-                        source_group: group,
-                        shard,
-                        destination,
-                    });
-                }
-            }
-            let credit = surviving.find_unbacked_credit(&parents, &reported_debits, &self.chain);
+            self.plan.check_own_moves(group, &surviving, &definitions, &reported_debits)?;
+            let credit = surviving.find_unbacked_credit(
+                &parents,
+                &reported_debits,
+                &moved_shards,
+                &self.chain,
+            );
             match credit.map_err(RecoveryError::from_disk(group))? {
                 None => {}
                 Some(UnbackedCredit::Lost { height, source: source_group, source_height }) => {

@@ -3,7 +3,7 @@
 use qcx_consensus::{BlockId, VoteStatement};
 use qcx_protocol::header::Header;
 use qcx_protocol::{Epoch, QUORUM};
-use qcx_replica::disaster_recovery::{ChainTip, is_anchor_statement};
+use qcx_replica::disaster_recovery::{ChainTip, LostMoves, is_anchor_statement};
 use std::collections::BTreeSet;
 
 /// Each proof is a certificate, so it does not matter which operator supplies it.
@@ -24,7 +24,8 @@ impl CommitProofs {
         statements.dedup();
         let mut committed =
             BTreeSet::from_iter(tips.iter().map(|tip| tip.stored_certificate.block()));
-        let mut anchored = BTreeSet::new();
+        let (mut anchored, no_moves) = (BTreeSet::new(), LostMoves::new());
+        let anchor_moves = tips.iter().flat_map(|tip| &tip.anchor_moves).chain([&no_moves]);
         // A child has a higher view than its parent, so one pass reaches all ancestors.
         for (index, statement @ &VoteStatement { epoch, block, parent, .. }) in
             statements.iter().enumerate()
@@ -42,7 +43,11 @@ impl CommitProofs {
             // After three more key changes, another plan may have executed a sibling of the parent.
             let is_latest_anchor = || {
                 latest_epoch.saturating_sub(epoch) < QUORUM as Epoch
-                    && statements[index..].iter().any(|other| is_anchor_statement(statement, other))
+                    && statements[index..].iter().any(|other| {
+                        anchor_moves
+                            .clone()
+                            .any(|moves| is_anchor_statement(statement, other, moves))
+                    })
             };
             if anchored.contains(&block) || (!committed.contains(&parent) && is_latest_anchor()) {
                 anchored.insert(parent);

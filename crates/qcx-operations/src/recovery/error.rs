@@ -154,11 +154,33 @@ pub enum RecoveryError {
     )]
     MissingBlocks { stored_height: Height, height: Height, remedy: CopyRemedy },
     #[error(
-        "group {source_group} may have lost the move of shard {shard} to group {destination}. Restore a newer backup of \
-         group {source_group} on the nodes of two operators, or empty the directories of group {destination} on all \
-         nodes, and start a new plan"
+        "group {source_group} may have lost the move of shard {shard} to group {destination}. Keep the directories of \
+         group {destination}. Two operators need its final states and a batch: start its nodes until they have, or \
+         restore its newest backup on two operators' nodes. Group {source_group} needs a newer backup, or any backup \
+         and --lost-group {source_group}. Then join again. Empty only directories that have no batch"
     )]
     LostMove { source_group: GroupId, shard: ShardId, destination: GroupId },
+    #[error(
+        "an earlier recovery has lost the move of shard {shard} out of group {source_group}, and no participant \
+         has the group to which it moved. Restore a backup of that group on two operators' nodes, and join again. \
+         Without one, the shard can continue only from before that recovery: back up group {source_group}, restore \
+         it with --below-height one above its height in recoveries.toml, and join with --lost-group {source_group}"
+    )]
+    LostDestination { source_group: GroupId, shard: ShardId },
+    #[error(
+        "group {source_group} has lost the move of shard {shard}, which had credited a transfer from shard \
+         {source_shard} whose debit fewer than two operators report. On two operators' nodes, restore the newest \
+         backups of group {source_group} and of that shard's group, and join again. If no backup has that debit, \
+         every state of group {destination} holds funds that shard {source_shard} holds too, so no plan can keep its \
+         receipts: move its directories away on all nodes, keep them for the settlement, and start a new plan with \
+         --lost-group {destination}"
+    )]
+    UnbackedFinalState {
+        source_group: GroupId,
+        shard: ShardId,
+        source_shard: ShardId,
+        destination: GroupId,
+    },
     #[error(
         "group {group} credited a transfer at height {height}, but its debit at height {source_height} of group \
          {source_group} is lost. Restore a newer backup of group {source_group}, or pass the debit's receipt \

@@ -240,12 +240,18 @@ impl Plan {
         changes.collect()
     }
 
+    /// Returns what each voter signs in order to continue from `parent`.
+    pub(super) fn create_anchor_statement(&self, parent: &ChainTip) -> VoteStatement {
+        let lost_moves = self.list_lost_moves(parent.certificate.statement.group);
+        parent.create_anchor_statement(self.get_new_epoch(), &lost_moves)
+    }
+
     /// The signatures are not verified.
     pub(super) fn create_anchor_certificates(
         &self,
         parent: &ChainTip,
     ) -> (QuorumCertificate, TimeoutCertificate) {
-        let statement = parent.create_anchor_statement(self.get_new_epoch());
+        let statement = self.create_anchor_statement(parent);
         let shares = self.participants.iter().filter_map(|(&operator, participant)| {
             let AnchorSignatures { vote, timeout, .. } =
                 *participant.anchor_votes.get(&statement.group)?;

@@ -3,7 +3,7 @@
 use super::{Candidate, CommitProofs, DiskSummary, Recoveries};
 use qcx_protocol::header::Header;
 use qcx_protocol::{Epoch, Height};
-use qcx_replica::disaster_recovery::{ChainTip, is_anchor_statement};
+use qcx_replica::disaster_recovery::{ChainTip, may_be_anchor_statement};
 
 /// The block from which one group continues, and what that costs.
 #[derive(Clone, Debug)]
@@ -49,8 +49,10 @@ pub fn propose_anchor(
     let (parent, chain_epoch) = parents
         .max_by_key(|(parent, epoch)| (parent.get_rank(), parent.get_stored_height(), *epoch))?;
     // An earlier plan that never ran may have given up the batches above its anchor's parent.
+    // This must not depend on `anchor_moves`, which a faulty operator can omit.
     let anchor_index = parent.iter_path().zip(&parent.log_blocks).position(|(previous, qc)| {
-        !proofs.is_committed(qc.block()) && is_anchor_statement(&qc.statement, &previous.statement)
+        !proofs.is_committed(qc.block())
+            && may_be_anchor_statement(&qc.statement, &previous.statement)
     });
     let is_proven = proofs.is_proven(parent.certificate.block());
     Some(AnchorProposal {

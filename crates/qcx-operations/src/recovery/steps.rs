@@ -183,7 +183,7 @@ impl<'a> Recovery<'a> {
         let new_key = self.load_new_key()?.ok_or(RecoveryError::NotJoined)?;
         self.sign_own_tips()?;
         let anchors = BTreeMap::from_iter(proposals.iter().map(|(&group, proposal)| {
-            (group, proposal.parent.create_anchor_statement(self.plan.get_new_epoch()))
+            (group, self.plan.create_anchor_statement(&proposal.parent))
         }));
         let digest = APPROVAL_DOMAIN.hash_value(&(
             self.plan.list_changes(),
@@ -358,7 +358,7 @@ impl<'a> Recovery<'a> {
             let (qc, tc) = self.plan.create_anchor_certificates(parent);
             let blocks = added_blocks.remove(&group).unwrap_or_default();
             parent
-                .install_anchor(disk.clone(), qc, tc, &blocks)
+                .install_anchor(disk.clone(), qc, tc, &self.plan.list_lost_moves(group), &blocks)
                 .map_err(RecoveryError::from_disk(group))?;
         }
         Ok(())

@@ -93,7 +93,7 @@ impl Plan {
         signatures: &AnchorSignatures,
     ) -> bool {
         let Some(proposal) = self.propose_anchor(group) else { return false };
-        let anchor = proposal.parent.create_anchor_statement(self.get_new_epoch());
+        let anchor = self.create_anchor_statement(&proposal.parent);
         let (key, cluster_id) = (self.participants[&seat].operator.signing_key, &self.cluster_id);
         key.verify(cluster_id, &anchor, &signatures.vote)
             && key.verify(cluster_id, &create_anchor_timeout(&anchor), &signatures.timeout)

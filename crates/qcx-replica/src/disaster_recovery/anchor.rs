@@ -1,6 +1,7 @@
 //! The anchor: the empty block with which a new committee continues a group's chain.
 
-use super::{ChainTip, list_certificates, read_voting_log, read_wal_records};
+use super::lost_moves::encode_lost_moves;
+use super::{ChainTip, LostMoves, list_certificates, read_voting_log, read_wal_records};
 use crate::ReplicaError;
 use crate::ordering::CertifiedBlock;
 use crate::wal_writer::{VotingState, WalRecord};
@@ -9,7 +10,7 @@ use qcx_consensus::{
     TimeoutStatement, View, VoteStatement, select_leader,
 };
 use qcx_protocol::committee::OperatorSignature;
-use qcx_protocol::{Epoch, codec};
+use qcx_protocol::{Epoch, QUORUM, codec};
 use qcx_sequencer::Segment;
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
 use qcx_storage::{Disk, WriteAheadLog};
@@ -21,24 +22,46 @@ const RECOVERY_VIEW_STEP: View = 1 << 40;
 
 /// The anchor skips a view, so its QC commits nothing. Replicas trust the former epoch's
 /// certificates, which they need in order to reach `parent`, only until a later epoch commits.
-fn create_anchor(parent: &VoteStatement, epoch: Epoch) -> Block {
-    let view = parent.block.view.saturating_add(2);
-    let extensions = std::array::from_fn(|_| vec![Arc::new(Segment::create_anchor(epoch))]);
+fn compute_anchor_view(parent: &VoteStatement) -> View {
+    parent.block.view.saturating_add(2)
+}
+
+fn create_anchor(parent: &VoteStatement, epoch: Epoch, lost_moves: &LostMoves) -> Block {
+    let (view, segment) = (compute_anchor_view(parent), Arc::new(Segment::create_anchor(epoch)));
+    let mut extensions = std::array::from_fn(|_| Vec::new());
+    extensions[0] = encode_lost_moves(lost_moves, &segment);
+    extensions.iter_mut().for_each(|segments| segments.push(segment.clone()));
     Block { view, author: select_leader(view, parent), parent: parent.block, extensions }
 }
 
 /// Returns what each operator signs with its key of `epoch` in order to continue from `parent`.
-pub fn create_anchor_statement(parent: &VoteStatement, epoch: Epoch) -> VoteStatement {
-    let block = create_anchor(parent, epoch).compute_id();
+pub fn create_anchor_statement(
+    parent: &VoteStatement,
+    epoch: Epoch,
+    lost_moves: &LostMoves,
+) -> VoteStatement {
+    let block = create_anchor(parent, epoch, lost_moves).compute_id();
     VoteStatement { epoch, block, parent: parent.block, ..*parent }
 }
 
-/// Whether `statement` is for an anchor on the block of `parent`. No honest replica votes for such a
-/// block while it runs, so a QC for it shows that three operators have approved a plan.
-pub fn is_anchor_statement(statement: &VoteStatement, parent: &VoteStatement) -> bool {
+/// Whether `statement` is for the anchor with `lost_moves` on the block of `parent`. No honest replica
+/// votes for such a block while it runs, so a QC for it shows that three operators have approved a plan.
+pub fn is_anchor_statement(
+    statement: &VoteStatement,
+    parent: &VoteStatement,
+    lost_moves: &LostMoves,
+) -> bool {
     statement.parent == parent.block
         && statement.epoch > parent.epoch
-        && *statement == create_anchor_statement(parent, statement.epoch)
+        && *statement == create_anchor_statement(parent, statement.epoch, lost_moves)
+}
+
+/// Holds for every anchor, whatever its lost moves. It also holds for an ordinary block that follows
+/// three committee changes and exactly one failed view.
+pub fn may_be_anchor_statement(statement: &VoteStatement, parent: &VoteStatement) -> bool {
+    statement.parent == parent.block
+        && statement.epoch.saturating_sub(parent.epoch) >= QUORUM as Epoch
+        && statement.block.view == compute_anchor_view(parent)
 }
 
 /// The timeout that each operator signs together with its vote for `anchor`. It ends every view of
@@ -66,8 +89,8 @@ pub fn create_anchor_tc(
 
 impl ChainTip {
     /// Returns what each operator signs with its key of `epoch` in order to continue from this tip.
-    pub fn create_anchor_statement(&self, epoch: Epoch) -> VoteStatement {
-        create_anchor_statement(&self.certificate.statement, epoch)
+    pub fn create_anchor_statement(&self, epoch: Epoch, lost_moves: &LostMoves) -> VoteStatement {
+        create_anchor_statement(&self.certificate.statement, epoch, lost_moves)
     }
 
     /// Returns which blocks of `records` a log keeps with their QCs. A QC of an abandoned chain would
@@ -99,6 +122,7 @@ impl ChainTip {
         disk: Arc<dyn Disk>,
         anchor_qc: QuorumCertificate,
         anchor_tc: TimeoutCertificate,
+        lost_moves: &LostMoves,
         added_blocks: &[Arc<CertifiedBlock>],
     ) -> Result<(), ReplicaError> {
         let (records, epoch) = (read_wal_records(&*disk)?, anchor_qc.statement.epoch);
@@ -130,7 +154,7 @@ impl ChainTip {
             merged.parent_certificates.push(certified.certificate.clone());
             merged.requests.extend_from_slice(&certified.requests);
         }
-        merged.blocks.push(Arc::new(create_anchor(&self.certificate.statement, epoch)));
+        merged.blocks.push(Arc::new(create_anchor(&self.certificate.statement, epoch, lost_moves)));
         // An interrupted call leaves the former records under the second name.
         if !read_voting_log(&*disk, WAL_FILE_NAME)?.is_empty() {
             disk.rename_file(WAL_FILE_NAME, SAVED_WAL_FILE_NAME)?;

@@ -1,5 +1,6 @@
 //! The end of the chain on one disk, as its operator reports it to the others.
 
+use super::{FinalStateSummary, LostMoves};
 use qcx_consensus::{BlockId, QuorumCertificate, View, VoteStatement};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::{Epoch, GroupId, Height, ShardId, Timestamp};
@@ -32,6 +33,10 @@ pub struct ChainTip {
     pub live_log_rank: Option<Rank>,
     /// Of an added group that has its final states: for each source group, a height that covers the moves.
     pub source_heights: BTreeMap<GroupId, Height>,
+    /// Of an added group that has stored a batch.
+    pub final_states: Option<FinalStateSummary>,
+    /// The lost moves of each anchor in the log that has any. Its QC is recognizable only with them.
+    pub anchor_moves: BTreeSet<LostMoves>,
     /// The shards whose move out of this group `last_header` covers, with their destinations.
     pub moved_shards: BTreeMap<ShardId, GroupId>,
     /// The height and epoch of each intact checkpoint.
@@ -54,6 +59,8 @@ impl ChainTip {
             later_certificates: Vec::new(),
             live_log_rank: None,
             source_heights: BTreeMap::new(),
+            final_states: None,
+            anchor_moves: BTreeSet::new(),
             moved_shards: BTreeMap::new(),
             checkpoints: BTreeSet::new(),
             last_missing_height: 0,

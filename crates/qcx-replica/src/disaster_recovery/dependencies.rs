@@ -1,14 +1,14 @@
 //! Finds what ties a group's surviving chain to other groups: credited transfers and shard moves.
 
 use super::stored_chain::list_applied_actions;
-use super::{ChainTip, StoredChain, TransferRange, TransferSet};
+use super::{ChainTip, StoredChain, TransferRange, TransferSet, decode_lost_moves};
 use crate::execution::MAX_LAG;
 use crate::history::decode_batch;
 use crate::ordering::CertifiedBlock;
 use qcx_protocol::event::Action;
 use qcx_protocol::{CommitteeChain, GroupId, Height, ShardId, SignedRequest};
 use qcx_sequencer::RequestKey;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub struct SurvivingChain<'a> {
     stored: &'a StoredChain,
     /// The requested credits and moves whose outcomes may be in no stored batch.
     requested_actions: Vec<(Height, ShardId, Action)>,
+    /// The shards that an earlier anchor has frozen, whose last credits the chain lacks.
+    pub lost_moves: BTreeSet<ShardId>,
 }
 
 impl StoredChain {
@@ -65,10 +67,12 @@ impl StoredChain {
         blocks: &[Arc<CertifiedBlock>],
     ) -> io::Result<Option<SurvivingChain<'_>>> {
         let Some(path) = self.find_path_to_tip(tip, blocks) else { return Ok(None) };
-        let mut chain = SurvivingChain { stored: self, requested_actions: Vec::new() };
+        let lost_moves = self.transfers.lost_moves.clone();
+        let mut chain = SurvivingChain { stored: self, requested_actions: Vec::new(), lost_moves };
         let stored_height = self.tip.get_stored_height();
         for (certified, height) in path.iter().zip(stored_height + 1..) {
             chain.add_requests(height, &certified.requests);
+            chain.lost_moves.extend(decode_lost_moves(&certified.block).into_keys());
         }
         // The replica can propose these again after the anchor.
         for record in &self.records {
@@ -125,10 +129,12 @@ impl SurvivingChain<'_> {
 
     /// Returns the first credit whose debit `tips` do not include. An absent group includes none.
     /// `reported_debits` has the surviving debits according to each operator. One of them may lie.
+    /// A final state keeps all debits of each of `moved_shards` in the group beside it.
     pub fn find_unbacked_credit(
         &self,
         tips: &BTreeMap<GroupId, &ChainTip>,
         reported_debits: &[TransferSet],
+        moved_shards: &BTreeSet<(GroupId, ShardId)>,
         committees: &CommitteeChain,
     ) -> io::Result<Option<UnbackedCredit>> {
         let StoredChain { tip, store, transfers, .. } = self.stored;
@@ -140,6 +146,7 @@ impl SurvivingChain<'_> {
                 (&proof.certificate, committees.get_committee(proof.signer_epoch));
             let (source, source_height) = (debit.header.group, debit.header.height);
             (!tips.get(&source).is_some_and(|tip| tip.includes_header(&debit.header))
+                && !moved_shards.contains(&(source, proof.source))
                 && debit.verify_quorum(signers.ok()?).is_ok())
             .then_some((height, source, source_height))
         };

@@ -1,8 +1,8 @@
 //! Reads the chain on a stopped replica's disk.
 
 use super::{
-    ChainTip, TransferRange, TransferSet, compute_rank, list_certificates, read_live_log_rank,
-    read_wal_records,
+    ChainTip, FinalStateSummary, TransferRange, TransferSet, compute_rank, decode_lost_moves,
+    list_certificates, read_live_log_rank, read_wal_records,
 };
 use crate::ReplicaError;
 use crate::checkpoints::{Snapshot, read_checkpoint};
@@ -16,7 +16,7 @@ use qcx_protocol::outcome::{Leaf, Outcome, Record};
 use qcx_protocol::{Genesis, GroupId, Height, ShardId, codec};
 use qcx_sequencer::{RequestKey, Sequencer};
 use qcx_storage::{CheckpointStore, Disk, HistoryStore, is_data_loss};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -48,6 +48,8 @@ pub struct CheckpointTransfers {
     pub(super) pending_actions: Vec<(ShardId, Action)>,
     /// Each executed move's shard and destination. No header may cover them yet.
     pub(super) moves: BTreeMap<ShardId, GroupId>,
+    /// The shards that an anchor has frozen, up to the last stored batch.
+    pub(super) lost_moves: BTreeSet<ShardId>,
 }
 
 impl CheckpointTransfers {
@@ -61,20 +63,10 @@ impl CheckpointTransfers {
             let destination = engine.get_destination().filter(|_| engine.is_frozen());
             transfers.moves.extend(destination.map(|definition| (shard, definition.group)));
             transfers.pending_actions.extend(actions.map(|action| (shard, action)));
-            for (destination, indexes) in snapshot.iter_sent_indexes() {
-                transfers.debits.insert_range(TransferRange {
-                    source: shard,
-                    destination,
-                    indexes,
-                });
-            }
-            for (source, indexes) in snapshot.iter_credited_indexes() {
-                transfers.credits.insert_range(TransferRange {
-                    source,
-                    destination: shard,
-                    indexes,
-                });
-            }
+            transfers.lost_moves.extend(engine.has_lost_move().then_some(shard));
+            transfers.debits.insert_debits(&snapshot);
+            TransferRange::iter_credits(&snapshot)
+                .for_each(|range| transfers.credits.insert_range(range));
         }
         transfers
     }
@@ -89,7 +81,8 @@ impl StoredChain {
         let store = HistoryStore::open_read_only(disk.clone())?;
         let mut tip =
             ChainTip { live_log_rank: read_live_log_rank(&**disk)?, ..ChainTip::genesis(group) };
-        for state in FinalState::read_all(&**disk, group).unwrap_or_default() {
+        let final_states = FinalState::read_all(&**disk, group).unwrap_or_default();
+        for state in &final_states {
             let header = state.certificate.header;
             let height = tip.source_heights.entry(header.group).or_default();
             *height = header.height.max(*height);
@@ -106,6 +99,15 @@ impl StoredChain {
             has_unapproved_retention: false,
         };
         chain.replay_history()?;
+        // A plan discards the final states of a group without a batch.
+        if chain.tip.last_header.is_some() {
+            let debits = &mut chain.transfers.debits;
+            chain.tip.final_states =
+                FinalStateSummary::new(genesis, &**disk, &final_states, debits)?;
+        }
+        let blocks = chain.records.iter().flat_map(|record| &record.blocks);
+        let anchor_moves = blocks.map(|block| decode_lost_moves(block));
+        chain.tip.anchor_moves = anchor_moves.filter(|moves| !moves.is_empty()).collect();
         let retention_height = qcx_storage::retention::read_retention_height(&**disk)?;
         chain.has_unapproved_retention = retention_height > chain.tip.retention_height;
         // The groups that have its shards hold the approvals of an emptied group.
@@ -127,6 +129,11 @@ impl StoredChain {
             let batch = decode_batch(&record)?;
             tip.height += 1;
             batch.block.block.apply_to_sequencer(sequencer);
+            for (shard, destination) in decode_lost_moves(&batch.block.block) {
+                if tip.moved_shards.insert(shard, destination).is_none() {
+                    transfers.lost_moves.insert(shard);
+                }
+            }
             let group = batch.certificate.header.group;
             for (shard, action) in list_applied_actions(&batch) {
                 let destination = action.find_move_destination(shard, group);

@@ -1,16 +1,25 @@
 //! A set of transfers, each identified by its source shard, destination shard and index.
 
+use qcx_engine::ShardSnapshot;
 use qcx_protocol::ShardId;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransferRange {
     pub source: ShardId,
     pub destination: ShardId,
     pub indexes: RangeInclusive<u64>,
+}
+
+impl TransferRange {
+    /// Returns the transfers and refunds that `snapshot` has credited.
+    pub(super) fn iter_credits(snapshot: &ShardSnapshot) -> impl Iterator<Item = Self> {
+        let (destination, credits) = (snapshot.shard(), snapshot.iter_credited_indexes());
+        credits.map(move |(source, indexes)| Self { source, destination, indexes })
+    }
 }
 
 /// No entry is empty.
@@ -31,6 +40,13 @@ impl TransferSet {
     pub fn insert_range(&mut self, TransferRange { source, destination, indexes }: TransferRange) {
         if !indexes.is_empty() {
             self.0.entry((source, destination)).or_default().insert(indexes);
+        }
+    }
+
+    /// Adds the transfers and refunds that `snapshot` has sent.
+    pub(super) fn insert_debits(&mut self, snapshot: &ShardSnapshot) {
+        for (destination, indexes) in snapshot.iter_sent_indexes() {
+            self.insert_range(TransferRange { source: snapshot.shard(), destination, indexes });
         }
     }
 

@@ -10,6 +10,7 @@ use super::routing::{LaneIndex, RoutedBlock, ShardRouter};
 use super::shard_job::{JobResult, ShardJob, ShardTask, SharedExecution};
 use super::shard_output::ShardOutput;
 use super::{ApprovedHeights, ExecutedBatch, ExecutionSnapshot, SnapshotError};
+use crate::disaster_recovery::decode_lost_moves;
 use crate::frontend::KeyChange;
 use crate::verification::VerifiedBlock;
 use qcx_engine::{Recipients, ShardEngine, ShardSnapshot, StateTree, Venue};
@@ -133,6 +134,7 @@ impl GroupState {
             time,
             routes: self.router.route_block(&block),
             skips_lost_sequences: block.certified().block.skips_lost_sequences(),
+            lost_moves: decode_lost_moves(&block.certified().block),
             block,
             committees: self.committees.clone(),
             is_checkpoint,

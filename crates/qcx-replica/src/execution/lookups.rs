@@ -25,6 +25,8 @@ struct WaitingLookup {
     /// The ranges of a `Lookup::Feeds` move here until they are checked.
     unchecked_ranges: Vec<FeedRange>,
     origin: LookupOrigin,
+    /// Whether the shard of a checked range lacks its last updates, because its move was lost.
+    has_lost_range: bool,
 }
 
 enum Decision {
@@ -60,7 +62,7 @@ impl LookupAuthorizer {
         };
         unchecked_ranges.truncate(MAX_FEED_RANGES);
         self.process_lookup(
-            WaitingLookup { caller, lookup, unchecked_ranges, origin },
+            WaitingLookup { caller, lookup, unchecked_ranges, origin, has_lost_range: false },
             state,
             outbox,
         );
@@ -125,10 +127,15 @@ impl WaitingLookup {
                     ranges.extend(
                         engine.and_then(|engine| restrict_range(range, engine, self.origin)),
                     );
+                    self.has_lost_range |= self.origin == LookupOrigin::Destination
+                        && engine.is_some_and(ShardEngine::has_lost_move);
                     engine.is_none() && state.hosts_shard(range.shard)
                 });
                 return match self.unchecked_ranges.first() {
                     Some(range) => Decision::WaitFor(range.shard),
+                    None if ranges.is_empty() && self.has_lost_range => {
+                        Decision::Refuse(RefusalCause::Pruned)
+                    }
                     None if ranges.is_empty() => Decision::AnswerEmpty,
                     None => Decision::Forward,
                 };
@@ -171,6 +178,8 @@ fn authorize_in_shard(lookup: &Lookup, engine: &ShardEngine, origin: LookupOrigi
     };
     match (is_authorized || engine.is_frozen(), is_past_end) {
         (false, _) => Decision::Refuse(RefusalCause::Unauthorized),
+        // The added group forwards only what precedes the move.
+        (true, true) if engine.has_lost_move() => Decision::Refuse(RefusalCause::Pruned),
         (true, true) => Decision::AnswerEmpty,
         (true, false) => Decision::Forward,
     }

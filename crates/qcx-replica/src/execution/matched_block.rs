@@ -87,6 +87,9 @@ pub fn match_parts(
     engine.swap_output(output);
     if block.skips_lost_sequences {
         engine.skip_lost_sequences();
+        if let Some(&group) = block.lost_moves.get(&engine.shard()) {
+            engine.apply_lost_move(group);
+        }
     }
     engine.advance_time(block.time);
     if let Some(range) = decoded_range {

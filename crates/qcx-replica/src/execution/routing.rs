@@ -1,5 +1,6 @@
 //! Divides a block among the shards of a group.
 
+use crate::disaster_recovery::LostMoves;
 use crate::verification::VerifiedBlock;
 use qcx_protocol::prefetch::PrefetchQueue;
 use qcx_protocol::{Committee, Genesis, Height, PartBuffer, ShardId, Timestamp};
@@ -36,6 +37,7 @@ pub struct RoutedBlock {
     pub is_checkpoint: bool,
     /// See `Block::skips_lost_sequences`.
     pub skips_lost_sequences: bool,
+    pub lost_moves: LostMoves,
     pub routes: Routes,
 }
 

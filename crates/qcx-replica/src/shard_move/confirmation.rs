@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// In the group's directory until the confirmation. A voter that finds it fetches the states again.
-pub(super) const UNCONFIRMED_MARKER: &str = "final-state.unconfirmed";
+pub(crate) const UNCONFIRMED_MARKER: &str = "final-state.unconfirmed";
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Confirmation {

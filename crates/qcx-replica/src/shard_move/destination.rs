@@ -2,11 +2,14 @@
 //! starts when the states of all its shards have arrived.
 
 use super::confirmation::{Confirmation, UNCONFIRMED_MARKER};
+use super::download::{Download, FileServer};
 use super::final_state::{check_destination, restore_engines};
 use super::mirror::{FinalShard, Mirror};
 use super::source_link::{SourceLink, refuse_call};
 use super::transfer::Transfer;
-use super::{DestinationInput, FinalState, FinalStateError, LoadedShard, SourceInput};
+use super::{
+    DestinationInput, FinalState, FinalStateError, FinalStateMessage, LoadedShard, SourceInput,
+};
 use crate::checkpoints::CheckpointInput;
 use crate::execution::{
     Execution, ExecutionConfig, ExecutionError, ExecutionInput, ExecutionSnapshot, GroupState,
@@ -20,7 +23,8 @@ use qcx_engine::HistoryExtent;
 use qcx_protocol::message::{FeedRange, Lookup, RefusalCause};
 use qcx_protocol::shard_move::{GroupDefinition, ReadinessReport, SourceRequest};
 use qcx_protocol::{Digest, GroupId, OperatorId, ShardId, Timestamp};
-use qcx_storage::Disk;
+use qcx_storage::names::FileName;
+use qcx_storage::{Disk, MemoryDisk};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +53,9 @@ pub struct DestinationExecution {
     /// Of the final states' snapshots, once they are stored and trusted.
     stored_digest: Option<Digest>,
     confirmation: Option<Confirmation>,
+    /// Replaces `transfers` once a source group reports a lost move.
+    download: Option<Download>,
+    file_server: FileServer,
     /// By source group.
     links: BTreeMap<GroupId, SourceLink>,
     /// The last value of `StageReport::AwaitingMove`.
@@ -78,6 +85,8 @@ impl DestinationExecution {
             has_published_keys: false,
             stored_digest: None,
             confirmation: None,
+            download: None,
+            file_server: FileServer::default(),
             links: definition.list_sources().into_iter().map(create_link).collect(),
             is_reported_waiting: false,
             has_started: false,
@@ -220,6 +229,58 @@ impl DestinationExecution {
         self.spawn_job(move || DestinationInput::Stored(write()), outbox);
     }
 
+    fn start_download(&mut self) {
+        tracing::info!(group = %self.context.group, "fetching the final states from the peers");
+        self.transfers.clear();
+        self.final_shards.clear();
+        self.has_published_keys = false;
+        self.download = Some(Download::new(self.context.operator, self.definition.shards.len()));
+    }
+
+    fn handle_peer_message(
+        &mut self,
+        peer: OperatorId,
+        message: FinalStateMessage,
+        outbox: &mut Outbox,
+    ) {
+        let offset = match (message, &mut self.download) {
+            (FinalStateMessage::RequestOffer, _) => None,
+            (FinalStateMessage::RequestChunk { offset }, _) => Some(offset),
+            (_, None) => return,
+            (FinalStateMessage::Offer(offer), Some(download)) => {
+                return download.add_offer(peer, offer);
+            }
+            (FinalStateMessage::Chunk { offset, bytes }, Some(download)) => {
+                if let Some((file, digest)) = download.add_chunk(peer, offset, &bytes) {
+                    self.store_downloaded_file(file, digest, outbox);
+                }
+                return;
+            }
+        };
+        if let Some(digest) = self.stored_digest {
+            let (caller, file) = ((self.context.group, peer), (self.disk.clone(), digest));
+            self.file_server.read_reply(caller, file, offset, outbox);
+        }
+    }
+
+    fn store_downloaded_file(&self, file: Vec<u8>, expected: Digest, outbox: &mut Outbox) {
+        let (context, disk) = (self.context.clone(), self.disk.clone());
+        let store = move || {
+            let (copy, group) = (MemoryDisk::new(), context.group);
+            copy.replace_file(&FileName::FinalState.to_string(), file);
+            let states = FinalState::read_all(&copy, group)?;
+            let actual = FinalState::hash_snapshots(&states);
+            if actual != expected {
+                return Err(FinalStateError::WrongDigest { expected, actual });
+            }
+            let committees = context.committees.get_chain();
+            restore_engines(states.clone(), &context.genesis, &committees, group)?;
+            let result = FinalState::write_all(&*disk, group, &states);
+            Ok(result.and_then(|()| disk.remove_file(UNCONFIRMED_MARKER)))
+        };
+        self.spawn_job(move || DestinationInput::Downloaded(store()), outbox);
+    }
+
     fn record_source_digest(
         &mut self,
         (source, digest): (OperatorId, Digest),
@@ -334,6 +395,25 @@ impl DestinationExecution {
                     self.transfers.insert(source, transfer);
                 }
             }
+            DestinationInput::Mirrored(source, _, Err(FinalStateError::LostMove(_)))
+                if self.transfers.contains_key(&source) =>
+            {
+                self.start_download()
+            }
+            DestinationInput::Peer(peer, message) => {
+                self.handle_peer_message(peer, message, outbox)
+            }
+            DestinationInput::Reply(peer, reply) => {
+                self.file_server.send_reply((group, peer), reply, outbox)
+            }
+            DestinationInput::Downloaded(Ok(Ok(()))) => {
+                self.download = None;
+                self.read_stored_states(outbox);
+            }
+            DestinationInput::Downloaded(Err(error)) => {
+                tracing::warn!(%group, %error, "a peer has sent invalid final states");
+                self.download.iter_mut().for_each(Download::reject_file);
+            }
             DestinationInput::Mirrored(source, call, result) => {
                 let transfer = self.transfers.get_mut(&source);
                 let changes = transfer.map(|transfer| transfer.apply_result(call, result));
@@ -349,7 +429,7 @@ impl DestinationExecution {
                 }
             }
             DestinationInput::Stored(Ok(digest)) => self.stored_digest = Some(digest),
-            DestinationInput::Stored(Err(error)) => {
+            DestinationInput::Stored(Err(error)) | DestinationInput::Downloaded(Ok(Err(error))) => {
                 let cause = format!("cannot store the final states of group {group}: {error}");
                 outbox.push(Effect::Halt(cause));
             }
@@ -488,7 +568,9 @@ impl Stage for DestinationExecution {
         self.report_waiting(outbox);
         let request_deadline = (self.confirmation.as_mut())
             .map(|confirmation| confirmation.request_digests(self.context.group, now, outbox));
-        [deadline, transfer_deadline, self.checkpoint_fetch_at, request_deadline]
+        let download_deadline = (self.download.as_mut())
+            .and_then(|download| download.send_requests(self.context.group, now, outbox));
+        [deadline, transfer_deadline, self.checkpoint_fetch_at, request_deadline, download_deadline]
             .into_iter()
             .flatten()
             .min()

@@ -35,6 +35,10 @@ pub enum FinalStateError {
     Unproven(ShardId),
     #[error("the copy of the shards lacks blocks of the source group")]
     Behind,
+    #[error("a disaster recovery has lost the final state of shard {0} in its source group")]
+    LostMove(ShardId),
+    #[error("its snapshots have the digest {actual}; two peers report {expected}")]
+    WrongDigest { expected: Digest, actual: Digest },
     #[error("the source node refused the transfer: {0}")]
     Refused(qcx_protocol::message::RefusalCause),
     #[error("the shards have moved to {actual:?}; expected {expected}")]
@@ -68,7 +72,7 @@ impl FinalState {
     }
 
     /// Honest operators agree on it, although their certificates may be of different heights.
-    pub(super) fn hash_snapshots(states: &[Self]) -> Digest {
+    pub(crate) fn hash_snapshots(states: &[Self]) -> Digest {
         let digests = states.iter().map(|state| SNAPSHOT_DOMAIN.hash_bytes(&state.snapshot));
         SNAPSHOT_LIST_DOMAIN.hash_value(&Vec::from_iter(digests))
     }

@@ -182,6 +182,9 @@ pub fn load_snapshot(
     let (venue, (height, bytes)): (_, (Height, Bytes)) =
         (Venue::new(&context.genesis), codec::decode(bytes)?);
     let mut engine = ShardEngine::restore(&venue, ShardSnapshot::decode(&venue, &bytes)?);
+    if engine.has_lost_move() {
+        return Err(FinalStateError::LostMove(engine.shard()));
+    }
     engine.set_host_group(source);
     let shard = MirroredShard { tree: StateTree::new(&engine), engine, height };
     Ok(MirrorProgress { shards: vec![shard], key_changes: Vec::new() })

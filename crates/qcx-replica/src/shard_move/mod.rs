@@ -6,13 +6,16 @@
 
 mod confirmation;
 mod destination;
+mod download;
 mod exports;
 mod final_state;
 mod mirror;
 mod source_link;
 mod transfer;
 
+pub(crate) use confirmation::UNCONFIRMED_MARKER;
 pub use destination::DestinationExecution;
+pub use download::FinalStateMessage;
 pub(crate) use exports::Exports;
 pub use final_state::{FinalState, FinalStateError, restore_stored_engines};
 
@@ -55,6 +58,11 @@ pub enum DestinationInput {
     DigestRequested(FollowerId),
     /// From a follower's source.
     SourceDigest(OperatorId, Digest),
+    Peer(OperatorId, FinalStateMessage),
+    /// From this stage's job, for a peer.
+    Reply(OperatorId, std::io::Result<FinalStateMessage>),
+    /// From this stage's job: the result of storing a peer's file, or why that file is invalid.
+    Downloaded(Result<std::io::Result<()>, FinalStateError>),
 }
 
 impl From<DestinationInput> for ReplicaInput {

@@ -64,7 +64,8 @@ fn assert_old_credit_is_found(convert_action: fn(Action) -> envelope::Instructio
     let stored = StoredChain::read(&CONTEXTS[0].genesis, GROUP, &chain.write_history()).unwrap();
     let surviving = stored.extend_to_tip(&stored.tip, &[]).unwrap().unwrap();
     let tips = [(GROUP, &stored.tip), (source, &stored.tip)].into();
-    let credit = surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
+    let credit =
+        surviving.find_unbacked_credit(&tips, &[], &[].into(), &CONTEXTS[0].committees.get_chain());
     assert_eq!(credit.unwrap().map(get_credit_height), Some(2));
 }
 
@@ -93,8 +94,12 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
         let log_blocks = vec![certificate; (height - tip.height) as usize];
         let source_tip = ChainTip { height, log_blocks, ..tip.clone() };
         let tips = [(GROUP, &tip), (source, &source_tip)].into();
-        let credit =
-            surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
+        let credit = surviving.find_unbacked_credit(
+            &tips,
+            &[],
+            &[].into(),
+            &CONTEXTS[0].committees.get_chain(),
+        );
         assert_eq!(credit.unwrap().map(get_credit_height), expected);
     }
 }
@@ -112,7 +117,8 @@ fn credit_without_an_outcome_after_almost_three_seconds_needs_its_debit() {
     let stored = StoredChain::read(&CONTEXTS[0].genesis, GROUP, &chain.write_history()).unwrap();
     let surviving = stored.extend_to_tip(&stored.tip, &[]).unwrap().unwrap();
     let tips = [(GROUP, &stored.tip), (source, &stored.tip)].into();
-    let credit = surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain());
+    let credit =
+        surviving.find_unbacked_credit(&tips, &[], &[].into(), &CONTEXTS[0].committees.get_chain());
     assert_eq!(credit.unwrap().map(get_credit_height), Some(2));
 }
 
@@ -145,7 +151,7 @@ fn read_without_archived_batches(mut chain: Chain) -> StoredChain {
 fn find_credit_without_debit(stored: &StoredChain) -> std::io::Result<Option<UnbackedCredit>> {
     let surviving = stored.extend_to_tip(&stored.tip, &[])?.unwrap();
     let tips = [(GROUP, &stored.tip)].into();
-    surviving.find_unbacked_credit(&tips, &[], &CONTEXTS[0].committees.get_chain())
+    surviving.find_unbacked_credit(&tips, &[], &[].into(), &CONTEXTS[0].committees.get_chain())
 }
 
 #[test]
@@ -198,7 +204,7 @@ fn anchor_on_an_earlier_anchor_removes_the_abandoned_blocks_from_the_log() {
         .unwrap();
 
     let certify_anchor = |parent: &QuorumCertificate, epoch| QuorumCertificate {
-        statement: create_anchor_statement(&parent.statement, epoch),
+        statement: create_anchor_statement(&parent.statement, epoch, &[].into()),
         signatures: Vec::new(),
     };
     let (kept, certificate) = (&blocks[0].certificate, certify_anchor(&blocks[0].certificate, 3));
@@ -206,7 +212,7 @@ fn anchor_on_an_earlier_anchor_removes_the_abandoned_blocks_from_the_log() {
         (certify_anchor(&certificate, 6), vec![kept.clone(), certificate.clone()]);
     let anchor_tc = create_anchor_tc(&anchor_qc.statement, &[]);
     let parent = ChainTip { height: 2, certificate, log_blocks, ..ChainTip::genesis(GROUP) };
-    parent.install_anchor(disk.clone(), anchor_qc.clone(), anchor_tc, &[]).unwrap();
+    parent.install_anchor(disk.clone(), anchor_qc.clone(), anchor_tc, &[].into(), &[]).unwrap();
 
     let (_, bytes) = WriteAheadLog::read_records(&*disk, WAL_FILE_NAME).unwrap().pop().unwrap();
     let record: WalRecord = codec::decode(&bytes).unwrap();

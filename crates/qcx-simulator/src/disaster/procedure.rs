@@ -286,7 +286,8 @@ impl Operators {
                 self.restore_group(simulation, group, &[], None);
                 "abandoned parents"
             }
-            RecoveryError::LostMove { source_group: group, .. } => {
+            RecoveryError::LostMove { source_group: group, .. }
+            | RecoveryError::UnbackedFinalState { source_group: group, .. } => {
                 let get_height = |&seat: &OperatorId| {
                     let node = &simulation.nodes[Self::find_node(simulation, group, seat)];
                     read_tip(node, &node.disk).map(|tip| tip.get_rank())

@@ -14,7 +14,7 @@ use qcx_operations::recovery::*;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::testing::create_test_header;
 use qcx_protocol::{Digest, Epoch, GroupId, Height, QUORUM};
-use qcx_replica::disaster_recovery::{ChainTip, Rank, create_anchor_statement};
+use qcx_replica::disaster_recovery::{ChainTip, LostMoves, Rank, create_anchor_statement};
 use std::collections::{BTreeSet, HashSet};
 
 /// A change to the real rules, which some search must detect.
@@ -85,6 +85,11 @@ struct Search {
     plan_count: u64,
 }
 
+/// The anchors of every second plan freeze a shard.
+fn create_lost_moves(epoch: Epoch) -> LostMoves {
+    LostMoves::from_iter((epoch % 2 == 1).then_some((qcx_protocol::ShardId(1), GroupId(20_000))))
+}
+
 fn create_certificate(block: &Block) -> QuorumCertificate {
     QuorumCertificate { statement: block.statement, signatures: Vec::new() }
 }
@@ -149,6 +154,7 @@ impl Group {
                 tip.stored_certificate = tip.certificate.clone();
             } else {
                 tip.log_blocks.push(tip.certificate.clone());
+                tip.anchor_moves.insert(create_lost_moves(block.statement.epoch));
             }
         }
         tip
@@ -374,8 +380,11 @@ impl State {
         running_mask: u32,
     ) {
         let (group, epoch) = (&mut self.groups[group_index], self.epoch);
-        let statement =
-            create_anchor_statement(&group.blocks[anchor.parent_index].statement, epoch);
+        let statement = create_anchor_statement(
+            &group.blocks[anchor.parent_index].statement,
+            epoch,
+            &create_lost_moves(epoch),
+        );
         let anchor_index = group.append_block(anchor.parent_index, statement);
         let block =
             BlockId { view: View::from(epoch) << 40, digest: Digest([0x80 + epoch as u8; 32]) };

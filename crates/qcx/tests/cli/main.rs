@@ -17,6 +17,7 @@ mod funds;
 mod harness;
 mod history;
 mod lifecycle;
+mod lost_moves;
 mod old_recoveries;
 mod pair_names;
 mod protection;

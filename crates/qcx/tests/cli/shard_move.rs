@@ -202,6 +202,16 @@ fn running_gateway_follows_the_move() {
     assert_eq!(workspace.run_command("orders -a 1")["open_orders"].as_array().unwrap().len(), 2);
 }
 
+fn remove_final_states(nodes: &[Node], group: GroupId) {
+    let name = format!("group-{group}/{}", qcx_storage::names::FileName::FinalState);
+    for path in nodes.iter().map(|node| node.data_directory().join(&name)) {
+        // A replica that is stopped right after the move may not have written it.
+        if path.exists() {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+}
+
 #[test]
 fn disaster_recovery_never_leaves_a_shard_in_two_groups() {
     let mut workspace = Workspace::start_funded_cluster();
@@ -215,6 +225,7 @@ fn disaster_recovery_never_leaves_a_shard_in_two_groups() {
     cluster.stop().unwrap();
     cluster.nodes[..4].iter_mut().try_for_each(Node::wipe).unwrap();
     run_on_nodes(&workspace, &cluster.nodes[..4], "restore older");
+    remove_final_states(&cluster.nodes[5..], DEDICATED_GROUP);
     run_on_nodes(
         &workspace,
         &cluster.nodes[..4],
@@ -549,6 +560,7 @@ fn disaster_recovery_keeps_both_moves_of_a_merged_group_or_refuses() {
         run_on_nodes(&workspace, nodes, &format!("restore {name}"));
     };
     restore_nodes(&mut cluster.nodes[..4], "older");
+    remove_final_states(&cluster.nodes[5..], GroupId(20_000));
     let options = "first.json --lost-group 0 --lost-group 1";
     run_on_nodes(&workspace, &cluster.nodes, &format!("disaster-recovery join {options}"));
     let config_path = cluster.nodes[0].config_path();
@@ -603,8 +615,7 @@ fn archive_keeps_the_move_of_an_idle_source_group() {
 }
 
 #[test]
-#[should_panic(expected = "may have lost the move of shard 0")]
-fn known_issue_lost_move_discards_an_intact_added_group() {
+fn lost_move_keeps_an_intact_added_group() {
     recover_source_group_from_earlier_backup("", |_, _| {});
 }
 

@@ -26,6 +26,7 @@ pub fn describe_plan(plan: &Plan, genesis: &Genesis, omitted_groups: &[GroupId])
         };
         let can_be_approved = plan.check_expected_votes(group, &proposal).is_ok();
         let missing_heights = plan.find_missing_heights(group);
+        let lost_moves = plan.list_lost_moves(group);
         rows.push(json!({
             "group": group,
             "is_lost": plan.lost_groups.contains(&group),
@@ -33,10 +34,17 @@ pub fn describe_plan(plan: &Plan, genesis: &Genesis, omitted_groups: &[GroupId])
             "may_lose_receipts": proposal.may_lose_receipts || !can_be_approved || !lost_heights.is_empty(),
             "last_header_time": format_time(proposal.parent.get_time()),
             "missing_heights": missing_heights,
+            "lost_moves": lost_moves,
             "live_logs": plan.count_live_logs(group),
             "approvals": plan.count_votes(group),
         }));
         lines.push(format!("Group {group}: {}.", describe_loss(plan, group, &proposal)));
+        for (shard, destination) in &lost_moves {
+            lines.push(format!(
+                "  Shard {shard} stays in group {destination}, with the effects of all its receipts. Lookups \
+                 between that height and its move answer `pruned`."
+            ));
+        }
         if let Some((first, last)) = missing_heights.map(RangeInclusive::into_inner) {
             lines.push(format!(
                 "  No participant has all batches from height {first} to {last}. Their effects survive, but \
