@@ -27,7 +27,7 @@ The others' reports only propose the parent, and find plans that could not start
 | Give intact groups no anchor | Only the destination's step voids the approvals of a credit whose debit is lost. |
 
 **Cost.** Backups of killed nodes no longer keep the last block by themselves; its receipt does. In an intact group, two live logs can name a QC whose block no disk can execute.
-The plan is then refused, and the group must first run until it has caught up. The simulator met that in 10 of 1,557 recoveries of a group.
+The plan then [combines the logs](bugs/storage-live-logs-name-an-unexecutable-block.md).
 
 ## Safety argument
 

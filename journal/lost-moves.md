@@ -35,7 +35,7 @@ At most one operator is faulty. `may_vote_for_anchor` and the choice of the pare
 2. **No shard is frozen by a false claim.** One of the two reports is honest, so a verified final state exists. It belongs to a disk with a batch, to which the checks against abandoned chains apply. The plan keeps that batch, and so the final states.
    The source must be declared lost. A source that is itself an added group needs a state, or it would execute no anchor while its own source ran the shard.
 3. **No money is created.** The final state lists every index that the shard has credited. Each voter of the source requires that two operators report each of those debits as surviving. It repeats that in every later recovery, because no batch has those credits.
-   The shard's own debits all survive in the final state, so their credits in other groups stay valid. A debit whose credit is lost needs the custodians, as after any recovery.
+   The shard's own debits all survive in the final state, so their credits in other groups stay valid.
 4. **No ID is reused.** The frozen copy assigns none, and the added group continues from M.
 5. **No false denial.** The added group has every used number. A number that it forwards and that the frozen state lacks was used between H and M, and gets `Pruned`.
 6. **The replicas start alike.** The frozen copy's definition lacks its shard, so `verify_final_root` refuses it. Of two equal digests, one is honest.
@@ -52,6 +52,9 @@ This is the existing rule for transfers, and on a venue with one balance it is t
 
 **The batches between H and M.** Their effects survive, but their outcomes, feed updates and trades are gone. A gateway with an empty disk treats the accounts that were active then like [those with pruned updates](pruned-feeds.md). An export omits the shard's balances at a time between H and the anchor
 in the source group, so they are counted once or reported as absent.
+
+**The proof of a debit between H and M.** If its credit is lost too, the amount stays in transit, and the totals show it. `qcx approve` confirms a debit in the history, so it approves no `credit-transfer` for it, and the custodians must settle it themselves.
+The final state still lists an account's last 128 debits, so a credit from that list is possible. It is not built.
 
 **The last copy.** The source no longer has the final state. If the added group later loses every disk and backup, `approve` refuses, and the shard can continue only from before the anchor.
 

@@ -8,6 +8,7 @@
 mod anchor;
 mod chain_tip;
 mod dependencies;
+mod log_tail;
 mod lost_moves;
 mod stored_chain;
 mod transfer_set;
@@ -18,6 +19,7 @@ pub use anchor::{
 };
 pub use chain_tip::{ChainTip, Rank, compute_rank};
 pub use dependencies::{MAX_OUTCOME_DELAY, SurvivingChain, UnbackedCredit};
+pub use log_tail::LogTail;
 pub use lost_moves::{FinalStateSummary, LostMoves, decode_lost_moves};
 pub use stored_chain::{CheckpointTransfers, StoredChain};
 pub use transfer_set::{TransferRange, TransferSet};

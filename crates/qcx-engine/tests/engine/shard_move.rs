@@ -61,3 +61,26 @@ fn moved_shard_runs_only_in_its_destination_and_never_returns_to_a_lower_group()
         assert_eq!(engine.get_destination().unwrap().group.0, expected);
     }
 }
+
+#[test]
+fn lost_move_freezes_a_shard_under_all_rules_and_has_no_effect_after_a_move() {
+    for rules in RulesVersion::ALL {
+        let genesis = Genesis { format_version: rules.to_number(), ..GENESIS.clone() };
+        let mut shard = TestShard::new(&genesis, 0);
+        shard.register_account(A, &[(QUOTE, 100)]);
+        shard.rest_order(A, create_buy(1, 10));
+        shard.engine.skip_lost_sequences();
+        shard.engine.apply_lost_move(ADDED_GROUP);
+        shard.engine.finish_batch(shard.time, &mut Default::default());
+        let restored = shard.restore_engine();
+        assert_eq!(StateTree::new(&restored).root(), StateTree::new(&shard.engine).root());
+        for engine in [&shard.engine, &restored] {
+            assert!(engine.is_frozen() && engine.has_lost_move(), "{rules:?}");
+            assert_eq!(engine.get_destination().unwrap().find_source(ShardId(0)), None);
+        }
+    }
+    let mut shard = TestShard::with_escrow(100);
+    shard.assert_applied(A, create_move(certify_group(20_001, 0, 0, 3)));
+    shard.engine.apply_lost_move(ADDED_GROUP);
+    assert!(!shard.engine.has_lost_move());
+}

@@ -69,6 +69,10 @@ impl fmt::Display for CopyRemedy {
 }
 
 fn format_operators(seats: &[OperatorId]) -> String {
+    // A merged tip has no holder.
+    if seats.is_empty() {
+        return "the operator with the newest disk".to_owned();
+    }
     Vec::from_iter(seats.iter().map(|seat| format!("operator {seat}"))).join(" or ")
 }
 
@@ -113,8 +117,9 @@ pub enum RecoveryError {
     )]
     UndeclaredLoss { group: GroupId, height: Height },
     #[error(
-        "the live logs of group {group} name a certified block that no participant can execute. Start the \
-         nodes, let that group catch up, and join again. If it cannot, join and approve with --lost-group {group}"
+        "the live logs of group {group} name a certified block that no participant can execute. Let every \
+         operator join again, which combines the logs, and then the one with the newest disk. If this error remains, \
+         start the nodes, let that group catch up, and join again. If it cannot, join and approve with --lost-group {group}"
     )]
     UnexecutableBlock { group: GroupId },
     #[error(
@@ -157,7 +162,8 @@ pub enum RecoveryError {
         "group {source_group} may have lost the move of shard {shard} to group {destination}. Keep the directories of \
          group {destination}. Two operators need its final states and a batch: start its nodes until they have, or \
          restore its newest backup on two operators' nodes. Group {source_group} needs a newer backup, or any backup \
-         and --lost-group {source_group}. Then join again. Empty only directories that have no batch"
+         and --lost-group {source_group}. Then join again. Only if no disk or backup has both, empty the \
+         directories of group {destination} on all nodes, and start a new plan"
     )]
     LostMove { source_group: GroupId, shard: ShardId, destination: GroupId },
     #[error(
@@ -172,8 +178,8 @@ pub enum RecoveryError {
          {source_shard} whose debit fewer than two operators report. On two operators' nodes, restore the newest \
          backups of group {source_group} and of that shard's group, and join again. If no backup has that debit, \
          every state of group {destination} holds funds that shard {source_shard} holds too, so no plan can keep its \
-         receipts: move its directories away on all nodes, keep them for the settlement, and start a new plan with \
-         --lost-group {destination}"
+         receipts: back them up for the settlement, empty the directories of group {destination} on all nodes, and \
+         start a new plan with --lost-group {destination}"
     )]
     UnbackedFinalState {
         source_group: GroupId,

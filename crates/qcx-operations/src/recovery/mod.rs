@@ -11,6 +11,7 @@ mod checks;
 mod commit_proofs;
 mod debit_report;
 mod error;
+mod merged_logs;
 mod moves;
 mod node;
 mod plan;

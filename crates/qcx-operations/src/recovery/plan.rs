@@ -2,6 +2,7 @@
 
 use super::RecoveryError;
 use super::debit_report::DebitReport;
+use super::merged_logs::MergedLogs;
 use super::{AnchorProposal, may_vote_for_anchor, propose_anchor, summarize_disk};
 use crate::signing_record::SigningRound;
 use qcx_consensus::{QuorumCertificate, TimeoutCertificate, VoteStatement};
@@ -11,7 +12,9 @@ use qcx_protocol::committee::{
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{CommitteeChain, Digest, Epoch, Genesis, GroupId, OperatorId, Signature};
+use qcx_protocol::{
+    CommitteeChain, Digest, Epoch, Genesis, GroupId, OperatorId, QUORUM, Signature,
+};
 use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,9 +41,11 @@ pub struct Plan {
     pub round: SigningRound,
     /// The newest surviving blocks, for the approvers that lack them.
     pub(super) blocks: BTreeMap<GroupId, EncodedBlocks>,
+    /// Of each group for which `needs_merged_logs` has held.
+    pub merged_logs: BTreeMap<GroupId, MergedLogs>,
 }
 
-/// An encoded `Vec<CertifiedBlock>`.
+/// An encoded `Vec<CertifiedBlock>` or `LogTail`.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct EncodedBlocks(#[serde(with = "hex")] pub Vec<u8>);
 
@@ -92,6 +97,7 @@ impl Plan {
             change_signatures: BTreeMap::new(),
             round: SigningRound::default(),
             blocks: BTreeMap::new(),
+            merged_logs: BTreeMap::new(),
         }
     }
 
@@ -135,9 +141,26 @@ impl Plan {
 
     /// Returns `None` until a node of `group` has joined.
     pub fn propose_anchor(&self, group: GroupId) -> Option<AnchorProposal> {
+        let merged_tip = self.merged_logs.get(&group).and_then(|logs| logs.tip.as_ref());
+        self.propose_anchor_with(group, merged_tip.filter(|_| self.needs_merged_logs(group)))
+    }
+
+    /// Whether the intact `group` has enough live logs, but they would not vote for any participant's tip.
+    pub(super) fn needs_merged_logs(&self, group: GroupId) -> bool {
+        !self.lost_groups.contains(&group)
+            && self.count_live_logs(group) >= QUORUM
+            && (self.propose_anchor_with(group, None))
+                .is_some_and(|proposal| self.count_expected_votes(group, &proposal) < QUORUM)
+    }
+
+    fn propose_anchor_with(
+        &self,
+        group: GroupId,
+        merged_tip: Option<&ChainTip>,
+    ) -> Option<AnchorProposal> {
         propose_anchor(
             self.lost_groups.contains(&group),
-            &Vec::from_iter(self.list_tips(group)),
+            &Vec::from_iter(merged_tip.into_iter().chain(self.list_tips(group))),
             &list_group_headers(&self.receipt_headers, group),
             self.previous_epoch,
         )

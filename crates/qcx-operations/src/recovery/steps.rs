@@ -75,7 +75,7 @@ impl<'a> Recovery<'a> {
     /// of the last stored batch in each hosted group.
     pub fn join_plan(&mut self) -> Result<BTreeMap<GroupId, Height>, RecoveryError> {
         self.begin_step()?;
-        let chains = self.read_chains()?;
+        let mut chains = self.read_chains()?;
         let mut new_headers = self.options.receipt_headers.clone();
         new_headers
             .retain(|new| self.plan.receipt_headers.iter().all(|known| known.header != new.header));
@@ -96,6 +96,7 @@ impl<'a> Recovery<'a> {
             self.add_participant(&chains)?;
             self.record_own_gaps(&chains)?;
             self.sign_own_tips()?;
+            self.merge_logs(&mut chains);
         }
         self.export_blocks(&chains)?;
         Ok(chains.iter().map(|(&group, chain)| (group, chain.tip.get_stored_height())).collect())

@@ -5,13 +5,21 @@ use super::{Participant, Plan, PlanError};
 use qcx_protocol::committee::CertificateError;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::{CommitteeChain, GroupId, OperatorId};
-use qcx_replica::disaster_recovery::create_anchor_timeout;
+use qcx_replica::disaster_recovery::{ChainTip, create_anchor_timeout};
 
 pub(super) fn verify_header(
     chain: &CommitteeChain,
     signed: &SignedHeader,
 ) -> Result<(), CertificateError> {
     chain.find_signers(signed.header.epoch, |signers| signed.verify_quorum(signers)).map(drop)
+}
+
+fn verify_tip(chain: &CommitteeChain, group: GroupId, tip: &ChainTip) -> Result<(), PlanError> {
+    let mut certificates = tip.iter_path().chain(&tip.later_certificates);
+    certificates.try_for_each(|certificate| certificate.verify(chain, group))?;
+    tip.last_header.iter().try_for_each(|signed| verify_header(chain, signed))?;
+    let error = PlanError::UnprovenHeight { group, height: tip.height };
+    tip.is_height_proven().then_some(()).ok_or(error)
 }
 
 impl Plan {
@@ -63,17 +71,15 @@ impl Plan {
         let committee = chain.get_committee(self.previous_epoch)?;
         for (&seat, Participant { tips, tip_signatures, .. }) in &self.participants {
             for (&group, tip) in tips {
-                let mut certificates = tip.iter_path().chain(&tip.later_certificates);
-                certificates.try_for_each(|certificate| certificate.verify(chain, group))?;
-                tip.last_header.iter().try_for_each(|signed| verify_header(chain, signed))?;
-                if !tip.is_height_proven() {
-                    return Err(PlanError::UnprovenHeight { group, height: tip.height });
-                }
+                verify_tip(chain, group, tip)?;
                 let claim = self.create_tip_claim(seat, group);
                 (tip_signatures.get(&group))
                     .and_then(|signature| committee.verify_signature(seat, &claim, signature).ok())
                     .ok_or(PlanError::AlteredEntry { seat, group })?;
             }
+        }
+        for (&group, logs) in &self.merged_logs {
+            logs.tip.iter().try_for_each(|tip| verify_tip(chain, group, tip))?;
         }
         for seat in OperatorId::ALL {
             let Some(participant) = self.participants.get(&seat) else { continue };

@@ -159,7 +159,7 @@ impl StoredChain {
 
     /// A vote covers only the requests that its own block names, so the log can lack one that this
     /// block or an ancestor sequences. Such a block cannot be the tip.
-    fn extend_from_log(&mut self) {
+    pub(super) fn extend_from_log(&mut self) {
         let Self { tip, sequencer, log_blocks, records, .. } = self;
         let certificates: BTreeMap<_, _> =
             records.iter().flat_map(list_certificates).map(|qc| (qc.block(), qc)).collect();

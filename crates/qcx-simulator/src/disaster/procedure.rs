@@ -144,6 +144,13 @@ impl Operators {
         for &node in nodes.iter().chain(&nodes) {
             self.run_step(simulation, node, &mut plan, |recovery| recovery.join_plan())?;
         }
+        // In the third, the newest disk has every log.
+        if !plan.merged_logs.is_empty() {
+            simulation.statistics.add_count("plans with merged logs", 1);
+            for &node in &nodes {
+                self.run_step(simulation, node, &mut plan, |recovery| recovery.join_plan())?;
+            }
+        }
         Ok(plan)
     }
 

@@ -14,7 +14,8 @@ const ORDERS: [&str; 3] = [
     "order sell 0.4 BTC-USD -p 100 -a 1 --id 9",
 ];
 
-fn store_order(workspace: &Workspace, nodes: &[Node], order: &str) {
+/// Returns once each of `nodes` has the batch of `order` in its first group.
+pub fn store_order(workspace: &Workspace, nodes: &[Node], order: &str) {
     let height = workspace.run_command(order)["height"].as_u64().unwrap();
     for node in nodes {
         wait_for_status(node, |status| status.history.stored_height >= height);
@@ -71,6 +72,7 @@ fn added_group_outlasts_a_lost_move_new_disks_and_further_recoveries() {
     recover_venue(&workspace, &cluster.nodes);
     cluster.start().unwrap();
     assert_orders_are_kept(&workspace);
+    workspace.assert_error("admin move-shards", 1, "no added group");
     let feed =
         workspace.capture_output("watch account -a 1 --pair BTC-USD --from 1 --count 9 --json", 1);
     assert!(feed.contains("deposit") && feed.contains("is pruned"), "{feed}");
@@ -118,4 +120,15 @@ fn final_state_keeps_no_credit_whose_debit_is_lost() {
     let options = format!("plan.json --lost-group 0 --config {}", config_path.display());
     let cause = "had credited a transfer from shard 1";
     workspace.assert_error(&format!("disaster-recovery approve {options}"), 1, cause);
+}
+
+#[test]
+fn debit_of_a_final_state_stays_in_transit_if_its_credit_is_lost() {
+    let (workspace, mut cluster) = move_after_backup(1, "transfer 30 USD --from 0 --to 1 -a 2");
+    restore_source_group(&workspace, &cluster.nodes, "older");
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    assert_orders_are_kept(&workspace);
+    let totals = json!([{"available": "970", "in_transit": "30", "total": "1000"}]);
+    workspace.assert_result("balance -a 2", json!({"totals": totals}));
 }

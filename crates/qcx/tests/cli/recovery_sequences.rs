@@ -46,6 +46,9 @@ struct Scenario {
     rng: StdRng,
     last_id: u64,
     confirmed_commands: Vec<ConfirmedCommand>,
+    /// While the dedicated group outlasts a lost move: the lowest height from which group 0 has continued,
+    /// and the number of transfers out of shard 0 whose debits survive without their batches.
+    lost_move: Option<(u64, u64)>,
 }
 
 /// Returns the number that follows `prefix` in `message`.
@@ -87,7 +90,14 @@ impl Scenario {
         }
         run_on_nodes(&workspace, &cluster.nodes, "backup backups");
         cluster.start().unwrap();
-        Self { cluster, workspace, rng, last_id: 0, confirmed_commands: Vec::new() }
+        Self {
+            cluster,
+            workspace,
+            rng,
+            last_id: 0,
+            confirmed_commands: Vec::new(),
+            lost_move: None,
+        }
     }
 
     fn allocate_id(&mut self) -> u64 {
@@ -282,6 +292,12 @@ impl Scenario {
                 self.wipe_group(index, group);
                 self.restore_node(index, Some((group, height)));
             }
+        } else if message.contains("no participant has the group to which it moved") {
+            let (height, _) = self.lost_move.expect(message);
+            for index in self.list_hosts(0) {
+                self.wipe_group(index, 0);
+                self.restore_node(index, Some((0, height + 1)));
+            }
         } else if let Some(group) = find_number(message, "empty the directories of group ") {
             self.list_hosts(group).into_iter().for_each(|index| self.wipe_group(index, group));
         } else {
@@ -343,6 +359,17 @@ impl Scenario {
             .expect("the remedies lead to an approved plan");
         println!("{result}");
         let rows = result["groups"].as_array().unwrap();
+        if rows[0]["lost_moves"]["0"].is_u64() {
+            let height = rows[0]["surviving_height"].as_u64().unwrap();
+            let debits = self.confirmed_commands.iter().filter(|confirmed| {
+                let header = confirmed.receipt.certificate.header;
+                confirmed.command.starts_with("transfer")
+                    && header.group.0 == 0
+                    && header.height > height
+            });
+            let (min_height, debit_count) = self.lost_move.unwrap_or((height, 0));
+            self.lost_move = Some((min_height.min(height), debit_count + debits.count() as u64));
+        }
         self.confirmed_commands.retain(|confirmed| {
             let header = confirmed.receipt.certificate.header;
             let row = rows.iter().find(|row| row["group"] == header.group.0).unwrap();
@@ -358,6 +385,7 @@ impl Scenario {
             let has_survived = String::from_utf8_lossy(&output.stderr).contains("no added group")
                 || String::from_utf8_lossy(&output.stdout).contains("no added group");
             assert!(has_survived || matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+            self.lost_move.take_if(|_| output.status.success());
         }
         self.cluster.start().unwrap();
     }
@@ -388,8 +416,17 @@ impl Scenario {
                 .clone()
                 .filter(|row| row["asset"] == asset)
                 .flat_map(|row| [&row["available"], &row["reserved"]]);
-            let total: u64 =
+            let mut total: u64 =
                 amounts.map(|amount| amount.as_str().unwrap().parse::<u64>().unwrap()).sum();
+            // Nobody can prove such a debit any more, so it stays in transit if its credit is lost.
+            if let Some((_, debit_count)) = self.lost_move.filter(|_| asset == "USD") {
+                let totals = &balances[1]["totals"];
+                let mut rows = totals.as_array().unwrap().iter();
+                let row = rows.find(|row| row["asset"] == asset).unwrap();
+                let in_transit: u64 = row["in_transit"].as_str().unwrap().parse().unwrap();
+                assert!(in_transit <= 7 * debit_count, "{totals}");
+                total += in_transit;
+            }
             assert_eq!(total, deposit_count * DEPOSIT_AMOUNT, "{asset}: {}", json!(balances));
         }
         self.cluster.stop().unwrap();

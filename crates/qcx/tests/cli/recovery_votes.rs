@@ -424,3 +424,65 @@ fn plan_of_an_earlier_release_is_refused_by_its_format() {
         "format_version is 2; expected 4",
     );
 }
+
+/// Moves the history of the stopped `node` back into its write-ahead log, without one request.
+fn unstore_batches(node: &qcx_cluster::Node, omitted_index: usize) {
+    use qcx_protocol::codec;
+    use qcx_replica::wal_writer::WalRecord;
+    use qcx_storage::{DirectoryDisk, Disk, HistoryStore, WriteAheadLog};
+    let disk: std::sync::Arc<dyn Disk> =
+        std::sync::Arc::new(DirectoryDisk::open(node.data_directory().join("group-0")).unwrap());
+    let records = WriteAheadLog::read_records(&*disk, qcx_storage::wal::WAL_FILE_NAME).unwrap();
+    let mut records =
+        Vec::<WalRecord>::from_iter(records.iter().map(|(_, bytes)| codec::decode(bytes).unwrap()));
+    let last = records.last().unwrap();
+    let mut merged = WalRecord::new(last.voting, last.certificates.clone());
+    let store = HistoryStore::open_read_only(disk.clone()).unwrap();
+    for height in 1..=store.get_last_height() {
+        let record = store.read_record(height).unwrap().unwrap();
+        let certified = qcx_replica::history::decode_batch(&record).unwrap().block;
+        merged.blocks.push(certified.block.clone());
+        merged.parent_certificates.push(certified.certificate.clone());
+        merged.requests.extend_from_slice(&certified.requests);
+    }
+    let omitted_digest = merged.requests[omitted_index].digest();
+    for record in &mut records {
+        merged.blocks.append(&mut record.blocks);
+        merged.parent_certificates.append(&mut record.parent_certificates);
+        merged.parent_certificates.push(record.certificates.high_qc.clone());
+        merged.requests.append(&mut record.requests);
+    }
+    merged.requests.retain(|request| request.digest() != omitted_digest);
+    qcx_storage::truncation::truncate_history(&*disk, 1, |name| disk.remove_file(name)).unwrap();
+    WriteAheadLog::reset(disk).unwrap().write_group(&[(0, &codec::encode(&merged))]).unwrap();
+}
+
+#[test]
+fn live_logs_that_each_lack_another_request_lose_no_receipt() {
+    let (workspace, mut cluster) = crate::backup::start_cluster();
+    let orders = [1, 2, 3, 4].map(|id| format!("order sell 0.1 BTC-USD -p 100 -a 1 --id 10{id}"));
+    for order in &orders {
+        let height = workspace.run_command(order)["height"].as_u64();
+        for node in &cluster.nodes {
+            crate::shard_move::wait_for_status(node, |status| {
+                Some(status.history.stored_height) >= height
+            });
+        }
+    }
+    cluster.stop().unwrap();
+    cluster.nodes.iter().enumerate().for_each(|(index, node)| unstore_batches(node, index));
+    let run_step = |nodes: &[qcx_cluster::Node], step| {
+        let command = format!("disaster-recovery {step} plan.json");
+        crate::disaster_recovery::run_on_nodes(&workspace, nodes, &command)
+    };
+    run_step(&cluster.nodes, "join");
+    run_step(&cluster.nodes, "join");
+    let plan: serde_json::Value = workspace.read_file("plan.json").parse().unwrap();
+    assert!(plan["merged_logs"]["0"]["tip"].is_object());
+    assert_eq!(run_step(&cluster.nodes, "approve")["groups"][0]["may_lose_receipts"], false);
+    run_step(&cluster.nodes, "apply");
+    cluster.start().unwrap();
+    for order in &orders {
+        workspace.assert_result(order, serde_json::json!({"is_resubmission": true}));
+    }
+}

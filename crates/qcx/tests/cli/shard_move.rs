@@ -204,12 +204,7 @@ fn running_gateway_follows_the_move() {
 
 fn remove_final_states(nodes: &[Node], group: GroupId) {
     let name = format!("group-{group}/{}", qcx_storage::names::FileName::FinalState);
-    for path in nodes.iter().map(|node| node.data_directory().join(&name)) {
-        // A replica that is stopped right after the move may not have written it.
-        if path.exists() {
-            std::fs::remove_file(path).unwrap();
-        }
-    }
+    nodes.iter().for_each(|node| std::fs::remove_file(node.data_directory().join(&name)).unwrap());
 }
 
 #[test]
@@ -222,6 +217,7 @@ fn disaster_recovery_never_leaves_a_shard_in_two_groups() {
     start_dedicated_nodes(&workspace, &mut cluster);
     workspace.run_command("admin move-shards");
     workspace.run_command(SELL_ORDER);
+    cluster.start().unwrap();
     cluster.stop().unwrap();
     cluster.nodes[..4].iter_mut().try_for_each(Node::wipe).unwrap();
     run_on_nodes(&workspace, &cluster.nodes[..4], "restore older");
@@ -588,8 +584,8 @@ fn recover_source_group_from_earlier_backup(settings: &str, wait_for_move: impl 
     cluster.start().unwrap();
     start_dedicated_nodes(&workspace, &mut cluster);
     let move_height = workspace.run_command("admin move-shards")["height"].as_u64();
-    workspace.run_command(SELL_ORDER);
     cluster.start().unwrap();
+    crate::lost_moves::store_order(&workspace, &cluster.nodes[4..], SELL_ORDER);
     cluster.nodes[..4].iter().for_each(|node| wait_for_move(node, move_height.unwrap()));
     cluster.stop().unwrap();
     cluster.nodes[..4].iter_mut().try_for_each(Node::wipe).unwrap();
