@@ -21,7 +21,7 @@ The first analysis expected a rules version and a new answer for clients. Neithe
 ## Design
 
 - **The anchor** has one more anchor segment in its first log for each lost move. Without one, it has the bytes of 0.4.0.
-- **The engine** freezes at the end of that batch, with a definition that names the group and lists no shard. That fits snapshot format 4, and can never pass as a final state. An engine below rules version 4 activates that version first, because earlier snapshots cannot store a definition. It executes nothing more.
+- **The engine** freezes at the end of that batch, with a definition that names the group and lists no shard. That fits snapshot format 4, and can never pass as a final state. An engine below rules version 5 activates that version first, because earlier snapshots cannot store a definition. It executes nothing more. The first version activated 4, the number of the format, which a test of all rules versions caught.
 - **A plan** names a move if two participants report equal final states and have a batch of the added group, and the reports do not show the move in the source's chain. Naming a shard that is frozen already has no effect.
 - **Lookups** of a number or feed index beyond the frozen state are refused as `Pruned`. The added group forwards only those that its final state has used.
 - **A new disk** learns from its source node that the move is lost, and downloads the file from its peers. Two must offer the same digest of the snapshots and about the same size.

@@ -3,7 +3,6 @@
 
 use super::ShardEngine;
 use qcx_protocol::capability::Capability;
-use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::{GroupId, RECOVERY_SEQUENCE_STEP, Sequence, compute_recovered_sequence};
 
@@ -35,7 +34,8 @@ impl ShardEngine {
         }
         // An earlier snapshot format cannot store the definition.
         if !self.has_capability(Capability::FlatSnapshot) {
-            self.activate_rules(RulesVersion::V4.into()).expect("version 4 follows the active one");
+            let version = Capability::FlatSnapshot.get_first_version();
+            self.activate_rules(version.into()).expect("any earlier version can activate it");
         }
         self.destination = Some(triomphe::Arc::new(GroupDefinition { group, shards: Vec::new() }));
     }

@@ -73,7 +73,7 @@ fn lost_move_freezes_a_shard_under_all_rules_and_has_no_effect_after_a_move() {
         shard.engine.apply_lost_move(ADDED_GROUP);
         shard.engine.finish_batch(shard.time, &mut Default::default());
         let restored = shard.restore_engine();
-        assert_eq!(StateTree::new(&restored).root(), StateTree::new(&shard.engine).root());
+        assert_eq!(restored.compute_state_root(), shard.engine.compute_state_root(), "{rules:?}");
         for engine in [&shard.engine, &restored] {
             assert!(engine.is_frozen() && engine.has_lost_move(), "{rules:?}");
             assert_eq!(engine.get_destination().unwrap().find_source(ShardId(0)), None);
