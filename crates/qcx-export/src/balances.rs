@@ -47,14 +47,17 @@ pub fn write_balances(
     let is_hosted = |engine: &&ShardEngine| !engine.is_frozen() && engine.time() < request.end_time;
     // Before the anchor of a lost move, this group has an outdated state of a shard that may be elsewhere.
     let (next_height, mut lost_moves) = (state.height() + 1, LostMoves::new());
-    history.process_batches(
-        next_height..=next_height.min(history.last_height()),
-        |batch| Ok::<_, ExportError>(decode_lost_moves(&batch.block.block)),
-        |moves| {
-            lost_moves = moves;
-            Ok(())
-        },
-    )?;
+    // Only an export by time combines groups, and it needs the next batch anyway.
+    if request.end_time < qcx_protocol::Timestamp::MAX {
+        history.process_batches(
+            next_height..=next_height.min(history.last_height()),
+            |batch| Ok::<_, ExportError>(decode_lost_moves(&batch.block.block)),
+            |moves| {
+                lost_moves = moves;
+                Ok(())
+            },
+        )?;
+    }
     for mut engine in
         state.iter_engines().filter(is_hosted).filter(|it| !lost_moves.contains_key(&it.shard()))
     {
