@@ -134,6 +134,7 @@ impl<'a> Router<'a> {
             // Only a committed block needs them. One that the check misses is pushed after them.
             ReplicaInput::Execution(
                 input @ (ExecutionInput::Peer(_, ExecutionMessage::Attestations(_))
+                | ExecutionInput::JobQueued(_)
                 | ExecutionInput::Verdicts(_)),
             ) => {
                 handle.execution.push_deferred(Delivery { input, permit });

@@ -5,7 +5,7 @@ use crate::ConnectionId;
 use crate::frontend::KeyChange;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
 use crate::shard_move::{DestinationInput, SourceInput};
-use crate::verification::Verdicts;
+use crate::verification::{JobNotice, Verdicts};
 use bytes::Bytes;
 use qcx_engine::{AccountWork, OutcomeLocation};
 use qcx_protocol::header::{Header, SignedHeader};
@@ -53,10 +53,12 @@ pub enum ExecutionInput {
     /// In a follower, before each `Execute`: the block's header with its certificate, and the indexes
     /// of its invalid requests.
     Certified(Box<(SignedHeader, Vec<u32>)>),
+    /// From ordering.
+    JobQueued(JobNotice),
     /// From a frontend or the verification stage.
     Verdicts(Verdicts),
-    /// From this stage's job, for requests of the block at this height.
-    LateVerdicts(Height, Verdicts),
+    /// From this stage's job. The valid ones are attested to the peers.
+    LateVerdicts(Verdicts),
     JobResult(JobResult),
     Source(SourceInput),
     Destination(DestinationInput),

@@ -130,7 +130,7 @@ impl Execution {
         state: GroupState,
     ) -> Self {
         Self {
-            queue: BlockQueue::new(config.verification_time),
+            queue: BlockQueue::new(context.operator, config.verification_time),
             committed_height: state.height(),
             executing_blocks: VecDeque::new(),
             ordering_snapshots: VecDeque::new(),
@@ -231,8 +231,16 @@ impl Execution {
             ExecutionInput::Verdicts(verdicts) => {
                 self.queue.verdicts.insert_own_verdicts(&verdicts, now);
             }
-            ExecutionInput::LateVerdicts(height, verdicts) => {
-                self.queue.apply_late_verdicts(height, &verdicts);
+            ExecutionInput::JobQueued(notice) => self.queue.verdicts.mark_queued(notice, now),
+            ExecutionInput::LateVerdicts(verdicts) => {
+                self.queue.verdicts.insert_own_verdicts(&verdicts, now);
+                if self.is_serving() && self.queue.is_worth_attesting(verdicts.valid.len()) {
+                    let message = ExecutionMessage::Attestations(verdicts.valid);
+                    outbox.push(Effect::Broadcast(
+                        self.context.group,
+                        PeerMessage::Execution(message),
+                    ));
+                }
             }
             ExecutionInput::JobResult(result) => {
                 self.state.apply_result(result);
@@ -360,13 +368,13 @@ impl Execution {
         });
         let ReplicaContext { cluster_id, group, .. } = self.context;
         let verification_time = self.config.verification_time;
-        for (height, requests) in overdue {
+        for requests in overdue {
             let job_duration = verification_time * requests.len() as u32 / LATE_JOB_COUNT;
             let max_batch_size = compute_batch_size(job_duration, verification_time);
             for batch in split_into_batches(&requests, max_batch_size).map(<[_]>::to_vec) {
                 let job = Job::new_urgent(move |_| {
                     let verdicts = verify_requests(&cluster_id, &batch);
-                    ReplicaInput::Execution(ExecutionInput::LateVerdicts(height, verdicts))
+                    ReplicaInput::Execution(ExecutionInput::LateVerdicts(verdicts))
                 });
                 outbox.push(Effect::Spawn(group, job));
             }

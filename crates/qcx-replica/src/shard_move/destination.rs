@@ -449,6 +449,7 @@ impl DestinationExecution {
             }
             // Execution requests missing signatures, and computes missing verdicts.
             ExecutionInput::Peer(..)
+            | ExecutionInput::JobQueued(_)
             | ExecutionInput::Verdicts(_)
             | ExecutionInput::Disconnected(_) => {}
             ExecutionInput::Install(snapshot) => {

@@ -1,6 +1,6 @@
 //! Verifies the small batches of several groups as one; see journal/fixed-cost-of-a-block.md.
 
-use super::{Verdicts, VerificationInput, verify_requests};
+use super::{QueuedBatch, Verdicts, VerificationInput, verify_requests};
 use crate::{Effect, ReplicaInput};
 use foldhash::HashSet;
 use qcx_protocol::{Digest, GroupId, SignedRequest};
@@ -10,9 +10,8 @@ const SUFFICIENT_REQUEST_COUNT: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct SharedBatch {
-    requests: Vec<SignedRequest>,
-    /// The group of each run of `requests`, and its length.
-    runs: Vec<(GroupId, usize)>,
+    batches: Vec<(GroupId, QueuedBatch)>,
+    request_count: usize,
 }
 
 impl SharedBatch {
@@ -23,10 +22,10 @@ impl SharedBatch {
             Effect::Deliver(
                 group,
                 ReplicaInput::Verification(VerificationInput::Attest(batch)),
-            ) if batch.len() < SUFFICIENT_REQUEST_COUNT => {
-                self.runs.push((group, batch.len()));
-                self.requests.extend(batch);
-                (self.requests.len() >= SUFFICIENT_REQUEST_COUNT).then(|| self.take_effect())?
+            ) if batch.requests.len() < SUFFICIENT_REQUEST_COUNT => {
+                self.request_count += batch.requests.len();
+                self.batches.push((group, batch));
+                (self.request_count >= SUFFICIENT_REQUEST_COUNT).then(|| self.take_effect())?
             }
             effect => Some(effect),
         }
@@ -34,15 +33,20 @@ impl SharedBatch {
 
     /// Passes the batch, unless it is empty, to the verification stage of its first group.
     pub fn take_effect(&mut self) -> Option<Effect> {
-        let &(group, _) = self.runs.first()?;
+        let &(group, _) = self.batches.first()?;
         let input = VerificationInput::AttestShared(std::mem::take(self));
         Some(Effect::Deliver(group, ReplicaInput::Verification(input)))
     }
 
     pub(super) fn verify_requests(self, cluster_id: &Digest) -> Vec<(GroupId, Verdicts)> {
-        let invalid = HashSet::from_iter(verify_requests(cluster_id, &self.requests).invalid);
-        let mut digests = self.requests.iter().map(SignedRequest::digest);
-        Vec::from_iter(self.runs.into_iter().map(|(group, request_count)| {
+        let (mut requests, mut runs) = (Vec::with_capacity(self.request_count), Vec::new());
+        for (group, batch) in self.batches.into_iter().filter(|(_, batch)| !batch.is_cancelled()) {
+            runs.push((group, batch.requests.len()));
+            requests.extend(batch.requests);
+        }
+        let invalid = HashSet::from_iter(verify_requests(cluster_id, &requests).invalid);
+        let mut digests = requests.iter().map(SignedRequest::digest);
+        Vec::from_iter(runs.into_iter().map(|(group, request_count)| {
             let mut verdicts = Verdicts::default();
             for digest in digests.by_ref().take(request_count) {
                 verdicts.push_verdict(digest, !invalid.contains(&digest));

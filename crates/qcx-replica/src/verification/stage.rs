@@ -1,20 +1,19 @@
 //! The verification stage. Ordering sends it the requests that this replica attests or relays.
 
-use super::SharedBatch;
 use super::relayed::{RelayedQueue, RelayedRequest};
-use super::{Verdicts, verify_requests};
+use super::{QueuedBatch, SharedBatch, Verdicts, verify_requests};
 use crate::execution::{ExecutionInput, ExecutionMessage};
 use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
-use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, SignedRequest, Timestamp};
+use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, Timestamp};
 use std::mem::take;
 use std::sync::Arc;
 
 #[derive(Debug)]
 pub enum VerificationInput {
     /// One batch. The valid ones are attested to the peers.
-    Attest(Vec<SignedRequest>),
+    Attest(QueuedBatch),
     /// From this stage's jobs, and from ordering for requests that were verified at intake. The
     /// valid ones are attested to the peers.
     AttestVerified(Verdicts),
@@ -42,10 +41,11 @@ impl Verification {
         Self { cluster_id, group, unattested, verdicts, relayed_queues }
     }
 
-    fn spawn_job(&self, batch: Vec<SignedRequest>, outbox: &mut Outbox) {
+    fn spawn_job(&self, batch: QueuedBatch, outbox: &mut Outbox) {
         let cluster_id = self.cluster_id;
         let job = Job::new(move || {
-            let verdicts = verify_requests(&cluster_id, &batch);
+            let requests = if batch.is_cancelled() { &[][..] } else { &batch.requests };
+            let verdicts = verify_requests(&cluster_id, requests);
             ReplicaInput::Verification(VerificationInput::AttestVerified(verdicts))
         });
         outbox.push(Effect::Spawn(self.group, job));

@@ -12,4 +12,5 @@ mod lag;
 mod overload;
 mod sealed_intake;
 mod verification;
+mod verification_counts;
 mod versions;

@@ -12,7 +12,8 @@ use qcx_replica::execution::{
 use qcx_replica::frontend::{FrontendConfig, FrontendInput, FrontendNotice};
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::verification::{
-    RelayedRequest, SharedBatch, Verdicts, Verification, VerificationInput, VerifiedBlock,
+    QueuedBatch, RelayedRequest, SharedBatch, Verdicts, Verification, VerificationInput,
+    VerifiedBlock, select_verifiers,
 };
 use qcx_replica::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};
 
@@ -146,9 +147,11 @@ fn shared_batch_gives_each_group_its_own_verdicts() {
     let mut requests = harness.sign_orders(1, 4);
     requests[3] = corrupt_signature(&requests[3]);
     let digests = Vec::from_iter(requests.iter().map(SignedRequest::digest));
-    let mut batch = SharedBatch::default();
+    let (mut batch, mut notices) = (SharedBatch::default(), Vec::new());
     for (group, requests) in [0, 7].map(GroupId).into_iter().zip(requests.chunks(2)) {
-        let input = ReplicaInput::Verification(VerificationInput::Attest(requests.into()));
+        let (queued, notice) = QueuedBatch::create_with_notice(requests.into(), START_TIME);
+        notices.push(notice);
+        let input = ReplicaInput::Verification(VerificationInput::Attest(queued));
         assert!(batch.filter_effect(Effect::Deliver(group, input)).is_none());
     }
     let Some(Effect::Deliver(_, ReplicaInput::Verification(input))) = batch.take_effect() else {
@@ -181,7 +184,8 @@ fn only_valid_signatures_are_attested() {
     for index in [0, 299, 601] {
         requests.insert(index, corrupt_signature(&requests[index]));
     }
-    let outbox = run_verification(&harness, VerificationInput::Attest(requests));
+    let (batch, _notice) = QueuedBatch::create_with_notice(requests, START_TIME);
+    let outbox = run_verification(&harness, VerificationInput::Attest(batch));
     let attested = outbox.into_iter().flat_map(|effect| match effect {
         Effect::Broadcast(_, PeerMessage::Execution(ExecutionMessage::Attestations(digests))) => {
             digests
@@ -236,7 +240,10 @@ fn slower_processor_waits_longer_before_it_repeats_a_peers_verification() {
         let context = harness.venue.create_replica_context(0);
         harness.replicas[0].stage = Execution::new(context, config, None).unwrap();
         harness.handle_input(0, ExecutionInput::SetReady(true));
-        let requests = Vec::from_iter((1..=200).map(|id| harness.venue.sign_registration(0, id)));
+        let requests = (1..).map(|id| harness.venue.sign_registration(0, id));
+        let is_peers_share =
+            |request: &_| select_verifiers(request, |_| true).all(|id| id.index() != 0);
+        let requests = Vec::from_iter(requests.filter(is_peers_share).take(200));
         let digests = Vec::from_iter(requests.iter().map(SignedRequest::digest));
         harness.execute_block(&[0], &create_block(1, requests));
         harness.advance_time(5);

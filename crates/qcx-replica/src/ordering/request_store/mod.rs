@@ -137,6 +137,7 @@ impl RequestStore {
     /// Returns each request with the sequence number of its WAL record.
     pub fn remove_requests(&mut self, keys: &[RequestKey]) -> Vec<Option<(SignedRequest, u64)>> {
         let removed = self.pool.remove_requests(keys).into_iter();
+        self.verification_queue.retain_pooled_requests(&self.pool);
         removed.map(|pooled| pooled.map(|pooled| (pooled.request, pooled.wal_sequence))).collect()
     }
 

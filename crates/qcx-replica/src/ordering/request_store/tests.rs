@@ -116,20 +116,19 @@ fn list_batch_sizes(
     let take_batch_sizes = |env: &mut Environment| {
         Vec::from_iter(take_effects(env).into_iter().filter_map(|effect| match effect {
             Effect::Deliver(_, ReplicaInput::Verification(VerificationInput::Attest(batch))) => {
-                Some(batch.len())
+                Some(batch.requests.len())
             }
             _ => None,
         }))
     };
-    let mut lifetimes = (0..).map(|index| SECOND + index * Duration::from_millis(10));
-    let is_selected = |lifetime: &Duration| {
-        select_verifiers(START_TIME + *lifetime, |_| true).any(|id| id == env.operator)
+    let operator = env.operator;
+    let mut requests = (0..)
+        .map(|number| create_request(number, SECOND))
+        .filter(|request| select_verifiers(request, |_| true).any(|id| id == operator));
+    let mut admit_request = |env: &Environment, store: &mut RequestStore| {
+        store.insert_admitted(env, &health, &mut chain, requests.next().unwrap(), false);
     };
-    let lifetime = lifetimes.find(is_selected).unwrap();
-    let mut admit_request = |env: &Environment, store: &mut RequestStore, number| {
-        store.insert_admitted(env, &health, &mut chain, create_request(number, lifetime), false);
-    };
-    (0..request_count).for_each(|number| admit_request(&env, &mut store, number));
+    (0..request_count).for_each(|_| admit_request(&env, &mut store));
     let poll_queue = |env: &mut Environment, store: &mut RequestStore| {
         store.verification_queue.poll(env, store.pool.request_count());
         take_batch_sizes(env)
@@ -138,7 +137,7 @@ fn list_batch_sizes(
     env.begin_poll(env.now + segment_delay);
     env.pacing.record_seal(env.now);
     let segment_sizes = poll_queue(&mut env, &mut store);
-    admit_request(&env, &mut store, request_count);
+    admit_request(&env, &mut store);
     store.flush_verification_queue(&mut env);
     [immediate_sizes, segment_sizes, take_batch_sizes(&mut env)]
 }

@@ -1,12 +1,14 @@
 //! Selects the pooled requests that this replica verifies for its peers, and batches them so that
 //! their verdicts precede the commit; see journal/verification-batches.md.
 
+use super::pool::RequestPool;
 use crate::ReplicaInput;
+use crate::execution::ExecutionInput;
 use crate::ordering::environment::Environment;
 use crate::ordering::peer_health::PeerHealth;
 use crate::verification::{
-    MAX_JOB_DURATION, MIN_JOB_DURATION, Verdicts, VerificationInput, compute_batch_size,
-    select_verifiers,
+    MAX_JOB_DURATION, MIN_JOB_DURATION, QueuedBatch, Verdicts, VerificationInput,
+    compute_batch_size, select_verifiers,
 };
 use qcx_protocol::{Digest, OperatorId, SignedRequest, Timestamp};
 use std::time::Duration;
@@ -40,7 +42,7 @@ impl VerificationQueue {
             operator == env.operator
                 || (health[operator].is_responsive(env.now) && !health[operator].is_over_quota())
         };
-        if select_verifiers(request.expires_at, is_available).all(|id| id != env.operator) {
+        if select_verifiers(request, is_available).all(|id| id != env.operator) {
             return;
         }
         if is_verified {
@@ -48,6 +50,11 @@ impl VerificationQueue {
         } else {
             self.requests.push(request.clone());
         }
+    }
+
+    /// Execution verifies and attests those of a committed block.
+    pub fn retain_pooled_requests(&mut self, pool: &RequestPool) {
+        self.requests.retain(|request| pool.get(&request.into()).is_some());
     }
 
     /// A full batch starts at once, and the remainder with the next segment. While the pool's
@@ -61,9 +68,12 @@ impl VerificationQueue {
         }
         let interval = Duration::from_micros(env.config.verification_interval_us);
         let is_empty = self.requests.is_empty() && self.verified_digests.is_empty();
-        let is_round_due =
-            env.pacing.interval().is_none() || env.pacing.sealed_at() > self.flushed_at;
-        if !is_empty && is_round_due && env.poll_deadline(self.flushed_at + interval) {
+        let (is_round_due, deadline) = match env.pacing.interval() {
+            Some(_) => (env.pacing.sealed_at() > self.flushed_at, self.flushed_at + interval),
+            // Under a steady load, the next vote precedes this, and needs no second batch.
+            None => (true, self.emptied_at + 2 * interval),
+        };
+        if !is_empty && is_round_due && env.poll_deadline(deadline) {
             self.flushed_at = env.now;
             self.flush(env, pooled_count);
         }
@@ -73,8 +83,7 @@ impl VerificationQueue {
         self.start_full_batches(env, pooled_count);
         self.emptied_at = env.now;
         if !self.requests.is_empty() {
-            let input = VerificationInput::Attest(std::mem::take(&mut self.requests));
-            env.deliver_input(ReplicaInput::Verification(input));
+            start_batch(env, std::mem::take(&mut self.requests));
         }
         if !self.verified_digests.is_empty() {
             let valid = std::mem::take(&mut self.verified_digests);
@@ -91,10 +100,15 @@ impl VerificationQueue {
         // Cloning a request would write to its reference count, which other cores have in cache.
         let mut requests = self.requests.drain(..batch_count * batch_size);
         for _ in 0..batch_count {
-            let input = VerificationInput::Attest(requests.by_ref().take(batch_size).collect());
-            env.deliver_input(ReplicaInput::Verification(input));
+            start_batch(env, requests.by_ref().take(batch_size).collect());
         }
     }
+}
+
+fn start_batch(env: &mut Environment, requests: Vec<SignedRequest>) {
+    let (batch, notice) = QueuedBatch::create_with_notice(requests, env.now);
+    env.deliver_input(ReplicaInput::Execution(ExecutionInput::JobQueued(notice)));
+    env.deliver_input(ReplicaInput::Verification(VerificationInput::Attest(batch)));
 }
 
 fn compute_round_job_duration(env: &Environment) -> Duration {

@@ -1,0 +1,1 @@
+# Two verifications per request, also in a burst
