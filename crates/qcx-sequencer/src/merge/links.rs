@@ -45,6 +45,13 @@ struct LinkedRequest<'a> {
     predecessors: &'a Predecessors,
 }
 
+impl LinkedRequest<'_> {
+    /// Honest logs claim the same one, which this yields once.
+    fn iter_predecessors(&self) -> impl Iterator<Item = &RequestKey> {
+        self.predecessors.chunk_by(PartialEq::eq).filter_map(|claims| claims[0].as_ref())
+    }
+}
+
 impl Sequencer {
     pub fn copy_links(&self) -> PendingLinks {
         let links = self.pending.iter_buckets().flat_map(|bucket| {
@@ -99,6 +106,9 @@ impl Sequencer {
     ) {
         for &Link { entry_index, predecessor } in segment.links() {
             let Some(entry) = segment.entries().get(entry_index as usize) else { continue };
+            if self.pending.try_copy_claim(&entry.key, author.index(), predecessor) {
+                continue;
+            }
             let Some(bucket) = self.pending.get_bucket(&entry.key) else { continue };
             let is_claimable = match bucket.links.get(&entry.key) {
                 Some(claims) => claims[author.index()].is_none_or(|claim| {
@@ -136,16 +146,7 @@ impl Sequencer {
         &self,
         complete_until: Timestamp,
     ) -> HashMap<RequestKey, Timestamp> {
-        let mut linked = self.pending.iter_due_buckets(complete_until).flat_map(|bucket| {
-            let links = bucket.iter_links();
-            let links =
-                links.filter(|(_, times, _)| select_second_smallest(*times) <= complete_until);
-            links.map(move |(key, logged, predecessors)| {
-                (key, LinkedRequest { bucket, logged, predecessors })
-            })
-        });
-        let Some(first) = linked.next() else { return HashMap::default() };
-        let linked = ArrivalMap::from_iter(Vec::from_iter(std::iter::once(first).chain(linked)));
+        let linked = self.select_raisable_requests(complete_until);
         let mut delayed_times = HashMap::default();
         for ((&&key, request), raised) in linked.iter().zip(self.raise_timestamps(&linked)) {
             let fair_time = select_second_smallest(raised);
@@ -155,6 +156,42 @@ impl Sequencer {
             }
         }
         delayed_times
+    }
+
+    /// Returns the linked requests that are due at `complete_until`, except those whose predecessors
+    /// all have an earlier logged time that no link raises. Most requests are of that kind.
+    fn select_raisable_requests(
+        &self,
+        complete_until: Timestamp,
+    ) -> ArrivalMap<&RequestKey, LinkedRequest<'_>> {
+        let mut due = Vec::new();
+        for bucket in self.pending.iter_due_buckets(complete_until) {
+            for (key, logged, predecessors) in bucket.iter_links() {
+                let time = select_second_smallest(logged);
+                if time <= complete_until {
+                    let request = LinkedRequest { bucket, logged, predecessors };
+                    let has_late_predecessor = request.iter_predecessors().any(|predecessor| {
+                        match self.pending.get_times(predecessor) {
+                            Some(times) => select_second_smallest(times) >= time,
+                            None => bucket.is_missing(predecessor, self.horizon),
+                        }
+                    });
+                    due.push((time, has_late_predecessor, key, request));
+                }
+            }
+        }
+        let mut raisable = ArrivalMap::default();
+        if due.iter().any(|&(_, has_late_predecessor, ..)| has_late_predecessor) {
+            due.sort_by_key(|&(time, ..)| time);
+            for (_, has_late_predecessor, key, request) in due {
+                if has_late_predecessor
+                    || request.iter_predecessors().any(|key| raisable.get(&key).is_some())
+                {
+                    raisable.get_or_insert_with(key, || request);
+                }
+            }
+        }
+        raisable
     }
 
     /// Returns the timestamps in the map's order. Dijkstra's algorithm makes them independent of that

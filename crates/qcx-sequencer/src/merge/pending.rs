@@ -198,7 +198,31 @@ impl PendingRequests {
         predecessors: &Predecessors,
         horizon: Timestamp,
     ) -> Predecessors {
-        predecessors.map(|claim| claim.filter(|key| self.is_claim_active(bucket, key, horizon)))
+        let mut claims = *predecessors;
+        for equal_claims in claims.chunk_by_mut(PartialEq::eq) {
+            if equal_claims[0].is_some_and(|key| !self.is_claim_active(bucket, &key, horizon)) {
+                equal_claims.fill(None);
+            }
+        }
+        claims
+    }
+
+    /// Returns whether it has given log `log_index` the claim that another log has for `key`. That needs
+    /// no lookup of `predecessor`: unless it is missing, it is pending, or both claims are inactive.
+    pub fn try_copy_claim(
+        &mut self,
+        key: &RequestKey,
+        log_index: usize,
+        predecessor: RequestKey,
+    ) -> bool {
+        let Some(bucket) = self.buckets.get_mut(&get_bucket_number(key)) else { return false };
+        let Bucket { links, links_cursor, missing_predecessors, .. } = modify_bucket(bucket);
+        let claims = links.get_next_mut(key, links_cursor).filter(|claims| {
+            claims[log_index].is_none()
+                && claims.contains(&Some(predecessor))
+                && !missing_predecessors.contains(&predecessor)
+        });
+        claims.map(|claims| claims[log_index] = Some(predecessor)).is_some()
     }
 
     /// Replaces the claim of log `log_index` for `key`, if that request is pending.
