@@ -56,17 +56,19 @@ impl MasterKeys {
             .collect()
     }
 
-    /// Returns the masks of the shares that `peer` gets for a block's `count` sealed requests.
+    /// Returns the masks of the shares at `indexes` that `peer` gets for a block's sealed requests.
     pub(super) fn derive_masks(
         &self,
         peer: OperatorId,
         (group, block): (GroupId, &Digest),
-        count: usize,
+        indexes: std::ops::Range<usize>,
     ) -> Vec<Word> {
         let mut hasher = blake3::Hasher::new_keyed(self.get_key(peer));
         hasher.update(MASK_LABEL).update(&group.0.to_le_bytes()).update(&block.0);
-        let mut bytes = vec![[0; WORD_BYTES]; count];
-        hasher.finalize_xof().fill(bytes.as_flattened_mut());
+        let mut bytes = vec![[0; WORD_BYTES]; indexes.len()];
+        let mut reader = hasher.finalize_xof();
+        reader.set_position((indexes.start * WORD_BYTES) as u64);
+        reader.fill(bytes.as_flattened_mut());
         bytes.into_iter().map(Word::from_le_bytes).collect()
     }
 }

@@ -237,6 +237,14 @@ impl SignedRequest {
         self.get_layout()?.predecessor.map(|&bytes| zerocopy::transmute!(bytes))
     }
 
+    /// Prefetches the first line that `get_predecessor` reads.
+    #[inline]
+    pub fn prefetch_seal(&self) {
+        if self.seal_state().is_some() {
+            prefetch::prefetch(&self.as_bytes()[SIGNATURE_BYTES]);
+        }
+    }
+
     /// Returns the request as its client sent it.
     pub fn into_original(self) -> Self {
         match self.get_layout().filter(|_| self.has_seal_verdict()) {

@@ -6,8 +6,18 @@ use crate::*;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// Bounds the temporary memory, which then stays in the level 2 cache.
-const CHUNK_REQUEST_COUNT: usize = 256;
+/// A chunk's requests and temporary memory stay in the level 2 cache.
+pub(super) const CHUNK_REQUEST_COUNT: usize = 256;
+/// The whole of a sealed request with a few events.
+const PREFETCHED_REQUEST_BYTES: usize = 512;
+
+/// Another core has received `requests`, so each of their lines would otherwise miss the cache alone.
+pub(super) fn prefetch_requests<'a>(requests: impl Iterator<Item = &'a SignedRequest> + Clone) {
+    requests.clone().for_each(SignedRequest::prefetch);
+    for bytes in requests.map(SignedRequest::as_bytes) {
+        prefetch::prefetch(&bytes[..bytes.len().min(PREFETCHED_REQUEST_BYTES)]);
+    }
+}
 
 /// The verdicts of a block, for a replica that has its requests: the request key of each sealed one in
 /// 16 bytes, which are zero if it is void.
@@ -38,6 +48,7 @@ impl RequestKeys {
 pub(super) fn open_requests(requests: &mut [(&mut SignedRequest, Option<Word>)]) {
     let (mut buffer, mut results) = (RequestBuffer::default(), Vec::new());
     for chunk in requests.chunks_mut(CHUNK_REQUEST_COUNT) {
+        prefetch_requests(chunk.iter().map(|(request, _)| &**request));
         open_chunk(chunk, &mut buffer, &mut results);
         chunk.iter_mut().zip(results.drain(..)).for_each(|(entry, result)| *entry.0 = result);
     }

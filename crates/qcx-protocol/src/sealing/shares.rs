@@ -6,8 +6,8 @@
 
 use super::cipher::*;
 use super::format::{Layout, SeatWords};
-use super::opening::open_requests;
-use super::{MasterKeys, SealState};
+use super::opening::{CHUNK_REQUEST_COUNT, open_requests, prefetch_requests};
+use super::{MasterKeys, Seal, SealState};
 use crate::*;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,10 @@ impl BlockContext {
     /// Returns the epoch whose master keys `request` needs, or `None` if it is ineligible whatever
     /// its tags are. No request is decrypted that could not execute, because its sender will repeat it.
     pub fn find_key_epoch(&self, request: &SignedRequest) -> Option<Epoch> {
-        let seal = request.get_seal()?;
+        self.find_seal_epoch(request, request.get_seal()?)
+    }
+
+    fn find_seal_epoch(&self, request: &SignedRequest, seal: Seal) -> Option<Epoch> {
         let is_eligible = seal.group == self.group
             && is_epoch_accepted(self.epoch, seal.epoch)
             && request.expires_at >= self.time;
@@ -88,6 +91,14 @@ struct Entry {
     own_key_check: Option<Word>,
 }
 
+/// A sealed request that is eligible if its tags are right.
+struct Member<'a> {
+    /// Also the index of its entry.
+    share_index: usize,
+    request: &'a SignedRequest,
+    layout: Layout<'a>,
+}
+
 /// One replica's progress in opening a block.
 #[derive(Clone)]
 pub struct BlockOpener {
@@ -120,25 +131,35 @@ impl BlockOpener {
         epoch_keys: &[MasterKeys],
         requests: &[&SignedRequest],
     ) -> (Self, [BlockShares; PEER_COUNT]) {
-        let sealed = requests.iter().enumerate().filter(|(_, item)| item.seal_state().is_some());
-        let create_entry = |(index, _)| Entry {
-            index,
-            verdict: Verdict::Ineligible,
-            known_sum: 0,
-            body_hash: Digest::ZERO,
-            own_tag: 0,
-            own_key_check: None,
-        };
-        let mut opener = Self { seat, entries: sealed.map(create_entry).collect() };
-        let mut shares = [(); PEER_COUNT].map(|()| vec![INELIGIBLE; opener.entries.len()]);
-        for master_keys in epoch_keys {
-            let epoch = Some(master_keys.epoch());
-            let members = opener.entries.iter().enumerate().filter_map(|(share_index, entry)| {
-                let request = requests[entry.index];
-                (context.find_key_epoch(request) == epoch).then_some((share_index, request))
-            });
-            let members = Vec::from_iter(members);
-            opener.check_tags(context, master_keys, &members, &mut shares);
+        let mut opener = Self { seat, entries: Vec::with_capacity(requests.len()) };
+        let mut shares = [(); PEER_COUNT].map(|()| Vec::with_capacity(requests.len()));
+        let chunks = requests.chunks(CHUNK_REQUEST_COUNT);
+        for (chunk, first_index) in chunks.zip((0..).step_by(CHUNK_REQUEST_COUNT)) {
+            prefetch_requests(chunk.iter().copied());
+            let mut members = Vec::from_iter(epoch_keys.iter().map(|_| Vec::new()));
+            for (&request, index) in chunk.iter().zip(first_index..) {
+                let Some(layout) = request.get_layout() else { continue };
+                let epoch = context.find_seal_epoch(request, layout.seal);
+                if let Some(index) = epoch_keys.iter().position(|it| Some(it.epoch()) == epoch) {
+                    members[index].push(Member {
+                        share_index: opener.entries.len(),
+                        request,
+                        layout,
+                    });
+                }
+                opener.entries.push(Entry {
+                    index,
+                    verdict: Verdict::Ineligible,
+                    known_sum: 0,
+                    body_hash: Digest::ZERO,
+                    own_tag: 0,
+                    own_key_check: None,
+                });
+            }
+            shares.iter_mut().for_each(|words| words.resize(opener.entries.len(), INELIGIBLE));
+            for (master_keys, members) in epoch_keys.iter().zip(&members) {
+                opener.check_tags(context, master_keys, members, &mut shares);
+            }
         }
         let encode = |words: Vec<Word>| {
             let words = Vec::from_iter(words.into_iter().map(Word::to_le_bytes));
@@ -147,18 +168,18 @@ impl BlockOpener {
         (opener, shares.map(encode))
     }
 
-    /// Fills in the entries and `shares` of those `members` whose three checkable tags are right. Each
-    /// member has the index of its entry.
+    /// Fills in the entries and `shares` of those `members` whose three checkable tags are right.
     fn check_tags(
         &mut self,
         context: &BlockContext,
         master_keys: &MasterKeys,
-        members: &[(usize, &SignedRequest)],
+        members: &[Member<'_>],
         shares: &mut [Vec<Word>; PEER_COUNT],
     ) {
-        let layouts: Vec<Layout> = members.iter().flat_map(|(_, item)| item.get_layout()).collect();
+        let Some(&Member { share_index: first_share_index, .. }) = members.first() else { return };
+        let layouts = Vec::from_iter(members.iter().map(|member| &member.layout));
         assert!(layouts.iter().all(|layout| layout.seal.state == SealState::Sealed));
-        let bodies = members.iter().map(|(_, request)| {
+        let bodies = members.iter().map(|Member { request, .. }| {
             &request.as_bytes()[..request.as_bytes().len() - size_of::<SeatWords>()]
         });
         let body_hashes = BODY_DOMAIN.hash_padded_slices(&Vec::from_iter(bodies));
@@ -168,7 +189,7 @@ impl BlockOpener {
         let mut is_eligible = vec![true; members.len()];
         let mut known_sums = vec![0; members.len()];
         for (peer, peer_shares) in self.seat.peers().into_iter().zip(&mut *shares) {
-            let client_keys = members.iter().map(|(_, request)| &request.key);
+            let client_keys = members.iter().map(|member| &member.request.key);
             let subkeys = master_keys.derive_peer_subkeys(peer, client_keys);
             let commitments = layouts.iter().map(|layout| layout.commitment);
             let partial_keys = derive_partial_keys(subkeys.iter().zip(commitments));
@@ -178,17 +199,18 @@ impl BlockOpener {
             for (&(index, expected), actual) in checked.iter().zip(key_checks) {
                 is_eligible[index] &= actual == get_word(expected, peer);
             }
+            let share_indexes = first_share_index..peer_shares.len();
             let masks =
-                master_keys.derive_masks(peer, (context.group, &context.digest), peer_shares.len());
+                master_keys.derive_masks(peer, (context.group, &context.digest), share_indexes);
             let exponent = self.seat.index() - usize::from(self.seat > peer);
-            for (index, &(share_index, _)) in members.iter().enumerate() {
+            for (index, &Member { share_index, .. }) in members.iter().enumerate() {
                 is_eligible[index] &= tags[index] == get_word(layouts[index].tags, peer);
                 known_sums[index] ^= partial_keys[index];
-                peer_shares[share_index] =
-                    masks[share_index] ^ multiply_by_omega(partial_keys[index], exponent);
+                peer_shares[share_index] = masks[share_index - first_share_index]
+                    ^ multiply_by_omega(partial_keys[index], exponent);
             }
         }
-        for (index, &(share_index, _)) in members.iter().enumerate() {
+        for (index, &Member { share_index, .. }) in members.iter().enumerate() {
             if !is_eligible[index] {
                 shares.iter_mut().for_each(|peer_shares| peer_shares[share_index] = INELIGIBLE);
                 continue;

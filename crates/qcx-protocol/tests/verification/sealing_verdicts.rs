@@ -81,6 +81,22 @@ fn open_block(
     opened
 }
 
+/// Equal masks would cancel in a recipient's sum, so no verdict would show a repeated one.
+#[test]
+fn share_has_the_mask_of_its_index_in_any_chunk() {
+    let parts = create_parts(1, 1);
+    let (unsealed, sealed) =
+        (create_unsigned_request(&parts[0]), seal_parts(&parts, &create_parameters()));
+    let compute_shares = |unsealed_count| {
+        let requests = [vec![&unsealed; unsealed_count], vec![&sealed; 600]].concat();
+        BlockOpener::new(OperatorId::ALL[0], &CONTEXT, &MASTER_KEYS[..1], &requests).1
+    };
+    let shares = compute_shares(0);
+    assert_eq!(shares, compute_shares(101));
+    let words = shares.iter().flat_map(|shares| shares.0.as_chunks::<16>().0);
+    assert_eq!(std::collections::BTreeSet::from_iter(words).len(), 3 * 600);
+}
+
 #[test]
 fn any_two_peers_give_each_seat_the_verdict_that_the_bytes_determine() {
     let (parts, parameters) = (create_parts(2, 3), create_parameters());

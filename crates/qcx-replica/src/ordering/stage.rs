@@ -128,7 +128,12 @@ impl Ordering {
                 ConsensusEvent::UnchargedSegment { author, segment } => {
                     self.try_charge_segment(author, &segment);
                 }
-                ConsensusEvent::OrderVoteRecorded(block) => self.unsealer.expect_order_vote(block),
+                // Without shares to compute, a merge before the QC would gain nothing.
+                ConsensusEvent::VoteRecorded(_) if !self.env.committees().latest().is_sealing() => {
+                }
+                ConsensusEvent::VoteRecorded(block) | ConsensusEvent::OrderVoteRecorded(block) => {
+                    self.unsealer.schedule_preparation(block)
+                }
                 ConsensusEvent::OrderVoteSent(block) => {
                     let Self { env, chain, store, unsealer, consensus, .. } = self;
                     unsealer.send_shares(
@@ -163,11 +168,13 @@ impl Ordering {
         let (mut dropped, mut refused) = (Vec::new(), Vec::new());
         requests.iter().for_each(|admitted| admitted.request.prefetch());
         let event_count = requests.iter().map(|admitted| admitted.request.event_count()).sum();
+        requests.iter().for_each(|admitted| admitted.request.prefetch_seal());
         self.fetcher.credit_admission(event_count);
         self.route_events();
         let Self { env, health, chain, store, logs, consensus, .. } = self;
         let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
-        chain.sequencer().prefetch_keys(keys.clone());
+        let predecessors = requests.iter().filter_map(|it| it.request.get_predecessor());
+        chain.sequencer().prefetch_keys(keys.clone().chain(predecessors));
         store.prefetch_keys(keys);
         let unwritten_count = store.count_unwritten_requests();
         // The peers of a replica that catches up have already exchanged most of its pool.

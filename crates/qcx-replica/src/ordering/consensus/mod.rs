@@ -56,6 +56,8 @@ pub(super) enum ConsensusEvent {
         author: OperatorId,
         segment: Arc<Segment>,
     },
+    /// A vote for the block waits for its record's sync, and the previous view has not failed.
+    VoteRecorded(BlockId),
     /// An order vote for the block waits for its record's sync.
     OrderVoteRecorded(BlockId),
     OrderVoteSent(BlockId),

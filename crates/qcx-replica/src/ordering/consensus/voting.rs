@@ -224,6 +224,10 @@ impl Consensus {
         match self.safety.record_vote(vote, candidate.proposal.tc.as_ref()) {
             Ok(header) => {
                 self.write_record(dependencies, header, candidate.id);
+                // Any further work could make this view time out too.
+                if candidate.proposal.tc.is_none() {
+                    self.events.push_back(ConsensusEvent::VoteRecorded(candidate.id));
+                }
                 true
             }
             Err(error) => {

@@ -6,7 +6,7 @@ use crate::ordering::OrderingMessage;
 use crate::ordering::environment::Environment;
 use crate::ordering::message::PeerError;
 use qcx_protocol::coverage::RarePath;
-use qcx_protocol::sealing::{MasterKeys, PairKey};
+use qcx_protocol::sealing::{MasterKeys, PairKey, is_epoch_accepted};
 use qcx_protocol::{Epoch, OperatorId, Timestamp};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -50,6 +50,17 @@ impl KeyHandover {
             self.fetch_times.entry(epoch).or_default();
         }
         keys
+    }
+
+    /// Returns the master keys of all epochs that a block of `block_epoch` opens, if none is missing.
+    pub fn list_accepted_keys(
+        &self,
+        env: &Environment,
+        block_epoch: Epoch,
+    ) -> Option<Vec<MasterKeys>> {
+        let epochs = (0..=block_epoch).rev().take_while(|&it| is_epoch_accepted(block_epoch, it));
+        let epochs = epochs.filter(|&epoch| is_sealing(env, epoch));
+        epochs.map(|epoch| self.context.committees.keyring().get_master_keys(epoch)).collect()
     }
 
     pub fn poll(&mut self, env: &mut Environment) {

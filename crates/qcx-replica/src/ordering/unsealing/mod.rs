@@ -7,6 +7,8 @@
 mod key_handover;
 mod prepared_block;
 mod reports;
+#[cfg(test)]
+mod tests;
 mod verdict_proof;
 
 pub use prepared_block::UnsealingResult;
@@ -27,7 +29,7 @@ use qcx_protocol::coverage::RarePath;
 use qcx_protocol::sealing::{
     BlockContext, BlockOpener, BlockShares, MasterKeys, PairKey, RequestKeys,
 };
-use qcx_protocol::{Epoch, Height, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{Epoch, Height, OperatorId, SignedRequest, Timestamp, WEAK_QUORUM};
 use reports::Reports;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -45,14 +47,19 @@ pub(super) struct Unsealer {
     keys: KeyHandover,
     reports: Reports,
     prepared: BTreeMap<BlockId, PreparedBlock>,
-    /// The block of an order vote whose record is being synced.
+    /// The block of a vote or an order vote whose record is being synced.
     upcoming_block: Option<BlockId>,
     /// Of the last block that needs no more reports.
     delivered_view: View,
 }
 
-fn create_context(env: &Environment, qc: &QuorumCertificate, time: Timestamp) -> BlockContext {
-    BlockContext { group: env.group, digest: qc.block().digest, epoch: qc.statement.epoch, time }
+fn create_context(
+    env: &Environment,
+    block: BlockId,
+    epoch: Epoch,
+    time: Timestamp,
+) -> BlockContext {
+    BlockContext { group: env.group, digest: block.digest, epoch, time }
 }
 
 impl Unsealer {
@@ -69,8 +76,8 @@ impl Unsealer {
         self.keys.prepare_current_keys(env);
     }
 
-    /// Makes `poll` compute the shares of `block` while its order vote is being synced.
-    pub fn expect_order_vote(&mut self, block: BlockId) {
+    /// Makes `poll` compute the shares of `block` while a vote or an order vote for it is being synced.
+    pub fn schedule_preparation(&mut self, block: BlockId) {
         self.upcoming_block = Some(block);
     }
 
@@ -82,9 +89,26 @@ impl Unsealer {
         tree: &BlockTree,
     ) {
         if let Some(block) = self.upcoming_block.take() {
+            // The blocks of failed views must not evict one that can commit.
+            self.prepared.retain(|&other, prepared| {
+                prepared.is_released() || tree.get_certificate(other).is_some()
+            });
             self.prepare_from_pool(env, chain, store, tree, block);
         }
+        self.start_decryptions(env);
         self.keys.poll(env);
+    }
+
+    /// Decrypts each block as soon as it has its shares, even while an earlier one is not delivered.
+    fn start_decryptions(&mut self, env: &mut Environment) {
+        for (&block, prepared) in &mut self.prepared {
+            if prepared.is_released() && prepared.is_awaiting_job() {
+                let reports = env.operator.peers().map(|peer| self.reports.get_report(peer, block));
+                if reports.iter().filter(|report| report.shares.is_some()).count() >= WEAK_QUORUM {
+                    prepared.start_decryption(env, &reports);
+                }
+            }
+        }
     }
 
     /// Sends the shares of `blocks`, each of which is committed or has this replica's durable order vote.
@@ -97,7 +121,8 @@ impl Unsealer {
         tree: &BlockTree,
         blocks: impl Iterator<Item = BlockId>,
     ) {
-        for block in blocks.take(MAX_LOOKAHEAD_BLOCK_COUNT) {
+        let blocks = blocks.take(MAX_LOOKAHEAD_BLOCK_COUNT);
+        for block in blocks.filter(|&block| tree.get_certificate(block).is_some()) {
             self.prepare_from_pool(env, chain, store, tree, block);
             self.release_shares(env, block);
         }
@@ -112,15 +137,25 @@ impl Unsealer {
         tree: &BlockTree,
         block: BlockId,
     ) {
+        let qc = tree.get_certificate(block).inspect(|qc| self.discard_wrong_epoch(qc));
+        let epoch = qc.map_or(env.committees().epoch(), |qc| qc.statement.epoch);
         if !self.prepared.contains_key(&block)
-            && let Some(qc) = tree.get_certificate(block)
             && tree.find_path(block).is_some_and(|path| path.len() <= MAX_LOOKAHEAD_BLOCK_COUNT)
             && let Some(preview) = tree.preview_block(chain.sequencer(), block)
             && env.committees().latest().is_sealing()
             && let Some(requests) =
                 preview.keys().iter().map(|key| store.get_request(key)).collect::<Option<Vec<_>>>()
         {
-            self.prepare_block(env, (block, create_context(env, qc, preview.horizon())), &requests);
+            let context = create_context(env, block, epoch, preview.horizon());
+            self.prepare_block(env, (block, context), &requests);
+        }
+    }
+
+    /// A block is first prepared for the epoch of this replica's vote, and its QC can have another. This
+    /// must precede the release of its shares, on which every use of a `PreparedBlock` depends.
+    fn discard_wrong_epoch(&mut self, qc: &QuorumCertificate) {
+        if self.prepared.get(&qc.block()).is_some_and(|it| it.epoch != qc.statement.epoch) {
+            self.prepared.remove(&qc.block());
         }
     }
 
@@ -131,6 +166,10 @@ impl Unsealer {
         context: &BlockContext,
         requests: &[&SignedRequest],
     ) -> Option<Vec<MasterKeys>> {
+        // Reading each request's epoch would cost this thread a cache miss.
+        if let Some(epoch_keys) = self.keys.list_accepted_keys(env, context.epoch) {
+            return Some(epoch_keys);
+        }
         let mut epochs = BTreeSet::new();
         epochs.extend(requests.iter().filter_map(|request| context.find_key_epoch(request)));
         let epochs = epochs.into_iter().filter(|&epoch| is_sealing(env, epoch));
@@ -201,7 +240,8 @@ impl Unsealer {
         {
             let originals =
                 Vec::from_iter(requests.iter().cloned().map(SignedRequest::into_original));
-            let context = create_context(env, certificate, time);
+            let context =
+                create_context(env, certificate.block(), certificate.statement.epoch, time);
             byte_count += originals.iter().map(|request| request.as_bytes().len()).sum::<usize>();
             let originals = Vec::from_iter(&originals);
             if let Some(epoch_keys) = self.find_epoch_keys(env, &context, &originals) {
@@ -280,11 +320,12 @@ impl Unsealer {
         requests: &mut Vec<SignedRequest>,
     ) -> bool {
         let block = qc.block();
+        self.discard_wrong_epoch(qc);
         if self.prepared.get(&block).is_some_and(|it| it.is_waiting || it.is_running()) {
             self.release_shares(env, block);
             return false;
         }
-        let context = (block, create_context(env, qc, time));
+        let context = (block, create_context(env, block, qc.statement.epoch, time));
         let is_open = requests.iter().all(|request| request.seal_state().is_none())
             || self.adopt_verdicts(env, (height, block), requests)
             || {

@@ -7,21 +7,24 @@ use crate::{Effect, Job, ReplicaInput};
 use qcx_consensus::BlockId;
 use qcx_protocol::coverage::RarePath;
 use qcx_protocol::sealing::{BlockContext, BlockOpener, BlockShares, MasterKeys, PeerReport};
-use qcx_protocol::{OPERATOR_COUNT, SignedRequest};
+use qcx_protocol::{Epoch, OPERATOR_COUNT, SignedRequest};
 
 /// In the order of the peers. Each is empty if the block has no sealed request.
 type PeerShares = [BlockShares; OPERATOR_COUNT - 1];
+pub(super) type PeerReports<'a> = [PeerReport<'a>; OPERATOR_COUNT - 1];
 
 enum Progress {
     /// A job computes the shares or decrypts the requests.
     Running,
-    Deciding(BlockOpener),
+    /// With the requests as their clients sent them, if a job is to decrypt them.
+    Deciding(BlockOpener, Option<Vec<SignedRequest>>),
     Opened(Vec<SignedRequest>),
 }
 
 /// What a job has computed for a block.
 pub struct UnsealingResult {
     pub(super) block: BlockId,
+    epoch: Epoch,
     progress: Progress,
     shares: Option<PeerShares>,
 }
@@ -34,6 +37,8 @@ impl std::fmt::Debug for UnsealingResult {
 
 pub(super) struct PreparedBlock {
     block: BlockId,
+    /// Of its `BlockContext`.
+    pub epoch: Epoch,
     progress: Progress,
     shares: Option<PeerShares>,
     /// Whether the shares may leave.
@@ -56,22 +61,22 @@ impl PreparedBlock {
         requests: &[&SignedRequest],
     ) -> Self {
         let (seat, mut progress, mut shares) = (env.operator, Progress::Running, None);
-        if epoch_keys.is_empty() || requests.len() < env.config.min_unsealing_job_requests {
+        let epoch = context.epoch;
+        if requests.len() < env.config.min_unsealing_job_requests
+            || requests.iter().all(|request| request.seal_state().is_none())
+        {
             let (opener, computed) = BlockOpener::new(seat, &context, &epoch_keys, requests);
-            (progress, shares) = (Progress::Deciding(opener), Some(computed));
+            (progress, shares) = (Progress::Deciding(opener, None), Some(computed));
         } else {
             let requests = Vec::from_iter(requests.iter().copied().cloned());
             spawn_job(env, move || {
-                let requests = Vec::from_iter(&requests);
-                let (opener, shares) = BlockOpener::new(seat, &context, &epoch_keys, &requests);
-                UnsealingResult {
-                    block,
-                    progress: Progress::Deciding(opener),
-                    shares: Some(shares),
-                }
+                let (opener, shares) =
+                    BlockOpener::new(seat, &context, &epoch_keys, &Vec::from_iter(&requests));
+                let progress = Progress::Deciding(opener, Some(requests));
+                UnsealingResult { block, epoch, progress, shares: Some(shares) }
             });
         }
-        Self { block, progress, shares, is_released: false, is_waiting: false }
+        Self { block, epoch, progress, shares, is_released: false, is_waiting: false }
     }
 
     /// Whether it needs nothing but its own job.
@@ -81,7 +86,10 @@ impl PreparedBlock {
 
     pub fn apply_result(&mut self, env: &mut Environment, result: UnsealingResult) {
         // An evicted block that was prepared again gets the results of two jobs.
-        if self.is_running() && self.shares.is_some() != result.shares.is_some() {
+        if self.is_running()
+            && self.epoch == result.epoch
+            && self.shares.is_some() != result.shares.is_some()
+        {
             (self.progress, self.is_waiting) = (result.progress, false);
             if result.shares.is_some() {
                 self.shares = result.shares;
@@ -97,6 +105,10 @@ impl PreparedBlock {
         }
     }
 
+    pub fn is_released(&self) -> bool {
+        self.is_released
+    }
+
     pub fn get_released_shares(&self) -> Option<&PeerShares> {
         self.shares.as_ref().filter(|shares| self.is_released && !shares[0].0.is_empty())
     }
@@ -108,38 +120,62 @@ impl PreparedBlock {
         }
     }
 
-    /// Returns whether it has opened `requests`, which are as their clients sent them.
+    /// Whether `start_decryption` may have an effect.
+    pub fn is_awaiting_job(&self) -> bool {
+        !self.is_waiting && matches!(self.progress, Progress::Deciding(_, Some(_)))
+    }
+
+    /// Starts the job that decrypts a large block, if `reports` decide all its verdicts.
+    pub fn start_decryption(&mut self, env: &mut Environment, reports: &PeerReports<'_>) {
+        let Progress::Deciding(opener, Some(requests)) = &mut self.progress else { return };
+        self.is_waiting = !decide_verdicts(opener, requests, reports);
+        if !self.is_waiting
+            && let Progress::Deciding(opener, Some(mut requests)) =
+                std::mem::replace(&mut self.progress, Progress::Running)
+        {
+            let Self { block, epoch, .. } = *self;
+            spawn_job(env, move || {
+                opener.open_requests(&mut requests);
+                UnsealingResult { block, epoch, progress: Progress::Opened(requests), shares: None }
+            });
+        }
+    }
+
+    /// Returns whether it has opened `requests`, which are as their clients sent them. The block must
+    /// be committed, and this value must be dropped after a result of true.
     pub fn try_open(
         &mut self,
         env: &mut Environment,
-        reports: &[PeerReport<'_>; OPERATOR_COUNT - 1],
+        reports: &PeerReports<'_>,
         requests: &mut Vec<SignedRequest>,
     ) -> bool {
-        match std::mem::replace(&mut self.progress, Progress::Running) {
-            Progress::Running => {}
+        match &mut self.progress {
             Progress::Opened(opened) => {
-                *requests = opened;
-                return true;
+                *requests = std::mem::take(opened);
+                true
             }
-            Progress::Deciding(mut opener) => {
-                if !opener.decide_verdicts(requests, reports) {
-                    (self.progress, self.is_waiting) = (Progress::Deciding(opener), true);
-                    return false;
-                }
-                self.is_waiting = false;
-                let has_served_key = reports.iter().any(|report| !report.requests.is_empty());
-                RarePath::BlockOpenedWithServedKeys.record_if(has_served_key);
-                if requests.len() < env.config.min_unsealing_job_requests {
+            Progress::Deciding(opener, None) => {
+                self.is_waiting = !decide_verdicts(opener, requests, reports);
+                if !self.is_waiting {
                     opener.open_requests(requests);
-                    return true;
                 }
-                let (block, mut requests) = (self.block, requests.clone());
-                spawn_job(env, move || {
-                    opener.open_requests(&mut requests);
-                    UnsealingResult { block, progress: Progress::Opened(requests), shares: None }
-                });
+                !self.is_waiting
+            }
+            Progress::Deciding(_, Some(_)) | Progress::Running => {
+                self.start_decryption(env, reports);
+                false
             }
         }
-        false
     }
+}
+
+fn decide_verdicts(
+    opener: &mut BlockOpener,
+    requests: &[SignedRequest],
+    reports: &PeerReports<'_>,
+) -> bool {
+    let is_decided = opener.decide_verdicts(requests, reports);
+    let has_served_key = reports.iter().any(|report| !report.requests.is_empty());
+    RarePath::BlockOpenedWithServedKeys.record_if(is_decided && has_served_key);
+    is_decided
 }
