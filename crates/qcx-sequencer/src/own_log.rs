@@ -89,6 +89,41 @@ impl OwnLog {
         self.unsealed.retain(|(request, _)| request.key.expires_at >= min_expiry);
     }
 
+    /// The segments up to the last of `tips` that is on this log. The first one always counts, because
+    /// its age is that of the stall.
+    fn count_retained_segments(&self, tips: &[LogTip]) -> usize {
+        let counts = tips.iter().filter_map(|tip| self.count_segments_until(tip));
+        counts.fold(1, usize::max).min(self.segments.len())
+    }
+
+    /// Counts those that expire before `min_expiry`, of the entries that `unseal_segments` would unseal.
+    pub fn count_expired_entries(&self, retained_tips: &[LogTip], min_expiry: Timestamp) -> usize {
+        let segments = self.segments.range(self.count_retained_segments(retained_tips)..);
+        let entries = segments.flat_map(|sealed| sealed.signed.segment.entries());
+        entries.filter(|entry| entry.key.expires_at < min_expiry).count()
+    }
+
+    /// Abandons the segments after `retained_tips`. Their entries keep their timestamps and links, and are
+    /// sealed again under `incarnation`, which must not have been used.
+    pub fn unseal_segments(&mut self, retained_tips: &[LogTip], incarnation: u64) {
+        let mut unsealed = Vec::new();
+        for sealed in self.segments.drain(self.count_retained_segments(retained_tips)..) {
+            let SignedSegment { segment, request_sizes, .. } = sealed.signed;
+            let start = unsealed.len();
+            unsealed.extend(segment.entries().iter().zip(request_sizes).map(|(entry, size)| {
+                (LoggedRequest { key: entry.key, size, predecessor: None }, entry.timestamp)
+            }));
+            for &Link { entry_index, predecessor } in segment.links() {
+                unsealed[start + entry_index as usize].0.predecessor = Some(predecessor);
+            }
+        }
+        let limits = unsealed.iter().map(|(_, timestamp)| Timestamp(timestamp.0 - 1));
+        self.complete_until = limits.fold(self.complete_until, Timestamp::min);
+        self.watermark = self.watermark.min(self.complete_until);
+        self.unsealed.splice(..0, unsealed);
+        self.incarnation = incarnation;
+    }
+
     /// Seals the next segment. Every request received up to `complete_until` has been appended.
     pub fn seal_segment(
         &mut self,

@@ -78,6 +78,9 @@ impl PeerLog {
             return None;
         }
         let replaced = self.remove_segment(tip.segment_count);
+        if let Some(replaced) = &replaced {
+            self.remove_abandoned_segments(replaced, tip.incarnation);
+        }
         self.entry_count += signed.segment.entries().len();
         self.first_incomplete = self.first_incomplete.min(tip.segment_count);
         let mut check = AvailabilityCheck::new(signed.segment.clone(), fetch_at);
@@ -90,6 +93,20 @@ impl PeerLog {
             self.remove_segment(oldest);
         }
         replaced
+    }
+
+    /// Removes the successors of `replaced` if its author has opened the other `incarnation`, so that
+    /// their requests are not fetched.
+    fn remove_abandoned_segments(&mut self, replaced: &SignedSegment, incarnation: u64) {
+        let mut tip = replaced.compute_tip();
+        while tip.incarnation != incarnation
+            && let Some(next) = self.segments.get(&tip.segment_count.saturating_add(1))
+            && next.signed.parent == tip
+            && next.tip.incarnation == tip.incarnation
+        {
+            tip = next.tip;
+            self.remove_segment(tip.segment_count);
+        }
     }
 
     fn remove_segment(&mut self, segment_count: u64) -> Option<SignedSegment> {

@@ -53,3 +53,29 @@ fn extension_stops_at_a_gap_a_fork_or_a_missing_request() {
     );
     assert_eq!(log.select_extension(&LogTip::EMPTY, |_| true, &Default::default()).len(), 3);
 }
+
+#[test]
+fn unsealed_entries_keep_their_timestamps_and_links_in_the_next_incarnation() {
+    let (mut log, mut peer_log) = (OwnLog::new(1, LogTip::EMPTY), PeerLog::default());
+    let segments = [9, 9, 9, 200, 9].into_iter().zip(1..).map(|(expiry, id)| {
+        let key = RequestKey { expires_at: Timestamp(expiry), ..create_key(id) };
+        let request = LoggedRequest { predecessor: Some(create_key(id - 1)), ..key.into() };
+        log.append_entry(request, Timestamp(10 * u64::from(id)));
+        seal_segment(&mut log, 10 * u64::from(id))
+    });
+    let segments = Vec::from_iter(segments);
+    let tips = [segments[1].compute_tip(), create_segments(7)[2].compute_tip()];
+    assert_eq!(log.count_expired_entries(&[], Timestamp(100)), 3);
+    assert_eq!(log.count_expired_entries(&tips, Timestamp(100)), 2);
+    log.unseal_segments(&tips, 2);
+    log.remove_expired_entries(Timestamp(100));
+    assert!(log.watermark() < Timestamp(30));
+    let forked = seal_segment(&mut log, 60);
+    assert_eq!((forked.parent, forked.segment.incarnation()), (tips[0], 2));
+    assert_eq!(forked.segment.entries(), segments[3].segment.entries());
+    assert_eq!(forked.segment.links(), segments[3].segment.links());
+    for signed in segments.into_iter().chain([forked]) {
+        peer_log.insert_segment(signed, Timestamp::ZERO);
+    }
+    assert_eq!(peer_log.resume_checks(|_| false).count(), 3);
+}

@@ -44,6 +44,10 @@ pub struct OrderingConfig {
     /// It is not a setting: simulations lower it.
     #[serde(skip)]
     pub max_unstored_bytes: u64,
+    /// From this many on, a stall's expired requests are kept out of the arrival log. Fewer take the
+    /// group only milliseconds. It is not a setting: simulations lower it.
+    #[serde(skip)]
+    pub min_expired_backlog_count: usize,
     /// A peer that has lost its disk too, so that a rejoin relies on the other two being honest.
     /// It is not a setting: `qcx recover` provides it for one start.
     #[serde(skip)]
@@ -90,6 +94,7 @@ impl Default for OrderingConfig {
             min_view_timeout_ms: 5,
             verification_time: qcx_protocol::signature::MIN_VERIFICATION_TIME,
             max_unstored_bytes: 384 << 20,
+            min_expired_backlog_count: 4096,
             lost_peer: None,
             disabled_defence: None,
         }

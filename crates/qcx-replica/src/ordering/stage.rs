@@ -179,6 +179,8 @@ impl Ordering {
         let unwritten_count = store.count_unwritten_requests();
         // The peers of a replica that catches up have already exchanged most of its pool.
         let limits_accounts = consensus.is_voting() && !consensus.is_lagging();
+        // A replica that returns from a stall reads what its clients sent during it.
+        let min_expiry = consensus.compute_min_expiry(env, store, logs);
         // Requests of one socket read share a time. Distinct timestamps keep their order.
         for (index, admitted) in (0..).zip(requests) {
             if limits_accounts && store.exceeds_account_limit(&admitted.request, admitted.sender) {
@@ -187,6 +189,13 @@ impl Ordering {
             }
             let AdmittedRequest { request, received_at, is_verified, sender, .. } = admitted;
             let key = RequestKey::from(&request);
+            if key.expires_at < min_expiry
+                && store.request_count() >= env.config.min_expired_backlog_count
+            {
+                logs.serve_watermark(min_expiry, env.now);
+                dropped.push((key.digest, received_at));
+                continue;
+            }
             if let Some(entry) = store.insert_admitted(env, health, chain, request, is_verified) {
                 if limits_accounts {
                     store.charge_account(&entry, sender);
@@ -597,7 +606,9 @@ impl Ordering {
         let (now, horizon) = (self.env.now, self.chain.sequencer().horizon());
         self.store.remove_expired_requests(horizon);
         self.store.rewrite_old_requests(horizon);
-        self.logs.remove_expired_entries(&self.env, &self.health, self.store.get_peer_clock(now));
+        let Self { env, rng, health, store, logs, consensus, .. } = self;
+        let list_cuts = || (consensus.list_supported_cuts(), rng.next_u64());
+        logs.remove_expired_entries(env, health, store.get_peer_clock(now), list_cuts);
         if self.is_accepting() {
             for request in self.store.take_invalid_requests(self.chain.sequencer(), now) {
                 self.log_request(request, now, false);

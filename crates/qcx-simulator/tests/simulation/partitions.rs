@@ -196,12 +196,45 @@ fn block_that_was_proposed_before_a_stall_executes_no_expired_request() -> TestR
 
 #[test]
 fn backlog_of_several_blocks_expires() -> TestResult {
+    let entry_count = count_entries_after_expired_backlog(usize::MAX, LinkFailure::Buffer)?;
+    assert!(entry_count > 3 * 17_000, "the blocks had only {entry_count} entries");
+    Ok(())
+}
+
+#[test]
+fn logs_abandon_a_backlog_that_expired_in_a_partition() -> TestResult {
+    let min_count = qcx_replica::ordering::OrderingConfig::default().min_expired_backlog_count;
+    let entry_count = count_entries_after_expired_backlog(min_count, LinkFailure::Disconnect)?;
+    // Each new incarnation starts with one segment of the entries that had not expired yet.
+    assert!(entry_count <= 4 * min_count, "the blocks had {entry_count} entries");
+    Ok(())
+}
+
+/// Every expired request makes a partitioned log abandon its segments.
+#[test]
+fn random_scenarios_stay_fair_and_live_with_abandoned_segments() -> TestResult {
+    for seed in 0..4 {
+        let mut scenario = Scenario::generate(seed);
+        scenario.config.replica.ordering.min_expired_backlog_count = 1;
+        scenario.run(None)?;
+    }
+    Ok(())
+}
+
+/// Requires that no request of the backlog executes. Returns the entries of the blocks that are
+/// proposed after the backlog has arrived.
+fn count_entries_after_expired_backlog(
+    min_expired_backlog_count: usize,
+    failure: LinkFailure,
+) -> Result<usize, Violation> {
     let mut config = SimulationConfig { checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
     config.replica.history = Default::default();
+    config.replica.ordering.min_expired_backlog_count = min_expired_backlog_count;
+    config.replica.ordering.min_compact_entry_count = usize::MAX;
     let mut simulation = Simulation::start(config, None)?;
     let first_sequence = commit_order(&mut simulation)?;
     let links = list_links_between(&[0, 1], &[2, 3]);
-    simulation.inject_fault(Fault::Partition(links, LinkFailure::Buffer), 12 * SECOND);
+    simulation.inject_fault(Fault::Partition(links, failure), 12 * SECOND);
     for _ in 0..17_000 {
         let (number, action) =
             (simulation.reserve_number(1), Action::CancelAll { pair: PairId(0) });
@@ -212,9 +245,19 @@ fn backlog_of_several_blocks_expires() -> TestResult {
     }
     simulation.run_for(SECOND)?;
     assert_eq!(get_status(&simulation, 0).ordering.pending_request_count, 17_000);
+    let entry_count = std::rc::Rc::new(std::cell::Cell::new(0));
+    let observed_count = entry_count.clone();
+    simulation.set_message_filter(move |sender, recipient, message| {
+        if let PeerMessage::Ordering(OrderingMessage::Proposal(proposal)) = message
+            && recipient == sender ^ 1
+        {
+            observed_count.update(|count| count + proposal.block.count_entries());
+        }
+        true
+    });
     simulation.run_for(11 * SECOND)?;
     assert_eq!(commit_order(&mut simulation)?, first_sequence + 1);
-    Ok(())
+    Ok(entry_count.get())
 }
 
 /// The stall starts while votes are in transit. Another replica may have committed their block, so

@@ -310,18 +310,46 @@ impl ArrivalLogs {
 
     /// Clients sign each waiting request again when it expires. After a partition, the group would
     /// have to exchange and commit all those copies before any order.
+    ///
+    /// A backlog of sealed ones needs a new incarnation. `prepare_fork` returns its number, after the cuts
+    /// that are likely to commit, whose segments stay.
     pub fn remove_expired_entries(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
         health: &PeerHealth,
         peer_clock: Timestamp,
+        prepare_fork: impl FnOnce() -> (Vec<Cut>, u64),
     ) {
         if self.is_partitioned(env, health) {
             let min_expiry = peer_clock.min(env.now + self.clock.offset()) - MAX_EXPIRY_AGE;
+            let has_forked = self.try_fork_own_log(env, min_expiry, prepare_fork);
             self.own_log.remove_expired_entries(min_expiry);
+            // A reachable peer would otherwise propose the abandoned segments.
+            if has_forked && self.own_log.can_seal() {
+                self.seal_segment(env, health.select_complaint(env));
+            }
             // The pool holds the requests until the horizon passes them.
             self.serve_watermark(min_expiry, env.now);
         }
+    }
+
+    fn try_fork_own_log(
+        &mut self,
+        env: &Environment,
+        min_expiry: Timestamp,
+        prepare_fork: impl FnOnce() -> (Vec<Cut>, u64),
+    ) -> bool {
+        let min_count = env.config.min_expired_backlog_count;
+        if self.own_log.count_expired_entries(&[], min_expiry) < min_count {
+            return false;
+        }
+        let (cuts, incarnation) = prepare_fork();
+        let tips = Vec::from_iter(cuts.iter().map(|cut| cut[env.operator.index()]));
+        let is_useful = self.own_log.count_expired_entries(&tips, min_expiry) >= min_count;
+        if is_useful {
+            self.own_log.unseal_segments(&tips, incarnation);
+        }
+        is_useful
     }
 
     /// Grows while nothing commits, because every proposal names all the uncommitted segments. A large

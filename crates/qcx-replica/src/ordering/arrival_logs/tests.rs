@@ -92,3 +92,22 @@ fn requested_segment_is_sealed_when_the_log_clock_is_ahead() {
         assert!(messages.iter().any(|message| matches!(message, OrderingMessage::Segment(_))));
     }
 }
+
+#[test]
+fn partitioned_log_abandons_a_backlog_of_expired_entries() {
+    for (segment_size, expected) in [(MAX_SEGMENT_ENTRIES / 4, 4), (MAX_SEGMENT_ENTRIES, 1)] {
+        let (mut components, _) = Components::start();
+        let Components { env, health, logs, .. } = &mut components;
+        let entry = RequestKey::from(&create_request(1, SECOND)).into();
+        for _ in 0..4 {
+            (0..segment_size).for_each(|_| logs.append_entry(entry, env.now));
+            logs.flush_own_log(env, health);
+        }
+        components.set_time(START_TIME + 6 * SECOND);
+        let Components { env, health, logs, .. } = &mut components;
+        logs.remove_expired_entries(env, health, env.now, || (Vec::new(), 2));
+        let segments = logs.own_log().list_successors(&LogTip::EMPTY);
+        let entry_count: usize = segments.map(|signed| signed.segment.entries().len()).sum();
+        assert_eq!(entry_count, expected * segment_size);
+    }
+}

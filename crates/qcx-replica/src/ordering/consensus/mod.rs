@@ -240,6 +240,13 @@ impl Consensus {
         self.tree.compute_cut(self.pacemaker.high_qc().block())
     }
 
+    /// The cuts of the highest certified block and of the blocks that this replica has voted for.
+    pub fn list_supported_cuts(&mut self) -> Vec<Cut> {
+        let ids = self.tree.list_written_leaves().into_iter();
+        let ids = ids.chain([self.pacemaker.high_qc().block()]);
+        ids.filter_map(|id| self.tree.compute_cut(id)).collect()
+    }
+
     /// Whether a proposal by `leader` waits for this replica's vote.
     pub fn has_candidate(&self, leader: OperatorId) -> bool {
         self.view_state.candidates.iter().any(|candidate| candidate.proposal.block.author == leader)

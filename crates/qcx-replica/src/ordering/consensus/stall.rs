@@ -6,7 +6,7 @@
 //! A block that was proposed before the stall, or by a leader that does not wait, gets no vote.
 
 use super::timeouts::MIN_FETCH_TIMEOUT;
-use super::{Candidate, Consensus, Dependencies, RequestStore};
+use super::{ArrivalLogs, Candidate, Consensus, Dependencies, Environment, RequestStore};
 use qcx_consensus::{BlockId, View};
 use qcx_protocol::{OperatorId, QUORUM, Timestamp};
 use qcx_sequencer::Cut;
@@ -60,9 +60,7 @@ impl Consensus {
         candidate: &Candidate,
     ) -> bool {
         let block = &candidate.proposal.block;
-        // If only this replica's clock is ahead, no leader can reach it.
-        let clock = self.estimate_peer_clock(store, env.now).min(env.now + logs.clock_offset());
-        let min_expiry = clock - MAX_EXPIRY_AGE;
+        let min_expiry = self.compute_min_expiry(env, store, logs);
         if sequencer.horizon() >= min_expiry
             || block.view.saturating_sub(block.parent.view) > MAX_REFUSED_VIEWS
             || !store.has_expiry_in(sequencer.horizon()..min_expiry)
@@ -75,6 +73,17 @@ impl Consensus {
         let is_late = preview.keys().iter().any(|key| late_expiries.contains(&key.expires_at));
         self.view_state.has_refused_block |= is_late;
         is_late
+    }
+
+    /// A block that executes a request with an earlier expiry is late.
+    pub fn compute_min_expiry(
+        &self,
+        env: &Environment,
+        store: &RequestStore,
+        logs: &ArrivalLogs,
+    ) -> Timestamp {
+        // If only this replica's clock is ahead, no leader can reach it.
+        self.estimate_peer_clock(store, env.now).min(env.now + logs.clock_offset()) - MAX_EXPIRY_AGE
     }
 
     /// The latest clock samples may have been queued during a stall, unlike those before the view.

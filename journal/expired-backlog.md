@@ -1,0 +1,44 @@
+# The expired backlog of a stall
+
+**Problem.** After a sealed stall of 6 s, the first receipt took 3.8 to 4.8 s, although [the merge](merge-during-a-backlog.md) no longer sustained the backlog. A timeline with two cores per node and 50,000 requests/s:
+
+| second after the quorum returned | what the nodes did |
+| --- | --- |
+| 1 and 2 | The returning nodes admitted 70,000 requests from their socket buffers, and fetched, verified and logged 150,000. |
+| 3 | One block sequenced 213,000, and each node verified 125,000 to 196,000 of them again. |
+| 4 | The first events executed. |
+
+**Almost none of those requests could execute.** A request lives for 3 s, so they had expired, and their clients had signed them again.
+
+| option | assessment |
+| --- | --- |
+| Bound the backlog in time | Admission does that now. The bound must leave room for a burst, and recovering costs about twice a request's usual work. |
+| Sequence the backlog in several blocks | An earlier horizon would [execute expired requests](request-expiry.md#the-first-blocks-time). |
+| Skip expired entries in the merge, or the signatures of void requests | Both change results, and the fetches remain. |
+| Stop sealing segments earlier than 2 s into a partition | Whatever is sealed before the peers count as silent remains, and a short stall would start its exchange later. |
+| **Abandon the expired segments** (chosen) | Little of the backlog enters a block. |
+
+## The rule
+
+A partitioned replica already removed expired entries that it had not sealed. If 4,096 sealed ones have expired over 1 s ago, it now also opens a new incarnation of its log, and seals the others again with their timestamps and links.
+It keeps the segments of the certified block and of the blocks that it has voted for, which usually commit when the peers return. A peer drops the abandoned segments when the first new one replaces one of them.
+
+A replica with 4,096 pooled requests also logs no new one that expired over 1 s ago. It uses the clock by which it refuses late blocks.
+
+Up to 4,096 expired entries can remain in each log. In a simulation with 17,000 requests, the proposals had 15,664 entries, or 17,928 if the links buffered the abandoned segments, instead of over 51,000.
+A stall of 2 to 4 s gains nothing, because its requests have not expired by then.
+
+## Safety argument
+
+No voting, commit or merge rule changes. A restart abandons segments in the same way, so nodes of 0.4.0 accept the fork, and two incarnations are no evidence.
+If an abandoned segment commits after all, the replica logs its pool again, as after a restart.
+
+**Watermarks.** The retained segments' watermarks are below every later timestamp, as before. The new incarnation's completeness time is lowered below its first entry, so it promises nothing false.
+
+**Fair order.** An unexpired request keeps its timestamp. A removed one expired over 1 s ago by this replica's clock and by two peers', so an honest one's. It executes only in a late block, and that was already so for unsealed entries.
+
+**Availability.** The pool keeps a removed request until the horizon passes it, so the replica still serves it for any block that it has voted for.
+
+## Tests
+
+`logs_abandon_a_backlog_that_expired_in_a_partition` counts the proposed entries. `random_scenarios_stay_fair_and_live_with_abandoned_segments` lowers the threshold to 1, because no random scenario has 4,096 expired requests. It also passed once on the 150 seeds from 7,000.
