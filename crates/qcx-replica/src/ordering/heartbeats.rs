@@ -15,6 +15,8 @@ const RECOVERY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Heartbeats {
+    /// See `MemoryLimit`.
+    pub is_suspended: bool,
     next_round_at: Timestamp,
     /// The latest epoch that each peer has reported. It is sent the later committee changes.
     peer_epochs: [Epoch; OPERATOR_COUNT],
@@ -68,7 +70,7 @@ impl Heartbeats {
                 .skip(known_change_count)
                 .cloned()
                 .collect(),
-            can_lead: safety.is_voting() && !recovery.is_leadership_delayed(),
+            can_lead: safety.is_voting() && !recovery.is_leadership_delayed() && !self.is_suspended,
             health: HealthFlags::new(recovery.has_complete_history(), silent_peers).with_lags(
                 health.is_execution_lagging(),
                 health[recipient].commit_lag.is_lagging(),

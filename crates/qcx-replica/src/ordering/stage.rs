@@ -403,6 +403,7 @@ impl Ordering {
 
     fn send_heartbeats(&mut self, recipients: &[OperatorId]) {
         let Self { env, health, chain, logs, consensus, recovery, heartbeats, .. } = self;
+        heartbeats.is_suspended = self.memory.is_suspended();
         for &recipient in recipients {
             heartbeats.send_heartbeat(env, health, chain, logs, consensus, recovery, recipient);
         }

@@ -4,7 +4,9 @@ use crate::*;
 use qcx_protocol::event::Action;
 use qcx_protocol::{PairId, ShardId};
 use qcx_replica::PeerMessage;
-use qcx_replica::ordering::OrderingMessage::Chain;
+use qcx_replica::ordering::OrderingMessage::{Chain, Heartbeat};
+use std::cell::Cell;
+use std::rc::Rc;
 
 const SLOW_NODE: NodeIndex = 3;
 const MAX_UNSTORED_BYTES: u64 = 100_000;
@@ -64,6 +66,26 @@ fn replica_with_a_stalled_stage_stops_following_the_chain_and_later_catches_up()
             simulation.finish()?;
         }
     }
+    Ok(())
+}
+
+#[test]
+fn suspended_replica_asks_not_to_lead() -> TestResult {
+    let mut simulation = start_limited_simulation(false)?;
+    let can_lead = Rc::new(Cell::new(true));
+    let observed = can_lead.clone();
+    simulation.set_message_filter(move |sender, _, message| {
+        if let (SLOW_NODE, PeerMessage::Ordering(Heartbeat(heartbeat))) = (sender, message) {
+            observed.set(heartbeat.can_lead);
+        }
+        true
+    });
+    stall_stage(&mut simulation, SLOW_NODE, StageKind::History);
+    run_load(&mut simulation)?;
+    assert!(!can_lead.get());
+    simulation.wait_for_convergence()?;
+    simulation.run_for(SECOND)?;
+    assert!(can_lead.get());
     Ok(())
 }
 
