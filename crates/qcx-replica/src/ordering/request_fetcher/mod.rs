@@ -30,6 +30,10 @@ use relay_quota::RelayQuota;
 use std::time::Duration;
 
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
+/// A log with more incomplete segments is scanned less often, by `SCAN_DELAY_PER_SEGMENT` for each
+/// further one. Its author's choice of segment sizes then takes at most a tenth of the thread.
+const MAX_UNPACED_SEGMENT_COUNT: u32 = 256;
+const SCAN_DELAY_PER_SEGMENT: Duration = Duration::from_micros(1);
 /// An unanswered fetch is forgotten after this time.
 const FETCH_RETENTION: Duration = Duration::from_secs(2);
 /// From this pool size on, a request is fetched from one holder at a time.
@@ -93,6 +97,8 @@ pub(super) struct RequestFetcher {
     early_replies: [EarlyReplies; OPERATOR_COUNT],
     next_scan_at: Option<Timestamp>,
     scanned_at: Timestamp,
+    /// By peer: until when its log is not scanned.
+    log_scan_times: [Timestamp; OPERATOR_COUNT],
     quota: RelayQuota,
     /// While a peer has a deficit: a request that waits for the horizon, and since when.
     awaited_request: Option<(RequestKey, Timestamp)>,
@@ -214,8 +220,14 @@ impl RequestFetcher {
     }
 
     /// Finds second holders in the segments that are not due yet or whose author has a deficit.
-    fn record_holders(&mut self, Dependencies { store, logs, sequencer, .. }: &mut Dependencies) {
+    fn record_holders(
+        &mut self,
+        Dependencies { env, store, logs, sequencer, .. }: &mut Dependencies,
+    ) {
         for peer in OperatorId::ALL {
+            if env.now < self.log_scan_times[peer.index()] {
+                continue;
+            }
             let checks = logs.resume_checks(peer, |key| store.is_available(sequencer, key));
             for entry in checks.flat_map(|check| check.unchecked_entries()).take(MAX_FETCH_KEYS) {
                 if let Some(fetch) = self.fetches.get_mut(&entry.key) {
@@ -307,9 +319,16 @@ impl RequestFetcher {
             .list_body_checks(peer)
             .map(|check| (check.author, &mut check.availability, false));
         let log_checks = logs.resume_checks(peer, is_available).map(|check| (peer, check, true));
+        let log_scan_at = self.log_scan_times[peer.index()];
+        if now < log_scan_at {
+            self.schedule_scan(log_scan_at);
+        }
+        let log_checks =
+            log_checks.take(if has_quota && now >= log_scan_at { usize::MAX } else { 0 });
         let mut keys = Vec::new();
-        let mut scanned_count = 0;
-        for (author, check, is_log) in proposal_checks.chain(log_checks.take_while(|_| has_quota)) {
+        let (mut scanned_count, mut segment_count) = (0, 0u32);
+        for (author, check, is_log) in proposal_checks.chain(log_checks) {
+            segment_count += u32::from(is_log);
             if scanned_count >= MAX_SEGMENT_ENTRIES {
                 self.schedule_scan(now);
                 break;
@@ -352,6 +371,9 @@ impl RequestFetcher {
                 check.fetch_at = retry_at;
             }
             self.schedule_scan(check.fetch_at);
+        }
+        if let Some(excess_count) = segment_count.checked_sub(MAX_UNPACED_SEGMENT_COUNT) {
+            self.log_scan_times[peer.index()] = now + SCAN_DELAY_PER_SEGMENT * excess_count;
         }
         if !has_quota || self.quota.has_deficit(peer) {
             self.schedule_scan(now + 4 * SCAN_INTERVAL);

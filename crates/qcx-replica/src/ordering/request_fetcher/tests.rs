@@ -146,3 +146,24 @@ fn search_for_unshared_requests_allocates_nothing_for_the_peers_backlog() {
     };
     assert!(requests.iter().map(|relayed| relayed.request.digest()).eq([unshared.digest()]));
 }
+
+#[test]
+fn log_of_many_small_segments_is_scanned_rarely() {
+    let (mut components, mut consensus) = Components::start();
+    let mut signed = create_segment(PEERS[0], &[(&create_request(1, SECOND)).into()]);
+    for index in 0..4000 {
+        let Components { env, health, logs, .. } = &mut components;
+        signed.parent.segment_count = index;
+        logs.insert_segment(env, health, PEERS[0], signed.clone(), START_TIME + SECOND);
+    }
+    let (mut fetcher, mut scan_times) = (RequestFetcher::default(), Vec::new());
+    for index in 0..40 {
+        components.set_time(START_TIME + index * SCAN_INTERVAL);
+        fetcher.schedule_scan(components.env.now);
+        fetcher.poll(&mut components.borrow_dependencies(), &mut consensus);
+        scan_times.push(fetcher.log_scan_times[PEERS[0].index()]);
+    }
+    scan_times.dedup();
+    assert_eq!(scan_times.len(), 3);
+    assert_eq!(fetcher.log_scan_times[PEERS[1].index()], Timestamp::ZERO);
+}
