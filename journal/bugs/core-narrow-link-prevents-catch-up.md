@@ -2,15 +2,24 @@
 
 **Found** by a model-run test. Clients sent 26 Mbit/s to all nodes, and one node's links from its peers carried 20. After a stop of 2 s, it was 5,000 blocks behind within 40 s.
 
-**Cause.** A replica refused requests once it was 512 views behind, which is 2 s at that load. So it had to fetch every later request over the narrow link.
+**First cause.** A replica refused requests once it was 512 views behind, which is 2 s at that load. It now pools them while it is up to 30 s behind, within the pool's bytes.
+The log quota no longer applies while it lags, because it then sheds requests and does not know their rate. That did not suffice.
 
-**Partial fix.** It pools requests while it is up to 30 s behind, within the pool's bytes.
-The log quota no longer applies while it lags, because it then sheds requests and does not know their rate.
+**Second cause.** A fetch had either all requests of its blocks or none. One missing request made it fetch the next megabytes whole, and a voter always did.
+The link stayed full at 2.7 MB/s, while the node committed under half of the chain's growth. Lifting the [limit on an account's large requests](../limits-in-bytes.md#large-requests) during a lag was tried, did not help in one run, and was not kept.
 
-**The bug is still open.** In the same test the node now pools every request, and votes about 7 s after its start. From then on its ordering stage refuses most requests, and it is 8,000 blocks behind after 40 s.
-The probable cause, not yet confirmed, is the [limit on an account's large requests](../limits-in-bytes.md#large-requests). The link's queue delays the certificates too, so the replica counts as current although it is 3 s behind. Its lag should be judged in time.
-We tried lifting that limit while two peers report the replica as over 1 s behind. In one run of an unoptimized build on a saturated host, it then stayed 50 to 1,000 blocks behind and never became ready. That proves little either way, so the change was not kept.
+**Fix.** `HeldRequests` precedes a fetch with half of the digest of each large request among the 8,192 oldest that the replica holds. The reply, and those sent ahead, omit them. A list applies to one fetch, so no stale list can withhold a request.
+A reduced block's verdicts travel as request keys. A node of 0.4.0 ignores the message, and answers as before.
 
-A replica that lacks one request of a block still fetches a range of whole blocks, because a peer of 0.4.0 serves single requests only from memory. So does one that already votes. A link must have room for the four logs.
+| option | assessment |
+| --- | --- |
+| Fetch the missing requests by key | History is indexed by height, and each incomplete block would cost a round trip. |
+| A Bloom filter | A false positive withholds a request, and needs a further rule. |
+| A capability bit in the heartbeat | Built, and removed: 0.4.0 already skips unknown messages. |
+| List small requests too | A request of up to 512 bytes is no larger than a few times its log entries, which the reply has anyway. Not measured. |
 
-**Test.** `replica_that_is_many_views_but_few_seconds_behind_pools_requests`.
+**Cost.** Peer protocol 7, and 16 bytes per held large request and fetch.
+
+**What remains.** A link must still carry the four logs, and a range with a missing small request comes with all its small ones.
+
+**Tests.** `replica_that_is_many_views_but_few_seconds_behind_pools_requests`, and `replica_that_lacks_a_few_large_requests_fetches_only_those`, from memory and from history, sealed and unsealed.

@@ -16,6 +16,6 @@ view 12, so it could neither vote nor propose. Without the faulty operator's vot
 | Repeat `FetchBlock` | Not built. It asks only for a block whose parent is present, so a gap of two blocks would remain. |
 | Always fetch the chain while verdicts are late | Not built. It would fetch blocks again over the link that delays the verdicts. |
 
-**What remains,** by reading. These fetches start at the awaited block, so a gap beyond their first 2 MiB stays open. They deliver nothing, so they count against their source, and can start a checkpoint fetch.
+These fetches at first started at the awaited block, which [left a longer gap open](gap-behind-a-block-without-verdicts.md).
 
 **Test.** `replica_that_awaits_verdicts_fetches_the_blocks_for_its_vote` runs the seed, and failed before the fix. A change of the simulator's draws can take the seed out of this state; a scripted scenario would not have that weakness.

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 /// A release keeps the previous release's version in this range, so that operators can upgrade one
 /// at a time. A new kind of message needs no new version if a peer may ignore it.
-const PEER_PROTOCOL_VERSIONS: RangeInclusive<u32> = 6..=6;
+const PEER_PROTOCOL_VERSIONS: RangeInclusive<u32> = 6..=7;
 const MAX_HELLO_BYTES: usize = 32 * 1024;
 
 /// The start of the first frame in each direction.

@@ -19,7 +19,7 @@ type Versions = (u32, u32, RulesNumber);
 /// The wire form of the first frame: versions, cluster ID, groups and lane.
 type Hello = (Versions, Digest, &'static [u16], u8);
 
-const OWN: Versions = (6, 6, RulesNumber(RulesVersion::LATEST.to_number()));
+const OWN: Versions = (7, 6, RulesNumber(RulesVersion::LATEST.to_number()));
 /// A list of headers for group 0 that ends after its count.
 const MALFORMED_FRAME: &[u8] = &[0, 1, 0, 0x7f];
 
@@ -41,7 +41,7 @@ fn handshake_requires_the_key_version_cluster_and_group() {
         (9, (OWN, cluster_id, &[0][..], 0)),
         (2, (OWN, cluster_id, &[0], 0)),
         (0, ((5, 5, OWN.2), cluster_id, &[0], 0)),
-        (0, ((8, 7, OWN.2), cluster_id, &[0], 0)),
+        (0, ((9, 8, OWN.2), cluster_id, &[0], 0)),
         (0, (OWN, Digest([0; 32]), &[0], 0)),
         (0, (OWN, cluster_id, &[2], 0)),
         (0, (OWN, cluster_id, &[0], 2)),
@@ -76,7 +76,7 @@ fn later_release_connects_and_its_new_kinds_of_message_are_ignored() {
     let mut cluster = TestCluster::create();
     cluster.configs[1].network.peer_timeout_ms = 3_600_000;
     cluster.start_node(1);
-    let hello: Hello = ((7, 6, RulesNumber(9)), cluster.genesis.compute_cluster_id(), &[0], 0);
+    let hello: Hello = ((8, 6, RulesNumber(9)), cluster.genesis.compute_cluster_id(), &[0], 0);
     let identity = TlsIdentity::from_seed(&derive_test_seed("tls", 0));
     let mut peer =
         RawConnection::connect(cluster.configs[1].peer_listen_address, 1, Some(&identity));

@@ -25,6 +25,7 @@ pub enum HistoryInput {
         requester: OperatorId,
         first_height: Height,
         omits_requests: bool,
+        held_requests: crate::ordering::HeldRequests,
     },
     /// From execution, for a peer. The answer is `ExecutionMessage::Headers` with consecutive
     /// certificates from `first_height`, up to `last_height` at most.

@@ -5,7 +5,7 @@ use super::store::{BatchStore, MAX_READ_BYTES, StoredChain, ignore_read_error};
 use super::stream_server::StreamServer;
 use super::{HistoryConfig, HistoryMessage};
 use crate::execution::ExecutionMessage;
-use crate::ordering::{OrderingMessage, VerdictProof};
+use crate::ordering::{HeldRequests, OrderingMessage, VerdictProof};
 use crate::transfer::RequestQueues;
 use crate::{Effect, Outbox, PeerMessage};
 use bytes::Bytes;
@@ -74,6 +74,7 @@ pub struct PeerServer {
     chain_requests: RequestQueues<()>,
     read_aheads: [ReadAhead; OPERATOR_COUNT],
     omits_requests: [bool; OPERATOR_COUNT],
+    held_requests: [HeldRequests; OPERATOR_COUNT],
     batch_requests: BackfillQueues,
     streams: [StreamServer; OPERATOR_COUNT],
     header_requests: BackfillQueues,
@@ -89,6 +90,7 @@ impl PeerServer {
             chain_requests: RequestQueues::new(config.chain_bytes_per_second),
             read_aheads: Default::default(),
             omits_requests: Default::default(),
+            held_requests: Default::default(),
             batch_requests: BackfillQueues::new(config.backfill_bytes_per_second),
             streams: std::array::from_fn(|_| StreamServer::new(config.backfill_bytes_per_second)),
             header_requests: BackfillQueues::new(config.backfill_bytes_per_second),
@@ -124,7 +126,9 @@ impl PeerServer {
         peer: OperatorId,
         first_height: Height,
         omits_requests: bool,
+        held_requests: HeldRequests,
     ) {
+        self.held_requests[peer.index()] = held_requests;
         self.omits_requests[peer.index()] = omits_requests;
         self.read_aheads[peer.index()].record_request(first_height);
         self.chain_requests.push_request(peer, ());
@@ -176,12 +180,14 @@ impl PeerServer {
             let heights = first_height..first_height + blocks.len() as Height;
             read_ahead.record_reply(heights, byte_count >= MAX_READ_BYTES);
             let omits_requests = self.omits_requests[peer.index()];
-            let keys = omits_requests.then(|| OrderingMessage::create_request_keys(blocks.iter()));
+            let held = &self.held_requests[peer.index()];
+            let reduced = blocks.iter().filter(|it| omits_requests || held.intersects_block(it));
             outbox.extend(
-                keys.flatten()
+                OrderingMessage::create_request_keys(reduced)
                     .map(|keys| Effect::SendToPeer(self.group, peer, PeerMessage::Ordering(keys))),
             );
-            let reply = OrderingMessage::create_chain_reply(first_height, blocks, omits_requests);
+            let reply =
+                OrderingMessage::create_chain_reply(first_height, blocks, omits_requests, held);
             let message = PeerMessage::Ordering(reply);
             outbox.push(Effect::SendToPeer(self.group, peer, message));
             byte_count

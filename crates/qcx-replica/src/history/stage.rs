@@ -205,11 +205,16 @@ impl HistoryStage {
                 self.status.lookup_count = received_count;
                 self.status.queued_lookup_count = queued_count;
             }
-            HistoryInput::ReadChain { requester, first_height, omits_requests } => {
+            HistoryInput::ReadChain { requester, first_height, omits_requests, held_requests } => {
                 if requester == self.context.operator {
                     self.local_chain_requests.push(first_height);
                 } else {
-                    self.peer_server.push_chain_request(requester, first_height, omits_requests);
+                    self.peer_server.push_chain_request(
+                        requester,
+                        first_height,
+                        omits_requests,
+                        held_requests,
+                    );
                 }
             }
             HistoryInput::ReadCertificates { requester, first_height, last_height } => {

@@ -1,7 +1,9 @@
 //! Messages between the ordering stages of a group's replicas.
 
 use super::compaction::HeldCounts;
-use super::{CertifiedBlock, CompactProposal, HedgedMessage, VerdictProof, WallClockReport};
+use super::{
+    CertifiedBlock, CompactProposal, HedgedMessage, HeldRequests, VerdictProof, WallClockReport,
+};
 use crate::stage::Lane;
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
@@ -82,6 +84,8 @@ pub enum OrderingMessage {
     VerdictsInHistory(Height),
     /// Of blocks that the sender has opened.
     RequestKeys(Vec<(BlockId, RequestKeys)>),
+    /// Applies to the sender's next `FetchChain`. Version 6 of the peer protocol ignores it.
+    HeldRequests(HeldRequests),
 }
 
 impl OrderingMessage {
@@ -100,10 +104,12 @@ impl OrderingMessage {
         first_height: Height,
         mut blocks: Vec<Arc<CertifiedBlock>>,
         omits_requests: bool,
+        held_requests: &HeldRequests,
     ) -> Self {
         if omits_requests {
             blocks.iter_mut().for_each(|certified| Arc::make_mut(certified).requests.clear());
         }
+        held_requests.remove_from_blocks(&mut blocks);
         Self::Chain { first_height, blocks }
     }
 }

@@ -47,6 +47,7 @@ mod unsealing;
 mod validation;
 
 pub use arrival_logs::{ClockStatus, MAX_CLOCK_SKEW_MS, WallClockReport};
+pub use chain_sync::HeldRequests;
 pub use committed_chain::CheckpointSchedule;
 pub(crate) use committed_chain::{BlockSummary, CheckpointPlanner};
 pub use compaction::{CompactProposal, ProposalCompactor};

@@ -311,8 +311,10 @@ impl Ordering {
                 consensus.compare_proposals(env, health, author, proposal)?;
             }
             Message::FetchChain { first_height, omits_requests } => {
-                serve_chain(env, health, chain, consensus, sender, first_height, omits_requests)
+                let requester = (sender, self.sync.take_peer_held_requests(sender));
+                serve_chain(env, health, chain, consensus, requester, first_height, omits_requests)
             }
+            Message::HeldRequests(held) => self.sync.set_peer_held_requests(sender, held),
             Message::Chain { first_height, blocks } => {
                 self.route_chain_reply(&ChainReply { sender, first_height, blocks })?
             }
@@ -527,9 +529,9 @@ impl Ordering {
     }
 
     fn poll_chain_sync(&mut self) {
-        let Self { env, health, chain, consensus, sync, .. } = self;
+        let Self { env, health, chain, store, consensus, sync, .. } = self;
         consensus.evict_orphans();
-        if let Some(reply) = sync.poll(env, health, chain, consensus)
+        if let Some(reply) = sync.poll(env, health, (chain, store), consensus)
             && let Err(error) = self.route_chain_reply(&reply)
         {
             self.health.record_fault(&self.env, reply.sender, &error);

@@ -3,6 +3,7 @@
 //! They need no state and no signature verification, and take time linear in the message's size.
 
 use super::OrderingMessage;
+use super::chain_sync::MAX_HELD_REQUEST_COUNT;
 use super::message::PeerError;
 use crate::execution::MAX_HEADERS_PER_MESSAGE;
 use crate::stage::MAX_PEER_MESSAGE_ITEMS;
@@ -116,6 +117,10 @@ impl OrderingMessage {
             Self::RequestKeys(lists) => require(
                 lists.len() <= MAX_HEADERS_PER_MESSAGE,
                 "request keys exceed MAX_HEADERS_PER_MESSAGE blocks",
+            ),
+            Self::HeldRequests(held) => require(
+                held.count_requests() <= MAX_HELD_REQUEST_COUNT,
+                "held requests exceed MAX_HELD_REQUEST_COUNT",
             ),
             // These have a fixed size, and are stored only in their sender's slots.
             Self::Vote(_)

@@ -273,6 +273,7 @@ fn stored_blocks_survive_a_power_loss_at_every_sync() {
             requester: OperatorId::ALL[0],
             first_height: 1,
             omits_requests: false,
+            held_requests: Default::default(),
         });
         let blocks = history.advance_time(SECOND).into_iter().find_map(|effect| match effect {
             Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::LocalChain(blocks))) => {
@@ -432,6 +433,7 @@ fn truncated_segment_of_a_retired_committee_is_repaired_in_seconds() {
         requester: OperatorId::ALL[1],
         first_height: 1,
         omits_requests: false,
+        held_requests: Default::default(),
     });
     run_backfill(&mut history, Some);
     assert_intact(&disk);
@@ -561,6 +563,7 @@ fn replayed_blocks_have_their_verdicts_and_a_peer_receives_their_certificates() 
             requester,
             first_height: 2,
             omits_requests: false,
+            held_requests: Default::default(),
         });
     }
     let (mut verdicts, mut certificates) = (Vec::new(), Vec::new());

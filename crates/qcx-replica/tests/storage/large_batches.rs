@@ -145,6 +145,7 @@ fn replica_that_catches_up_and_follower_receive_large_batches_without_leaves() {
         requester: OWN,
         first_height: 1,
         omits_requests: false,
+        held_requests: Default::default(),
     });
     let subscription = PeerMessage::Follower(FollowerMessage::Subscribe { first_height: 1 });
     server.send_input(HistoryInput::Follower(Box::new((PublicKey([1; 32]), subscription))));

@@ -200,3 +200,47 @@ fn replica_that_loses_proposals_fetches_blocks_without_its_pooled_requests() -> 
     assert!(height > *full_height.lock().unwrap(), "height {height}, {full_height:?}");
     Ok(())
 }
+
+/// The short partition is served from the peers' memory, and the long one from their history.
+#[test]
+fn replica_that_lacks_a_few_large_requests_fetches_only_those() -> TestResult {
+    for (is_sealed, request_count) in [(false, 10), (false, 80), (true, 10), (true, 80)] {
+        let network = NetworkConditions::with_delay(Duration::from_millis(1));
+        let mut simulation = Simulation::start(create_config(network, is_sealed), None)?;
+        commit_orders(&mut simulation, 1)?;
+        simulation.wait_for_convergence()?;
+        let links = list_links_between(&[LAGGING_NODE], &[0, 1, 2]);
+        let fault = Fault::Partition(links, LinkFailure::Disconnect);
+        simulation.inject_fault(fault, SECOND / 50 * (request_count + 10));
+        let mut held_digests = Vec::new();
+        for index in 0..request_count {
+            let mut request = split_load::sign_full_request(&mut simulation, 0);
+            if is_sealed {
+                request = simulation.seal_request(&request, 0, None, None);
+            }
+            let is_held = index % 5 > 0;
+            held_digests.extend(is_held.then(|| request.digest()));
+            let message = ClientMessage::Submit(request);
+            for node in 0..LAGGING_NODE + usize::from(is_held) {
+                simulation.send_client_message(0, node, &message);
+            }
+            simulation.run_for(SECOND / 50)?;
+        }
+        let digests = Arc::new(Mutex::new(Vec::new()));
+        let sent_digests = digests.clone();
+        simulation.set_message_filter(move |_, _, message| {
+            if let PeerMessage::Ordering(Chain { blocks, .. }) = message {
+                let requests = blocks.iter().flat_map(|certified| &certified.requests);
+                sent_digests.lock().unwrap().extend(requests.map(|request| request.digest()));
+            }
+            true
+        });
+        simulation.run_for(SECOND)?;
+        simulation.wait_for_convergence()?;
+        let digests = digests.lock().unwrap();
+        let held_count = digests.iter().filter(|digest| held_digests.contains(digest)).count();
+        assert_eq!(held_count, 0, "sealed {is_sealed}, {request_count} requests");
+        assert!(digests.len() >= request_count as usize / 5, "it fetched {}", digests.len());
+    }
+    Ok(())
+}

@@ -3,6 +3,7 @@
 //! Both sources yield certified blocks, which pass through the same commit rule as live ones.
 
 mod early_replies;
+mod held_requests;
 mod retired_certificates;
 mod server;
 mod sources;
@@ -10,6 +11,8 @@ mod sources;
 mod tests;
 mod verdict_fetch;
 
+pub use held_requests::HeldRequests;
+pub(super) use held_requests::MAX_HELD_REQUEST_COUNT;
 pub(super) use server::serve_chain;
 
 use super::CertifiedBlock;
@@ -18,6 +21,7 @@ use super::consensus::{Consensus, MAX_VIEW_LAG};
 use super::environment::Environment;
 use super::message::PeerError;
 use super::peer_health::PeerHealth;
+use super::request_store::RequestStore;
 use crate::ReplicaInput;
 use crate::checkpoints::CheckpointInput;
 use crate::history::HistoryInput;
@@ -92,6 +96,10 @@ fn select_new_blocks<'a>(
     if is_connected && !is_padded { &blocks[old_count..] } else { &[] }
 }
 
+fn list_held_requests(chain: &CommittedChain, store: &RequestStore) -> HeldRequests {
+    HeldRequests::from_requests(chain.iter_undelivered_requests().chain(store.iter_requests()))
+}
+
 #[derive(Default)]
 pub(super) struct ChainSync {
     has_replayed_history: bool,
@@ -101,6 +109,10 @@ pub(super) struct ChainSync {
     fetch: Option<ChainFetch>,
     /// Whether a second peer was asked for the current fetch.
     is_hedged: bool,
+    /// Whether the current fetch is for the blocks after one that awaits its verdicts.
+    is_fetching_for_vote: bool,
+    /// What each peer has reported for its next fetch.
+    peer_held_requests: [HeldRequests; OPERATOR_COUNT],
     /// Whether the pool held the latest requests that a peer's reply committed.
     has_pooled_requests: bool,
     /// A peer does not send these again, so they are kept across a change of source.
@@ -145,6 +157,14 @@ impl ChainSync {
         self.verdict_fetch.record_stored_height(height);
     }
 
+    pub fn set_peer_held_requests(&mut self, peer: OperatorId, held: HeldRequests) {
+        self.peer_held_requests[peer.index()] = held;
+    }
+
+    pub fn take_peer_held_requests(&mut self, peer: OperatorId) -> HeldRequests {
+        std::mem::take(&mut self.peer_held_requests[peer.index()])
+    }
+
     pub fn reset_seat(&mut self, seat: OperatorId) {
         self.sources.reset_seat(seat);
         self.retired_certificates.reset_seat(seat);
@@ -161,7 +181,7 @@ impl ChainSync {
         &mut self,
         env: &mut Environment,
         health: &mut PeerHealth,
-        chain: &CommittedChain,
+        (chain, store): (&CommittedChain, &RequestStore),
         consensus: &Consensus,
     ) -> Option<ChainReply> {
         // A waiting group executes its copies only after the move, which needs its votes.
@@ -188,13 +208,18 @@ impl ChainSync {
             if self.sources.is_in_flight(health, fetch.source)
                 && !env.poll_deadline(fetch.sent_at + timeout)
             {
-                self.hedge_fetch(env, health, consensus, fetch);
+                self.hedge_fetch(env, health, (chain, store), consensus, fetch);
                 return None;
             }
             self.sources.record_failure(fetch.source);
         }
         self.request_checkpoint_if_useful(env, health, chain.height(), consensus.get_view_lag());
         let sender = self.sources.select_source(env, health)?;
+        // A lag shows that the peers have committed the block without this replica's vote.
+        self.is_fetching_for_vote =
+            !consensus.is_lagging() && self.poll_vote_need(env, health, chain, consensus);
+        let first_height =
+            first_height.max(if self.is_fetching_for_vote { self.cursor } else { 0 });
         // A voter's gap starts with an outage, in which it may have missed requests too.
         let omits_requests = chain.is_awaiting_verdicts()
             || (self.has_pooled_requests
@@ -203,8 +228,8 @@ impl ChainSync {
         if env.committees().latest().is_sealing() && !chain.is_awaiting_verdicts() {
             self.verdict_fetch.request_verdicts(env, health, first_height);
         }
-        self.fetch =
-            Some(self.sources.request_chain(env, health, sender, first_height, omits_requests));
+        let held = (!omits_requests).then(|| list_held_requests(chain, store));
+        self.fetch = Some(self.sources.request_chain(env, health, sender, first_height, held));
         self.is_hedged = false;
         env.schedule_poll(env.now + timeout);
         let blocks = self.early_replies[sender.index()].take_reply(first_height)?;
@@ -219,6 +244,7 @@ impl ChainSync {
                 requester: env.operator,
                 first_height,
                 omits_requests: false,
+                held_requests: HeldRequests::default(),
             };
             env.deliver_input(ReplicaInput::History(input));
         }
@@ -241,21 +267,33 @@ impl ChainSync {
         self.gap_start.take_if(|(_, gap_height)| *gap_height != chain.height());
         let (noticed_at, _) = *self.gap_start.get_or_insert((env.now, chain.height()));
         if chain.is_awaiting_verdicts() {
-            let height = chain.height() + 1;
-            // Peers send a block's verdicts only after they commit it, which may need this
-            // replica's vote for a later block.
-            let is_behind = |peer: OperatorId| {
-                health[peer].is_responsive(env.now) && health[peer].height() < height
-            };
-            let is_vote_needed = consensus.is_voting()
-                && consensus.lacks_certified_block()
-                && env.operator.peers().into_iter().any(is_behind)
-                && env.poll_deadline(noticed_at + LATE_VERDICT_TIMEOUT);
-            return self.verdict_fetch.poll(env, health, height) || is_vote_needed;
+            let is_vote_needed = self.poll_vote_need(env, health, chain, consensus);
+            return self.verdict_fetch.poll(env, health, chain.height() + 1) || is_vote_needed;
         }
         !consensus.is_voting()
             || consensus.is_lagging()
             || env.poll_deadline(noticed_at + GAP_TOLERANCE)
+    }
+
+    /// Peers send a block's verdicts only after they commit it. Returns whether that may need this
+    /// replica's vote for a later block, whose ancestors it lacks.
+    fn poll_vote_need(
+        &self,
+        env: &mut Environment,
+        health: &PeerHealth,
+        chain: &CommittedChain,
+        consensus: &Consensus,
+    ) -> bool {
+        let is_behind = |peer: OperatorId| {
+            health[peer].is_responsive(env.now) && health[peer].height() <= chain.height()
+        };
+        chain.is_awaiting_verdicts()
+            && consensus.is_voting()
+            && consensus.lacks_certified_block()
+            && env.operator.peers().into_iter().any(is_behind)
+            && self
+                .gap_start
+                .is_some_and(|(time, _)| env.poll_deadline(time + LATE_VERDICT_TIMEOUT))
     }
 
     /// Asks a second peer for a short range, because receipts may be waiting for this replica.
@@ -263,6 +301,7 @@ impl ChainSync {
         &mut self,
         env: &mut Environment,
         health: &mut PeerHealth,
+        (chain, store): (&CommittedChain, &RequestStore),
         consensus: &Consensus,
         ChainFetch { source, first_height, sent_at }: ChainFetch,
     ) {
@@ -278,7 +317,8 @@ impl ChainSync {
         let backup = self.sources.list_idle_peers(env, health).find(|&peer| peer != source);
         if let Some(backup) = backup {
             self.is_hedged = true;
-            self.sources.request_chain(env, health, backup, first_height, false);
+            let held = Some(list_held_requests(chain, store));
+            self.sources.request_chain(env, health, backup, first_height, held);
         }
     }
 
@@ -332,6 +372,11 @@ impl ChainSync {
         reply: &ChainReply,
     ) -> Result<Option<InsertedRange>, PeerError> {
         let ChainReply { sender, first_height, .. } = *reply;
+        tracing::debug!(
+            group = %env.group, %sender, first_height, block_count = reply.blocks.len(),
+            request_count = reply.blocks.iter().map(|it| it.requests.len()).sum::<usize>(),
+            "received blocks"
+        );
         // A reply that missed its timeout is still useful while no other has arrived.
         let request = self.sources.take_request(sender, first_height, env.now);
         let fetch = self.fetch.filter(|fetch| fetch.first_height == first_height);
@@ -416,9 +461,10 @@ impl ChainSync {
         let has_completed_block = chain.is_awaiting_verdicts()
             && matches!(origin, RangeOrigin::Peer { .. })
             && !self.verdict_fetch.has_polled(chain.height() + 1);
+        let lacks_progress = chain.has_incomplete_block() && !self.is_fetching_for_vote;
         if delivered_count == 0
             && !has_completed_block
-            && (chain.has_incomplete_block() || self.cursor <= first_height)
+            && (lacks_progress || self.cursor <= first_height)
         {
             self.record_useless_range(origin);
             return false;

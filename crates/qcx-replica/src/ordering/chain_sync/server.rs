@@ -1,6 +1,9 @@
 //! Answers a peer's `FetchChain` from memory, or passes it to the history stage.
 
-use super::{CommittedChain, Consensus, Environment, MAX_REPLY_BYTES, MIN_BLOCK_BYTES, PeerHealth};
+use super::{
+    CommittedChain, Consensus, Environment, HeldRequests, MAX_REPLY_BYTES, MIN_BLOCK_BYTES,
+    PeerHealth,
+};
 use crate::ReplicaInput;
 use crate::history::HistoryInput;
 use crate::ordering::{CertifiedBlock, OrderingMessage};
@@ -34,7 +37,7 @@ pub(in crate::ordering) fn serve_chain(
     health: &mut PeerHealth,
     chain: &CommittedChain,
     consensus: &Consensus,
-    requester: OperatorId,
+    (requester, held_requests): (OperatorId, HeldRequests),
     first_height: Height,
     omits_requests: bool,
 ) {
@@ -54,10 +57,12 @@ pub(in crate::ordering) fn serve_chain(
             first_height,
             within_limit.collect(),
             omits_requests,
+            &held_requests,
         );
         env.send_message(requester, reply);
     } else {
-        let input = HistoryInput::ReadChain { requester, first_height, omits_requests };
+        let input =
+            HistoryInput::ReadChain { requester, first_height, omits_requests, held_requests };
         env.deliver_input(ReplicaInput::History(input));
     }
     health[requester].charge_service(byte_count, env.now);

@@ -1,6 +1,6 @@
 //! Tracks the chain requests to each peer, and selects the peer to ask next.
 
-use super::{Environment, PeerHealth};
+use super::{Environment, HeldRequests, PeerHealth};
 use crate::ordering::OrderingMessage;
 use crate::stage::Lane;
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
@@ -40,14 +40,20 @@ impl Sources {
         self.reply_times[seat.index()] = Duration::ZERO;
     }
 
+    /// Without `held_requests`, the reply omits all requests.
     pub fn request_chain(
         &mut self,
         env: &mut Environment,
         health: &mut PeerHealth,
         source: OperatorId,
         first_height: Height,
-        omits_requests: bool,
+        held_requests: Option<HeldRequests>,
     ) -> ChainFetch {
+        let omits_requests = held_requests.is_none();
+        tracing::debug!(group = %env.group, %source, first_height, omits_requests, "fetching blocks");
+        if let Some(held) = held_requests.filter(|held| held.count_requests() > 0) {
+            env.send_message(source, OrderingMessage::HeldRequests(held));
+        }
         env.send_message(source, OrderingMessage::FetchChain { first_height, omits_requests });
         for lane in Lane::ALL {
             health[source].probes.record_fetch(lane, env.now + HISTORY_READ_TIME);

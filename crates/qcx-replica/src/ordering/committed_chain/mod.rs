@@ -119,11 +119,16 @@ impl CommittedChain {
         self.incomplete.as_ref().is_some_and(|block| block.missing_indexes.is_empty())
     }
 
+    /// The requests of that block that are held.
+    pub fn iter_undelivered_requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        let block = self.incomplete.iter();
+        block.flat_map(|block| block.slots.iter().flatten().chain(&block.requests))
+    }
+
     /// That block, with the requests that are held. It repeats no peer's verdict as this replica's.
     pub fn copy_incomplete_block(&self) -> Option<CertifiedBlock> {
-        let IncompleteBlock { block, certificate, slots, requests, .. } =
-            self.incomplete.as_ref()?;
-        let requests = slots.iter().flatten().chain(requests).cloned();
+        let IncompleteBlock { block, certificate, .. } = self.incomplete.as_ref()?;
+        let requests = self.iter_undelivered_requests().cloned();
         let requests = requests.map(SignedRequest::into_original).collect();
         Some(CertifiedBlock { block: block.clone(), certificate: certificate.clone(), requests })
     }
@@ -188,14 +193,14 @@ impl CommittedChain {
             requests: Vec::new(),
             min_wal_sequence: stored.wal_sequence.unwrap_or(u64::MAX),
         };
-        let mut attached_requests = stored.attached_requests.into_iter();
+        let mut attached_requests = stored.attached_requests.into_iter().peekable();
         let pooled_requests = take_requests(&keys);
         if !keys.is_empty() {
             self.was_latest_block_pooled = pooled_requests.iter().all(Option::is_some);
         }
         for (index, (pooled, key)) in pooled_requests.into_iter().zip(keys).enumerate() {
-            let attached =
-                attached_requests.next().filter(|request| RequestKey::from(request) == key);
+            // A peer omits those that this replica has reported as held.
+            let attached = attached_requests.next_if(|request| RequestKey::from(request) == key);
             let pooled = pooled.map(|(request, wal_sequence)| {
                 incomplete.min_wal_sequence = incomplete.min_wal_sequence.min(wal_sequence);
                 request

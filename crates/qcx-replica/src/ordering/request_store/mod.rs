@@ -116,6 +116,11 @@ impl RequestStore {
         self.pool.get(key)
     }
 
+    /// In order of arrival.
+    pub fn iter_requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.pool.iter_requests()
+    }
+
     /// The second highest of the peers' log clocks.
     pub fn get_peer_clock(&self, now: Timestamp) -> Timestamp {
         self.expiry_limit.get_peer_clock(now)

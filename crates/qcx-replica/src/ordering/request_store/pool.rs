@@ -246,6 +246,11 @@ impl RequestPool {
         logged.map(|(key, _)| *key).collect()
     }
 
+    /// In order of arrival.
+    pub fn iter_requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.requests.iter().map(|(_, pooled)| &pooled.request)
+    }
+
     pub fn min_wal_sequence(&self) -> Option<u64> {
         self.totals.wal_sequences.find_min()
     }
