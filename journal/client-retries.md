@@ -50,9 +50,9 @@ The SDK signs a request again only if refusals leave it with fewer than two node
 was skipped or expired, or the client had fewer than three connections. A retry includes the request's
 successors that have used half of their lifetime. Retries back off
 exponentially with jitter, and later chained events stay queued until one succeeds. Requests that
-were refused as overloaded also share a budget for each client and group: 50 retries per second, and
+were refused, except by an account's rate limit, also share a budget for each client and group: 50 retries per second, and
 two more for each that succeeds. An account's waiting requests are merged under one signature.
-Cancellations need no budget. Such a refusal also halves the account's window of requests in flight, which
+Cancellations need no budget. `Overloaded` also halves the account's window of requests in flight, which
 then grows by half in each round trip.
 
 While the nodes answer `Unavailable` or `DiskFull`, the backoff stops at 100 ms for each 1,000 requests in flight.

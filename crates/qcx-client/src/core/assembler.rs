@@ -49,6 +49,14 @@ impl VerifiedLeaf {
             Err(prefix) => Self::Unsupported(prefix),
         }
     }
+
+    pub fn get_header(&self) -> Option<&Header> {
+        match self {
+            Self::Account(certified) => Some(certified.header()),
+            Self::Market(_, certificate) => Some(certificate.header()),
+            Self::Unsupported(_) => None,
+        }
+    }
 }
 
 /// One node's message about a batch.
@@ -310,17 +318,19 @@ impl Assembler {
 
     /// Drops old batches, and returns the leaves of each header that stalled with two signatures. One
     /// signer is honest, so these leaves are committed and history will have their certificates.
-    pub fn collect_stalled_leaves(&mut self, context: &mut Context) -> Vec<Vec<Leaf>> {
+    pub fn collect_stalled_leaves(&mut self, context: &mut Context) -> Vec<(Header, Vec<Leaf>)> {
         let mut header_leaves = Vec::new();
         while let Some((_, id)) =
             self.stall_deadlines.pop_front_if(|(deadline, _)| *deadline <= context.now)
         {
             let mut leaves = Vec::new();
-            let has_missing_leaves = match self.candidates.get(&id) {
+            let candidate = self.candidates.get(&id);
+            let has_missing_leaves = match candidate {
                 Some(candidate) => candidate.collect_leaves(context, &mut leaves),
                 None => self.certified.get(&id).is_some_and(CertifiedHeader::has_missing_leaves),
             };
-            header_leaves.extend((!leaves.is_empty()).then_some(leaves));
+            let header = candidate.and_then(|candidate| candidate.header);
+            header_leaves.extend(header.zip((!leaves.is_empty()).then_some(leaves)));
             if has_missing_leaves {
                 self.loss_deadlines.entry(id).or_insert(context.now + LOSS_TIMEOUT);
             }

@@ -64,6 +64,7 @@ impl ClientCore {
         self.detect_withheld_updates();
         self.dispatch_leaves(source);
         for certificate in certificates {
+            self.stalled_headers.record_certificate(certificate.header(), true);
             self.assembler.apply_certificate(&mut self.context, certificate, &mut self.leaf_buffer);
         }
         self.dispatch_leaves(LeafSource::History);

@@ -13,7 +13,6 @@ use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::header::Header;
 use qcx_protocol::message::{CallId, NodeMessage, PROTOCOL_VERSION, RefusalCause};
-use qcx_protocol::outcome::Leaf;
 use qcx_protocol::*;
 
 /// The first byte of an encoded `NodeMessage::CompactBatch`.
@@ -212,6 +211,9 @@ impl ClientCore {
 
     fn on_batch(&mut self, node: NodeIndex, batch: BatchMessage) {
         self.assembler.add_batch(&mut self.context, node, batch, &mut self.leaf_buffer);
+        if let Some(header) = self.leaf_buffer.iter().find_map(VerifiedLeaf::get_header) {
+            self.stalled_headers.record_certificate(header, false);
+        }
         self.dispatch_leaves(LeafSource::Live);
     }
 
@@ -346,23 +348,6 @@ impl ClientCore {
         let authorizer = Authorizer::Account;
         let spaces = updates.map(|(shard, account)| NumberSpace { shard, account, authorizer });
         self.submissions.prefetch_pipelines(spaces);
-    }
-
-    /// Returns the events that now wait only for the leaf's certificate.
-    pub(super) fn on_stalled_leaf(&mut self, leaf: &Leaf) -> Vec<EventId> {
-        let (events, feed, index) = match leaf {
-            Leaf::Account(update) => {
-                let feed = FeedId::Account(update.shard, update.account);
-                (self.on_stalled_records(update), feed, update.feed_index)
-            }
-            Leaf::Market(update) => {
-                (Vec::new(), FeedId::Market(update.shard), Some(update.feed_index))
-            }
-        };
-        if let Some(index) = index {
-            self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, None);
-        }
-        events
     }
 
     /// Has no effect if the response's leaves have ended the lookup. `batch_count` is present if

@@ -97,7 +97,7 @@ pub struct ClientCore {
     login_checks: LoginChecks,
     submissions: Submissions,
     detached: BTreeMap<EventId, Vec<DetachedSubmission>>,
-    stalled_headers: Vec<stalled_headers::StalledHeader>,
+    stalled_headers: stalled_headers::StalledHeaders,
     recent_outcomes: recent_outcomes::RecentOutcomes,
     reads: Reads,
     lookups: Lookups,
@@ -160,7 +160,7 @@ impl ClientCore {
             delivery_modes: DeliveryModes::default(),
             submissions,
             detached: BTreeMap::new(),
-            stalled_headers: Vec::new(),
+            stalled_headers: Default::default(),
             recent_outcomes: Default::default(),
             reads: Reads::default(),
             login_checks: LoginChecks::default(),
@@ -499,9 +499,8 @@ impl ClientCore {
         if self.context.pending_submission_count > 0 {
             self.context.sessions.reconnect_silent_nodes(self.context.now);
         }
-        for leaves in self.assembler.collect_stalled_leaves(&mut self.context) {
-            let leaf_events = leaves.iter().map(|leaf| self.on_stalled_leaf(leaf)).collect();
-            self.stalled_headers.push(stalled_headers::StalledHeader::new(leaf_events));
+        for (header, leaves) in self.assembler.collect_stalled_leaves(&mut self.context) {
+            self.add_stalled_header(&header, &leaves);
         }
         self.probe_stalled_headers();
         if self.assembler.has_overdue_leaves() {
@@ -535,7 +534,8 @@ impl ClientCore {
         let is_idle = self.context.pending_submission_count == 0
             && self.reads.count_pending() == 0
             && self.lookups.is_idle()
-            && self.assembler.is_idle();
+            && self.assembler.is_idle()
+            && self.stalled_headers.is_empty();
         let idle_deadline = (self.next_ping_at.min(self.context.sessions.get_login_deadline()))
             .min(self.context.followers.get_deadline());
         if self.submissions.can_send()

@@ -8,13 +8,13 @@ use qcx_protocol::message::RefusalCause;
 use std::collections::VecDeque;
 
 const CREDITS_PER_SUCCESS: usize = 2;
-/// Replaces that after `Unavailable` and `DiskFull`, whose end restores the whole capacity.
+/// Replaces that after a cause whose end restores the whole capacity.
 const CREDITS_PER_RECOVERY: usize = 64;
 const MAX_IDLE_CREDITS: usize = 64;
 
 pub(super) struct RetryBudget {
     credit_count: usize,
-    /// Whether the latest refusal that caused a retry had another cause.
+    /// Whether the latest refusal that caused a retry may come from a lack of capacity.
     is_overloaded: bool,
     /// The pipelines with a throttled request, served round-robin.
     pub queue: VecDeque<NumberSpace>,
@@ -28,7 +28,9 @@ impl Default for RetryBudget {
 
 impl RetryBudget {
     pub fn record_refusal(&mut self, cause: RefusalCause) {
-        self.is_overloaded = !matches!(cause, RefusalCause::Unavailable | RefusalCause::DiskFull);
+        use RefusalCause::{DiskFull, InvalidSeal, TooFarAhead, Unavailable, UnknownShard};
+        self.is_overloaded =
+            !matches!(cause, Unavailable | DiskFull | UnknownShard | InvalidSeal | TooFarAhead);
     }
 
     pub fn record_success(&mut self) {

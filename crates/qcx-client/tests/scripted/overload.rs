@@ -1,6 +1,10 @@
 //! Retries while the venue sheds load.
 
 use crate::venue::*;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
 
 fn set_refusal(venue: &mut Venue, refusal: Option<RefusalCause>) {
     venue.update_replicas(|replica| replica.refusal = refusal);
@@ -18,6 +22,11 @@ fn retries_of_many_accounts_add_little_load_and_drain_quickly() {
         (RefusalCause::Overloaded, 1200),
         (RefusalCause::Unavailable, 200),
         (RefusalCause::DiskFull, 200),
+        (RefusalCause::Expired, 1200),
+        (RefusalCause::TooFarAhead, 200),
+        (RefusalCause::UnknownShard, 200),
+        (RefusalCause::InvalidSeal, 200),
+        (RefusalCause::InvalidSignature, 1200),
     ] {
         let mut venue = Venue::new();
         set_refusal(&mut venue, Some(cause));
@@ -40,7 +49,7 @@ fn lookups_for_a_header_with_two_signatures_do_not_grow_with_its_events() {
     for (event_count, stall_ms) in [(20, 1500), (2000, 1500), (2000, 7000)] {
         let mut venue = Venue::new();
         venue.is_number_new = true;
-        let has_certificate = std::rc::Rc::new(std::cell::Cell::new(false));
+        let has_certificate = Rc::new(std::cell::Cell::new(false));
         for (index, replica) in venue.replicas.iter_mut().enumerate() {
             let has_certificate = has_certificate.clone();
             replica.set_filter(move |message| match message {
@@ -58,6 +67,85 @@ fn lookups_for_a_header_with_two_signatures_do_not_grow_with_its_events() {
         has_certificate.set(true);
         venue.run_milliseconds(1100);
         assert!(ids.iter().all(|&id| !venue.get_execution(id).is_resubmission));
+    }
+}
+
+/// Sends one order of each of `origins` every 20 ms.
+fn trade_for_many_accounts(venue: &mut Venue, origins: &[Origin], numbers: Range<u64>) {
+    for number in numbers {
+        for &origin in origins {
+            let options = SubmitOptions { is_number_new: true, ..Default::default() };
+            venue.core.submit_event(origin, create_buy(number), options).unwrap();
+        }
+        venue.run_milliseconds(20);
+    }
+}
+
+fn subscribe_to_new_accounts(venue: &mut Venue, account_count: u64) -> Vec<Origin> {
+    let origins = Vec::from_iter((100..100 + account_count).map(AccountId).map(|account| {
+        venue.fund_account(account);
+        Origin { account, key: venue.core.add_key(derive_account_key(account)), ..venue.origin }
+    }));
+    venue.run_milliseconds(5);
+    for &origin in &origins {
+        venue.core.subscribe_account(origin, FeedStart::Upcoming(2)).unwrap();
+    }
+    venue.run_milliseconds(50);
+    origins
+}
+
+#[test]
+fn lookups_for_a_late_third_signature_grow_with_neither_headers_nor_feeds() {
+    const LAG_STEP_COUNT: usize = 50;
+    let mut venue = Venue::with_config(ClientConfig { max_polled_feeds: 0, ..Default::default() });
+    let origins = subscribe_to_new_accounts(&mut venue, 20);
+    venue.replicas[3].is_unreachable = true;
+    venue.run_milliseconds(50);
+    let late_batches = Rc::new(RefCell::new(VecDeque::new()));
+    for (index, replica) in venue.replicas.iter_mut().enumerate() {
+        let late_batches = late_batches.clone();
+        replica.set_filter(move |message| match message {
+            NodeMessage::LookupReply { call, .. } => {
+                Some(NodeMessage::LookupReply { call, batches: Vec::new() })
+            }
+            message if index == 2 && is_batch(&message) => {
+                late_batches.borrow_mut().push_back(message);
+                None
+            }
+            message => Some(message),
+        });
+    }
+    let deliver_batches = |venue: &mut Venue, retained_count: usize| {
+        let count = late_batches.borrow().len().saturating_sub(retained_count);
+        for message in late_batches.borrow_mut().drain(..count) {
+            venue.core.on_message(venue.get_client_time(), 2, message);
+        }
+    };
+    for number in 1..=200 {
+        trade_for_many_accounts(&mut venue, &origins, number..number + 1);
+        deliver_batches(&mut venue, LAG_STEP_COUNT);
+    }
+    let statistics = venue.core.statistics();
+    assert!(statistics.lookup_count < 200, "{} lookups in 4 s", statistics.lookup_count);
+    assert_eq!(statistics.retry_count, 0);
+    deliver_batches(&mut venue, 0);
+    venue.run_milliseconds(5);
+    assert_eq!(venue.core.count_pending_submissions(), 0);
+    for origin in origins {
+        venue.assert_feed_complete(FeedId::Account(SHARD, origin.account), 2);
+    }
+}
+
+#[test]
+fn withheld_third_signatures_delay_each_result_by_one_timeout() {
+    let mut venue = Venue::new();
+    let origins = subscribe_to_new_accounts(&mut venue, 3);
+    venue.replicas[2..].iter_mut().for_each(Replica::withhold_batches);
+    trade_for_many_accounts(&mut venue, &origins, 1..100);
+    venue.run_milliseconds(450);
+    assert_eq!(venue.core.count_pending_submissions(), 0);
+    for origin in origins {
+        venue.assert_feed_complete(FeedId::Account(SHARD, origin.account), 2);
     }
 }
 

@@ -207,22 +207,24 @@ impl Venue {
             height: 0,
             genesis,
         };
-        for account in [TRADER, COUNTERPARTY] {
-            let (key, amount) = (derive_account_key(account), Amount::from_integer(1 << 40));
-            let actions = [
-                Action::Register { owner_key: key.public_key() },
-                Action::Deposit { asset: AssetId(0), amount },
-                Action::Deposit { asset: AssetId(1), amount },
-            ];
-            let events = (1..)
-                .map(OrderNumber)
-                .zip(actions)
-                .map(|(number, action)| Event::new(number, action));
-            let events: Vec<_> = events.collect();
-            venue.inject_request(account, &key, venue.approve_events(account, &events), events);
-        }
+        venue.fund_account(TRADER);
+        venue.fund_account(COUNTERPARTY);
         venue.run_milliseconds(20);
         venue
+    }
+
+    /// Admits the registration and the deposits, which become update 1 of the account's feed.
+    pub fn fund_account(&mut self, account: AccountId) {
+        let (key, amount) = (derive_account_key(account), Amount::from_integer(1 << 40));
+        let actions = [
+            Action::Register { owner_key: key.public_key() },
+            Action::Deposit { asset: AssetId(0), amount },
+            Action::Deposit { asset: AssetId(1), amount },
+        ];
+        let events =
+            (1..).map(OrderNumber).zip(actions).map(|(number, action)| Event::new(number, action));
+        let events: Vec<_> = events.collect();
+        self.inject_request(account, &key, self.approve_events(account, &events), events);
     }
 
     pub fn get_client_time(&self) -> Timestamp {

@@ -140,7 +140,7 @@ struct InFlightRequest {
     last_refusal: Option<RefusalCause>,
     state: RequestState,
     was_retried: bool,
-    /// Whether the latest version was refused as overloaded.
+    /// Whether the latest version was refused, and not only by a rate limit.
     was_shed: bool,
     /// Whether the latest version cost a credit of the retry budget, and has no result yet.
     was_throttled: bool,

@@ -91,13 +91,13 @@ impl Pipeline {
         }
         let needs_retry = is_lost && request.state != RequestState::Throttled;
         if needs_retry {
+            // A rate limit concerns one account, which must not spend the credits of the others.
+            request.was_shed |= cause != RefusalCause::RateLimited;
             if cause == RefusalCause::Overloaded {
-                request.was_shed = true;
                 self.window.record_shedding(self.requests.len());
             } else if matches!(cause, RefusalCause::Unavailable | RefusalCause::DiskFull) {
                 let max_factor = 2 * (1 + in_flight_count / REQUESTS_PER_UNAVAILABLE_BACKOFF);
                 self.retry_count = self.retry_count.min(max_factor.ilog2());
-                request.was_shed = true;
             }
             self.schedule_retry(context, serial);
         }
