@@ -53,5 +53,7 @@ Shares are released only if the QC is known and has that epoch, and otherwise co
 
 **Liveness.** A vote in a view that follows a timeout starts no early merge, so a merge that outlasts the view timeout cannot fail two views in sequence.
 The shares of a block without a QC are dropped at the next vote, so failed views evict no block that can commit.
+A failed early decryption has a flag of its own. In the first version it shared that of the committed block's attempt, which also tries the peers' request keys.
+A model-run review found that a false share and a lost one could then leave the block unopened for good. `request_keys_open_a_block_whose_early_decryption_has_failed` tests it.
 
 **Rolling upgrades.** The shares have the same bytes. A test shifts the chunks' boundaries, because a wrong offset into the masks would cancel between nodes of one release.

@@ -105,7 +105,7 @@ impl Unsealer {
             if prepared.is_released() && prepared.is_awaiting_job() {
                 let reports = env.operator.peers().map(|peer| self.reports.get_report(peer, block));
                 if reports.iter().filter(|report| report.shares.is_some()).count() >= WEAK_QUORUM {
-                    prepared.start_decryption(env, &reports);
+                    prepared.decrypt_early(env, &reports);
                 }
             }
         }
@@ -293,7 +293,7 @@ impl Unsealer {
 
     fn resume_block(&mut self, block: BlockId) {
         if let Some(prepared) = self.prepared.get_mut(&block) {
-            prepared.is_waiting = false;
+            (prepared.is_waiting, prepared.has_failed_early) = (false, false);
         }
     }
 

@@ -45,6 +45,8 @@ pub(super) struct PreparedBlock {
     is_released: bool,
     /// Whether no peer has reported anything since the verdict rule last found the block incomplete.
     pub is_waiting: bool,
+    /// The same for `decrypt_early`, which applies no request keys, and so must not block `try_open`.
+    pub has_failed_early: bool,
 }
 
 fn spawn_job(env: &mut Environment, compute: impl FnOnce() -> UnsealingResult + Send + 'static) {
@@ -76,7 +78,15 @@ impl PreparedBlock {
                 UnsealingResult { block, epoch, progress, shares: Some(shares) }
             });
         }
-        Self { block, epoch, progress, shares, is_released: false, is_waiting: false }
+        Self {
+            block,
+            epoch,
+            progress,
+            shares,
+            is_released: false,
+            is_waiting: false,
+            has_failed_early: false,
+        }
     }
 
     /// Whether it needs nothing but its own job.
@@ -120,16 +130,23 @@ impl PreparedBlock {
         }
     }
 
-    /// Whether `start_decryption` may have an effect.
+    /// Whether `decrypt_early` may have an effect.
     pub fn is_awaiting_job(&self) -> bool {
-        !self.is_waiting && matches!(self.progress, Progress::Deciding(_, Some(_)))
+        !(self.is_waiting || self.has_failed_early)
+            && matches!(self.progress, Progress::Deciding(_, Some(_)))
+    }
+
+    /// The block need not be committed.
+    pub fn decrypt_early(&mut self, env: &mut Environment, reports: &PeerReports<'_>) {
+        self.has_failed_early = !self.start_decryption(env, reports);
     }
 
     /// Starts the job that decrypts a large block, if `reports` decide all its verdicts.
-    pub fn start_decryption(&mut self, env: &mut Environment, reports: &PeerReports<'_>) {
-        let Progress::Deciding(opener, Some(requests)) = &mut self.progress else { return };
-        self.is_waiting = !decide_verdicts(opener, requests, reports);
-        if !self.is_waiting
+    /// Returns false if they do not.
+    fn start_decryption(&mut self, env: &mut Environment, reports: &PeerReports<'_>) -> bool {
+        let Progress::Deciding(opener, Some(requests)) = &mut self.progress else { return true };
+        let is_decided = decide_verdicts(opener, requests, reports);
+        if is_decided
             && let Progress::Deciding(opener, Some(mut requests)) =
                 std::mem::replace(&mut self.progress, Progress::Running)
         {
@@ -139,6 +156,7 @@ impl PreparedBlock {
                 UnsealingResult { block, epoch, progress: Progress::Opened(requests), shares: None }
             });
         }
+        is_decided
     }
 
     /// Returns whether it has opened `requests`, which are as their clients sent them. The block must
@@ -162,7 +180,7 @@ impl PreparedBlock {
                 !self.is_waiting
             }
             Progress::Deciding(_, Some(_)) | Progress::Running => {
-                self.start_decryption(env, reports);
+                self.is_waiting = !self.start_decryption(env, reports);
                 false
             }
         }

@@ -5,7 +5,7 @@ use crate::{Effect, PeerMessage, ReplicaInput};
 use qcx_consensus::Block;
 use qcx_protocol::request::Request;
 use qcx_protocol::sealing::SealParameters;
-use qcx_protocol::sealing::testing::combine_subkeys;
+use qcx_protocol::sealing::testing::{combine_subkeys, open_with_subkeys};
 use qcx_protocol::testing::{add_test_sealing_keys, create_test_genesis, derive_test_key};
 use qcx_protocol::{Digest, ShardId};
 use qcx_sequencer::LogTip;
@@ -127,6 +127,26 @@ fn block_is_decrypted_while_its_parent_lacks_its_shares() {
         let keys = std::slice::from_ref(&fixture.master_keys[peer.index()]);
         let (_, [shares, ..]) = BlockOpener::new(*peer, &context, keys, &[&request]);
         fixture.unsealer.receive_shares(*peer, qc.block(), shares);
+    }
+    fixture.run_jobs();
+    let mut requests = vec![request];
+    assert!(fixture.unsealer.try_open_block(&mut fixture.env, 2, (&qc, START_TIME), &mut requests));
+    assert!(requests[0].is_readable());
+}
+
+#[test]
+fn request_keys_open_a_block_whose_early_decryption_has_failed() {
+    let mut fixture = Fixture::new();
+    let (qc, request) = fixture.blocks[1].clone();
+    fixture.tree.insert_certificate(qc.clone());
+    fixture.send_shares(qc.block());
+    let master_keys = [&fixture.master_keys[0], &fixture.master_keys[1]];
+    let opened = open_with_subkeys(&request, &combine_subkeys(master_keys, &request.key));
+    for peer in PEERS {
+        let shares = BlockShares(vec![1 + peer.index() as u8; 16].into());
+        fixture.unsealer.receive_shares(peer, qc.block(), shares);
+        let keys = RequestKeys::from_requests(std::slice::from_ref(&opened));
+        fixture.unsealer.receive_request_keys(peer, vec![(qc.block(), keys)]);
     }
     fixture.run_jobs();
     let mut requests = vec![request];
