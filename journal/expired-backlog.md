@@ -31,7 +31,10 @@ A stall of 2 to 4 s gains nothing, because its requests have not expired by then
 ## Safety argument
 
 No voting, commit or merge rule changes. A restart abandons segments in the same way, so nodes of 0.4.0 accept the fork, and two incarnations are no evidence.
-If an abandoned segment commits after all, the replica logs its pool again, as after a restart.
+If an abandoned segment commits after all, the replica logs its pool again, with the same timestamps. Those that the committed segments lack are above their watermarks.
+
+**The first version gave them new timestamps,** as after a restart. A model-run review showed that a faulty leader could thus turn one honest log into a restarted one, and let a later request overtake. The simulator's `FairOrder` check
+excuses every new incarnation, so it could not see that. `commit_of_an_abandoned_segment_changes_no_timestamp` tests it.
 
 **Watermarks.** The retained segments' watermarks are below every later timestamp, as before. The new incarnation's completeness time is lowered below its first entry, so it promises nothing false.
 

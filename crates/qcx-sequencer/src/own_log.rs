@@ -59,6 +59,10 @@ impl OwnLog {
         self.watermark
     }
 
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
     pub fn base_tip(&self) -> &LogTip {
         &self.base_tip
     }
@@ -122,6 +126,15 @@ impl OwnLog {
         self.watermark = self.watermark.min(self.complete_until);
         self.unsealed.splice(..0, unsealed);
         self.incarnation = incarnation;
+    }
+
+    /// The uncommitted entries, sealed or not.
+    pub fn iter_entries(&self) -> impl Iterator<Item = Entry> {
+        let sealed = self.segments.iter().flat_map(|sealed| sealed.signed.segment.entries());
+        let unsealed = self.unsealed.iter();
+        sealed
+            .copied()
+            .chain(unsealed.map(|&(request, timestamp)| Entry { key: request.key, timestamp }))
     }
 
     /// Seals the next segment. Every request received up to `complete_until` has been appended.

@@ -35,6 +35,9 @@ const SEGMENTS_PER_ROUND_TRIP: u32 = 16;
 
 pub(super) struct ArrivalLogs {
     own_log: OwnLog,
+    /// From a fork until the latest incarnation commits. A leader can commit the abandoned segments, and must not thereby give
+    /// the later entries new timestamps.
+    keeps_timestamps: bool,
     signer: TipSigner,
     /// Indexed by operator. This replica's entry stays empty.
     peer_logs: [PeerLog; OPERATOR_COUNT],
@@ -56,6 +59,7 @@ impl ArrivalLogs {
     ) -> Self {
         Self {
             own_log: OwnLog::new(incarnation, committed_cut[operator.index()]),
+            keeps_timestamps: false,
             signer,
             peer_logs: Default::default(),
             segments_fetched_at: Default::default(),
@@ -154,10 +158,18 @@ impl ArrivalLogs {
         requests: Vec<LoggedRequest>,
         now: Timestamp,
     ) {
-        self.own_log = OwnLog::new(incarnation, base_tip);
+        let previous = std::mem::replace(&mut self.own_log, OwnLog::new(incarnation, base_tip));
+        let mut timestamps = HashMap::default();
+        for entry in previous.iter_entries().take_while(|_| self.keeps_timestamps) {
+            timestamps.entry(entry.key).or_insert(entry.timestamp);
+        }
         let log_clock = now + self.clock.offset();
         for (index, request) in (0..).zip(requests) {
-            self.own_log.append_entry(request, log_clock + Duration::from_nanos(index));
+            let timestamp = timestamps.get(&request.key).copied();
+            self.own_log.append_entry(
+                request,
+                timestamp.unwrap_or(log_clock + Duration::from_nanos(index)),
+            );
         }
     }
 
@@ -176,7 +188,9 @@ impl ArrivalLogs {
         for (peer_log, tip) in self.peer_logs.iter_mut().zip(cut) {
             peer_log.commit_tip(tip);
         }
-        is_voting && !self.own_log.commit_tip(&cut[env.operator.index()])
+        let tip = &cut[env.operator.index()];
+        self.keeps_timestamps &= is_voting && tip.incarnation != self.own_log.incarnation();
+        is_voting && !self.own_log.commit_tip(tip)
     }
 
     /// Whether the segment is buffered, or its position is committed.
@@ -348,6 +362,7 @@ impl ArrivalLogs {
         let is_useful = self.own_log.count_expired_entries(&tips, min_expiry) >= min_count;
         if is_useful {
             self.own_log.unseal_segments(&tips, incarnation);
+            self.keeps_timestamps = true;
         }
         is_useful
     }

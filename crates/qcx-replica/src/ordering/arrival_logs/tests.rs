@@ -111,3 +111,27 @@ fn partitioned_log_abandons_a_backlog_of_expired_entries() {
         assert_eq!(entry_count, expected * segment_size);
     }
 }
+
+#[test]
+fn commit_of_an_abandoned_segment_changes_no_timestamp() {
+    let (mut components, _) = Components::start();
+    let Components { env, health, logs, .. } = &mut components;
+    env.config.min_expired_backlog_count = 1;
+    let [expired, live] = [1, 9].map(|it| RequestKey::from(&create_request(1, it * SECOND)));
+    let tips = [expired, expired, live].map(|key| {
+        logs.append_entry(key.into(), env.now);
+        logs.flush_own_log(env, health);
+        logs.own_log().tip()
+    });
+    let expected = logs.own_log().iter_entries().last();
+    components.set_time(START_TIME + 6 * SECOND);
+    let Components { env, health, logs, .. } = &mut components;
+    logs.remove_expired_entries(env, health, env.now, || (Vec::new(), 2));
+    let mut cut = [LogTip::EMPTY; OPERATOR_COUNT];
+    cut[env.operator.index()] = tips[1];
+    assert!(logs.commit_cut(env, &cut, START_TIME, true));
+    for incarnation in [3, 4] {
+        logs.reopen_own_log(incarnation, tips[1], vec![live.into()], env.now);
+        assert_eq!(logs.own_log().iter_entries().next(), expected);
+    }
+}
