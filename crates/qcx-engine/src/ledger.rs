@@ -73,9 +73,9 @@ impl Ledger {
         *self.supplies.entry(asset).or_default() += available + reserved;
     }
 
-    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
+    pub fn prefetch_tables(&self, event_count: usize, queue: &mut PrefetchQueue) {
         self.index.prefetch_table(queue);
-        self.entries.prefetch_tables(queue);
+        self.entries.prefetch_tables(event_count, queue);
     }
 
     #[inline]

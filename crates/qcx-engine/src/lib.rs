@@ -36,8 +36,8 @@ mod venue;
 mod waiting;
 
 pub use engine::{
-    EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_requests,
-    split_into_windows,
+    EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_engines,
+    prefetch_requests, split_into_windows,
 };
 pub use management_quota::MAX_MANAGEMENT_COST;
 pub use metering::{AccountWork, BatchWork, EVENT_WORK, WorkProgress, WorkUnits};

@@ -44,6 +44,9 @@ const ARITY: u32 = 4;
 const MAX_PREFETCH_COUNT: usize = 2048;
 const LANE_COUNT: usize = 16;
 const RECENT_LEAF_COUNT: usize = 16;
+/// A comparison sort is faster than a bitmap for fewer indexes, and for sparser ones.
+const MIN_BITMAP_INDEX_COUNT: usize = 256;
+const MAX_BITMAP_WORDS_PER_INDEX: usize = 4;
 const NO_LEAF: u32 = u32::MAX;
 
 pub(crate) type RecordVec<T> = PagedVec<T, 254>;
@@ -102,8 +105,8 @@ impl<T: MerkleRecord> MerkleVec<T> {
         self.records.share_pages();
     }
 
-    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
-        self.records.prefetch_table(queue);
+    pub fn prefetch_tables(&self, event_count: usize, queue: &mut PrefetchQueue) {
+        self.records.prefetch_table(event_count, queue);
         queue.push_end(&self.dirty_leaves, 1);
     }
 
@@ -134,9 +137,8 @@ impl<T: MerkleRecord> MerkleVec<T> {
     fn copy_dirty_leaves(&mut self, changes: &mut StateChanges) -> TreeChange {
         let start = changes.leaf_indexes.len();
         self.recent_leaves = [NO_LEAF; _];
-        self.dirty_leaves.sort_unstable();
-        self.dirty_leaves.dedup();
-        changes.leaf_indexes.append(&mut self.dirty_leaves);
+        let width = self.records.len().div_ceil(RECORDS_PER_LEAF);
+        append_distinct(&mut self.dirty_leaves, width, &mut changes.leaf_indexes);
         self.copy_leaves(start, changes)
     }
 
@@ -165,6 +167,27 @@ impl<T: MerkleRecord> MerkleVec<T> {
             }
         }
         TreeChange { dirty_count: indexes.len(), width: self.len().div_ceil(RECORDS_PER_LEAF) }
+    }
+}
+
+/// Moves `indexes`, which are below `width`, to `output` in ascending order without duplicates.
+fn append_distinct(indexes: &mut Vec<u32>, width: u32, output: &mut Vec<u32>) {
+    let word_count = width.div_ceil(u64::BITS) as usize;
+    if indexes.len() < MIN_BITMAP_INDEX_COUNT.max(word_count / MAX_BITMAP_WORDS_PER_INDEX) {
+        indexes.sort_unstable();
+        indexes.dedup();
+        return output.append(indexes);
+    }
+    let mut words = vec![0u64; word_count];
+    output.reserve(indexes.len());
+    for index in indexes.drain(..) {
+        words[(index / u64::BITS) as usize] |= 1 << (index % u64::BITS);
+    }
+    for (word_index, mut word) in (0..).zip(words) {
+        while word != 0 {
+            output.push(word_index * u64::BITS + word.trailing_zeros());
+            word &= word - 1;
+        }
     }
 }
 
@@ -333,10 +356,13 @@ impl TreeUpdate<'_> {
 /// `leaves` are the dirty leaves of `updates`, and `digests` is a buffer.
 fn hash_record_trees(mut updates: Vec<TreeUpdate>, leaves: &[Node], digests: &mut Vec<[u8; 32]>) {
     let queue = &mut PrefetchQueue::default();
+    updates.iter().for_each(|update| queue.push_value(update.tree));
+    queue.flush();
     updates.iter().for_each(|update| queue.push_prefix(&update.tree.levels));
     queue.flush();
-    let levels = updates.iter().flat_map(|update| &update.tree.levels);
-    levels.for_each(|level| level.prefetch_table(queue));
+    for TreeUpdate { tree, dirty_indexes, .. } in &updates {
+        tree.levels.iter().for_each(|level| level.prefetch_table(dirty_indexes.len(), queue));
+    }
     queue.flush();
     for height in 0.. {
         updates.retain(|update| !update.dirty_indexes.is_empty());
@@ -407,4 +433,22 @@ fn encode_root_input(engine: &ShardEngine) -> Node {
         bytes[117..119].copy_from_slice(&group.0.to_le_bytes());
     }
     Node(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn append_distinct_sorts_few_and_many_indexes() {
+        for (count, width) in itertools::iproduct!([0, 255, 256, 5_000], [1, 64, 1_000, 1 << 20]) {
+            let mut indexes = Vec::from_iter((0..count).map(|index| index * 7_919 % width));
+            indexes.push(width - 1);
+            let expected = [u32::MAX].into_iter().chain(BTreeSet::from_iter(indexes.clone()));
+            let mut output = vec![u32::MAX];
+            append_distinct(&mut indexes, width, &mut output);
+            assert_eq!((output, indexes.len()), (Vec::from_iter(expected), 0));
+        }
+    }
 }

@@ -25,6 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Several times the size of a level 2 cache.
 const EVICTION_BYTES: usize = 4 << 20;
+const HEAP_RESERVE_BYTES: usize = 512 << 20;
 /// The default of `replica.execution.min_events_per_thread`.
 const MIN_EVENTS_PER_JOB: usize = 96;
 
@@ -150,6 +151,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         0 => None,
         events_per_block => Some(divide_into_blocks(timed, events_per_block)),
     };
+    // A node also keeps free memory mapped.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    drop(std::hint::black_box(vec![vec![1u8; 8 << 20]; HEAP_RESERVE_BYTES >> 23]));
     // The thread's name lets a profiler select the timed events.
     let thread = std::thread::Builder::new().name("timed".into());
     let mut blocks = std::thread::scope(|scope| {

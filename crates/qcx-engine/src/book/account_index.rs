@@ -24,6 +24,14 @@ impl AccountMaps {
         self.by_market.binary_search_by_key(&market, |entry| entry.0)
     }
 
+    /// Prefetches the entries that are on the heap.
+    #[inline]
+    pub fn prefetch_entries(&self, queue: &mut PrefetchQueue) {
+        if self.by_market.spilled() {
+            queue.push_prefix(&self.by_market);
+        }
+    }
+
     #[inline]
     fn get_map(&self, market: MarketIndex) -> SortedMap {
         self.find_position(market).map_or_else(|_| SortedMap::default(), |at| self.by_market[at].1)
@@ -73,6 +81,20 @@ impl AccountOrders {
         account.order_count -= 1;
     }
 
+    /// Removes the account's orders in `market`, and returns them in number order.
+    pub(super) fn take_orders(
+        &mut self,
+        account: AccountIndex,
+        market: MarketIndex,
+    ) -> Vec<OrderSlot> {
+        let (account, mut slots) = (&mut self.accounts[account], Vec::new());
+        if let Ok(position) = account.find_position(market) {
+            self.maps.drain_values(account.by_market.remove(position).1, &mut slots);
+            account.order_count -= slots.len() as u32;
+        }
+        slots
+    }
+
     #[inline]
     pub fn find_order(
         &self,
@@ -98,9 +120,9 @@ impl AccountOrders {
         entries.map(|(number, slot)| (OrderNumber(number), slot))
     }
 
-    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
-        self.accounts.prefetch_table(queue);
-        self.maps.prefetch_table(queue);
+    pub fn prefetch_tables(&self, event_count: usize, queue: &mut PrefetchQueue) {
+        self.accounts.prefetch_table(event_count, queue);
+        self.maps.prefetch_table(event_count, queue);
     }
 
     #[inline]

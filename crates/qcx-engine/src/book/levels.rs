@@ -126,10 +126,10 @@ impl Levels {
         &self.sides[to_side_index(market, side) as usize]
     }
 
-    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
-        self.slots.prefetch_table(queue);
+    pub fn prefetch_tables(&self, event_count: usize, queue: &mut PrefetchQueue) {
+        self.slots.prefetch_table(event_count, queue);
         self.index.prefetch_table(queue);
-        self.maps.prefetch_table(queue);
+        self.maps.prefetch_table(event_count, queue);
         queue.push_value(self.get_next_vacant_slots());
     }
 
@@ -222,10 +222,13 @@ impl Levels {
 
     /// Lists the keys of the levels, best first, without reading the levels.
     pub fn iter_keys(&self, market: MarketIndex, side: Side) -> impl Iterator<Item = LevelKey> {
-        let side_index = to_side_index(market, side);
-        self.get_side(market, side)
-            .iter_from(&self.maps, 0)
-            .map(move |priority| LevelKey { priority, side_index })
+        self.iter_keys_from(LevelKey { priority: 0, side_index: to_side_index(market, side) })
+    }
+
+    /// Like `iter_keys`, from `first` on.
+    pub fn iter_keys_from(&self, first: LevelKey) -> impl Iterator<Item = LevelKey> {
+        (self.sides[first.side_index as usize].iter_from(&self.maps, first.priority))
+            .map(move |priority| LevelKey { priority, ..first })
     }
 
     /// Lists the levels with their prices, best first, from `first_price` if given.

@@ -3,6 +3,7 @@
 mod account_index;
 mod depth_index;
 mod levels;
+mod lookahead;
 mod order;
 mod restore;
 mod seek_index;
@@ -10,6 +11,7 @@ mod seek_index;
 pub(crate) use account_index::AccountMaps;
 pub(crate) use depth_index::{BookSide, DepthIndex, FillState, IndexSettings, TakerLimits};
 pub(crate) use levels::{Level, LevelKey};
+pub(crate) use lookahead::Lookahead;
 pub(crate) use order::{FeeRate, NO_BOT, NO_SLOT, OrderKind, OrderSlot, RestingOrder, Slot};
 
 use crate::account::AccountIndex;
@@ -94,6 +96,15 @@ impl Books {
 
     /// Lowers the open quantity by `quantity`, which must not exceed it. Removes the order at 0.
     pub fn reduce_order(&mut self, slot: OrderSlot, quantity: u64) {
+        let order = self.slots[slot].as_order().expect("an indexed order slot is vacant");
+        if order.quantity == quantity {
+            self.by_account.remove_order(order.account, order.market, order.number);
+        }
+        self.reduce_detached_order(slot, quantity);
+    }
+
+    /// Like `reduce_order`, without changing `by_account`.
+    fn reduce_detached_order(&mut self, slot: OrderSlot, quantity: u64) {
         let contents = self.slots.get_mut(slot);
         let order = contents.as_order_mut();
         order.quantity = order.quantity.checked_sub(quantity).expect("quantity exceeds the order");
@@ -109,7 +120,6 @@ impl Books {
             return;
         }
 
-        self.by_account.remove_order(order.account, order.market, order.number);
         if order.expires_at != Timestamp::ZERO {
             self.by_expiry.remove(&(order.expires_at, order.sequence));
         }
@@ -136,7 +146,6 @@ impl Books {
     fn remove_empty_stop(&mut self, slot: OrderSlot) {
         let order = *self.get_order(slot);
         if order.quantity == 0 {
-            self.by_account.remove_order(order.account, order.market, order.number);
             self.by_expiry.remove(&(order.expires_at, order.sequence));
             self.by_bot.remove(&(order.account, order.bot, order.number));
             let next_vacant = std::mem::replace(&mut self.first_vacant, slot);
@@ -149,6 +158,20 @@ impl Books {
     pub fn take_order(&mut self, slot: OrderSlot) -> RestingOrder {
         let order = *self.get_order(slot);
         self.reduce_order(slot, order.quantity);
+        order
+    }
+
+    /// Removes the account's orders in `market` from `by_account` at once, and returns them in number
+    /// order. The caller must pass each to `take_detached_order`.
+    pub fn detach_orders(&mut self, account: AccountIndex, market: MarketIndex) -> Vec<OrderSlot> {
+        self.by_account.take_orders(account, market)
+    }
+
+    /// Like `take_order`, for a result of `detach_orders`.
+    #[inline]
+    pub fn take_detached_order(&mut self, slot: OrderSlot) -> RestingOrder {
+        let order = *self.get_order(slot);
+        self.reduce_detached_order(slot, order.quantity);
         order
     }
 
@@ -227,9 +250,9 @@ impl Books {
         self.by_expiry.first_key_value().map(|(&(time, _), &slot)| (time, slot))
     }
 
-    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
-        self.slots.prefetch_tables(queue);
-        self.levels.prefetch_tables(queue);
-        self.by_account.prefetch_tables(queue);
+    pub fn prefetch_tables(&self, event_count: usize, queue: &mut PrefetchQueue) {
+        self.slots.prefetch_tables(event_count, queue);
+        self.levels.prefetch_tables(event_count, queue);
+        self.by_account.prefetch_tables(event_count, queue);
     }
 }

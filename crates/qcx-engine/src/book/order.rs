@@ -107,6 +107,28 @@ impl RestingOrder {
     }
 }
 
+#[cfg(test)]
+impl RestingOrder {
+    /// Returns an order of one lot in market 0, whose number is `sequence`.
+    pub(super) fn new_test_ask(sequence: Sequence, price: u64) -> Self {
+        Self {
+            number: OrderNumber(sequence),
+            sequence,
+            price,
+            quantity: 1,
+            expires_at: Timestamp::ZERO,
+            account: 0,
+            funding_slot: 0,
+            fee_rate: FeeRate::default(),
+            kind: OrderKind::Limit,
+            market: 0,
+            side: Side::Sell,
+            bot: NO_BOT,
+            links: QueueLinks::default(),
+        }
+    }
+}
+
 /// The free list is replicated state, because an order's slot is its position in the Merkle tree.
 #[derive(Clone, Copy)]
 pub(crate) enum Slot {

@@ -1,5 +1,5 @@
 //! A random sample of the resting orders in priority order, like the upper level of a skip list.
-//! It lets a read start in the middle of a long price level. The sample differs between processes,
+//! It lets a read or a prefetch start in the middle of a long price level. The sample differs between processes,
 //! so that no client can avoid it, and it affects only the time that a read takes.
 
 use super::{LevelKey, OrderSlot, RestingOrder};
@@ -7,6 +7,7 @@ use foldhash::quality::RandomState;
 use qcx_protocol::Sequence;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::ops::Bound::{Excluded, Included};
 
 const ORDERS_PER_SAMPLE: u64 = 256;
 
@@ -18,7 +19,7 @@ pub(super) struct SeekIndex {
 
 impl SeekIndex {
     #[inline]
-    fn is_sampled(&self, order: &RestingOrder) -> bool {
+    pub fn is_sampled(&self, order: &RestingOrder) -> bool {
         self.hasher.hash_one(order.sequence).is_multiple_of(ORDERS_PER_SAMPLE)
     }
 
@@ -40,6 +41,16 @@ impl SeekIndex {
     pub fn find_predecessor(&self, key: LevelKey, sequence: Sequence) -> Option<OrderSlot> {
         self.samples.range((key, 0)..=(key, sequence)).next_back().map(|(_, &slot)| slot)
     }
+
+    /// Lists the sampled orders of the level with a sequence number above `sequence`.
+    pub fn list_successors(
+        &self,
+        key: LevelKey,
+        sequence: Sequence,
+    ) -> impl Iterator<Item = (Sequence, OrderSlot)> {
+        let bounds = (Excluded((key, sequence)), Included((key, Sequence::MAX)));
+        self.samples.range(bounds).map(|(&(_, sequence), &slot)| (sequence, slot))
+    }
 }
 
 #[cfg(test)]
@@ -50,21 +61,7 @@ mod tests {
     fn seek_in_a_long_level_starts_near_the_cursor() {
         let mut books = Books::new(Default::default(), NO_SLOT, 1, 1);
         for sequence in 0..100_000 {
-            books.insert_order(RestingOrder {
-                number: OrderNumber(sequence),
-                sequence,
-                price: 7,
-                quantity: 1,
-                expires_at: Timestamp::ZERO,
-                account: 0,
-                funding_slot: 0,
-                fee_rate: Default::default(),
-                kind: Default::default(),
-                market: 0,
-                side: Side::Sell,
-                bot: 0,
-                links: Default::default(),
-            });
+            books.insert_order(RestingOrder::new_test_ask(sequence, 7));
         }
         (60_000..70_000).for_each(|slot| books.reduce_order(slot, 1));
         let restored = Books::new(books.slots.clone(), books.first_vacant(), 1, 1);

@@ -1,6 +1,6 @@
 //! A vector for derived state, which no snapshot shares. Growth moves no element.
 
-use super::PrefetchQueue;
+use super::{PrefetchQueue, prefetch_pointers};
 use std::ops::{Index, IndexMut};
 
 #[derive(Default)]
@@ -27,9 +27,8 @@ impl<T: Default, const CHUNK_LEN: usize> ChunkedVec<T, CHUNK_LEN> {
         index
     }
 
-    /// Prefetches the first chunk pointers.
-    pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
-        queue.push_prefix(&self.chunks);
+    pub fn prefetch_table(&self, lookup_count: usize, queue: &mut PrefetchQueue) {
+        prefetch_pointers(&self.chunks, lookup_count, queue);
     }
 
     /// Returns the element without reading it.

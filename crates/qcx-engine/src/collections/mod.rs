@@ -17,3 +17,13 @@ pub(crate) use qcx_protocol::prefetch::{PrefetchQueue, prefetch};
 pub(crate) use slot_index::{Probe, SlotIndex};
 pub(crate) use sorted_map::{Descent, SortedMap, SortedMaps};
 pub(crate) use sum_tree::{SumTree, Summand};
+
+/// A sequential cache line costs a small fraction of a cache miss.
+const TABLE_BYTES_PER_LOOKUP: usize = 512;
+
+/// Prefetches the page pointers in `table`, unless `lookup_count` lookups would use few of them.
+fn prefetch_pointers<T>(table: &[T], lookup_count: usize, queue: &mut PrefetchQueue) {
+    if size_of_val(table) <= TABLE_BYTES_PER_LOOKUP * lookup_count.max(1) {
+        queue.push_value(table);
+    }
+}

@@ -1,10 +1,8 @@
 //! A copy-on-write vector.
 
-use super::PrefetchQueue;
+use super::{PrefetchQueue, prefetch_pointers};
 use std::ops::{Index, IndexMut};
 use triomphe::{Arc, UniqueArc};
-
-const MAX_PREFETCHED_PAGE_COUNT: usize = 16;
 
 /// The variant tells a writer whether it may write, so that it reads no reference count.
 enum Page<T, const PAGE_LEN: usize> {
@@ -91,11 +89,8 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
         (0..self.len).map(|index| &self[index])
     }
 
-    /// Prefetches the page pointers, unless a batch would use few of them.
-    pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
-        if self.pages.len() <= MAX_PREFETCHED_PAGE_COUNT {
-            queue.push_value(&self.pages[..]);
-        }
+    pub fn prefetch_table(&self, lookup_count: usize, queue: &mut PrefetchQueue) {
+        prefetch_pointers(&self.pages, lookup_count, queue);
     }
 
     /// Returns the element without reading it.

@@ -1,7 +1,7 @@
 //! B+ trees from `u64` to `u32` that share one pool of nodes. A node has three cache lines, and a
 //! search can be prefetched one level at a time.
 
-use super::{ChunkedVec, PrefetchQueue};
+use super::{ChunkedVec, PrefetchQueue, prefetch};
 use arrayvec::ArrayVec;
 
 const MAX_NODE_LEN: usize = 15;
@@ -138,8 +138,8 @@ pub(crate) struct SortedMaps {
 }
 
 impl SortedMaps {
-    pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
-        self.nodes.prefetch_table(queue);
+    pub fn prefetch_table(&self, lookup_count: usize, queue: &mut PrefetchQueue) {
+        self.nodes.prefetch_table(lookup_count, queue);
     }
 
     /// Returns `None` if `map` is empty.
@@ -280,6 +280,23 @@ impl SortedMaps {
         }
         self.vacant_nodes.push(self.nodes[parent_index].values[index]);
         self.nodes[parent_index].remove_entry(index);
+    }
+
+    /// Frees the nodes of `map`, and appends its values to `values` in key order.
+    pub fn drain_values(&mut self, map: SortedMap, values: &mut Vec<u32>) {
+        if map.is_empty() {
+            return;
+        }
+        self.vacant_nodes.push(map.root);
+        let node = self.nodes[map.root];
+        let entries = &node.values[..node.len()];
+        if map.height == 1 {
+            return values.extend_from_slice(entries);
+        }
+        entries.iter().for_each(|&child| prefetch(&self.nodes[child]));
+        for &root in entries {
+            self.drain_values(SortedMap { root, height: map.height - 1 }, values);
+        }
     }
 
     /// Iterates in key order over the entries of `map` with a key of at least `first`.

@@ -54,7 +54,14 @@ proptest! {
             }
         }
         prop_assert_eq!(maps.get_first(sorted), expected.clone().pop_first());
-        prop_assert!(maps.iter_from(sorted, first).eq(expected.split_off(&first)));
+        prop_assert!(maps.iter_from(sorted, first).eq(expected.clone().split_off(&first)));
+
+        let mut values = Vec::new();
+        maps.drain_values(std::mem::take(&mut sorted), &mut values);
+        prop_assert!(values.iter().eq(expected.values()));
+        // A node that was freed twice would now hold the entries of two.
+        expected.iter().for_each(|(&key, &slot)| maps.insert(&mut sorted, key, slot));
+        prop_assert!(maps.iter_from(sorted, 0).eq(expected));
     }
 
     #[test]

@@ -27,6 +27,7 @@ impl ShardEngine {
     ) -> Outcome {
         let mut matcher = Matcher::new(taker, taker.order.quantity.0, available);
         let (mut fills, mut prefetched_count) = (Vec::new(), FILLS_PER_TAKER);
+        let mut lookahead = None;
         while let Some(event) = matcher.match_next(&mut self.books) {
             match event {
                 BookEvent::Trade { ref maker, quantity } => {
@@ -42,7 +43,7 @@ impl ShardEngine {
                 let (price, quantity) =
                     (taker.worst_price, Quantity(matcher.get_remaining_quantity()));
                 let order = Order { price, quantity, ..*taker.order };
-                self.prefetch_fills(taker.market, &order, fills.len());
+                self.prefetch_fills(taker.market, &order, fills.len(), &mut lookahead);
                 prefetched_count = FILLS_PER_WINDOW;
             }
         }

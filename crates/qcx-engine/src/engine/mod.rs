@@ -21,7 +21,9 @@ mod stops;
 mod tagging;
 
 pub(crate) use prefetch::CACHED_RECORD_COUNT;
-pub use prefetch::{EVENTS_PER_WINDOW, execute_requests, prefetch_requests, split_into_windows};
+pub use prefetch::{
+    EVENTS_PER_WINDOW, execute_requests, prefetch_engines, prefetch_requests, split_into_windows,
+};
 pub use shard_move::HistoryExtent;
 
 use crate::account::{AccountIndex, Accounts};

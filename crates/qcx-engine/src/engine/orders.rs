@@ -207,9 +207,11 @@ impl ShardEngine {
         pair: PairId,
     ) -> ActionResult {
         let market = self.find_active_market(pair)?;
-        let orders = self.books.list_account_orders(account, market, OrderNumber(0));
-        let slots = Vec::from_iter(orders.map(|(_, slot)| slot));
-        self.remove_prefetched(&slots, Self::cancel_order);
+        let slots = self.books.detach_orders(account, market);
+        self.remove_prefetched(&slots, |engine, slot| {
+            let order = engine.books.take_detached_order(slot);
+            engine.apply_reduction(&order, order.quantity, BookChangeKind::Removed);
+        });
         Ok(Outcome::CancelledAll { order_count: slots.len() as u64 })
     }
 

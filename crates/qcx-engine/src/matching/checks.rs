@@ -3,7 +3,7 @@
 //! A shortcut here may reject only what `Matcher` would not fill.
 
 use super::{Matcher, Taker};
-use crate::book::{Books, DepthIndex, FillState, LevelKey, RestingOrder, TakerLimits};
+use crate::book::{Books, DepthIndex, FillState, LevelKey, Lookahead, RestingOrder, TakerLimits};
 use crate::engine::reject_if;
 use qcx_protocol::event::{SelfTradePrevention, TimeInForce};
 use qcx_protocol::outcome::RejectReason;
@@ -12,6 +12,8 @@ use std::cell::Cell;
 /// An outcome cannot be split across leaves. At 39 bytes per fill or fewer, this keeps it below
 /// 10 MiB, far from `MAX_NODE_FRAME_BYTES`. An order that needs more is rejected, never truncated.
 const MAX_FILLS_PER_ORDER: usize = 250_000;
+/// A scan of more orders prefetches this many at a time.
+const ORDERS_PER_WINDOW: usize = 64;
 
 /// Counts and limits the price levels and resting orders that the checks of one order read.
 #[derive(Default)]
@@ -128,8 +130,17 @@ impl BookCheck<'_> {
     }
 
     fn list_crossed_orders(&self) -> impl Iterator<Item = &RestingOrder> {
+        let mut lookahead = None;
         (self.books.list_orders(self.taker.market, self.taker.get_maker_side(), None))
             .take_while(|maker| self.taker.accepts_price(maker.price))
+            .enumerate()
+            .map(move |(visited_count, maker)| {
+                if visited_count > 0 && visited_count.is_multiple_of(ORDERS_PER_WINDOW) {
+                    (lookahead.get_or_insert_with(|| Lookahead::new(self.books, maker)))
+                        .prefetch_window(self.books, ORDERS_PER_WINDOW);
+                }
+                maker
+            })
             .filter(|maker| self.target.is_none_or(|target| target.sequence != maker.sequence))
     }
 

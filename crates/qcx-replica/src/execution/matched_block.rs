@@ -97,6 +97,7 @@ pub fn match_parts(
         return batch;
     }
     let event_count = block.routes.event_counts[lane] as usize;
+    qcx_engine::prefetch_engines(std::iter::once((&*engine, event_count)));
     for indexes in qcx_engine::split_into_windows(block.list_parts(lane), event_count) {
         block.decode_parts(indexes.iter(), parts);
         qcx_engine::prefetch_requests(std::iter::once((&*engine, &parts[..])));

@@ -3,7 +3,7 @@
 use crate::disaster_recovery::LostMoves;
 use crate::verification::VerifiedBlock;
 use qcx_protocol::prefetch::PrefetchQueue;
-use qcx_protocol::{Committee, Genesis, Height, PartBuffer, ShardId, Timestamp};
+use qcx_protocol::{Committee, Digest, Genesis, Height, PartBuffer, ShardId, Timestamp};
 use std::sync::Arc;
 
 /// A shard's position among the shards of its group.
@@ -39,6 +39,8 @@ pub struct RoutedBlock {
     pub skips_lost_sequences: bool,
     pub lost_moves: LostMoves,
     pub routes: Routes,
+    /// It is computed with `routes`, while the requests are in the cache.
+    pub requests_digest: Digest,
 }
 
 impl ShardRouter {
@@ -93,8 +95,10 @@ impl RoutedBlock {
         let requests = &self.block.certified().requests;
         let parts = indexes.map(|&(request, part)| (&requests[request as usize], part as usize));
         let queue = &mut PrefetchQueue::default();
-        parts.clone().for_each(|(request, _)| request.prefetch_descriptor(queue));
+        parts.clone().for_each(|(request, _)| queue.push_value(request));
         buffer.prefetch_events(parts.clone().count(), queue);
+        queue.flush();
+        parts.clone().for_each(|(request, _)| request.prefetch_descriptor(queue));
         queue.flush();
         parts.clone().for_each(|(request, part)| request.prefetch_part(part, queue));
         queue.flush();

@@ -191,6 +191,9 @@ impl ExecutionProgress {
         }));
         block.decode_parts(ranges.iter().flat_map(|&(lane, _)| block.list_parts(lane)), parts);
         let window = self.unmatched.iter().zip(&ranges);
+        qcx_engine::prefetch_engines(window.clone().map(|(((lane, engine), _), _)| {
+            (&**engine, block.routes.event_counts[*lane] as usize)
+        }));
         qcx_engine::prefetch_requests(
             window.map(|(((_, engine), _), (_, range))| (&**engine, &parts[range.clone()])),
         );

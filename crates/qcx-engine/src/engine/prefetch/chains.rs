@@ -4,8 +4,8 @@
 //! among independent ones. Each round advances every chain by one load, and reads only what an
 //! earlier round has prefetched. Each kind of step has its own list, so that its loop is predictable.
 
+use super::FILLS_PER_TAKER;
 use super::sweep::Sweep;
-use super::{EVENTS_PER_WINDOW, FILLS_PER_TAKER};
 use crate::ShardEngine;
 use crate::account::Account;
 use crate::book::{AccountMaps, Level, LevelKey, NO_SLOT, OrderSlot, RestingOrder, Slot};
@@ -16,6 +16,7 @@ use qcx_protocol::action_properties::Operands;
 use qcx_protocol::event::{Action, Order, Side, TimeInForce};
 use qcx_protocol::{AccountId, AssetId, OrderNumber, RequestPart};
 use smallvec::SmallVec;
+use std::cell::Cell;
 
 /// A cancellation refills the free list, so a batch rarely takes more old entries than this.
 const VACANT_SLOT_COUNT: u8 = 4;
@@ -23,14 +24,16 @@ const VACANT_SLOT_COUNT: u8 = 4;
 type StepList<'a, T> = Vec<(&'a ShardEngine, T)>;
 
 /// The next steps of the chains. The memory that a step refers to is in the prefetch queue.
+#[derive(Default)]
 struct Steps<'a> {
     account_buckets: StepList<'a, (Probe<'a>, &'a RequestPart)>,
     requests: StepList<'a, (&'a AccountMaps, &'a RequestPart)>,
-    accounts: Vec<&'a Account>,
+    accounts: StepList<'a, (&'a Account, &'a AccountMaps, &'a RequestPart)>,
     account_contents: Vec<&'a Account>,
     /// The orders that may cross the book.
     takers: StepList<'a, (AccountId, MarketIndex, &'a Order)>,
-    makers: StepList<'a, (&'a Account, &'a AccountMaps, &'a RestingOrder)>,
+    maker_accounts: StepList<'a, (&'a Account, &'a AccountMaps, &'a RestingOrder)>,
+    makers: StepList<'a, (&'a AccountMaps, &'a RestingOrder)>,
     /// Searches of an account's orders for one that will be removed.
     target_searches: StepList<'a, Descent<'a>>,
     /// Searches that end once their leaf is loaded.
@@ -45,26 +48,34 @@ struct Steps<'a> {
     level_buckets: StepList<'a, Probe<'a>>,
 }
 
+thread_local! {
+    /// Empty lists, whose memory is in the cache, unlike that of new ones.
+    static SPARE_STEPS: Cell<Steps<'static>> = Cell::default();
+}
+
 impl Steps<'_> {
-    fn new() -> Self {
-        fn create_list<T>() -> Vec<T> {
-            Vec::with_capacity(EVENTS_PER_WINDOW + EVENTS_PER_WINDOW / 2)
+    /// Returns the memory of the lists, which are empty, without their lifetime.
+    fn recycle_lists(self) -> Steps<'static> {
+        /// `collect` reuses the allocation, because both types have the same layout.
+        fn recycle_list<T, U>(steps: Vec<T>) -> Vec<U> {
+            steps.into_iter().map(|_| unreachable!("the list is empty")).collect()
         }
-        Self {
-            account_buckets: create_list(),
-            requests: create_list(),
-            accounts: create_list(),
-            account_contents: create_list(),
-            takers: create_list(),
-            makers: create_list(),
-            target_searches: create_list(),
-            branch_searches: create_list(),
-            targets: create_list(),
-            vacant_slots: create_list(),
-            balance_buckets: create_list(),
-            tail_buckets: create_list(),
-            tail_levels: create_list(),
-            level_buckets: create_list(),
+        Steps {
+            account_buckets: recycle_list(self.account_buckets),
+            requests: recycle_list(self.requests),
+            accounts: recycle_list(self.accounts),
+            account_contents: recycle_list(self.account_contents),
+            takers: recycle_list(self.takers),
+            maker_accounts: recycle_list(self.maker_accounts),
+            makers: recycle_list(self.makers),
+            target_searches: recycle_list(self.target_searches),
+            branch_searches: recycle_list(self.branch_searches),
+            targets: recycle_list(self.targets),
+            vacant_slots: recycle_list(self.vacant_slots),
+            balance_buckets: recycle_list(self.balance_buckets),
+            tail_buckets: recycle_list(self.tail_buckets),
+            tail_levels: recycle_list(self.tail_levels),
+            level_buckets: recycle_list(self.level_buckets),
         }
     }
 }
@@ -90,21 +101,21 @@ macro_rules! run_steps {
 
 impl<'a, 'queue> Prefetcher<'a, 'queue> {
     pub fn new(queue: &'queue mut PrefetchQueue) -> Self {
-        Self { queue, steps: Steps::new(), sweeps: SmallVec::new() }
+        Self { queue, steps: SPARE_STEPS.take(), sweeps: SmallVec::new() }
     }
 
     /// Follows all chains to their ends.
     pub fn finish(mut self) {
         self.run_rounds();
         let sweeps = std::mem::take(&mut self.sweeps);
-        if sweeps.is_empty() {
-            return;
+        if !sweeps.is_empty() {
+            Sweep::prefetch_queues(&sweeps, self.queue);
+            for sweep in &sweeps {
+                sweep.visit_makers(|maker| self.load_maker(sweep.engine, maker));
+            }
+            self.run_rounds();
         }
-        Sweep::prefetch_queues(&sweeps, self.queue);
-        for sweep in &sweeps {
-            sweep.visit_makers(|maker| self.load_maker(sweep.engine, maker));
-        }
-        self.run_rounds();
+        SPARE_STEPS.set(self.steps.recycle_lists());
     }
 
     fn run_rounds(&mut self) {
@@ -136,8 +147,12 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
             contents.as_order().inspect(|order| self.load_removal(engine, order))
         });
         count += self.advance_target_searches();
-        count += run_steps!(self.makers, |(engine, (account, maps, maker))| {
-            self.load_order_leaf(engine, maps, maker.market, maker.number);
+        count += run_steps!(self.makers, |(engine, (maps, maker))| {
+            self.load_order_leaf(engine, maps, maker.market, maker.number)
+        });
+        count += run_steps!(self.maker_accounts, |(engine, (account, maps, maker))| {
+            maps.prefetch_entries(self.queue);
+            self.steps.makers.push((engine, (maps, maker)));
             let units = engine.markets.get_units(maker.market);
             let credited_asset = units.get_funding_asset(maker.side.opposite());
             self.load_balance(engine, Some(account.id), credited_asset)
@@ -148,19 +163,21 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
         count += run_steps!(self.account_contents, |account| {
             account.prefetch_nested_contents(self.queue)
         });
-        count += run_steps!(self.accounts, |account| {
-            if account.prefetch_contents(self.queue) {
-                self.steps.account_contents.push(account);
-            }
-        });
         count += run_steps!(self.requests, |(engine, (maps, request))| {
             self.load_events(engine, maps, request)
         });
+        count += run_steps!(self.accounts, |(engine, (account, maps, request))| {
+            if account.prefetch_contents(self.queue) {
+                self.steps.account_contents.push(account);
+            }
+            maps.prefetch_entries(self.queue);
+            self.steps.requests.push((engine, (maps, request)))
+        });
         count += run_steps!(self.account_buckets, |(engine, (probe, request))| {
             let Some(index) = probe.find_candidate() else { continue };
-            self.steps.accounts.push(engine.accounts.prefetch(index, self.queue));
+            let account = engine.accounts.prefetch(index, self.queue);
             let maps = engine.books.by_account.prefetch_account(index, self.queue);
-            self.steps.requests.push((engine, (maps, request)))
+            self.steps.accounts.push((engine, (account, maps, request)))
         });
         count
     }
@@ -348,12 +365,12 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
         }
     }
 
-    /// `Sweep::prefetch_queues` has loaded the maker's level.
-    fn load_maker(&mut self, engine: &'a ShardEngine, maker: &'a RestingOrder) {
+    /// `Sweep::prefetch_queues` or a `Lookahead` has loaded the maker's level.
+    pub fn load_maker(&mut self, engine: &'a ShardEngine, maker: &'a RestingOrder) {
         engine.ledger.entries.prefetch_leaf(maker.funding_slot, self.queue);
         self.load_order(engine, maker.list_neighbours()[1]);
         let account = engine.accounts.prefetch(maker.account, self.queue);
         let maps = engine.books.by_account.prefetch_account(maker.account, self.queue);
-        self.steps.makers.push((engine, (account, maps, maker)));
+        self.steps.maker_accounts.push((engine, (account, maps, maker)));
     }
 }

@@ -5,7 +5,7 @@ mod chains;
 mod sweep;
 
 use super::ShardEngine;
-use crate::book::OrderSlot;
+use crate::book::{Lookahead, OrderSlot};
 use crate::collections::PrefetchQueue;
 use crate::market::MarketIndex;
 use chains::Prefetcher;
@@ -22,10 +22,6 @@ pub(crate) const CACHED_RECORD_COUNT: usize = 2 * EVENTS_PER_WINDOW;
 pub(super) const FILLS_PER_TAKER: usize = 4;
 /// An order with more fills prefetches this many at a time.
 pub(super) const FILLS_PER_WINDOW: usize = 32;
-/// After this many fills, an order also loads `DEEP_ORDER_COUNT` orders of `DEEP_LEVEL_COUNT` levels.
-const FILLS_PER_DEEP_PREFETCH: usize = 8 * FILLS_PER_WINDOW;
-const DEEP_LEVEL_COUNT: usize = 24;
-const DEEP_ORDER_COUNT: usize = 32;
 
 /// Equivalent to `engines[index].execute_request(request, time)` for each `(index, request)` in
 /// order, and faster when the state is larger than the processor's caches.
@@ -40,6 +36,9 @@ pub fn execute_requests<'a>(
     for window in split_into_windows(&requests, event_count) {
         let shards = window.chunk_by(|left, right| left.0 == right.0);
         let shards = shards.map(|shard| (shard[0].0, shard.iter().map(|&(_, request)| request)));
+        prefetch_engines(shards.clone().map(|(index, parts)| {
+            (engines[index].borrow(), parts.map(|part| part.events.len()).sum())
+        }));
         prefetch_requests(shards.clone().map(|(index, parts)| (engines[index].borrow(), parts)));
         shards.for_each(|(index, parts)| engines[index].borrow_mut().execute_parts(parts, time));
     }
@@ -51,18 +50,23 @@ pub fn split_into_windows<T>(requests: &[T], event_count: usize) -> impl Iterato
     requests.chunks(requests.len().div_ceil(window_count).max(1))
 }
 
-/// Loads the state that each engine's requests will use into the cache. They should have about
-/// `EVENTS_PER_WINDOW` events in all.
+/// Loads the tables through which each engine will reach the state of its number of events.
+pub fn prefetch_engines<'a>(shards: impl Iterator<Item = (&'a ShardEngine, usize)> + Clone) {
+    let queue = &mut PrefetchQueue::default();
+    shards.clone().for_each(|(engine, _)| queue.push_value(engine));
+    queue.flush();
+    shards.for_each(|(engine, event_count)| engine.prefetch_tables(event_count, queue));
+    queue.flush();
+}
+
+/// Loads the state that each engine's requests will use into the cache, after `prefetch_engines`.
+/// They should have about `EVENTS_PER_WINDOW` events in all.
 pub fn prefetch_requests<'engine, 'request: 'engine, Requests>(
-    shards: impl Iterator<Item = (&'engine ShardEngine, Requests)> + Clone,
+    shards: impl Iterator<Item = (&'engine ShardEngine, Requests)>,
 ) where
     Requests: IntoIterator<Item = &'request RequestPart>,
 {
     let queue = &mut PrefetchQueue::default();
-    shards.clone().for_each(|(engine, _)| queue.push_value(engine));
-    queue.flush();
-    shards.clone().for_each(|(engine, _)| engine.prefetch_tables(queue));
-    queue.flush();
     let mut prefetcher = Prefetcher::new(queue);
     for (engine, requests) in shards {
         prefetcher.load_vacancies(engine);
@@ -72,24 +76,39 @@ pub fn prefetch_requests<'engine, 'request: 'engine, Requests>(
 }
 
 impl ShardEngine {
-    /// Prefetches the small allocations that nearly every batch uses.
-    fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
-        self.accounts.prefetch_table(queue);
+    fn prefetch_tables(&self, event_count: usize, queue: &mut PrefetchQueue) {
+        self.accounts.prefetch_table(event_count, queue);
         self.account_indexes.prefetch_table(queue);
-        self.ledger.prefetch_tables(queue);
+        self.ledger.prefetch_tables(event_count, queue);
         self.markets.prefetch_tables(queue);
-        self.books.prefetch_tables(queue);
+        self.books.prefetch_tables(event_count, queue);
     }
 
     /// Prefetches for the next `FILLS_PER_WINDOW` fills of `order`, which has had `fill_count`.
-    pub(super) fn prefetch_fills(&self, market: MarketIndex, order: &Order, fill_count: usize) {
+    pub(super) fn prefetch_fills(
+        &self,
+        market: MarketIndex,
+        order: &Order,
+        fill_count: usize,
+        lookahead: &mut Option<Box<Lookahead>>,
+    ) {
         let queue = &mut PrefetchQueue::default();
-        if fill_count % FILLS_PER_DEEP_PREFETCH / FILLS_PER_WINDOW == 1 {
-            Sweep::new(self, market, order, DEEP_LEVEL_COUNT)
-                .prefetch_deep_queues(DEEP_ORDER_COUNT, queue);
+        let sweep = Sweep::new(self, market, order, FILLS_PER_WINDOW);
+        let Some(best_level) = sweep.get_best_level() else { return };
+        if fill_count >= FILLS_PER_WINDOW {
+            let lookahead = lookahead.get_or_insert_with(|| {
+                self.prefetch_tables(CACHED_RECORD_COUNT, queue);
+                queue.flush();
+                let books = &self.books;
+                Lookahead::new(books, books.get_order(books.get_first_order(best_level)))
+            });
+            lookahead.prefetch_window(&self.books, FILLS_PER_WINDOW);
         }
         let mut prefetcher = Prefetcher::new(queue);
-        prefetcher.add_sweep(Sweep::new(self, market, order, FILLS_PER_WINDOW));
+        match lookahead {
+            Some(_) => sweep.visit_makers(|maker| prefetcher.load_maker(self, maker)),
+            None => prefetcher.add_sweep(sweep),
+        }
         prefetcher.finish();
     }
 
@@ -99,8 +118,12 @@ impl ShardEngine {
         slots: &[OrderSlot],
         remove: impl Fn(&mut Self, OrderSlot),
     ) {
+        let queue = &mut PrefetchQueue::default();
+        if slots.len() > EVENTS_PER_WINDOW {
+            self.books.prefetch_tables(slots.len(), queue);
+            queue.flush();
+        }
         for window in slots.chunks(EVENTS_PER_WINDOW) {
-            let queue = &mut PrefetchQueue::default();
             let mut prefetcher = Prefetcher::new(queue);
             window.iter().for_each(|&slot| prefetcher.load_target(self, slot));
             prefetcher.finish();

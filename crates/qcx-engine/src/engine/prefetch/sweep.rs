@@ -1,7 +1,7 @@
 //! Finds the resting orders that takers will probably fill.
 
 use crate::ShardEngine;
-use crate::book::{LevelKey, NO_SLOT, RestingOrder};
+use crate::book::{LevelKey, RestingOrder};
 use crate::collections::PrefetchQueue;
 use crate::market::MarketIndex;
 use qcx_protocol::event::{Order, Side};
@@ -73,25 +73,6 @@ impl<'a> Sweep<'a> {
             .into_iter()
             .for_each(|(books, level)| _ = books.slots.prefetch_leaf(level.first, queue));
         queue.flush();
-    }
-
-    /// Loads up to `depth` orders of each level that the sweep reaches. A queue is a linked list, so
-    /// only the cache misses of different levels can overlap.
-    pub fn prefetch_deep_queues(&self, depth: usize, queue: &mut PrefetchQueue) {
-        Self::prefetch_queues(std::slice::from_ref(self), queue);
-        let (books, mut lot_count) = (&self.engine.books, u128::from(self.lot_count));
-        let mut cursors = Vec::from_iter(self.list_levels().map_while(|key| {
-            let level = (lot_count > 0).then(|| books.levels.get_level(key))?;
-            lot_count = lot_count.saturating_sub(level.lot_count);
-            Some(level.first)
-        }));
-        for _ in 1..depth {
-            cursors.retain_mut(|slot| {
-                *slot = books.get_order(*slot).list_neighbours()[1];
-                (*slot != NO_SLOT).then(|| books.slots.prefetch_leaf(*slot, queue)).is_some()
-            });
-            queue.flush();
-        }
     }
 
     /// Reads no order after the last one, which would be a cache miss.
