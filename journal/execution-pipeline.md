@@ -106,7 +106,7 @@ latest header, except while a read waits for it. The results are identical for a
 
 A shard that has several blocks queued, or 512 events in one, uses two threads. One job matches up to 32,768 events of consecutive blocks.
 Other jobs encode and hash each block's results, which needs the shard's state tree but not its engine.
-Workers take execution jobs before queued signature verifications.
+Workers take [a hot shard's jobs](price-shocks.md#the-order-of-jobs) first, then the other execution jobs, and then signature verifications.
 
 | setting | default | meaning |
 | --- | --- | --- |

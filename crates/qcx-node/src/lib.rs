@@ -27,6 +27,7 @@ mod handshake_table;
 mod heap;
 mod identity;
 mod intake;
+mod job_queue;
 mod legacy;
 mod lifecycle;
 mod mailbox;

@@ -4,13 +4,14 @@
 //! task produced, and wakes other threads only for the rest.
 
 use crate::NodeError;
+use crate::job_queue::JobQueue;
 use crate::mailbox::{Mailbox, WakeList};
 use crate::peers::Lane;
 use crate::router::{Delivery, Router};
 use crate::scheduling::Priority;
 use crate::shared::Shared;
 use qcx_protocol::{GroupId, Timestamp};
-use qcx_replica::{Job, JobKind, Outbox, Stage};
+use qcx_replica::{Job, Outbox, Stage};
 use qcx_transport::Clock;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::cell::Cell;
@@ -42,9 +43,7 @@ pub(crate) struct Pool {
 struct PoolState {
     /// A stage runs briefly and unblocks others, so stages precede jobs.
     stages: VecDeque<StageIndex>,
-    /// The first `urgent_count` are those of `JobKind::Urgent`.
-    jobs: VecDeque<(GroupId, Job)>,
-    urgent_count: usize,
+    jobs: JobQueue<(GroupId, Job)>,
     /// The last one has the warmest cache.
     parked_threads: Vec<Thread>,
     /// Threads that were unparked and have not looked at the queues yet.
@@ -115,13 +114,7 @@ impl Pool {
     }
 
     pub fn spawn_job(&self, group: GroupId, job: Job) {
-        self.push_task(|state| match job.kind() {
-            JobKind::Urgent => {
-                state.jobs.insert(state.urgent_count, (group, job));
-                state.urgent_count += 1;
-            }
-            JobKind::Normal | JobKind::Blocking => state.jobs.push_back((group, job)),
-        });
+        self.push_task(|state| state.jobs.push_job(job.kind(), (group, job)));
     }
 
     fn push_task(&self, push: impl FnOnce(&mut PoolState)) {
@@ -167,8 +160,7 @@ impl Pool {
     fn take_task(&self, is_timer_thread: bool) -> Option<Task> {
         let mut state = self.lock_state();
         let task = state.stages.pop_front().map(Task::Stage).or_else(|| {
-            let (group, job) = state.jobs.pop_front_if(|_| !is_timer_thread)?;
-            state.urgent_count = state.urgent_count.saturating_sub(1);
+            let (group, job) = (!is_timer_thread).then(|| state.jobs.pop_job())??;
             Some(Task::Job(group, job))
         });
         if task.is_some() || is_timer_thread {

@@ -78,6 +78,9 @@ pub type DeliverEarly<'a> = &'a mut dyn FnMut(ReplicaInput);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobKind {
+    /// A step of a busy shard. Its steps run one after another, so no later step can make up for a
+    /// wait, and it precedes the queued `Urgent` jobs.
+    Critical,
     /// A committed block waits for it, so it precedes the queued `Normal` jobs.
     Urgent,
     Normal,
@@ -94,6 +97,12 @@ impl Job {
         compute_input: impl FnOnce(DeliverEarly) -> ReplicaInput + Send + 'static,
     ) -> Self {
         Self { compute_input: Box::new(compute_input), kind: JobKind::Urgent }
+    }
+
+    pub fn new_critical(
+        compute_input: impl FnOnce(DeliverEarly) -> ReplicaInput + Send + 'static,
+    ) -> Self {
+        Self { kind: JobKind::Critical, ..Self::new_urgent(compute_input) }
     }
 
     pub fn new_blocking(compute_input: impl FnOnce() -> ReplicaInput + Send + 'static) -> Self {

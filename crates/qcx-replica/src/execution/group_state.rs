@@ -202,7 +202,16 @@ impl GroupState {
                 tasks.push(ShardTask::Execute(execution));
             }
         }
-        tasks.into_iter().map(|task| ShardJob { generation: self.generation, task }).collect()
+        let create_job = |task| {
+            let is_critical = match task {
+                ShardTask::Match((index, _), _) | ShardTask::Hash((index, _), _) => {
+                    self.lanes[index].is_hot
+                }
+                ShardTask::Execute(_) => false,
+            };
+            ShardJob { generation: self.generation, task, is_critical }
+        };
+        tasks.into_iter().map(create_job).collect()
     }
 
     pub fn apply_result(&mut self, result: JobResult) {

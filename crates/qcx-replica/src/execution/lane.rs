@@ -18,6 +18,8 @@ const JOB_HANDOVER_DURATION: Duration = Duration::from_millis(1);
 /// A job takes no further block of a backlog beyond this, because lookups wait for the engine. The
 /// shard is idle between two jobs, so a small limit lowers its capacity.
 const MAX_EVENTS_PER_MATCH_JOB: u32 = 32_768;
+/// A shard with this fraction of a block's events is hot. A node has about as many workers.
+const HOT_SHARE_DIVISOR: u32 = 8;
 
 pub struct Lane {
     pub shard: ShardId,
@@ -29,6 +31,8 @@ pub struct Lane {
     /// The job that has the engine, if it has other shards and has not been handed over.
     pub shared_execution: Option<Arc<SharedExecution>>,
     work_progress: Arc<WorkProgress>,
+    /// Whether the shard was hot in any block of its latest `take_match_task`.
+    pub is_hot: bool,
     /// The engine's, at `executed_height`.
     pub status: EngineStatus,
     /// How many committees the lane has given the engine.
@@ -89,6 +93,7 @@ impl Lane {
             index,
             shared_execution: None,
             work_progress: engine.work_progress().clone(),
+            is_hot: false,
             status: EngineStatus::new(&engine),
             committee_count: 0,
             executed_height,
@@ -223,7 +228,11 @@ impl Lane {
                 && total_count <= MAX_EVENTS_PER_MATCH_JOB
                 && block.committees.len() == first.committees.len()
         });
-        let blocks = std::iter::once(first).chain(later_blocks).cloned().collect();
+        let blocks = Vec::from_iter(std::iter::once(first).chain(later_blocks).cloned());
+        self.is_hot = blocks.iter().any(|block| {
+            let event_counts = &block.routes.event_counts;
+            event_counts[self.index] > event_counts.iter().sum::<u32>() / HOT_SHARE_DIVISOR
+        });
         ShardTask::Match(self.take_engine(first), blocks)
     }
 

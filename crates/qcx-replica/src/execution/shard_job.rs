@@ -25,6 +25,7 @@ pub(super) type LaneTree = (LaneIndex, Box<StateTree>);
 pub struct ShardJob {
     pub(super) generation: u64,
     pub(super) task: ShardTask,
+    pub(super) is_critical: bool,
 }
 
 pub(super) enum ShardTask {
@@ -74,9 +75,14 @@ impl std::fmt::Debug for JobResult {
 }
 
 impl ShardJob {
+    /// Whether it is a step of a shard that has more than one thread's share of the group's events.
+    pub fn is_critical(&self) -> bool {
+        self.is_critical
+    }
+
     /// Returns the last result. `GroupState::apply_result` needs all results of one job in order.
     pub fn run(self, mut report_early_result: impl FnMut(JobResult)) -> JobResult {
-        let Self { generation, task } = self;
+        let Self { generation, task, .. } = self;
         let result = match task {
             ShardTask::Execute(execution) => execution.execute_block(),
             ShardTask::Match((lane, mut engine), blocks) => {

@@ -17,7 +17,7 @@ use crate::status_reporter::StatusReporter;
 use crate::verification::{
     Verdicts, VerifiedBlock, compute_batch_size, split_into_batches, verify_requests,
 };
-use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
+use crate::{DeliverEarly, Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::message::RefusalCause;
@@ -411,7 +411,8 @@ impl Execution {
         let has_reader = |shard| needs_all_shards || self.reads.has_waiting_reads(shard);
         for job in self.state.take_jobs(self.config.min_events_per_thread, has_reader) {
             let to_input = |result| ReplicaInput::Execution(ExecutionInput::JobResult(result));
-            let job = Job::new_urgent(move |deliver_early| {
+            let create_job = if job.is_critical() { Job::new_critical } else { Job::new_urgent };
+            let job = create_job(move |deliver_early: DeliverEarly| {
                 to_input(job.run(|result| deliver_early(to_input(result))))
             });
             outbox.push(Effect::Spawn(self.context.group, job));

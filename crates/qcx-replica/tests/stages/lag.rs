@@ -256,6 +256,7 @@ fn backlog_is_matched_in_one_job_and_a_later_block_does_not_delay_an_earlier_one
         state.push_block(verified, std::slice::from_ref(&venue.committee), block.time, false);
     }
     let [match_job, quiet_job] = state.take_jobs(1, |_| false).try_into().ok().unwrap();
+    assert!(match_job.is_critical() && !quiet_job.is_critical());
     state.apply_result(quiet_job.run(|_| unreachable!()));
     let mut early_results = Vec::new();
     let last_result = match_job.run(|result| early_results.push(result));
@@ -265,6 +266,7 @@ fn backlog_is_matched_in_one_job_and_a_later_block_does_not_delay_an_earlier_one
     state.apply_result(early_result);
     assert!(state.take_batch().is_none());
     let [hash_job] = state.take_jobs(1, |_| false).try_into().ok().unwrap();
+    assert!(hash_job.is_critical());
     state.apply_result(hash_job.run(|_| unreachable!()));
     for expected in &expected[CANCEL_HEIGHT - 2..] {
         assert_eq!(state.take_batch().unwrap().header, expected.header);
