@@ -53,8 +53,7 @@ This is the existing rule for transfers, and on a venue with one balance it is t
 **The batches between H and M.** Their effects survive, but their outcomes, feed updates and trades are gone. A gateway with an empty disk treats the accounts that were active then like [those with pruned updates](pruned-feeds.md). An export omits the shard's balances at a time between H and the anchor
 in the source group, so they are counted once or reported as absent.
 
-**The proof of a debit between H and M.** If its credit is lost too, the amount stays in transit, and the totals show it. `qcx approve` confirms a debit in the history, so it approves no `credit-transfer` for it, and the custodians must settle it themselves.
-The final state still lists an account's last 128 debits, so a credit from that list is possible. It is not built.
+**The proof of a withdrawal between H and M.** The state keeps its debit, but neither its amount nor its address. [A transfer's debit can be confirmed](bugs/storage-lost-move-strands-debit.md).
 
 **The last copy.** The source no longer has the final state. If the added group later loses every disk and backup, `approve` refuses, and the shard can continue only from before the anchor.
 

@@ -86,6 +86,8 @@ pub enum Capability {
     GroupStartTime,
     /// A change of a pair's mode, band or window supersedes only earlier changes of the same setting.
     SeparateProtectionProposals,
+    /// Custodians can read an account's recent debits, to confirm one whose batch is lost.
+    CustodianDebitReads,
 }
 
 impl Capability {
@@ -128,7 +130,8 @@ impl Capability {
             | Self::CreditedBeforeOverflow
             | Self::NoWaitForEvictedStream
             | Self::GroupStartTime
-            | Self::SeparateProtectionProposals => V6,
+            | Self::SeparateProtectionProposals
+            | Self::CustodianDebitReads => V6,
         }
     }
 }

@@ -115,6 +115,7 @@ pub enum AccountQuery {
     Grants,
     /// The balances and recent transfers, and whether the shard has credited each of these
     /// transfers. Any key may read it for an account that is not registered in the shard.
+    /// A custodian may name one transfer whose source is this shard, and reads only the debits.
     Funds(Vec<TransferId>),
     /// Like `OpenOrders`, with the terms of stop orders.
     DetailedOrders {

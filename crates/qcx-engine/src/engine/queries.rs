@@ -194,7 +194,7 @@ impl ShardEngine {
             _ => self.can_read(id, key),
         };
         if !is_authorized {
-            return Err(QueryError::Unauthorized);
+            return self.answer_debit_query(id, key, query).ok_or(QueryError::Unauthorized);
         }
         let Some(index) = self.find_account(id) else {
             return Ok(match query {

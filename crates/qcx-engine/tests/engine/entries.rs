@@ -6,7 +6,7 @@ use crate::reference::{compare_records, predict_records};
 use crate::reference_transfers::get_variant_name;
 use RejectReason::*;
 use qcx_protocol::entry::EntryProof;
-use qcx_protocol::funds::RECENT_TRANSFER_COUNT;
+use qcx_protocol::funds::{RECENT_TRANSFER_COUNT, TransferId};
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::testing::append_test_change;
@@ -367,6 +367,35 @@ fn entry_beyond_the_key_limit_changes_nothing() {
     }
     assert_eq!(venue.enter_shard(OWNER, 1), Ok(Outcome::Rejected(TooManyKeys)));
     assert!(!venue.can_read(1, TRADER));
+}
+
+#[test]
+fn custodian_reads_only_the_debits_of_an_account_from_rules_version_6() {
+    let custodian = GENESIS.custodians.keys[0];
+    for version in [5, 6] {
+        let mut venue = TestVenue::from_versions([version; 3]);
+        venue.execute_action(0, TRADER, create_debit(1)).unwrap();
+        let (shard, reference) = &venue.shards[0];
+        for (key, sources) in [
+            (custodian, &[0][..]),
+            (custodian, &[]),
+            (custodian, &[1]),
+            (custodian, &[0, 1]),
+            (OTHER, &[0]),
+        ] {
+            let to_id = |&source| TransferId { source: ShardId(source), transfer_index: 1 };
+            let query = AccountQuery::Funds(sources.iter().map(to_id).collect());
+            let query = Query::Account { account: A, key, query };
+            let answer = shard.engine.answer_query(&query);
+            assert_eq!(answer, reference.answer_query(&query));
+            if (version, key, sources) == (6, custodian, &[0]) {
+                let Ok(QueryResult::Funds(funds)) = answer else { panic!("{answer:?}") };
+                assert_eq!((funds.balances.len(), funds.transfers.debits.len()), (0, 1));
+            } else {
+                assert_eq!(answer, Err(QueryError::Unauthorized));
+            }
+        }
+    }
 }
 
 #[test]

@@ -78,11 +78,31 @@ impl ReferenceShard {
             }
             Query::Account { account, key, ref query } => {
                 if !self.can_read(account, &key, query) {
-                    return Err(QueryError::Unauthorized);
+                    return self.list_debits_for_custodian(account, &key, query);
                 }
                 self.answer_account_query(account, query)
             }
         })
+    }
+
+    fn list_debits_for_custodian(
+        &self,
+        account: AccountId,
+        key: &PublicKey,
+        query: &AccountQuery,
+    ) -> Result<QueryResult, QueryError> {
+        match query {
+            AccountQuery::Funds(ids)
+                if self.rules_version >= rules::RulesVersion::V6
+                    && self.controls.authorities.custodians.keys.contains(key)
+                    && ids.iter().map(|id| id.source).eq([self.shard]) =>
+            {
+                let mut funds = self.describe_funds(account, ids);
+                (funds.balances, funds.transfers.credits) = (Vec::new(), Vec::new());
+                Ok(QueryResult::Funds(funds))
+            }
+            _ => Err(QueryError::Unauthorized),
+        }
     }
 
     fn can_read(&self, account: AccountId, key: &PublicKey, query: &AccountQuery) -> bool {

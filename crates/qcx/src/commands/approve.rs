@@ -1,4 +1,4 @@
-use super::credit_transfer::create_credit;
+use super::credit_transfer::{confirm_debit, create_credit};
 use crate::context::Context;
 use crate::proposal::{Proposal, get_proposal_time_mut, is_restriction};
 use crate::proposal_arguments::get_current_time;
@@ -63,13 +63,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
             create_credit(&session, *shard, proof.clone())? == event.clone().into(),
             "the proposal is not for the latest disaster recovery of shard {shard}; propose it again"
         );
-        // The destination checks that the proof's fields lead to this header.
-        let debit = session.fetch_debit(proof.source, *account, proof.number, key.clone())?;
-        ensure!(
-            debit.is_some_and(|debit| debit.certificate.header == proof.certificate.header),
-            "the history of shard {} does not have this debit; its receipt is forged",
-            proof.source
-        );
+        confirm_debit(&session, *shard, *account, proof, &key)?;
     }
     if !arguments.is_confirmed {
         print_notice(format_args!("{}\nApprove? [y/N]", description.text));

@@ -179,7 +179,8 @@ fn sign_as_genesis_committee(
     workspace: &Workspace,
     statement: &impl Statement,
 ) -> Vec<OperatorSignature> {
-    let cluster_id = workspace.cluster.as_ref().unwrap().genesis.compute_cluster_id();
+    let genesis = qcx_config::load_genesis(&workspace.get_path("qcx-local/genesis.toml")).unwrap();
+    let cluster_id = genesis.compute_cluster_id();
     let sign = |&operator: &OperatorId| {
         let key =
             KeyFile::load(&workspace.get_path(&format_genesis_key(operator.index()))).unwrap();
@@ -189,7 +190,7 @@ fn sign_as_genesis_committee(
 }
 
 /// Writes forged.json: the receipt `name` with twice the amount, signed by the genesis keys.
-fn forge_receipt(workspace: &Workspace, name: &str) {
+pub fn forge_receipt(workspace: &Workspace, name: &str) {
     let mut receipt: Receipt = serde_json::from_str(&workspace.read_file(name)).unwrap();
     if let Record::Executed { event, .. } = &mut receipt.update.records[0]
         && let Action::Withdraw { amount, .. } | Action::TransferOut { amount, .. } =

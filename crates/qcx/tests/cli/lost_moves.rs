@@ -1,5 +1,7 @@
 //! A source group continues from a backup that precedes a move. Shard 0 has moved to nodes 4 to 7.
 
+use crate::committee::forge_receipt;
+use crate::controls::{CUSTODIANS, approve_proposal};
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::harness::*;
 use crate::reports::{export_rows, format_current_time};
@@ -122,13 +124,51 @@ fn final_state_keeps_no_credit_whose_debit_is_lost() {
     workspace.assert_error(&format!("disaster-recovery approve {options}"), 1, cause);
 }
 
-#[test]
-fn debit_of_a_final_state_stays_in_transit_if_its_credit_is_lost() {
-    let (workspace, mut cluster) = move_after_backup(1, "transfer 30 USD --from 0 --to 1 -a 2");
+/// Returns the running nodes after a recovery that has lost the batch of `lost_command`.
+fn recover_without_batch(
+    lost_command: &str,
+    before_recovery: fn(&Workspace),
+) -> (Workspace, Cluster) {
+    let (workspace, mut cluster) = move_after_backup(1, lost_command);
+    before_recovery(&workspace);
     restore_source_group(&workspace, &cluster.nodes, "older");
     recover_venue(&workspace, &cluster.nodes);
     cluster.start().unwrap();
     assert_orders_are_kept(&workspace);
-    let totals = json!([{"available": "970", "in_transit": "30", "total": "1000"}]);
-    workspace.assert_result("balance -a 2", json!({"totals": totals}));
+    (workspace, cluster)
+}
+
+#[test]
+fn debit_of_a_final_state_is_credited_once_although_its_batch_and_credit_are_lost() {
+    let (workspace, _cluster) = recover_without_batch(
+        "transfer 30 USD --from 0 --to 1 -a 2 --receipt debit.json",
+        |workspace| forge_receipt(workspace, "debit.json"),
+    );
+    let assert_totals = |available, in_transit| {
+        let totals = json!([{"available": available, "in_transit": in_transit, "total": "1000"}]);
+        workspace.assert_result("balance -a 2", json!({"totals": totals}));
+    };
+    assert_totals("970", "30");
+    workspace.run_command("credit-transfer forged.json --propose forged-credit.json");
+    let approve = format!("approve forged-credit.json --yes --key {}", CUSTODIANS[0]);
+    workspace.assert_error(&approve, 1, "is forged");
+
+    let [first, second] = ["first.json", "second.json"]
+        .map(|name| approve_proposal(&workspace, "credit-transfer debit.json", name, &CUSTODIANS));
+    workspace.run_command(&first);
+    workspace.assert_rejection(&second, "transfer_already_credited");
+    assert_totals("1000", "0");
+}
+
+#[test]
+#[should_panic(expected = "the custodians cannot confirm the withdrawal")]
+fn known_issue_withdrawal_of_a_final_state_cannot_be_confirmed_without_its_batch() {
+    let command = "withdraw 30 USD --shard 0 --to bc1q -a 2 --receipt withdrawal.json";
+    let (workspace, _cluster) = recover_without_batch(command, |_| ());
+    workspace.assert_result("balance -a 2", json!({"totals": [{"total": "970"}]}));
+    let verify = format!("verify --withdrawal withdrawal.json --key {}", CUSTODIANS[0]);
+    let output = workspace.create_command(&verify).output().unwrap();
+    let is_pruned = String::from_utf8_lossy(&output.stderr).contains("pruned");
+    assert!(!is_pruned, "the custodians cannot confirm the withdrawal");
+    assert!(output.status.success(), "{output:?}");
 }

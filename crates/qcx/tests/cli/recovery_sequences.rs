@@ -3,6 +3,7 @@
 //! `QCX_RECOVERY_SEEDS="3 4 5"` selects other seeds. A seed fixes the steps, not their timing.
 //! Only an even seed has checkpoints, without which no file moves to an archive.
 
+use crate::controls::CUSTODIANS;
 use crate::disaster_recovery::{format_approval, join_plan, run_on_nodes};
 use crate::harness::*;
 use crate::shard_move::start_dedicated_nodes;
@@ -46,9 +47,10 @@ struct Scenario {
     rng: StdRng,
     last_id: u64,
     confirmed_commands: Vec<ConfirmedCommand>,
-    /// While the dedicated group outlasts a lost move: the lowest height from which group 0 has continued,
-    /// and the number of transfers out of shard 0 whose debits survive without their batches.
-    lost_move: Option<(u64, u64)>,
+    /// The receipt IDs of the transfers whose batches a recovery has lost. A final state can keep their debits.
+    lost_transfer_ids: Vec<u64>,
+    /// While the dedicated group outlasts a lost move: the lowest height from which group 0 has continued.
+    lost_move_height: Option<u64>,
 }
 
 /// Returns the number that follows `prefix` in `message`.
@@ -96,7 +98,8 @@ impl Scenario {
             rng,
             last_id: 0,
             confirmed_commands: Vec::new(),
-            lost_move: None,
+            lost_transfer_ids: Vec::new(),
+            lost_move_height: None,
         }
     }
 
@@ -293,7 +296,7 @@ impl Scenario {
                 self.restore_node(index, Some((group, height)));
             }
         } else if message.contains("no participant has the group to which it moved") {
-            let (height, _) = self.lost_move.expect(message);
+            let height = self.lost_move_height.expect(message);
             for index in self.list_hosts(0) {
                 self.wipe_group(index, 0);
                 self.restore_node(index, Some((0, height + 1)));
@@ -361,19 +364,16 @@ impl Scenario {
         let rows = result["groups"].as_array().unwrap();
         if rows[0]["lost_moves"]["0"].is_u64() {
             let height = rows[0]["surviving_height"].as_u64().unwrap();
-            let debits = self.confirmed_commands.iter().filter(|confirmed| {
-                let header = confirmed.receipt.certificate.header;
-                confirmed.command.starts_with("transfer")
-                    && header.group.0 == 0
-                    && header.height > height
-            });
-            let (min_height, debit_count) = self.lost_move.unwrap_or((height, 0));
-            self.lost_move = Some((min_height.min(height), debit_count + debits.count() as u64));
+            self.lost_move_height = Some(self.lost_move_height.unwrap_or(height).min(height));
         }
         self.confirmed_commands.retain(|confirmed| {
             let header = confirmed.receipt.certificate.header;
             let row = rows.iter().find(|row| row["group"] == header.group.0).unwrap();
-            header.height <= row["surviving_height"].as_u64().unwrap()
+            let has_survived = header.height <= row["surviving_height"].as_u64().unwrap();
+            if !has_survived && confirmed.command.starts_with("transfer") {
+                self.lost_transfer_ids.extend(find_number(&confirmed.command, "--id "));
+            }
+            has_survived
         });
         self.cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
         if self.cluster.nodes.len() > 4 {
@@ -385,12 +385,32 @@ impl Scenario {
             let has_survived = String::from_utf8_lossy(&output.stderr).contains("no added group")
                 || String::from_utf8_lossy(&output.stdout).contains("no added group");
             assert!(has_survived || matches!(output.status.code(), Some(0 | 3)), "{output:?}");
-            self.lost_move.take_if(|_| output.status.success());
+            self.lost_move_height.take_if(|_| output.status.success());
         }
         self.cluster.start().unwrap();
     }
 
+    /// Presents each receipt to the custodians, who must approve exactly the debits that have survived.
+    fn credit_lost_transfers(&mut self) {
+        for id in self.lost_transfer_ids.clone() {
+            let proposal = format!("credit-{}.json", self.allocate_id());
+            self.workspace.run_command(&format!("credit-transfer {id}.json --propose {proposal}"));
+            let run = |command: String| self.workspace.create_command(&command).output().unwrap();
+            let is_approved = CUSTODIANS.iter().all(|key| {
+                let output = run(format!("approve {proposal} --yes --key {key}"));
+                assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+                output.status.success()
+            });
+            println!("transfer {id} of a lost batch: is_approved = {is_approved}");
+            if is_approved {
+                let output = run(format!("submit {proposal} --key {}", CUSTODIANS[0]));
+                assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+            }
+        }
+    }
+
     fn check_invariants(&mut self) {
+        self.credit_lost_transfers();
         // A debit whose credit is lost needs the custodians. A second credit is rejected.
         for ConfirmedCommand { command, outcome, .. } in &self.confirmed_commands {
             if command.starts_with("transfer") {
@@ -416,17 +436,8 @@ impl Scenario {
                 .clone()
                 .filter(|row| row["asset"] == asset)
                 .flat_map(|row| [&row["available"], &row["reserved"]]);
-            let mut total: u64 =
+            let total: u64 =
                 amounts.map(|amount| amount.as_str().unwrap().parse::<u64>().unwrap()).sum();
-            // Nobody can prove such a debit any more, so it stays in transit if its credit is lost.
-            if let Some((_, debit_count)) = self.lost_move.filter(|_| asset == "USD") {
-                let totals = &balances[1]["totals"];
-                let mut rows = totals.as_array().unwrap().iter();
-                let row = rows.find(|row| row["asset"] == asset).unwrap();
-                let in_transit: u64 = row["in_transit"].as_str().unwrap().parse().unwrap();
-                assert!(in_transit <= 7 * debit_count, "{totals}");
-                total += in_transit;
-            }
             assert_eq!(total, deposit_count * DEPOSIT_AMOUNT, "{asset}: {}", json!(balances));
         }
         self.cluster.stop().unwrap();
