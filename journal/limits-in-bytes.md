@@ -29,11 +29,10 @@ A block that only order votes have committed is not counted, because the peers m
 A replica refuses a request of over 512 bytes while its account has 4 MiB of such excess bytes in the pool, or 256 KiB once all accounts have 8 MiB. That is the burst that one proposal may relay.
 
 Shedding by bytes alone would settle with about 45 MB in each pool. If the pools differ, a replica must fetch three of them before a later order executes, which takes over 1 s at 1 Gbit/s and exceeds the view timeout.
-A replica that catches up applies no such limit: its pool holds what the peers have committed, and each refusal would cost a fetch. Fetched requests are not charged, because a faulty peer could name any account.
+A replica that catches up applies no such limit: its pool holds what the peers have committed, and each refusal would cost a fetch. Fetched requests are not charged, because a faulty peer could name any account, and [a stranger's are charged to the stranger](bugs/limits-stranger-uses-an-accounts-byte-limit.md).
 
 ## What remains
 
-- A key without an account can name any account in a request, and so use up its limit. `anonymous_limit` allows 5 MB once and then 0.5 MB/s, so that matters only during a stall.
 - Enough accounts can still fill half of the pool, at 256 KiB each.
 - The 512 unconnected blocks that a lagging replica keeps are still limited by their number.
 
