@@ -7,7 +7,7 @@
 //! the benchmark that detects the removal of each rule.
 
 use super::FrontendConfig;
-use super::rate::{RateEstimator, compute_decay};
+use super::rate::{RateEstimator, compute_decay, compute_mean_share};
 use super::shedding::CANCELLATION_WEIGHT;
 use qcx_protocol::Timestamp;
 use std::time::Duration;
@@ -55,7 +55,8 @@ const TIME_LIMIT_DELAY: f64 = 2.6;
 const MIN_TIME_LIMIT_EVENTS: u64 = 20_000;
 /// Clients send their queues when a stall ends, so the time limit applies for this much longer.
 const RESUMPTION_DURATION: Duration = Duration::from_secs(3);
-const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(5);
+/// Short, because the capacity in events falls severalfold when they stop sharing signatures.
+const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(1);
 
 /// The part of a limit's range in which the threshold for orders falls to zero. That for
 /// cancellations falls to zero in the remainder.
@@ -112,7 +113,7 @@ pub struct OverloadController {
     shedding_event_count: u64,
     max_event_count: u64,
     drain_rate: RateEstimator,
-    /// The highest recent `drain_rate`, which is a lower bound of the capacity.
+    /// The highest recent `drain_rate`, which a brief slowdown or a stall does not lower.
     peak_drain_rate: f64,
     last_batch_at: Timestamp,
     /// The backlog after that batch, if the batch had events.
@@ -162,8 +163,12 @@ impl OverloadController {
         self.record_progress(backlog, now);
         let elapsed = now - std::mem::replace(&mut self.last_batch_at, now);
         self.drain_rate.record_events(event_count, now);
-        let decay = (-elapsed.min(STALL_DURATION).div_duration_f64(PEAK_TIME_CONSTANT)).exp();
-        self.peak_drain_rate = self.get_drain_rate().max(self.peak_drain_rate * decay);
+        let was_stalled = elapsed >= STALL_DURATION && now < self.resumption_ends_at;
+        if !was_stalled {
+            self.peak_drain_rate *= (-elapsed.div_duration_f64(PEAK_TIME_CONSTANT)).exp();
+        }
+        let mean_rate = self.get_drain_rate() * compute_mean_share(elapsed);
+        self.peak_drain_rate = self.peak_drain_rate.max(mean_rate);
         let has_grown = self.last_backlog_count.is_some_and(|count| backlog.event_count > count);
         self.last_backlog_count = (event_count > 0).then_some(backlog.event_count);
         if self.standing_duration < MEASUREMENT_DURATION {

@@ -211,6 +211,19 @@ fn twice_the_capacity_delays_no_event_by_two_seconds_at_any_block_rate_and_sende
     }
 }
 
+/// Events that share signatures execute several times faster.
+#[test]
+fn earlier_traffic_that_executed_faster_does_not_lengthen_the_wait() {
+    for block_step_count in [1, 10] {
+        let mut model = QueueModel::new(500e3);
+        model.run_senders(&[(16.0, 30e3)], 3.0);
+        model.run_senders(&[], 1.0);
+        (model.capacity, model.block_step_count) = (100e3, block_step_count);
+        model.run_senders(&[(30e3, 200e3 / 30e3)], 12.0);
+        assert!(model.max_delay_seconds < 1.9, "{} s", model.max_delay_seconds);
+    }
+}
+
 #[test]
 fn few_heavy_senders_at_three_times_the_capacity_displace_no_light_sender() {
     for block_step_count in [1, 5, 15] {
