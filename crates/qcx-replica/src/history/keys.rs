@@ -117,26 +117,8 @@ impl IndexKey {
     /// A collision costs one extra read, because lookups compare the keys in the batch.
     pub fn compute_hash(self) -> u64 {
         let mut buffer = [0; 32];
-        let size = postcard::serialize_with_flavor(&self, KeyEncoder(&mut buffer, 0));
-        SipHasher13::new().hash(&buffer[..size.expect("a key has at most 25 bytes")])
-    }
-}
-
-/// A buffer and its used size. Unlike `postcard::to_slice`, it calls no `memcpy` for each varint.
-struct KeyEncoder<'a>(&'a mut [u8; 32], usize);
-
-impl postcard::ser_flavors::Flavor for KeyEncoder<'_> {
-    type Output = usize;
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0[self.1 % self.0.len()] = byte;
-        self.1 += 1;
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<usize> {
-        Ok(self.1)
+        let encoding = postcard::to_slice(&self, &mut buffer).expect("a key has at most 25 bytes");
+        SipHasher13::new().hash(encoding)
     }
 }
 
