@@ -36,6 +36,8 @@ const APPROVALS_DOMAIN: HashDomain = HashDomain::new("qcx/1/admission-approvals"
 const BYTES_PER_EVENT: usize = 256;
 /// The cost, in events, of a signature that execution verifies.
 const EVENTS_PER_SIGNATURE: usize = 20;
+/// A key above its own limit of entries leaves `burst` divided by this to its account's other keys.
+const ENTRY_RESERVE_DIVISOR: u64 = 16;
 /// A sender can choose `expires_at` so that its hash is always low. Its admitted rate is then
 /// still bounded by this multiple of the threshold.
 const MAX_THRESHOLD_EXCESS: f64 = 2.0;
@@ -398,6 +400,7 @@ impl Admission {
     }
 
     /// Also charges the signing key, so that a revoked one cannot keep the limit of the grants exhausted.
+    /// A key above its own limit only has a lower priority, because a stall makes clients sign entries again.
     fn admit_entry(
         &mut self,
         request: &SignedRequest,
@@ -410,7 +413,15 @@ impl Admission {
         let mut bucket = self.senders.entry_buckets.get(&key).copied().unwrap_or_default();
         let token_count = compute_cost(request) + self.compute_result_cost(group, request);
         if !bucket.has_tokens(token_count.min(limit.burst.max(1)), limit, now) {
-            return Err(RefusalCause::RateLimited);
+            let shared_limit = sender.get_limit(&self.config);
+            let required_count = token_count + shared_limit.burst / ENTRY_RESERVE_DIVISOR;
+            if !self.senders.get_usage_mut(sender).bucket.has_tokens(
+                required_count,
+                shared_limit,
+                now,
+            ) {
+                return Err(RefusalCause::RateLimited);
+            }
         }
         let rank = self.charge_request(request, group, sender, sender, now)?;
         bucket.consume_tokens(token_count, limit, now);

@@ -237,25 +237,41 @@ fn assert_entry_limits(mut harness: FrontendHarness) {
     }
 }
 
+/// Submits `count` entries with the key of the account `signer`, and returns the result of the last.
+fn submit_entries(
+    harness: &mut FrontendHarness,
+    signer: u64,
+    numbers: &mut impl Iterator<Item = u64>,
+    count: usize,
+) -> Result<(), message::RefusalCause> {
+    let action = Action::EnterShard(create_grant_entry(harness, signer).into());
+    let requests = Vec::from_iter(numbers.take(count).map(|number| {
+        let request = create_request(1, 1, number, vec![action.clone()]);
+        harness.venue.sign_request(request, &derive_account_key(signer))
+    }));
+    let connection = harness.log_in_accounts([signer]);
+    harness.submit_requests(connection, &requests).pop().unwrap()
+}
+
 #[test]
 fn replays_of_one_grant_do_not_block_the_entry_of_another() {
-    let mut harness = FrontendHarness::new(FrontendConfig::default());
-    let mut number = 0;
-    let mut submit_entries = |harness: &mut FrontendHarness, signer, count| {
-        let action = Action::EnterShard(create_grant_entry(harness, signer).into());
-        let requests = Vec::from_iter((0..count).map(|_| {
-            number += 1;
-            let request = create_request(1, 1, number, vec![action.clone()]);
-            harness.venue.sign_request(request, &derive_account_key(signer))
-        }));
-        let connection = harness.log_in_accounts([signer]);
-        harness.submit_requests(connection, &requests).pop().unwrap()
-    };
-    assert_eq!(submit_entries(&mut harness, 2, 130), Err(RateLimited));
-    for _ in 0..3 {
+    let (harness, numbers) = (&mut FrontendHarness::new(FrontendConfig::default()), &mut (1..));
+    assert_eq!(submit_entries(harness, 2, numbers, 130), Err(RateLimited));
+    for _ in 0..10 {
         harness.now = harness.now + Duration::from_secs(1);
-        assert_eq!(submit_entries(&mut harness, 2, 5), Err(RateLimited));
-        assert_eq!(submit_entries(&mut harness, 3, 1), Ok(()));
+        assert_eq!(submit_entries(harness, 2, numbers, 5), Err(RateLimited));
+        assert_eq!(submit_entries(harness, 3, numbers, 1), Ok(()));
+    }
+}
+
+#[test]
+fn key_whose_entries_were_signed_again_continues_at_the_rate_of_its_account() {
+    let (harness, numbers) = (&mut FrontendHarness::new(FrontendConfig::default()), &mut (1..));
+    assert_eq!(submit_entries(harness, 2, numbers, 3 * 64), Err(RateLimited));
+    harness.now = harness.now + Duration::from_secs(3);
+    for _ in 0..5 {
+        harness.now = harness.now + Duration::from_secs(1);
+        assert_eq!(submit_entries(harness, 2, numbers, 2), Ok(()));
     }
 }
 
