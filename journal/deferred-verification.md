@@ -34,7 +34,7 @@ At peak on Zen 3:
 ## The rules that limit invalid signatures
 
 - Only requests from a logged-in key of a registered account are ordered before verification. An account may have 16 unverified requests at first,
-  and up to 2,048 as its valid requests and the venue's load grow.
+  and up to 2,048 as its valid requests and the venue's load grow. [During a backlog](what-limits-a-cell.md#the-deferral-limit), it may have half as many as all other accounts, up to 16,384.
 - After one invalid signature, that frontend thread verifies all of the account's requests first, until the node restarts.
 - A replica may vote for a fetched request before it has verified it. If the signature is invalid, the replica logs the request only
   after a committed log holds it. So a forger cannot have an honest replica charged for its forgeries.

@@ -4,7 +4,7 @@
 //! own. The number of its unverified requests is limited by the number of its valid ones, and one
 //! invalid signature ends its deferral until the node restarts.
 
-use super::senders::{AccountSlot, Senders, SignatureHistory};
+use super::senders::{AccountSlot, Senders};
 use crate::ConnectionId;
 use crate::verification::Verdicts;
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
@@ -18,8 +18,19 @@ const IDLE_LIMIT: u32 = 128;
 /// The limit grows to this with the account's valid requests and the other accounts' unverified ones.
 /// Otherwise a large poll would verify most requests of the busiest accounts, and enlarge the next.
 const MAX_LIMIT: u32 = 2048;
+/// During a backlog, half of the other accounts' unverified requests raises the limit up to this. A
+/// busy account's requests would otherwise saturate the frontend thread; see
+/// journal/what-limits-a-cell.md. Invalid signatures then cost time in proportion to that backlog.
+const MAX_BACKLOG_LIMIT: u32 = 16_384;
 const VALID_REQUESTS_PER_INCREMENT: u32 = 16;
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// `other_count` is the number of the other accounts' unverified requests.
+fn compute_limit(valid_count: u32, other_count: u32) -> u32 {
+    let limit = IDLE_LIMIT + other_count / 2 + valid_count / VALID_REQUESTS_PER_INCREMENT;
+    let max_limit = (other_count / 2).clamp(MAX_LIMIT, MAX_BACKLOG_LIMIT);
+    limit.min(max_limit).min(valid_count.saturating_add(INITIAL_LIMIT))
+}
 
 struct UnverifiedRequest {
     connection: ConnectionId,
@@ -41,13 +52,6 @@ impl Deferral {
         Self { max_request_count, ..Self::default() }
     }
 
-    fn compute_limit(&self, history: &SignatureHistory) -> u32 {
-        let other_count = self.unverified.len() as u32 - history.unverified_count;
-        let limit =
-            IDLE_LIMIT + other_count / 2 + history.valid_count / VALID_REQUESTS_PER_INCREMENT;
-        limit.min(MAX_LIMIT).min(history.valid_count.saturating_add(INITIAL_LIMIT))
-    }
-
     pub fn prefetch_digests(&self, digests: impl Iterator<Item = Digest>) {
         self.unverified.prefetch_keys(digests.map(|digest| digest.get_prefix()));
     }
@@ -62,8 +66,9 @@ impl Deferral {
         senders: &mut Senders,
     ) -> bool {
         let history = &mut senders.get_account_mut(account).signatures;
+        let other_count = self.unverified.len() as u32 - history.unverified_count;
         let is_deferred = !history.has_failed
-            && history.unverified_count < self.compute_limit(history)
+            && history.unverified_count < compute_limit(history.valid_count, other_count)
             && self.unverified.len() < self.max_request_count;
         if is_deferred {
             let request = self.unverified.get_or_insert_with(digest.get_prefix(), || {
@@ -127,5 +132,17 @@ impl Deferral {
             }
             !is_expired
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_follows_the_other_accounts_backlog_and_never_exceeds_the_earned_count() {
+        let limits = [0, 4096, 20_000, 40_000].map(|count| compute_limit(u32::MAX, count));
+        assert_eq!(limits, [2048, 2048, 10_000, 16_384]);
+        assert_eq!(compute_limit(100, 20_000), 116);
     }
 }
