@@ -4,3 +4,47 @@
 No thread saturates at that rate on one machine. Is the limit a thread of the node, steal time, the disk, the link or its tunnel?
 
 One machine cannot answer it, because the generator saturates the vCPUs together with the nodes. The smallest set that can is four servers and four load machines, each with 8 vCPUs.
+
+## The answer
+
+`f9972cef` ran on AMD Zen 3 guests **without AVX-512**, with a round trip of at least 2 ms through a user-space tunnel. Each row is one unsealed run of 8 s at full size, with 64 clients.
+Thread figures are the share of time running and waiting for a CPU, and all figures are ranges over the four servers. The checked runs had no violation.
+
+| requests/s | result | vCPUs: node, steal, idle | ordering | frontends | workers |
+| --- | --- | --- | --- | --- | --- |
+| `single-signature`, 187,500\* | all certified within the 8 s | 4.0–4.3, 0.0–0.2, 1.5–1.8 | 52–57, 31–35 | 41–44, 28–34 | 24–27, 20–28 |
+| 250,000 | 6.8% refused, p50 1.7 s | 3.8–4.2, 0.0–0.4, 1.3–2.2 | 48–67, 30–36 | 50–60, 25–30 | 20–24, 22–28 |
+| 300,000 | 16.7% refused, p50 7.8 s | 4.7–4.9, 0.2–0.3, 0.9–1.0 | 44–49, 41–44 | 44–46, 37–38 | 32–34, 29–34 |
+| 300,000, with nice 8 for workers, history, checkpoints and lookups | 5.6% refused, p50 2.1 s | 4.4–4.5, 0.1–0.3, 1.1–1.3 | 55–62, 29–33 | 52–59, 22–26 | 23–27, 34–43 |
+| `retail`, 200,000 | 51% refused | 4.6–5.1, 0.2–0.6, 0.5–0.9 | 37–50, 46–50 | 36–38, 48–51 | 33–35, 35–41 |
+
+\* One of four generators missed its start time, so this run of 250,000/s has no check. A run of 375,000/s collapsed, and has none either, because the script ended its generators.
+
+**The premise was wrong: half of the cores are not idle.** The earlier series counted only the node's CPU time. The tunnel, its virtual device and the kernel take another 1.6 to 2 vCPUs, and our sampler 0.13.
+So the node has about 6 vCPUs, and its ordering thread is runnable for 80 to 90% of the time, although it runs for only half.
+
+**It is not the disk, the link or steal time.** A server wrote up to 150 MB/s, and its log thread waited for the disk for 8 to 20% of the time. It received 68 MB/s and sent 50, with at most 20 retransmissions a second.
+Both rates *fell* in the overloaded runs. Steal time was at most 7%.
+
+Three causes make the goodput fall while cores are idle:
+
+1. **The frontends verify the busiest account's requests.** See below.
+2. **Views time out when the load rises.** At 300,000/s, 6 of the first 18 views produced no block, which cost 100 to 450 ms at a time.
+3. **The serial threads wait behind the workers.** The lower priority raised the goodput from 133,000 to 170,000/s, in one run each.
+
+A backlog also needs fresh pages, which are slow in a new guest: clearing them took 11% of the ordering thread and 0.3 vCPUs in the prefault thread.
+
+## The deferral limit
+
+An account could have 2,048 [unverified requests](deferred-verification.md#the-rules-that-limit-invalid-signatures) in a frontend, and a request counts until it executes. The busiest account sends 50,000 a second, so it reaches the limit at a latency of 40 to 80 ms.
+All four nodes then verify its requests on the frontend thread. At 250,000/s, that was 24 to 30% of all admitted requests and about 40% of the frontends' CPU time, and one frontend ran for 85 to 94% of the time.
+A slow frontend lengthens the latency, so the state sustains itself. In one second at 300,000/s, the cell executed 4,770 events while 2.3 vCPUs were idle. One machine hides this, because its latency is a tenth as long.
+
+| option | result |
+| --- | --- |
+| Raise the limit for every account | Not built. One account could then stall an idle venue with eight times as many invalid signatures. |
+| Verify the excess on the workers | Not built. It still verifies four times, and an account's later requests would overtake the excess. |
+| Free a request's slot at its verdict instead of its execution | Not built. An attestation can precede the request, so the frontends would need both notices, and twice the lookups. |
+| Allow half of the other accounts' unverified requests, up to 16,384 (chosen) | Below 4,096 of those, nothing changes. |
+
+**The cost.** During a backlog, an account with 16,384 valid requests can have that many invalid ones ordered, once per frontend and restart. Eight accounts could do that before, for the same number of valid requests.
