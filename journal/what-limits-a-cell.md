@@ -45,6 +45,6 @@ A slow frontend lengthens the latency, so the state sustains itself. In one seco
 | Raise the limit for every account | Not built. One account could then stall an idle venue with eight times as many invalid signatures. |
 | Verify the excess on the workers | Not built. It still verifies four times, and an account's later requests would overtake the excess. |
 | Free a request's slot at its verdict instead of its execution | Not built. An attestation can precede the request, so the frontends would need both notices, and twice the lookups. |
-| Allow half of the other accounts' unverified requests, up to 16,384 (chosen) | Below 4,096 of those, nothing changes. |
+| Allow half of the other accounts' unverified requests, up to 16,384 (chosen) | Below 4,096 of those, nothing changes. On one machine, `single-signature --rate 50000 --rtt-ms 120` needed 2.01 and 2.02 verifications per request instead of 2.19 and 2.21. |
 
 **The cost.** During a backlog, an account with 16,384 valid requests can have that many invalid ones ordered, once per frontend and restart. Eight accounts could do that before, for the same number of valid requests.
