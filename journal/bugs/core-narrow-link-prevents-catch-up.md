@@ -6,7 +6,10 @@
 The log quota no longer applies while it lags, because it then sheds requests and does not know their rate. That did not suffice.
 
 **Second cause.** A fetch had either all requests of its blocks or none. One missing request made it fetch the next megabytes whole, and a voter always did.
-The link stayed full at 2.7 MB/s, while the node committed under half of the chain's growth. Lifting the [limit on an account's large requests](../limits-in-bytes.md#large-requests) during a lag was tried, did not help in one run, and was not kept.
+The link stayed full at 2.7 MB/s, while the node committed under half of the chain's growth.
+
+**Third cause.** The full link delayed the certificates too, so the node could vote and count as current while it was seconds behind. The [limit on an account's large requests](../limits-in-bytes.md#large-requests) then refused them, and it had to fetch those too.
+The limit is now lifted while two peers report that its commits lag. That alone had not helped in one run. `HeldRequests` alone passed 4 of 5 runs, and both passed 4 of 4, after 10 to 20 s.
 
 **Fix.** `HeldRequests` precedes a fetch with half of the digest of each large request among the 8,192 oldest that the replica holds. The reply, and those sent ahead, omit them. A list applies to one fetch, so no stale list can withhold a request.
 A reduced block's verdicts travel as request keys. A node of 0.4.0 ignores the message, and answers as before.
@@ -22,4 +25,4 @@ A reduced block's verdicts travel as request keys. A node of 0.4.0 ignores the m
 
 **What remains.** A link must still carry the four logs, and a range with a missing small request comes with all its small ones.
 
-**Tests.** `replica_that_is_many_views_but_few_seconds_behind_pools_requests`, and `replica_that_lacks_a_few_large_requests_fetches_only_those`, from memory and from history, sealed and unsealed.
+**Tests.** `replica_that_is_many_views_but_few_seconds_behind_pools_requests`, `account_limit_is_lifted_while_two_peers_report_a_lag`, and `replica_that_lacks_a_few_large_requests_fetches_only_those`, from memory and from history, sealed and unsealed.

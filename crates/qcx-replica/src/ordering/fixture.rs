@@ -44,6 +44,16 @@ pub fn create_request(number: u64, lifetime: Duration) -> SignedRequest {
     SignedRequest::sign(request, &Digest::ZERO, &key).unwrap()
 }
 
+/// Has the most events, and several kilobytes.
+pub fn create_large_request(account: u64, number_offset: u64) -> SignedRequest {
+    let mut request = Request::clone(&create_request(0, SECOND).decode_part(0));
+    let action = Action::Cancel { pair: PairId(0), target: OrderNumber(u64::MAX) };
+    let numbers = (u64::MAX / 2 + number_offset..).take(request::MAX_EVENTS_PER_REQUEST);
+    request.events = numbers.map(|it| Event::new(OrderNumber(it), action.clone())).collect();
+    request.account = AccountId(account as _);
+    SignedRequest::sign(request, &Digest::ZERO, &derive_test_key("account", 0)).unwrap()
+}
+
 /// The first segment of `author`'s log. Its timestamps and its watermark are `START_TIME`.
 pub fn create_segment(author: OperatorId, keys: &[RequestKey]) -> SignedSegment {
     let entries = keys.iter().map(|&key| Entry { key, timestamp: START_TIME }).collect();

@@ -177,8 +177,10 @@ impl Ordering {
         chain.sequencer().prefetch_keys(keys.clone().chain(predecessors));
         store.prefetch_keys(keys);
         let unwritten_count = store.count_unwritten_requests();
-        // The peers of a replica that catches up have already exchanged most of its pool.
-        let limits_accounts = consensus.is_voting() && !consensus.is_lagging();
+        // The peers of a replica that catches up have already exchanged most of its pool. A full link
+        // delays the certificates too, and then only the peers can tell that it lags.
+        let limits_accounts =
+            consensus.is_voting() && !consensus.is_lagging() && !health.has_commit_lag(env);
         // A replica that returns from a stall reads what its clients sent during it.
         let min_expiry = consensus.compute_min_expiry(env, store, logs);
         // Requests of one socket read share a time. Distinct timestamps keep their order.
@@ -798,6 +800,31 @@ mod tests {
             effect,
             Effect::NotifyFrontends(_, FrontendNotice::Refused(_, requests)) if **requests == expected
         )));
+    }
+
+    #[test]
+    fn account_limit_is_lifted_while_two_peers_report_a_lag() {
+        for (witness_count, expected) in [(1, false), (2, true)] {
+            let (context, records) = (create_context(OperatorId::ALL[0]), Vec::new());
+            let mut ordering =
+                Ordering::new(context, Default::default(), Default::default(), records, [0; 32]);
+            let (components, consensus) = Components::start();
+            (ordering.store, ordering.consensus) = (components.store, consensus);
+            for peer in &PEERS[..witness_count] {
+                let mut heartbeat = create_heartbeat();
+                heartbeat.health = heartbeat.health.with_lags(false, true);
+                ordering.health[*peer].record_heartbeat(&heartbeat, 0, START_TIME);
+            }
+            let requests = (0..2000).map(|index| AdmittedRequest {
+                request: create_large_request(0, index << 8),
+                received_at: START_TIME,
+                is_verified: true,
+                connection: None,
+                sender: crate::ordering::SenderKind::Account,
+            });
+            ordering.handle(OrderingInput::Admit(requests.collect()), START_TIME, &mut Vec::new());
+            assert_eq!(ordering.store.request_count() == 2000, expected);
+        }
     }
 
     #[test]

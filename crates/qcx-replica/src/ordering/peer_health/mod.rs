@@ -51,8 +51,13 @@ impl PeerHealth {
         if operator != env.operator {
             return self[operator].is_execution_lagging || self[operator].commit_lag.is_lagging();
         }
-        let witnesses = operator.peers().into_iter().filter(|&peer| self[peer].reports_own_lag);
-        self.is_execution_lagging() || witnesses.count() >= WEAK_QUORUM
+        self.is_execution_lagging() || self.has_commit_lag(env)
+    }
+
+    /// Whether two peers report that this replica's commits trail theirs.
+    pub fn has_commit_lag(&self, env: &Environment) -> bool {
+        let peers = env.operator.peers().into_iter();
+        peers.filter(|&peer| self[peer].reports_own_lag).count() >= WEAK_QUORUM
     }
 
     pub fn is_execution_lagging(&self) -> bool {

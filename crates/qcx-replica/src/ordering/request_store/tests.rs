@@ -2,10 +2,6 @@ use super::*;
 use crate::ordering::fixture::*;
 use crate::verification::{VerificationInput, select_verifiers};
 use crate::{Effect, ReplicaInput};
-use qcx_protocol::event::{Action, Event};
-use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, Request};
-use qcx_protocol::testing::derive_test_key;
-use qcx_protocol::{AccountId, Digest, OrderNumber, PairId};
 
 #[test]
 fn repeated_request_is_logged_and_written_once() {
@@ -187,15 +183,9 @@ fn fill_account_limit(components: &mut Components, account: u64) -> usize {
 
 fn fill_sender_limit(components: &mut Components, account: u64, sender: SenderKind) -> usize {
     let Components { env, health, chain, store, .. } = components;
-    let (key, mut byte_count) = (derive_test_key("account", 0), 0);
+    let mut byte_count = 0;
     loop {
-        let mut request = Request::clone(&create_request(0, SECOND).decode_part(0));
-        let first_number = u64::MAX / 2 + ((sender as u64) << 32) + byte_count as u64;
-        let action = Action::Cancel { pair: PairId(0), target: OrderNumber(u64::MAX) };
-        let numbers = (first_number..).take(MAX_EVENTS_PER_REQUEST);
-        request.events = numbers.map(|it| Event::new(OrderNumber(it), action.clone())).collect();
-        request.account = AccountId(account as _);
-        let request = SignedRequest::sign(request, &Digest::ZERO, &key).unwrap();
+        let request = create_large_request(account, ((sender as u64) << 32) + byte_count as u64);
         if store.exceeds_account_limit(&request, sender) {
             return byte_count;
         }
