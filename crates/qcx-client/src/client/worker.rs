@@ -11,6 +11,7 @@ use qcx_protocol::{AccountId, Epoch, OrderNumber, ShardId, Timestamp};
 use qcx_transport::Clock;
 use std::collections::BTreeMap;
 use std::io;
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -150,9 +151,14 @@ impl Worker {
             }
             let can_sleep = self.stop_sender.is_none() && command_count < MAX_COMMANDS_PER_POLL;
             let timeout = if can_sleep { KEY_ROTATION_INTERVAL } else { Duration::ZERO };
-            let timeout = self.fire_timers().map_or(timeout, |delay| delay.min(timeout));
-            self.driver.poll(timeout, |_, event| events.push(event))?;
-            events.drain(..).for_each(|event| self.dispatch_event(event));
+            let mut timeout = self.fire_timers().map_or(timeout, |delay| delay.min(timeout));
+            // Callers get their results while a burst is being signed.
+            let mut is_sent = false;
+            while !is_sent {
+                is_sent =
+                    self.driver.poll_step(take(&mut timeout), |_, event| events.push(event))?;
+                events.drain(..).for_each(|event| self.dispatch_event(event));
+            }
             self.publish_announced_feeds();
             self.dispatch_update_results();
             if rotated_at.elapsed() >= KEY_ROTATION_INTERVAL {

@@ -449,12 +449,22 @@ impl ClientCore {
 
     /// Runs due timers, then signs and sends what is queued.
     pub fn flush(&mut self, now: Timestamp) {
-        let round = self.begin_flush(now);
+        let round = self.begin_flush(now, usize::MAX);
         self.finish_flush(round);
     }
 
+    /// How many accounts, shards and authorizers have events for the next flush.
+    pub(crate) fn count_scheduled_pipelines(&self) -> usize {
+        self.submissions.count_scheduled_pipelines()
+    }
+
     /// The next call must pass the result to `finish_flush`. Other threads may sign it meanwhile.
-    pub(crate) fn begin_flush(&mut self, now: Timestamp) -> Option<DraftRound> {
+    /// The flush ends after about `max_draft_count` requests or parts of requests.
+    pub(crate) fn begin_flush(
+        &mut self,
+        now: Timestamp,
+        max_draft_count: usize,
+    ) -> Option<DraftRound> {
         self.context.now = now;
         self.verify_lookup_replies();
         while let Some((node, challenge, time)) = self.context.sessions.send_paced_logins(now) {
@@ -485,7 +495,7 @@ impl ClientCore {
             self.on_tick();
         }
         self.delivery_modes.update_modes(now, &mut self.context.sessions);
-        self.submissions.draft_round(&mut self.context)
+        self.submissions.draft_round(&mut self.context, max_draft_count)
     }
 
     pub(crate) fn finish_flush(&mut self, round: Option<DraftRound>) {

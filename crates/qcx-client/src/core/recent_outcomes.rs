@@ -6,11 +6,13 @@ use super::certificate::CertifiedUpdate;
 use super::types::{EventId, KeyId, NumberSpace};
 use qcx_protocol::Epoch;
 use qcx_protocol::outcome::Record;
+use qcx_protocol::prefetch::prefetch;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// Bounds both the memory and the time of one search.
 const MAX_RECORD_COUNT: usize = 1024;
+const PREFETCH_DISTANCE: usize = 2;
 
 #[derive(Default)]
 pub(super) struct RecentOutcomes {
@@ -47,6 +49,18 @@ impl RecentOutcomes {
             self.updates.pop_front_if(|_| self.record_count > MAX_RECORD_COUNT)
         {
             self.record_count -= oldest_count;
+            self.prefetch_oldest_updates();
+        }
+    }
+
+    /// An update has left the cache by the time it is dropped. Each stage follows one pointer.
+    fn prefetch_oldest_updates(&self) {
+        if let (Some((.., nearer)), Some((.., farther))) =
+            (self.updates.get(PREFETCH_DISTANCE), self.updates.get(2 * PREFETCH_DISTANCE))
+        {
+            prefetch::<CertifiedUpdate>(farther);
+            nearer.update.records.first().into_iter().for_each(prefetch);
+            nearer.proof.siblings.first().into_iter().for_each(prefetch);
         }
     }
 

@@ -136,6 +136,11 @@ impl Sealing {
         confirmed_epoch
     }
 
+    /// Covers the first set of nodes, which is the only one in most venues.
+    pub fn prefetch_subkeys(&self, key: KeyId) {
+        self.confirmed_sets.get(&(key, 0)).into_iter().for_each(prefetch::prefetch);
+    }
+
     /// Saves the first order of `key` a round trip.
     pub fn on_login(
         &mut self,

@@ -3,7 +3,8 @@
 use super::context::Context;
 use super::login_checks::LoginTimes;
 use super::pipeline::{
-    DigestIndex, HoldState, Pipeline, RequestSerial, SentSubmission, SignedPart, Submission,
+    DigestIndex, HoldState, Pipeline, PipelineSlot, RequestSerial, SentSubmission, SignedPart,
+    Submission,
 };
 use super::retry_budget::RetryBudget;
 use super::seal_plan::must_seal;
@@ -20,7 +21,7 @@ use qcx_protocol::*;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,9 @@ pub(super) struct OverdueSubmissions {
 /// so that no operator can have it decrypted earlier. A chain for each shard would reveal the shards.
 type ChainId = (AccountId, GroupId);
 
+/// Each with the position of its account's first pipeline in the flush queue.
+type ScheduledSpaces = SmallVec<[(usize, NumberSpace); PREFETCH_COUNT]>;
+
 /// Returns the chain of the request that joins `drafts`, and a pipeline in which it is chained.
 fn find_chain(drafts: &[Draft]) -> Option<(ChainId, NumberSpace)> {
     let is_chained = |it: &&Draft| it.class.is_sealed && it.submissions[0].options.is_chained;
@@ -52,12 +56,20 @@ pub(crate) struct DraftRound {
     drafts: Vec<Draft>,
     /// In the order of `drafts`, of which each has one or more.
     pub jobs: Arc<Vec<SigningJob>>,
+    /// How many drafts the following rounds of the same flush may have.
+    remaining_draft_count: usize,
+}
+
+impl DraftRound {
+    pub fn count_drafts(&self) -> usize {
+        self.drafts.len()
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Submissions {
     /// Holds no empty pipeline.
-    pipelines: HashMap<NumberSpace, Box<Pipeline>>,
+    pipelines: HashMap<NumberSpace, PipelineSlot>,
     /// Empty pipelines. The last one is the most likely to be in the cache.
     #[expect(clippy::vec_box, reason = "the boxes are the allocations that are reused")]
     spare_pipelines: Vec<Box<Pipeline>>,
@@ -99,7 +111,7 @@ impl Submissions {
     }
 
     fn get_linked_pipeline(&self, space: NumberSpace) -> Option<&Pipeline> {
-        self.pipelines.get(&self.get_linked_space(space)?).map(Box::as_ref)
+        self.pipelines.get(&self.get_linked_space(space)?).map(Deref::deref)
     }
 
     /// Cancels the held events of `space` that a later event has waited for until its limit.
@@ -125,6 +137,10 @@ impl Submissions {
         !self.flush_queue.is_empty()
     }
 
+    pub fn count_scheduled_pipelines(&self) -> usize {
+        self.flush_queue.len()
+    }
+
     pub fn is_chain_refused(&self, space: NumberSpace) -> bool {
         self.pipelines.get(&space).is_some_and(|pipeline| pipeline.is_chain_refused())
     }
@@ -140,12 +156,11 @@ impl Submissions {
         let pipeline = self.pipelines.entry(space).or_insert_with(|| {
             let mut pipeline = self.spare_pipelines.pop().unwrap_or_default();
             pipeline.reset(now);
-            pipeline
+            PipelineSlot::new(pipeline)
         });
         pipeline.push(now, submission, is_delayed_by_link);
-        if pipeline.schedule_flush() {
-            self.flush_queue.push(space);
-        }
+        self.flush_queue.extend(pipeline.schedule_flush().then_some(space));
+        pipeline.update_scan_time();
     }
 
     pub fn expire_submissions(&mut self, now: Timestamp, is_match: impl Fn(SubmissionId) -> bool) {
@@ -164,8 +179,14 @@ impl Submissions {
         self.update_pipeline(space, |pipeline, _| pipeline.set_hold_state(now, id, state));
     }
 
-    pub fn draft_round(&mut self, context: &mut Context) -> Option<DraftRound> {
-        let mut drafts = self.can_send().then(|| self.draft_requests(context))?;
+    /// Exceeds `max_draft_count` only to keep each account's drafts together.
+    pub fn draft_round(
+        &mut self,
+        context: &mut Context,
+        max_draft_count: usize,
+    ) -> Option<DraftRound> {
+        let can_draft = self.can_send() && max_draft_count > 0;
+        let mut drafts = can_draft.then(|| self.draft_requests(context, max_draft_count))?;
         let (mut jobs, mut remaining) = (Vec::with_capacity(drafts.len()), &mut drafts[..]);
         // The requests of one chain are consecutive among the chained ones.
         let mut previous_chain = None;
@@ -182,7 +203,8 @@ impl Submissions {
             }
             jobs.push(job);
         }
-        Some(DraftRound { drafts, jobs: jobs.into() })
+        let remaining_draft_count = max_draft_count.saturating_sub(drafts.len());
+        Some(DraftRound { drafts, jobs: jobs.into(), remaining_draft_count })
     }
 
     /// A request of another group never arrives, so a seal that named it would wait for 250 ms.
@@ -195,10 +217,11 @@ impl Submissions {
         self.pipelines.get(self.chain_ends.get(&chain)?)?.find_chained_key(RequestSerial::MAX)
     }
 
-    /// Sends `round`, which is the latest result of `draft_round`, and all that it leaves queued.
+    /// Sends `round`, which is the latest result of `draft_round`, and the following rounds that its
+    /// `max_draft_count` allows.
     pub fn send_rounds(&mut self, context: &mut Context, mut round: Option<DraftRound>) {
         // A request's `after` depends on its predecessor, so each round has one per pipeline.
-        while let Some(DraftRound { drafts, jobs }) = round {
+        while let Some(DraftRound { drafts, jobs, remaining_draft_count }) = round {
             let mut drafts = drafts.into_iter();
             for job in jobs.iter() {
                 if let Some((chain, space)) = find_chain(&drafts.as_slice()[..job.part_count()]) {
@@ -222,20 +245,39 @@ impl Submissions {
                     });
                 }
             }
-            round = self.draft_round(context);
+            round = self.draft_round(context, remaining_draft_count);
         }
     }
 
+    /// Removes the first `count` scheduled pipelines and all others of their accounts, which may share
+    /// their signatures. Sorts them by their accounts' first positions, and then by shard.
+    fn take_scheduled_spaces(&mut self, count: usize) -> ScheduledSpaces {
+        let count = count.min(self.flush_queue.len());
+        let mut ranks = HashMap::with_capacity_and_hasher(count, Default::default());
+        let mut spaces = ScheduledSpaces::with_capacity(count);
+        for (position, space) in self.flush_queue.drain(..count).enumerate() {
+            spaces.push((*ranks.entry(space.account).or_insert(position), space));
+        }
+        self.flush_queue.retain(|&space| {
+            ranks.get(&space.account).inspect(|&&rank| spaces.push((rank, space))).is_none()
+        });
+        spaces.sort_by_key(|&(rank, space)| (rank, space.shard));
+        spaces
+    }
+
     /// Returns the next request of each scheduled pipeline. Accounts keep their submission order.
-    fn draft_requests(&mut self, context: &mut Context) -> Vec<Draft> {
+    fn draft_requests(&mut self, context: &mut Context, max_count: usize) -> Vec<Draft> {
         let is_refusing = context.now < self.refusing_until;
-        let mut drafts = Vec::with_capacity(self.flush_queue.len());
-        let mut flush_queue = std::mem::take(&mut self.flush_queue);
+        let spaces = self.take_scheduled_spaces(max_count);
+        self.prefetch_queues(context, &spaces);
+        let mut drafts = Vec::with_capacity(spaces.len());
         // A draft's submissions are outside their pipeline until it is sent, so these come first.
-        let end_ids: SmallVec<[_; PREFETCH_COUNT]> = (flush_queue.iter())
-            .map(|&space| self.get_linked_pipeline(space).and_then(Pipeline::find_first_ordered_id))
+        let end_ids: SmallVec<[_; PREFETCH_COUNT]> = (spaces.iter())
+            .map(|&(_, space)| {
+                self.get_linked_pipeline(space).and_then(Pipeline::find_first_ordered_id)
+            })
             .collect();
-        drafts.extend(flush_queue.drain(..).zip(end_ids).filter_map(|(space, end_id)| {
+        drafts.extend(spaces.into_iter().zip(end_ids).filter_map(|((_, space), end_id)| {
             let pipeline = self.pipelines.get_mut(&space)?;
             pipeline.is_flush_scheduled = false;
             let (request, submissions) = pipeline.draft_request(context, space, end_id)?;
@@ -247,13 +289,29 @@ impl Submissions {
             let class = DraftClass { group, next_group, has_priority, is_sealed };
             Some(Draft { class, space, request, submissions })
         }));
-        self.flush_queue = flush_queue;
-        let mut account_ranks = HashMap::default();
-        drafts.sort_by_cached_key(|&Draft { class, space, .. }| {
-            let next_rank = account_ranks.len();
-            (*account_ranks.entry(space.account).or_insert(next_rank), class, space.shard)
-        });
+        for drafts in drafts.chunk_by_mut(|left, right| left.space.account == right.space.account) {
+            drafts.sort_by_key(|draft| draft.class);
+        }
         drafts
+    }
+
+    /// Prefetches what drafting and signing read, which a backlog has evicted from the cache.
+    fn prefetch_queues(&self, context: &Context, spaces: &ScheduledSpaces) {
+        let pipelines = self.prefetch_pipelines_only(spaces.iter().map(|&(_, space)| space));
+        let submissions = pipelines.iter().filter_map(|pipeline| pipeline.get_next_submission());
+        submissions.clone().for_each(prefetch::prefetch);
+        for submission in submissions {
+            prefetch::prefetch::<SecretKey>(context.sessions.get_key(submission.key));
+            context.sealing.prefetch_subkeys(submission.key);
+        }
+    }
+
+    fn prefetch_pipelines_only(
+        &self,
+        spaces: impl Iterator<Item = NumberSpace>,
+    ) -> SmallVec<[&Pipeline; PREFETCH_COUNT]> {
+        let pipelines = spaces.filter_map(|space| self.pipelines.get(&space).map(Deref::deref));
+        pipelines.inspect(|&pipeline| prefetch::prefetch(pipeline)).collect()
     }
 
     /// Applies `update`, then removes the pipeline if it is empty or schedules its queued events.
@@ -266,12 +324,13 @@ impl Submissions {
         let pipeline = entry.get_mut();
         let result = update(pipeline, &mut self.digests);
         if pipeline.is_empty() {
-            let pipeline = entry.remove();
+            let pipeline = entry.remove().into_pipeline();
             if self.spare_pipelines.len() < MAX_SPARE_PIPELINES {
                 self.spare_pipelines.push(pipeline);
             }
-        } else if pipeline.schedule_flush() {
-            self.flush_queue.push(space);
+        } else {
+            self.flush_queue.extend(pipeline.schedule_flush().then_some(space));
+            pipeline.update_scan_time();
         }
         if let Some(linked_space) = self.get_linked_space(space)
             && self.pipelines.get_mut(&linked_space).is_some_and(|linked| linked.schedule_flush())
@@ -288,19 +347,17 @@ impl Submissions {
         self.digests.activate(now, parts);
     }
 
-    fn list_spaces(&self, is_match: impl Fn(&Pipeline) -> bool) -> Vec<NumberSpace> {
-        let matches = self.pipelines.iter().filter(|(_, pipeline)| is_match(pipeline));
-        let mut spaces: Vec<_> = matches.map(|(&space, _)| space).collect();
+    fn list_spaces(&mut self, is_match: impl Fn(&mut PipelineSlot) -> bool) -> Vec<NumberSpace> {
+        let slots = self.pipelines.iter_mut();
+        let mut spaces: Vec<_> =
+            slots.filter_map(|(&id, slot)| is_match(slot).then_some(id)).collect();
         spaces.sort_unstable();
         spaces
     }
 
     /// Prefetches what `take_used` reads. Each pass follows one pointer of every pipeline.
     pub fn prefetch_pipelines(&self, spaces: impl Iterator<Item = NumberSpace>) {
-        let pipelines: SmallVec<[&Pipeline; PREFETCH_COUNT]> = spaces
-            .filter_map(|space| self.pipelines.get(&space).map(Box::as_ref))
-            .inspect(|&pipeline| prefetch::prefetch(pipeline))
-            .collect();
+        let pipelines = self.prefetch_pipelines_only(spaces);
         pipelines.iter().for_each(|pipeline| pipeline.prefetch_first_request());
         pipelines.iter().for_each(|pipeline| pipeline.prefetch_first_submission());
     }
@@ -446,7 +503,7 @@ impl Submissions {
 
     /// The pipelines of the groups of `node` whose number of open sessions is in `session_counts`.
     fn list_hosted_spaces(
-        &self,
+        &mut self,
         Context { sessions, .. }: &Context,
         node: NodeIndex,
         session_counts: RangeInclusive<usize>,

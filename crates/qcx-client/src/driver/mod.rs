@@ -2,6 +2,8 @@
 
 mod link;
 mod signers;
+#[cfg(test)]
+mod tests;
 
 pub use link::ConnectionError;
 
@@ -20,6 +22,11 @@ use std::time::Duration;
 
 /// Handshakes advance only between polls, so thousands of connects in one poll would all time out.
 const MAX_CONNECTS_PER_POLL: usize = 32;
+/// A burst is sent in steps of this many drafts, which take about 3 ms. Between two steps, the driver
+/// writes and reads its sockets. See journal/sending-bursts.md.
+const DRAFTS_PER_STEP: usize = 256;
+/// Each step scans the remaining queue, so a very large burst has larger steps.
+const MAX_STEPS_PER_QUEUE: usize = 32;
 
 /// Numbers a driver's cores from 0, in the order of `Driver::add_core`.
 pub type CoreIndex = usize;
@@ -38,7 +45,7 @@ pub struct Driver {
     /// The latest encoded message; kept for its capacity.
     frame: Vec<u8>,
     signers: Signers,
-    /// One for each of `active_cores` during a poll; kept for its capacity.
+    /// One for each of the first `active_cores` during a step; kept for its capacity.
     rounds: Vec<Option<DraftRound>>,
 }
 
@@ -147,21 +154,41 @@ impl Driver {
     /// `handle_event`. It may return early. Timeouts below a millisecond are not rounded.
     pub fn poll(
         &mut self,
-        timeout: Duration,
+        mut timeout: Duration,
         mut handle_event: impl FnMut(CoreIndex, ClientEvent),
     ) -> io::Result<()> {
+        while !self.poll_step(std::mem::take(&mut timeout), &mut handle_event)? {}
+        Ok(())
+    }
+
+    /// Like `poll`, but sends only a part of a burst. Returns whether it has sent all.
+    pub(crate) fn poll_step(
+        &mut self,
+        timeout: Duration,
+        mut handle_event: impl FnMut(CoreIndex, ClientEvent),
+    ) -> io::Result<bool> {
         let mut deadline = self.clock.now() + timeout;
-        let mut connect_budget = MAX_CONNECTS_PER_POLL;
-        let rounds = self
-            .active_cores
-            .iter()
-            .map(|&index| self.cores[index].core.begin_flush(self.clock.now()));
-        self.rounds.extend(rounds);
+        let (mut connect_budget, mut draft_count) = (MAX_CONNECTS_PER_POLL, 0);
+        for &index in &self.active_cores {
+            let core = &mut self.cores[index].core;
+            let max_count =
+                DRAFTS_PER_STEP.max(core.count_scheduled_pipelines() / MAX_STEPS_PER_QUEUE);
+            let round = core.begin_flush(self.clock.now(), max_count);
+            draft_count += round.as_ref().map_or(0, DraftRound::count_drafts);
+            self.rounds.push(round);
+            if draft_count >= DRAFTS_PER_STEP {
+                break;
+            }
+        }
+        let mut is_complete = self.rounds.len() == self.active_cores.len();
         self.signers.share_jobs(self.rounds.iter().flatten().map(|round| &round.jobs));
-        for (index, round) in self.active_cores.drain(..).zip(self.rounds.drain(..)) {
+        for (index, round) in
+            self.active_cores.drain(..self.rounds.len()).zip(self.rounds.drain(..))
+        {
             let driven = &mut self.cores[index];
             driven.is_active = false;
             driven.core.finish_flush(round);
+            is_complete &= driven.core.count_scheduled_pipelines() == 0;
             driven.send_outputs(
                 self.clock.now(),
                 self.poller.registry(),
@@ -175,7 +202,11 @@ impl Driver {
             driven.schedule_timer(index, &mut self.timers);
         }
         let next_timer = self.timers.first().map_or(Timestamp::MAX, |(time, _)| *time);
-        self.poller.wait(Some(deadline.min(next_timer)))?;
+        self.poller.wait(Some(if is_complete {
+            deadline.min(next_timer)
+        } else {
+            Timestamp::ZERO
+        }))?;
         for event in self.poller.events() {
             let (index, node) = self.tokens[event.token().0];
             get_link(&mut self.cores[index].links, node).handle_event(event);
@@ -195,7 +226,7 @@ impl Driver {
             }
             self.cores[index].deliver_events(|event| handle_event(index, event));
         }
-        Ok(())
+        Ok(is_complete)
     }
 }
 

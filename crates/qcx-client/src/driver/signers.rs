@@ -13,7 +13,7 @@ use std::time::Duration;
 /// The time to wake a thread is about that of four signatures, and its cost that of one.
 const JOBS_PER_THREAD: usize = 24;
 /// More would be faster than the driver can send.
-static MAX_SIGNER_COUNT: LazyLock<usize> = LazyLock::new(|| {
+pub(super) static MAX_SIGNER_COUNT: LazyLock<usize> = LazyLock::new(|| {
     std::thread::available_parallelism().map_or(0, |count| 3.min(count.get() - 1))
 });
 
@@ -92,81 +92,5 @@ impl Signers {
             tracing::warn!(%error, "cannot start a signing thread");
         }
         self.senders.push(sender);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::*;
-    use qcx_protocol::event::{Action, Event};
-    use qcx_protocol::message::{ClientMessage, NodeMessage, PROTOCOL_VERSION};
-    use qcx_protocol::testing::{create_test_genesis, derive_test_key};
-    use qcx_protocol::topology::{NodeAddress, Topology};
-    use qcx_protocol::*;
-    use std::time::Instant;
-
-    const NOW: Timestamp = Timestamp(1 << 60);
-    const ACCOUNT_COUNT: u64 = 200;
-
-    fn create_core_with_burst() -> ClientCore {
-        let genesis = create_test_genesis(2, 1);
-        let nodes = OperatorId::ALL.map(|operator| {
-            let (client_address, peer_address) = Default::default();
-            NodeAddress { operator, groups: vec![GroupId(0)], client_address, peer_address }
-        });
-        let topology = Topology { nodes: nodes.into(), ..Topology::default() };
-        let mut core = ClientCore::new(&genesis, &topology, ClientConfig::default()).unwrap();
-        let welcome = NodeMessage::Welcome {
-            protocol_version: PROTOCOL_VERSION,
-            cluster_id: genesis.compute_cluster_id(),
-            challenge: Digest::ZERO,
-            time: NOW,
-            committee_changes: Vec::new(),
-        };
-        (0..OPERATOR_COUNT).for_each(|node| core.on_message(NOW, node, welcome.clone()));
-        for index in 0..ACCOUNT_COUNT {
-            let key = core.add_key(derive_test_key("account", index));
-            // Every second account has a request of two parts.
-            for shard in (0..=index as u16 % 2).map(ShardId) {
-                let event = Event::new(OrderNumber(1), Action::CancelAll { pair: PairId(0) });
-                let origin = Origin { shard, account: AccountId(index), key };
-                core.submit_event(origin, event, SubmitOptions::default()).unwrap();
-            }
-        }
-        core
-    }
-
-    fn take_requests(core: &mut ClientCore) -> Vec<SignedRequest> {
-        let requests = std::iter::from_fn(|| core.pop_output()).filter_map(|output| match output {
-            ClientOutput::Send(0, ClientMessage::Submit(request)) => Some(request),
-            _ => None,
-        });
-        requests.collect()
-    }
-
-    #[test]
-    fn requests_are_equal_whichever_thread_signs_them() {
-        let mut core = create_core_with_burst();
-        core.flush(NOW);
-        let expected = take_requests(&mut core);
-        assert_eq!(expected.len() as u64, ACCOUNT_COUNT);
-        for waits_for_signers in [false, *MAX_SIGNER_COUNT > 0] {
-            let (mut signers, mut cores) =
-                (Signers::default(), [(); 2].map(|()| create_core_with_burst()));
-            let rounds = cores.each_mut().map(|core| core.begin_flush(NOW));
-            signers.share_jobs(rounds.iter().flatten().map(|round| &round.jobs));
-            let started_at = Instant::now();
-            while waits_for_signers && signers.sum_cpu_time().is_zero() {
-                assert!(started_at.elapsed() < Duration::from_secs(60), "no signer has finished");
-                std::thread::sleep(Duration::from_millis(1));
-            }
-            let last_job = rounds[1].as_ref().unwrap().jobs.last().unwrap();
-            assert!(!waits_for_signers || !last_job.try_sign());
-            for (core, round) in cores.iter_mut().zip(rounds) {
-                core.finish_flush(round);
-                assert_eq!(take_requests(core), expected);
-            }
-        }
     }
 }

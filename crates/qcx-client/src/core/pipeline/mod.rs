@@ -6,6 +6,7 @@ mod holds;
 mod overtaking;
 mod queue;
 mod retries;
+mod slot;
 mod stops;
 mod streams;
 mod table;
@@ -24,6 +25,7 @@ use qcx_protocol::tag::Tag;
 use qcx_protocol::*;
 use queue::SubmissionQueue;
 use retries::RequestState;
+pub(super) use slot::PipelineSlot;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -247,6 +249,10 @@ impl Pipeline {
         }
     }
 
+    pub fn get_next_submission(&self) -> Option<&Submission> {
+        self.chained_queue.iter().next().or(self.unchained_queue.iter().next())
+    }
+
     pub fn has_queued_events(&self) -> bool {
         !self.chained_queue.is_empty() || !self.unchained_queue.is_empty()
     }
@@ -260,9 +266,9 @@ impl Pipeline {
         self.requests.is_empty() && !self.has_queued_events()
     }
 
-    /// Whether `take_overdue` or `retry_requests` may have work.
-    pub fn is_scan_due(&self, now: Timestamp) -> bool {
-        self.next_scan_at <= now || self.retry_at.is_some_and(|retry_at| retry_at <= now)
+    /// From when `take_overdue` or `retry_requests` may have work.
+    fn get_scan_time(&self) -> Timestamp {
+        self.next_scan_at.min(self.retry_at.unwrap_or(Timestamp::MAX))
     }
 
     /// `is_delayed_by_link` says whether the other authorizer has an uncompleted chained event.
