@@ -159,7 +159,7 @@ Three alternating runs on the quiet Zen 3, unsealed, with 500,000 resting orders
 
 With 2,000,000 resting orders, the last row did not repeat: `listing` had 1.4% refused, 535 and 96 ms, against 379 to 405 in another series, and `crash` was no better.
 In three alternating pairs on the Xeon, it lowered the p99 of `retail` from 114, 121 and 172 ms to 82, 96 and 100, and raised that of `crash` from 221, 260 and 345 to 338, 348 and 371. So the period stays.
-The overload has two stable states, and either change only makes the worse one rarer. The two together, with a replica that withholds its attestations, are the next experiment.
+The overload has two stable states, and either change only makes the worse one rarer. The two together, with a replica that withholds its attestations, are the next experiment. [A later design](two-verifications-per-request.md) replaced the periods and the wait.
 
 ## Distance to the limit
 
