@@ -22,6 +22,8 @@ A superseded entry says in its first line what replaced it.
 - [Fairness by the clients' send times](fairness-by-send-times.md)
 - [The merge during a backlog](merge-during-a-backlog.md)
 - [Limits in bytes](limits-in-bytes.md)
+- [A time limit on the backlog](time-limit-of-a-backlog.md)
+- [The expired backlog of a stall](expired-backlog.md)
 - [The commit path](commit-path.md)
 - [Latency between distant operators](wide-area-latency.md)
 - [The ordering stage's CPU time](ordering-cost.md)
@@ -29,6 +31,7 @@ A superseded entry says in its first line what replaced it.
 - [Leader reputation](leader-reputation.md)
 - [What the adversaries broke](byzantine-defences.md) (partly superseded)
 - [Verifying signatures during consensus](deferred-verification.md)
+- [Two verifications per request, also in a burst](two-verifications-per-request.md)
 - [Forgeries in a peer's log](relayed-forgeries.md)
 - [The ordering stage's components](ordering-components.md)
 - [Which ordering mechanisms stay](ordering-mechanisms.md)
@@ -50,6 +53,7 @@ A superseded entry says in its first line what replaced it.
 - [Chained sealed orders](chained-sealed-orders.md)
 - [What sealing costs](sealing-cost.md)
 - [Review of sealing in the replica](review-of-sealing.md)
+- [Sealing off the commit path](sealing-off-the-commit-path.md)
 
 ## Execution and matching
 
@@ -75,6 +79,7 @@ A superseded entry says in its first line what replaced it.
 - [Stops and brackets](stops.md)
 - [Fee tiers and maker rebates](fee-tiers.md)
 - [A depth index instead of scan limits](depth-index.md)
+- [What a price shock costs execution](price-shocks.md)
 
 ## Admission and isolation
 
@@ -115,6 +120,7 @@ A superseded entry says in its first line what replaced it.
 - [Feeds after an outage](feed-catch-up.md)
 - [Recovering from outages within the 2 s bound](recovery-after-outages.md)
 - [Restarting a venue from backups](disaster-recovery.md) (partly superseded)
+- [A source group's anchor freezes the shards whose moves it has lost](lost-moves.md)
 - [History: records that a lookup reads in parts](history-lookups.md)
 - [The cost of history, lookups and checkpoint writes](history-cost.md)
 - [Each operator votes for the anchor from its own disk](anchor-votes.md)
@@ -155,6 +161,7 @@ A superseded entry says in its first line what replaced it.
 - [Signing a burst on several threads](parallel-signing.md)
 - [When a denial is final](denied-requests.md)
 - [Resubmissions of events in flight](resubmissions.md)
+- [A client's thread under a burst](sending-bursts.md)
 
 ## Gateway
 
@@ -194,6 +201,8 @@ A superseded entry says in its first line what replaced it.
 - [Where the time goes after the first structural changes](remaining-latency.md)
 - [The load generator's share of the machine](load-generator-cost.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Where the time goes in the worst traffic](time-budget-of-the-worst-traffic.md)
+- [What limits a cell](what-limits-a-cell.md)
 
 ## Tests and reviews
 
@@ -216,3 +225,4 @@ A superseded entry says in its first line what replaced it.
 - [A review of refunds, fences, view timeouts and the depth index](review-of-refunds-and-fences.md)
 - [Slow recoveries, a deadlock and three checks](slow-recoveries.md)
 - [A review of the merge, the memory limit and rules version 6](review-of-the-merge-and-version-6.md)
+- [A review of the speed changes and lost moves](review-of-the-speed-changes.md)
