@@ -42,6 +42,27 @@ excuses every new incarnation, so it could not see that. `commit_of_an_abandoned
 
 **Availability.** The pool keeps a removed request until the horizon passes it, so the replica still serves it for any block that it has voted for.
 
+## Measured
+
+Sealed `single-signature`, two cores per node, two nodes paused for 6 s, on a guest without AVX-512 and without steal time. A light account starts `qcx order` every 250 ms, so the times include its connection and login.
+Both builds, `2d38ffe4` and `84461d96`, bound the backlog in time. The second also has [the changes to sealing](sealing-off-the-commit-path.md). The rates are an estimated half and 80% of the capacity, which was not calibrated.
+
+| first receipt, s; three alternating runs | before | after |
+| --- | --- | --- |
+| 28,000 events/s | 1.95; 2.07; 1.72 | 0.76; 1.16; 1.51 |
+| 45,000 events/s | 1.73; 2.25; 1.86 | 0.75; 0.96; 0.92 |
+
+Single runs on a guest with 13 to 28% steal time, whose capacity was about 45,000/s, have only the nodes' counters:
+
+| fault | events/s | result |
+| --- | --- | --- |
+| No quorum for 30 s | 36,000 | Blocks executed within a second. The load generator then ended, as it does after 30 s without progress, so no receipt was timed. |
+| No quorum for 3 s | 36,000 | **Execution resumed only in the third second.** At 50,000 for 4 s, and 85,000 for 3 s, which exceed the capacity, it did in the fourth and fifth. |
+| One node pauses for 3 s | 27,000 | It was current within 3 s, and refused nothing. |
+| The same | 63,000; 85,000, above the capacity | It was still 1.5 s behind after 9 s; it was current within 5 s. |
+
+**What remains.** After a stall of about a request's lifetime, the backlog has not expired, and its fetch, merge and verification still do not overlap.
+
 ## Tests
 
 `logs_abandon_a_backlog_that_expired_in_a_partition` counts the proposed entries. `random_scenarios_stay_fair_and_live_with_abandoned_segments` lowers the threshold to 1, because no random scenario has 4,096 expired requests. It also passed once on the 150 seeds from 7,000.

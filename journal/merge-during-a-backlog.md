@@ -61,4 +61,4 @@ All runs were sealed and single-signature, on an AMD EPYC guest with AVX-512. Ea
 
 **A stall of 6 s still misses 2 s.** The backlog no longer sustains itself, but it holds 210,000 requests, which is 2 s of the capacity, and its steps do not overlap.
 The returning nodes first fetch and log it, one block then merges it, and only then is it opened, verified and executed. In the profile of a node that had kept running, the merge's own functions had under a tenth of the CPU time.
-The next steps are to limit a stall's backlog in time, and to sequence it in several blocks.
+The backlog is now bounded in time, and [its expired part is abandoned](expired-backlog.md).

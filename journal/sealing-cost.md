@@ -105,4 +105,6 @@ The two suspects for the loss against `ecbc5e24` were innocent. Without the SDK'
 The CPU time is well within the limit. But `retail` uses 26 of the 32 vCPUs, a burst drains only through the remainder, and so a few percent of CPU time become 50 to 100% of p99.
 The cost has no peak to remove: it is spread over hashing, shares, decryption and twice the bytes. [Larger verification batches under a backlog](verification-batches.md) then helped both modes, and left a ratio of 1.3 to 1.8.
 
+[A later profile](sealing-off-the-commit-path.md) found the ordering thread to be the limit.
+
 A user who has capacity to spare pays little, so the option is worth having. The gateway's and the conformance tests run sealed, and the command line's and Python's unsealed.
