@@ -65,5 +65,5 @@ Unsealed `retail` at 135,000 events/s on 4 threads, with idle cores for the sign
 
 ## What stands in the way
 
-The CPU time per event did not fall measurably. Beside signing, no function has over 5% of the samples. The signers halve the p99 for 5 µs per event, but only while cores are idle.
+The CPU time per event did not fall measurably. Beside signing, no function has over 5% of the samples. The signers lower the p99 by 40 to 50% for 5 µs per event, but only while cores are idle.
 At full size, the slowest 1% now wait 120 to 210 ms to be sent, and 45 to 70 ms for the nodes. More load threads were not timed again since the nodes verify each request only twice.

@@ -25,6 +25,14 @@ Every cause but `RateLimited` now uses it. That one concerns a single account, a
 | 600,000, and busy loops on the third node for 2 s | 4,100 | 300 | 28 | 2.0 |
 | 1,200,000 | 10,200 | 400 | 54 | 1.2 |
 
+The original test then ran once at each load, with nodes that also [verify each request twice](../verification-batches.md) and bound their backlog in time, at 2 to 3% steal time.
+Its rates count executed events, including duplicates. It does not judge the windows that overlap its busy loops.
+
+| offered | capacity, events/s | worst 4 s | lookups/s per node | their share of the CPU time |
+| --- | --- | --- | --- | --- |
+| 1.5 times the capacity | 193,000 | 100% | 31 to 363 | at most 1% |
+| 3 times | 233,000 | 92% | 9 to 143 | under 1% |
+
 **Cost.** When a node starts to withhold its signatures within 200 ms of a lookup that was in vain, the first results wait up to 200 ms longer.
 
 **Tests.** `lookups_for_a_late_third_signature_grow_with_neither_headers_nor_feeds` counted 8,126 lookups in 4 s before the fix, and allows 200.
