@@ -16,33 +16,56 @@ and their 400,000 to 700,000 events are 2 s at 300,000 events/s and 14 s at 50,0
 - A batch counts its whole interval if the backlog has grown, and both it and its predecessor had events. A slower network fails that test: its batches are empty at first, and then its backlog is constant.
 - A backlog is *stalled* once it has neither had a batch nor shrunk for 1 s. While it is stalled, for 3 s afterwards, and while a queue has stood for 0.8 s, it has a limit:
   the events of 910 ms and five round trips at the *peak* drain rate, and at least 20,000. The threshold falls from there as it does for the memory, and everything is refused at twice the limit.
-- The peak decays with a time constant of 5 s, and a stall counts as 1 s. It is a lower bound of the capacity, and about equal on all replicas, which must refuse the same requests.
+- The peak decays with a time constant of 1 s, except during a stall, and is corrected for the size of the batches. It is about equal on all replicas, which must refuse the same requests.
 - Without a stall, the limit starts no lower than the backlog at the end of the 0.8 s. So it refuses nobody if the heavy senders' refusals have stopped the growth.
-- A replica that is over 1 s behind its peers applies no time limit, because it would have to fetch each request that it refuses.
+- A replica that is over 1 s behind applies no time limit, because it would have to fetch each request that it refuses.
 
 A burst is not affected: the limit starts above the 720 ms from which a standing queue was already shed.
 
 ## The model
 
-The longest queue in seconds at twice the capacity, with the lowest threshold in events/s in parentheses. A light sender needs 5.
+The longest queue in seconds at twice the capacity, with the lowest threshold in events/s in parentheses. A light sender needs 5. The column of the time limit alone is of its first version.
 
 | capacity, senders, time per block | before | elapsed time only | time limit only | both |
 | --- | --- | --- | --- | --- |
 | 50,000, 300, 20 ms | 0.9 (85) | 0.9 (85) | 0.9 (85) | 0.9 (85) |
 | 50,000, 300, 200 ms | 2.8 (4) | 0.9 (107) | 2.8 (0) | 0.9 (107) |
 | 50,000, 30,000, 20 ms | 3.2 | 3.2 | 1.5 | 1.5 |
-| 50,000, 30,000, 300 ms | 6.5 | 3.5 | 4.2 | 1.8 |
+| 50,000, 30,000, 300 ms | 6.5 | 3.5 | 4.2 | 1.3 |
 | 300,000, 300, 200 ms | 1.7 (145) | 0.9 (640) | 1.7 (28) | 0.9 (640) |
-| 300,000, 30,000, 20 ms | 2.1 | 2.1 | 1.5 | 1.5 |
+| 300,000, 30,000, 20 ms | 2.1 | 2.1 | 1.5 | 1.4 |
 
 The same after a stall at 80% of the capacity, when the senders then offer ten times their rate:
 
 | capacity, senders | before, stalls of 1.5 and 30 s | after |
 | --- | --- | --- |
 | 50,000, 16 | 6.9, 11.8 | 1.0, 1.2 |
-| 50,000, 30,000 | 13.3, 14.0 | 1.7, 1.7 |
-| 300,000, 16 | 1.6, 2.0 | 1.0, 1.1 |
+| 50,000, 30,000 | 13.3, 14.0 | 1.6, 1.6 |
+| 300,000, 16 | 1.6, 2.0 | 0.9, 1.1 |
 | 300,000, 30,000 | 2.1, 2.3 | 1.6, 1.6 |
+
+## Real processes
+
+Each node had two cores of a 32-vCPU AMD machine without AVX-512, and three venues ran side by side. One account placed 4 orders/s. Each overload offered twice a capacity that a first run had measured.
+The first two columns alternated at 0% steal time. The last is of another machine with up to 4% (22% in one stall), and also has the day's changes to verification, sealing, execution and the SDK.
+
+| case | before (`2c90044f`) | first version (`2d5d1259`) | with the peak of 1 s |
+| --- | --- | --- | --- |
+| Two of four nodes pause for 12 s, sealed, at 50,000 requests/s: s to the first receipt | 2.5, 2.7, 2.4 | 1.5, 2.0, 1.8 | 0.9, 0.5, 0.4 |
+| Sealed `crash`: orders over 2 s, of 52 | 19, 5, 17 | 0, 10, 1 | **22, 26, 26** |
+| its longest wait, s | 4.9, 2.8, 3.0 | 1.6, 3.1, 2.0 | **4.0, 4.6, 5.1** |
+| Unsealed `retail`: orders over 2 s | 50, 49, 52 | 48, 43, 52 | **42, 25, 32** |
+| its median wait, s | 4.6, 3.2, 5.8 | 4.1, 3.4, 4.5 | 5.2, 1.7, 2.3 |
+
+Sealed `single-signature` waited at most 0.5 s in the last build, but it was hardly overloaded: two of its three runs had no refusal.
+
+**The stall is fixed, and the overload is not.** The last column is no comparison, so its worse `crash` may come from the machine or from any of those changes.
+In it, blocks kept committing and the pool stayed small, while execution published only 27,000 to 60,000 events/s for about 4 s, and then 300,000 to 500,000. The cause of that pause was not traced.
+
+Two mistakes followed from the model, in which all events cost the same and there is one replica:
+
+- The first peak decayed in 5 s. A preload of batched events, or one large batch, raises it to several times the capacity for single signatures. With that history, the model waits 3.1 s.
+- The exemption of a lagging replica used the flag of `/ready`, which is also set when execution trails the replica's *own* commits by 1 s. **So an overload of execution switched the limit off on all four.** All runs above have that mistake.
 
 ## Options
 
@@ -57,5 +80,5 @@ The same after a stall at 80% of the capacity, when the senders then offer ten t
 ## What remains
 
 - **With 30,000 equal senders, a light one is refused too.** Its 4 orders/s are about its fair share, and the threshold overshoots. The SDK retries, so its wait includes a backoff.
-- At three times the capacity, those senders wait up to 2.4 s in the model.
+- At three times the capacity, those senders wait up to 2.3 s in the model.
 - A long stall ends with the refusal of cancellations too, at 1.8 s of the earlier traffic instead of 800,000 events.

@@ -4,7 +4,7 @@
 
 **Cause.** The controller measured a queue's age in batches of at most 60 ms, and shed nothing without batches. Only the limits on the memory remained.
 
-**Fix.** [It counts elapsed time, and limits a backlog by the recent drain rate](../time-limit-of-a-backlog.md).
+**Fix.** [It counts elapsed time, and limits a backlog by the recent drain rate](../time-limit-of-a-backlog.md). After a stall of 12 s, the first receipt came in 1.5 to 2.0 s instead of 2.4 to 2.7. **At twice the capacity, real nodes still miss 2 s.**
 
 **Cost.** A loaded venue refuses orders after about 1.5 s of a stall, and the SDK signs them again.
 
