@@ -23,6 +23,7 @@ A superseded entry says in its first line what replaced it.
 - [The merge during a backlog](merge-during-a-backlog.md)
 - [Limits in bytes](limits-in-bytes.md)
 - [A time limit on the backlog](time-limit-of-a-backlog.md)
+- [The node's cost outside ordering, verification and execution](frontend-cache-misses.md)
 - [The expired backlog of a stall](expired-backlog.md)
 - [The commit path](commit-path.md)
 - [Latency between distant operators](wide-area-latency.md)
