@@ -35,7 +35,7 @@ Three of them came from two parts that were each right: a flag with two users, a
 | Unsupported activations, the starting clock | Only the class `Authenticated` has approvals. An adopted clock adds no lead. |
 | Sweeps, `cancel_all`, dirty leaves, hashed encodings | Equal results and bytes. The lookahead tolerates a removed order. |
 | The SDK's steps, logins and lookups | An account's requests stay together and in order. A key logs in before each message that needs it. |
-| The time limit of a backlog, the hung disk, large requests | The time limit refuses nothing below a backlog of 20,000 events. |
+| The time limit of a backlog, the hung disk, large requests | The time limit refuses nothing below a backlog of 20,000 events. The review missed that a faulty operator's events count there, and [the limit was removed](time-limit-of-a-backlog.md#why-it-was-removed). |
 
 ## Changed tests
 

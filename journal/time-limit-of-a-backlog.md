@@ -1,5 +1,7 @@
 # A time limit on the backlog
 
+**Built in `999ffbaf` and `a64884de`, and [removed](#why-it-was-removed).** The product has neither rule.
+
 ## Problem
 
 [The controller](overload-controller.md) bounded an order's wait only while blocks were frequent and a few senders caused the overload. Otherwise the limits in events and [bytes](limits-in-bytes.md) applied,
@@ -77,7 +79,23 @@ Two mistakes followed from the model, in which all events cost the same and ther
 | Start the limit at 910 ms also without a stall | Built. At three times the capacity, 16 senders lowered the threshold to 0 instead of 27, for the same wait of 1.7 s. The chosen rule costs 0.6 s there with 30,000 senders. |
 | Only a batch ends a stall | Built. Three tests model a draining backlog without batches, and failed. A shrinking backlog is progress, so that is the better rule. |
 
-## What remains
+## Why it was removed
+
+Three adversary tests failed in CI. In them, the network's delay steps from 30 to 100 or 150 ms while one operator inflates blocks, and honest clients send 1,000 events/s. Node 0 refused 1,407 honest requests, and one order took 3.0 s.
+
+| attempt | 100 ms | 150 ms |
+| --- | --- | --- |
+| Without the time limit | 1,193 refusals | not run |
+| Elapsed time only from a backlog of 20,000 events | 1,407 refusals | 2,404 refusals |
+| Without elapsed time | passes | 2,386 refusals |
+| Without both | passes | passes |
+
+Both guesses were wrong. A slower network does grow the backlog over batches that have events. And the backlog is not the honest clients': it had 75,000 to 960,000 events, nearly all the faulty operator's, against a limit of 20,000 to 57,000.
+So one operator could make the honest nodes refuse every order for 3 s after a view timeout. That is worse than a slow recovery near the capacity.
+
+A next attempt should limit only the events that the node's own frontends have admitted, because refusals shorten nothing else. It also needs a model with a second source of events.
+
+## What remained
 
 - **With 30,000 equal senders, a light one is refused too.** Its 4 orders/s are about its fair share, and the threshold overshoots. The SDK retries, so its wait includes a backoff.
 - At three times the capacity, those senders wait up to 2.3 s in the model.

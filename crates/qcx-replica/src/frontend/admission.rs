@@ -97,7 +97,6 @@ impl GroupAdmission {
                 << limit_halving_count)
                 .max(self.byte_backlog.saturating_add(unreported_count)),
             round_trip,
-            is_local: self.load.is_lagging,
         }
     }
 
@@ -162,7 +161,7 @@ impl Admission {
 
     /// Groups share the node's memory and cores, so every group's backlog counts, but only up to
     /// the size of this group's: a hot or stalled group does not make the others refuse requests.
-    pub fn set_load(&mut self, group: GroupId, load: OrderingLoad, now: Timestamp) {
+    pub fn set_load(&mut self, group: GroupId, load: OrderingLoad) {
         let other_backlog = (self.groups.iter().filter(|(id, _)| **id != group))
             .map(|(_, other)| other.load.backlog_event_count.min(load.backlog_event_count))
             .sum::<u64>();
@@ -172,10 +171,6 @@ impl Admission {
             let used_share = f64::from(load.memory_use_per_mille) / 1000.0;
             state.byte_backlog = (used_share * self.config.max_backlog_events as f64) as u64;
             (state.unreported_event_count, state.unreported_approved_event_count) = (0, 0);
-            // An added group executes nothing before its move, which is no stall.
-            if self.routes.has_state(group) {
-                state.controller.record_backlog(state.compute_backlog(0), now);
-            }
         }
     }
 

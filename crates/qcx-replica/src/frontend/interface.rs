@@ -88,8 +88,6 @@ pub struct OrderingLoad {
     pub delayed_event_count: u64,
     /// How much of ordering's limits in bytes is used. At 1,000 it accepts nothing.
     pub memory_use_per_mille: u16,
-    /// Whether this replica is over a second behind its peers.
-    pub is_lagging: bool,
     /// The sustained round trip to the peers that a quorum needs.
     pub round_trip: Duration,
     /// How many times the limits on the backlog are halved, because the replica has just restarted.

@@ -7,7 +7,7 @@
 //! the benchmark that detects the removal of each rule.
 
 use super::FrontendConfig;
-use super::rate::{RateEstimator, compute_decay, compute_mean_share};
+use super::rate::{RateEstimator, compute_decay};
 use super::shedding::CANCELLATION_WEIGHT;
 use qcx_protocol::Timestamp;
 use std::time::Duration;
@@ -27,10 +27,10 @@ const BURST_DELAY: f64 = 1.5;
 const MEASUREMENT_DURATION: Duration = Duration::from_millis(800);
 /// A burst's allowance lasts this long, and then shrinks to zero in the same time.
 const BURST_DURATION: Duration = Duration::from_millis(1500);
-/// One batch shows a standing queue for at most this long, unless the queue has grown although the
-/// group was executing events. Rare batches also come from a slow network, which no refusal helps.
+/// One batch shows a standing queue for at most this long. Rare batches come from a stall or a
+/// slow network, and refusals shorten neither.
 const MAX_DURATION_PER_BATCH: Duration = Duration::from_millis(60);
-/// After this long without a batch, the drain rate is unknown, and a backlog is stalled.
+/// After this long without a batch, the drain rate is unknown.
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// A relayed request needs about this many round trips from its arrival to its certificate.
 const ROUND_TRIPS_PER_COMMIT: f64 = 5.0;
@@ -48,18 +48,8 @@ const MAX_FLOOR_DECADES: f64 = 4.0;
 /// queues whenever a block leaves the backlog.
 const MAX_RISE_DECADES: f64 = 0.5;
 
-/// The time limit on a stalled or standing backlog. Shedding starts at this delay, as computed
-/// from the peak drain rate, and is complete at twice that, which is below 2 s by default.
-const TIME_LIMIT_DELAY: f64 = 2.6;
-/// The time limit sheds no smaller backlog, which any server executes within that time.
-const MIN_TIME_LIMIT_EVENTS: u64 = 20_000;
-/// Clients send their queues when a stall ends, so the time limit applies for this much longer.
-const RESUMPTION_DURATION: Duration = Duration::from_secs(3);
-/// Short, because the capacity in events falls severalfold when they stop sharing signatures.
-const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(1);
-
-/// The part of a limit's range in which the threshold for orders falls to zero. That for
-/// cancellations falls to zero in the remainder.
+/// The part of the range from `shedding_backlog_events` to `max_backlog_events` in which the
+/// threshold for orders falls to zero. That for cancellations falls to zero in the remainder.
 const ORDER_RANGE: f64 = 0.75;
 /// The thresholds at the ends of those parts, in events per second and sender.
 const MAX_THRESHOLD: f64 = 1_000_000.0;
@@ -74,8 +64,6 @@ pub struct Backlog {
     pub memory_event_count: u64,
     /// The round trip between the replicas. The events in transit are not a queue.
     pub round_trip: Duration,
-    /// Whether the backlog is only this replica's. It would have to fetch each request that it refuses.
-    pub is_local: bool,
 }
 
 /// The largest admitted score of an order, and how much of a cancellation's precedence remains.
@@ -98,36 +86,15 @@ fn reduce_rate(rate: f64, pressure: f64) -> f64 {
     if pressure < 1.0 { rate * (MIN_THRESHOLD / rate).powf(pressure) } else { 0.0 }
 }
 
-/// Returns 0 at `shedding_count`, 1 from `max_count`, and `None` below both.
-fn compute_pressure(event_count: u64, shedding_count: u64, max_count: u64) -> Option<f64> {
-    if event_count >= max_count {
-        return Some(1.0);
-    }
-    let excess = event_count.checked_sub(shedding_count)?;
-    Some(excess as f64 / (max_count - shedding_count) as f64)
-}
-
 #[derive(Default)]
 pub struct OverloadController {
     target_delay: Duration,
     shedding_event_count: u64,
     max_event_count: u64,
     drain_rate: RateEstimator,
-    /// The highest recent `drain_rate`, which a brief slowdown or a stall does not lower.
-    peak_drain_rate: f64,
     last_batch_at: Timestamp,
-    /// The backlog after that batch, if the batch had events.
-    last_backlog_count: Option<u64>,
-    /// Of the latest `record_backlog`.
-    reported_count: u64,
-    /// Since when a backlog has neither had a batch nor shrunk.
-    waiting_since: Option<Timestamp>,
-    /// `RESUMPTION_DURATION` after the end of the latest stall.
-    resumption_ends_at: Timestamp,
     /// How long a queue has stood, less the time since then in which none has.
     standing_duration: Duration,
-    /// The backlog when that time reached `MEASUREMENT_DURATION`.
-    burst_event_count: u64,
     /// How far the floor is below its initial value.
     floor_decades: f64,
     /// The moving average of `compute_decades`.
@@ -144,41 +111,12 @@ impl OverloadController {
         }
     }
 
-    /// Must be called when the backlog changes.
-    pub fn record_backlog(&mut self, backlog: Backlog, now: Timestamp) {
-        let previous_count = std::mem::replace(&mut self.reported_count, backlog.event_count);
-        if self.waiting_since.is_none() || backlog.event_count < previous_count.max(1) {
-            self.record_progress(backlog, now);
-        }
-    }
-
-    fn record_progress(&mut self, backlog: Backlog, now: Timestamp) {
-        if self.is_stalled(now) {
-            self.resumption_ends_at = now + RESUMPTION_DURATION;
-        }
-        self.waiting_since = (backlog.event_count > 0).then_some(now);
-    }
-
     pub fn record_batch(&mut self, event_count: u64, backlog: Backlog, now: Timestamp) {
-        self.record_progress(backlog, now);
         let elapsed = now - std::mem::replace(&mut self.last_batch_at, now);
         self.drain_rate.record_events(event_count, now);
-        let was_stalled = elapsed >= STALL_DURATION && now < self.resumption_ends_at;
-        if !was_stalled {
-            self.peak_drain_rate *= (-elapsed.div_duration_f64(PEAK_TIME_CONSTANT)).exp();
-        }
-        let mean_rate = self.get_drain_rate() * compute_mean_share(elapsed);
-        self.peak_drain_rate = self.peak_drain_rate.max(mean_rate);
-        let has_grown = self.last_backlog_count.is_some_and(|count| backlog.event_count > count);
-        self.last_backlog_count = (event_count > 0).then_some(backlog.event_count);
-        if self.standing_duration < MEASUREMENT_DURATION {
-            self.burst_event_count = backlog.event_count;
-        }
         let delay = self.compute_queue_delay(backlog);
         self.standing_duration = if delay > SHEDDING_DELAY && elapsed < STALL_DURATION {
-            let is_overload = has_grown && event_count > 0;
-            let duration = if is_overload { elapsed } else { elapsed.min(MAX_DURATION_PER_BATCH) };
-            (self.standing_duration + duration).min(2 * BURST_DURATION)
+            (self.standing_duration + elapsed.min(MAX_DURATION_PER_BATCH)).min(2 * BURST_DURATION)
         } else {
             self.standing_duration.saturating_sub(elapsed)
         };
@@ -209,12 +147,8 @@ impl OverloadController {
                 threshold.orders = self.get_drain_rate() * 0.1f64.powf(decades);
             }
         }
-        let (shedding_count, max_count) = (self.shedding_event_count, self.max_event_count);
-        let pressures = [
-            compute_pressure(backlog.memory_event_count, shedding_count, max_count),
-            self.compute_time_pressure(backlog, now),
-        ];
-        if let Some(pressure) = pressures.into_iter().flatten().reduce(f64::max) {
+        let pressure = self.compute_memory_pressure(backlog.memory_event_count);
+        if let Some(pressure) = pressure {
             threshold.orders =
                 threshold.orders.min(reduce_rate(MAX_THRESHOLD, pressure / ORDER_RANGE));
             threshold.cancellation_pressure =
@@ -223,22 +157,13 @@ impl OverloadController {
         threshold.orders.is_finite().then_some(threshold)
     }
 
-    fn is_stalled(&self, now: Timestamp) -> bool {
-        self.waiting_since.is_some_and(|time| now >= time + STALL_DURATION)
-    }
-
-    /// Bounds the wait where the delay does not: in a stall, and while the floor is still too high.
-    fn compute_time_pressure(&self, backlog: Backlog, now: Timestamp) -> Option<f64> {
-        let follows_stall = self.is_stalled(now) || now < self.resumption_ends_at;
-        if backlog.is_local || !(follows_stall || self.standing_duration >= MEASUREMENT_DURATION) {
-            return None;
+    /// Returns 0 at `shedding_backlog_events`, 1 from `max_backlog_events`, and `None` below both.
+    fn compute_memory_pressure(&self, event_count: u64) -> Option<f64> {
+        if event_count >= self.max_event_count {
+            return Some(1.0);
         }
-        let transit_seconds = ROUND_TRIPS_PER_COMMIT * backlog.round_trip.as_secs_f64();
-        let seconds = TIME_LIMIT_DELAY * self.target_delay.as_secs_f64() + transit_seconds;
-        let limit = MIN_TIME_LIMIT_EVENTS.max((self.peak_drain_rate * seconds) as u64);
-        // If the heavy senders' refusals already stop a queue's growth, light senders lose nothing.
-        let shedding_count = if follows_stall { limit } else { limit.max(self.burst_event_count) };
-        compute_pressure(backlog.event_count, shedding_count, shedding_count + limit)
+        let excess = event_count.checked_sub(self.shedding_event_count)?;
+        Some(excess as f64 / (self.max_event_count - self.shedding_event_count) as f64)
     }
 
     fn get_drain_rate(&self) -> f64 {

@@ -198,7 +198,7 @@ impl Frontend {
     ) {
         match notice {
             FrontendNotice::Load(load) => {
-                self.admission.set_load(group, load, now);
+                self.admission.set_load(group, load);
                 if load.is_clock_synchronized {
                     self.share_clock_offset(group, load.clock_offset, outbox);
                 }

@@ -146,7 +146,6 @@ impl Reporter {
             backlog_event_count: count_backlog_events(chain, store),
             memory_use_per_mille: (1000.0 * memory.get_used_share(store)) as u16,
             delayed_event_count: self.update_delayed_count(chain, store),
-            is_lagging: health.is_lagging(env, env.operator),
             round_trip: health.get_sustained_round_trip(),
             limit_halving_count: self.update_limit_halving_count(chain.height(), env.now),
             clock_offset: logs.clock_offset(),

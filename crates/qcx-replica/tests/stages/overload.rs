@@ -272,8 +272,6 @@ fn reusing_a_favourable_expires_at_gains_at_most_twice_the_threshold() {
     let mut submit_for_two_seconds = |fixed_expiry: Option<_>| {
         let admitted_expiries = (0..2_000).filter_map(|_| {
             harness.now = harness.now + Duration::from_millis(1);
-            // A backlog that never shrinks would be a stall.
-            harness.set_backlog(0, 200_001);
             harness.set_backlog(0, 200_000);
             let mut request = Request::clone(&harness.sign_orders(1, 1)[0].decode_part(0));
             request.expires_at = fixed_expiry.unwrap_or(request.expires_at);
