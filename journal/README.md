@@ -227,3 +227,4 @@ A superseded entry says in its first line what replaced it.
 - [Slow recoveries, a deadlock and three checks](slow-recoveries.md)
 - [A review of the merge, the memory limit and rules version 6](review-of-the-merge-and-version-6.md)
 - [A review of the speed changes and lost moves](review-of-the-speed-changes.md)
+- [Simulator sweeps after the speed changes](checks-of-the-speed-changes.md)
