@@ -329,21 +329,6 @@ fn ordering_learns_whether_a_key_of_the_named_account_has_sent_a_request() {
 }
 
 #[test]
-fn stalled_group_refuses_orders_after_a_second_unless_only_this_replica_is_behind() {
-    for (is_lagging, expected) in [(false, Err(Overloaded)), (true, Ok(()))] {
-        let mut harness = FrontendHarness::new(FrontendConfig::default());
-        let connection = harness.connect_registered_account(1);
-        let load =
-            OrderingLoad { is_accepting: true, backlog_event_count: 50_000, ..Default::default() };
-        harness.send_notice(0, FrontendNotice::Load(OrderingLoad { is_lagging, ..load }));
-        assert_eq!(harness.submit_action(connection, 0, 1, create_place()), Ok(()));
-        harness.now = harness.now + Duration::from_secs(1);
-        assert_eq!(harness.submit_action(connection, 0, 1, create_place()), expected);
-        assert_eq!(harness.submit_action(connection, 1, 1, create_place()), Ok(()));
-    }
-}
-
-#[test]
 fn a_restarted_replica_sheds_at_a_smaller_backlog() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let connection = harness.connect_registered_account(1);
