@@ -65,3 +65,61 @@ These are all runs of that series, in which 0.4.0 alternated with it. A percenta
 | frontends | 2.7; 2.9 | kernel 27%, hash lookups 14%, copies 8%, rate limits 6% |
 | ordering | 2.1; 3.1 | kernel 26%, hash lookups 11%, copies 11%. Sealed, `ArrivalMap::get` alone has 13%. |
 | history | 1.3; 1.2 | page allocation 20%, copies 11% |
+
+## After the changes
+
+`e7159da7` alternated with 0.4.0 on the same kind of Zen 3, **without AVX-512**, with a new seed per round. No run had a violation, and every event was certified in the end.
+That commit had a time limit on the backlog, which was removed afterwards. It decided when a node refuses, so **the refusals below may differ in later commits**, which were not measured. A star marks 1.4 to 33% steal time; the other runs had under 1%.
+
+| | 0.4.0: p99 or refused | µs: nodes + SDK | `e7159da7`: p99 or refused | µs: nodes + SDK | verifications |
+| --- | --- | --- | --- | --- | --- |
+| `retail` | 22%, 1.7%, 38% | 176, 162, 158 | 196, 181, 334 | 113, 114, 112 | 2.03 to 2.05 |
+| sealed | 19%, 865, 13% | 151, 127, 148 | 327, 385, 1,139 (0.4% refused) | 116, 117, 120 | 2.01 to 2.03 |
+| `crash` | 5.8%, 2.5%, 3.0% | 92, 92, 92 | 476, 565, 386 | 82, 81, 81 | 2.04 to 2.12 |
+| sealed | 1,597 (0.9%), 928, 1,395 (0.7%) | 85, 88, 85 | 546, **3.3%, 1.6%** | 84, 85, 85 | 2.01 to 2.10 |
+| `listing` | 340, 725\* (0.3%), 465 | 102, 113\*, 106 | 105, 477\*, 71 | 97, 73\*, 96 | 2.01 to 2.03 |
+| `peak` | 14.3, 64\*, 15.2 | 70, 65\*, 72 | 14.1, 30\*, 13.3 | 73, 67\*, 70 | 2.01 |
+| `retail --fault kill` | | | 146, 182, 192 | | |
+| `equivocate`; `forge`; `censor` | | | 236; **480**; 472\* | | 2.3; 2.4; 2.0 |
+| `crash --fault kill` | | | 207, 396\*, 240 | | |
+| `equivocate`; `forge`; `censor` | | | 399; 505; 363 | | 2.4; 2.6; 2.1 |
+
+The table of the first round, in the form of the one above:
+
+| | limit | `retail` | sealed | `crash` | sealed | `listing` | `peak` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **p50; p99** | **1.2** | **69; 196** | **130; 327** | **9.4; 476** | **11; 546** | **24; 105** | **7.2; 14** |
+| submit and sign | 0.01 | 21, 139 | 40, 191 | 33, 384 | 62, 477 | 1.7, 26 | 0.5, 1 |
+| seal the log segment | 0.05 | 9.2, 14 | 15, 27 | 5.7, 13 | 7.1, 12 | 4.4, 15 | 1.4, 3 |
+| propose | 0.09 | 7.5, 9 | 13, 20 | 4.5, 11 | 4.7, 8 | 3.9, 8 | 1.1, 2 |
+| vote | 0.41 | 5.5, 7 | 10, 16 | 3.4, 7 | 4.2, 7 | 3.1, 6 | 1.1, 2 |
+| order vote | 0.41 | 5.0, 8 | 8.9, 15 | 3.4, 9 | 3.7, 5 | 2.6, 5 | 1.1, 2 |
+| commit, with the decryption | 0.04 | 3.6, 5 | 21, 33 | 2.3, 6 | 10, 19 | 1.5, 4 | 0.2, 1 |
+| execute, with the verdicts | 0.1 | 17, 19 | 21, 33 | 17, 44 | 13, 27 | 11, 29 | 1.2, 4 |
+| receipt | 0.11 | 7.1, 11 | 10, 18 | 5.5, 31 | 6.5, 16 | 3.1, 25 | 0.7, 2 |
+| idle vCPUs | | 3.4 | 2.9 | 10.4 | 9.8 | 7.1 | 12.7 |
+| blocks per second | | 121 | 78 | 441 | 424 | 260 | 531 |
+| **Nodes**: second, third and last | | | | | | | |
+| committed, median block | | 17, 18, 21 | 33, 38, 50 | 3.2, 3.2, 3.3 | 3.6, 3.7, 3.8 | 7.3, 7.6, 8.4 | 3.3, 3.3, 3.4 |
+| executed, median block | | 32, 35, 38 | 51, 56, 69 | 4.1, 4.3, 4.6 | 4.5, 4.7, 5.0 | 12, 13, 14 | 4.2, 4.4, 4.7 |
+| executed, p99 | | 62, 65, 71 | 130, 148, 200 | 81, 84, 93 | 72, 81, 112 | 48, 52, 71 | 7.9, 8.6, 9.6 |
+| **Threads**: user, kernel, disk, waiting for a CPU | | | | | | | |
+| ordering | | 43, 8, 0, 35 | 53, 6, 0, 29 | 40, 19, 0, 11 | 49, 18, 0, 11 | 41, 13, 0, 23 | 39, 23, 0, 4 |
+| log | | 5, 3, 14, 8 | 6, 2, 18, 8 | 5, 10, 27, 11 | 5, 9, 27, 11 | 4, 6, 20, 9 | 5, 12, 28, 12 |
+| frontends | | 26, 8, 0, 32 | 26, 7, 0, 33 | 19, 20, 0, 12 | 20, 19, 0, 12 | 24, 21, 0, 19 | 19, 20, 0, 7 |
+| workers | | 49, 1, 0, 21 | 49, 1, 0, 22 | 27, 2, 0, 10 | 27, 2, 0, 10 | 34, 1, 0, 14 | 22, 2, 0, 6 |
+
+Each node was last for 17 to 33% of the blocks, so none is the slow one. The gain is mostly that of [two verifications per request](two-verifications-per-request.md): only the workers' CPU time fell, from 91–108 to 57 µs on `retail`.
+The frontends, the ordering thread and the SDK cost no less per event than before, but their batches are now smaller, so these runs cannot show their own changes' gains.
+
+## What stands in the way
+
+| target | result | the obstacle, and the measurement that shows it |
+| --- | --- | --- |
+| `retail`: nothing refused, and a p99 of 400 ms; the goal is 100 | The first is met, and the goal is missed. | 113 of the machine's 128 µs per event are used, so every burst queues for a CPU. The slowest 1% spend 115 to 291 ms before the SDK has sent them. |
+| `crash` and `listing`: nothing refused, and half the p99; the goals are 150 and 50 | The first is met, and the goals are missed. `listing` has only two quiet runs. | The slowest 1% of `crash` spend 310 to 527 ms in the generator and the SDK, and only 27 to 56 in execution. The hot shard no longer decides it. |
+| sealed within 15% of unsealed | **Missed.** `retail` takes 1.7, 2.1 and 3.4 times as long. `crash` took 1.15 times once, and refused more than 0.4.0 twice. | Sealing costs only 2 to 7% more CPU time, but a part is on the ordering thread, which is runnable for 88% of `retail`. In the three runs with refusals, the proposal hop rose from under 23 to 125–193 ms. That second state was not traced. |
+| 0.85 times the CPU time of `retail`; the goal is 0.5 | 0.70 without AVX-512. **With AVX-512, which the target names, it was not measured.** | Workers still take 57 of the nodes' 86 µs. At about 20 µs a signature, we estimate that the two verifications take 40 of those. |
+| `peak`: no worse; the goal is 3 ms | Equal, in two quiet runs each | [As before](remaining-latency.md#what-stands-in-the-way) |
+| a faulty operator: at most twice the p99 | Met with `kill` and `equivocate`, and on `crash`. **Missed with `forge` on `retail`**, at 2.5 times the median; `censor` had 7.8% steal time. | `forge` adds 0.4 verifications per request and 6 µs, of the 15 that are free. Each lying fault ran once. |
+| `retail` and `crash` with AVX-512: half the p99 | **Not measured**: the quiet machines had none. | |

@@ -48,3 +48,47 @@ A slow frontend lengthens the latency, so the state sustains itself. In one seco
 | Allow half of the other accounts' unverified requests, up to 16,384 (chosen) | Below 4,096 of those, nothing changes. On one machine, `single-signature --rate 50000 --rtt-ms 120` needed 2.01 and 2.02 verifications per request instead of 2.19 and 2.21. |
 
 **The cost.** During a backlog, an account with 16,384 valid requests can have that many invalid ones ordered, once per frontend and restart. Eight accounts could do that before, for the same number of valid requests.
+
+**Its own gain**, from one build with a switch, on `single-signature` and the machines of the next section. That build lacked the later changes to verification. Each cell is the p99 in ms or the refused share.
+
+| requests/s | limit of 2,048 | raised limit |
+| --- | --- | --- |
+| 200,000 | 2.3% | 158 |
+| 225,000 | 368, 5.7% | 176, 387 |
+| share verified by the frontends | 13 to 19% | 0.0% |
+
+So it avoided refusals in two of three pairs, but hardly moves the capacity, because the next limit is close.
+
+## After the changes
+
+`e7159da7` and 0.4.0 alternated on another set of the same Zen 3 machines, with at most 10% steal time. Runs lasted 8 s, unsealed. Every run was checked, none had a violation, and every event was certified in the end.
+That commit had a time limit on the backlog, which was removed afterwards, so **later commits may refuse differently**.
+
+| requests/s | 0.4.0: p99 in ms, or refused | `e7159da7` |
+| --- | --- | --- |
+| `single-signature`, 185,000 | | 174 |
+| 200,000 | 708, 266 | |
+| 215,000 | | 268 |
+| 225,000; 230,000 | 4.6%, 2.6% | 1.9% |
+| 250,000 | 4.9%, at a goodput of 158,000/s | 3.7%, at 201,000/s |
+| `retail`, 160,000 | 386 | 232 |
+| 180,000 | | 437 |
+| 200,000 | | 45% |
+
+**The target of 375,000 requests/s is missed by far.** Both versions stop between 200,000 and 230,000 on these machines. The earlier 240,000 was of a Zen 5 with AVX-512, which we did not get again.
+
+**What stands in the way.** At 250,000/s, the frontends no longer verify, a request is verified 2.2 times, and almost no view times out. But the ordering thread runs for 51 to 56% of the time and waits for a CPU for 38 to 41%, so it is never idle, although 1.2 to 1.8 vCPUs are.
+The node takes 4.2 vCPUs for 210,000 requests/s, and the tunnel and the kernel about 2. At that cost, 375,000/s would need 11 vCPUs. So it takes a cheaper request or AVX-512, and an ordering thread that does not wait.
+Lower priority for the workers helped once here, but [was worse on one machine](price-shocks.md), and is not in the product.
+
+**An overload also wastes work.** In `retail` at 200,000/s, the nodes shed different requests and then fetched 16,000 to 63,000 a second from each other. A request that a node admitted was verified 3.1 times.
+
+### Faults near the capacity
+
+Single runs of `retail` with `e7159da7`, whose capacity was 180,000 events/s. None had a violation, and every event was certified in the end.
+
+| case | result |
+| --- | --- |
+| At 80%, two nodes pause for 6 s | The first block executed 0.3 s after their return. But the median new order waited 5.0, 3.6 and 1.8 s in the next three seconds, behind the retries, and refusals went on until the run ended 10 s later. 38% were refused. **The target of 2 s is missed.** |
+| At 80%, sealed, one node pauses for 3 s | **Void as a test**: that rate overloads a sealed cell, which refused events before the pause. The node did not vote in the remaining 17 s, and stayed about 5 s behind. 56% were refused. |
+| At 150%, one node is down | The cell executed 144,000 events/s in seconds 2 to 5, which is 80% of the capacity, and over 220,000 in each later 4 s. These counts include duplicates. **The first window misses the target of 90%.** |

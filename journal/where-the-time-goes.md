@@ -105,7 +105,7 @@ By the medians, sealing costs 6% of the p99 on `peak` and 12% on `retail`, and a
 
 ## Release 0.4.0
 
-These are the hops of the third of [the runs on the Xeon](../docs/performance.md#with-avx-512), at `fa1eeb3e`, in the form of the first table. The nodes' and threads' rows were not measured again.
+These are the hops of the third of the runs on the Xeon, at `fa1eeb3e`, in the form of the first table. The nodes' and threads' rows were not measured again.
 
 | | limit | `peak` | `peak`, 60 s | `retail` | `retail`, sealed | `crash` |
 | --- | --- | --- | --- | --- | --- | --- |
