@@ -112,6 +112,20 @@ The table of the first round, in the form of the one above:
 Each node was last for 17 to 33% of the blocks, so none is the slow one. The gain is mostly that of [two verifications per request](two-verifications-per-request.md): only the workers' CPU time fell, from 91–108 to 57 µs on `retail`.
 The frontends, the ordering thread and the SDK cost no less per event than before, but their batches are now smaller, so these runs cannot show their own changes' gains.
 
+### With AVX-512
+
+The same two commits alternated on an AMD Zen 4 whose host was contended. Each cell has the p99 or the refused share, and then the steal time in %. No run had a violation, and every event was certified in the end.
+
+| | 0.4.0 | µs: nodes + SDK | `e7159da7` | µs: nodes + SDK |
+| --- | --- | --- | --- | --- |
+| `retail` | 319 (10), 555 (19), 236 (9) | 96, 89, 99 | 262 (13), 958 (30), 187 (9) | 90, 82, 98 |
+| sealed | 332 (3), 49% (3), 51% (10) | 101, 142, 137 | 283 (3), **13%** (4), **10%** (9) | 102, 110, 110 |
+| `crash` | 448 (2), 1,343 (9; 0.7% refused), 514 (12) | 70, 78, 70 | **2.7%** (48), 321 (8), 266 (9) | 53, 74, 72 |
+| `peak` | 70 (19), 13.1 (4), 12.2 (3) | 55, 58, 57 | 21 (10), 19 (6), 9.6 (0.6) | 60, 60, 56 |
+| `peak`, 60 s | | | 10.4 (0.9) | 57 |
+
+Only two of these runs are quiet, so they judge no latency target. At similar steal times, `retail` had 0.8 times the p99 and 0.93 to 0.99 times the CPU time, and `crash` 0.24 and 0.52 times the p99. Sealed `retail` still collapses, although less deeply.
+
 ## What stands in the way
 
 | target | result | the obstacle, and the measurement that shows it |
@@ -119,7 +133,7 @@ The frontends, the ordering thread and the SDK cost no less per event than befor
 | `retail`: nothing refused, and a p99 of 400 ms; the goal is 100 | The first is met, and the goal is missed. | 113 of the machine's 128 µs per event are used, so every burst queues for a CPU. The slowest 1% spend 115 to 291 ms before the SDK has sent them. |
 | `crash` and `listing`: nothing refused, and half the p99; the goals are 150 and 50 | The first is met, and the goals are missed. `listing` has only two quiet runs. | The slowest 1% of `crash` spend 310 to 527 ms in the generator and the SDK, and only 27 to 56 in execution. The hot shard no longer decides it. |
 | sealed within 15% of unsealed | **Missed.** `retail` takes 1.7, 2.1 and 3.4 times as long. `crash` took 1.15 times once, and refused more than 0.4.0 twice. | Sealing costs only 2 to 7% more CPU time, but a part is on the ordering thread, which is runnable for 88% of `retail`. In the three runs with refusals, the proposal hop rose from under 23 to 125–193 ms. That second state was not traced. |
-| 0.85 times the CPU time of `retail`; the goal is 0.5 | 0.70 without AVX-512. **With AVX-512, which the target names, it was not measured.** | Workers still take 57 of the nodes' 86 µs. At about 20 µs a signature, we estimate that the two verifications take 40 of those. |
+| 0.85 times the CPU time of `retail`; the goal is 0.5 | 0.70 without AVX-512. **With AVX-512, which the target names, it is probably missed**: 0.93 to 0.99 on a contended host. | Workers still take 57 of the nodes' 86 µs. At about 20 µs a signature, we estimate that the two verifications take 40 of those. |
 | `peak`: no worse; the goal is 3 ms | Equal, in two quiet runs each | [As before](remaining-latency.md#what-stands-in-the-way) |
 | a faulty operator: at most twice the p99 | Met with `kill` and `equivocate`, and on `crash`. **Missed with `forge` on `retail`**, at 2.5 times the median; `censor` had 7.8% steal time. | `forge` adds 0.4 verifications per request and 6 µs, of the 15 that are free. Each lying fault ran once. |
-| `retail` and `crash` with AVX-512: half the p99 | **Not measured**: the quiet machines had none. | |
+| `retail` and `crash` with AVX-512: half the p99 | **Not judged**: no quiet machine had it. It is probably missed on `retail`, and about met on `crash`. | Repeated verification cost less there, so removing it gains less. |

@@ -81,7 +81,7 @@ That commit had a time limit on the backlog, which was removed afterwards, so **
 The node takes 4.2 vCPUs for 210,000 requests/s, and the tunnel and the kernel about 2. At that cost, 375,000/s would need 11 vCPUs. So it takes a cheaper request or AVX-512, and an ordering thread that does not wait.
 Lower priority for the workers helped once here, but [was worse on one machine](price-shocks.md), and is not in the product.
 
-**An overload also wastes work.** In `retail` at 200,000/s, the nodes shed different requests and then fetched 16,000 to 63,000 a second from each other. A request that a node admitted was verified 3.1 times.
+**An overload also wastes work.** In `retail` at 200,000/s, the nodes shed different requests and then fetched 16,000 to 63,000 a second from each other.
 
 ### Faults near the capacity
 
@@ -92,3 +92,8 @@ Single runs of `retail` with `e7159da7`, whose capacity was 180,000 events/s. No
 | At 80%, two nodes pause for 6 s | The first block executed 0.3 s after their return. But the median new order waited 5.0, 3.6 and 1.8 s in the next three seconds, behind the retries, and refusals went on until the run ended 10 s later. 38% were refused. **The target of 2 s is missed.** |
 | At 80%, sealed, one node pauses for 3 s | **Void as a test**: that rate overloads a sealed cell, which refused events before the pause. The node did not vote in the remaining 17 s, and stayed about 5 s behind. 56% were refused. |
 | At 150%, one node is down | The cell executed 144,000 events/s in seconds 2 to 5, which is 80% of the capacity, and over 220,000 in each later 4 s. These counts include duplicates. **The first window misses the target of 90%.** |
+| At 80%, one operator loses power in second 4, and restarts 2 s later | It voted 3.2 s after its restart. But **the cell did not recover**: over half of each second's events were refused until the next fault, 23 s later. |
+| In the same run, all four lose power in second 27 | All voted 1.1 to 1.3 s after their restart, and had replayed their history after 1.8 s. No receipt was lost: the final reads had all 575,104 fills. Of the whole run, 62% were refused, and the longest wait was 45 s. |
+
+**So an overload near the capacity still sustains itself.** In the power-loss run, goodput was 136,000/s at an offered 144,000, and 6,600,000 events drew 17,000,000 refusals.
+We suspect that refusals, retries and the fetches of differently shed requests use up the spare fifth, but did not separate them. 0.4.0 did not run these cases.
