@@ -78,7 +78,7 @@ class Venue:
                 lock.bind(("127.0.0.1", int(port)))
 
     async def start(self, accounts: list[int], gateway_accounts: list[int]) -> None:
-        await self.run_command(f"cluster up --sealed --groups {len(PAIRS)}")
+        await self.run_command(f"cluster up --groups {len(PAIRS)}")
         self._lock_ports()
         for pair in PAIRS:
             options = f"--band-percent {BAND_PERCENT} --band-window 24h"

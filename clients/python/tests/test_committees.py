@@ -79,3 +79,11 @@ async def test_client_refuses_the_nodes_that_committee_toml_retires(cluster, tmp
     path.write_text(path.read_text().replace("new-0", "other"))
     with pytest.raises(ValueError, match=r"committee\.toml: invalid signature"):
         load_venue(directory)
+
+
+@pytest.mark.parametrize(
+    ("cluster", "is_sealed"), [("", True), ("--unsealed", False)], indirect=["cluster"]
+)
+async def test_new_venue_is_sealed_by_default(client, is_sealed):
+    keys = [operator.sealing_key for operator in client.venue.genesis.operators]
+    assert [key is not None for key in keys] == [is_sealed] * 4

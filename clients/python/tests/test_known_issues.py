@@ -12,12 +12,6 @@ RECENT_TRANSFER_COUNT = 128
 API_KEY = qcx.SigningKey(bytes(range(32)))
 
 
-@expect_failure("the operators can read each order")
-async def test_known_issue_default_venue_is_not_sealed(client):
-    keys = [operator.sealing_key for operator in client.venue.genesis.operators]
-    assert all(keys), "the operators can read each order"
-
-
 @expect_failure("the total lacks the oldest debit")
 async def test_known_issue_old_uncredited_transfer_is_missing_from_the_totals(client, maker):
     debit = wire.ActionTransferOut(1, client.venue.genesis.assets.index("USD"), 100)

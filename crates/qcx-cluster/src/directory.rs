@@ -15,11 +15,6 @@ use std::path::{Path, PathBuf};
 pub(crate) const MANIFEST_FILE: &str = "cluster.toml";
 const AUTHORITY_KEY_COUNT: usize = 3;
 pub(crate) const AUTHORITY_THRESHOLD: u8 = 2;
-/// Whether a new venue seals its orders, so that no operator can trade on their content. It is off
-/// because its CPU time, about 8% more per single-order request, raises the p99 of a nearly
-/// saturated venue by over 15%. Turn it on where operators or their affiliates trade, and the
-/// servers have capacity to spare. See journal/sealing-cost.md.
-pub const IS_SEALED_BY_DEFAULT: bool = false;
 
 /// What `Cluster::create` writes.
 #[derive(Clone, Debug)]
@@ -62,7 +57,7 @@ impl ClusterSpec {
             cell_count: 1,
             genesis_format_version: GENESIS_FORMAT_VERSION,
             checkpoint_interval: DEFAULT_CHECKPOINT_INTERVAL,
-            is_sealed: IS_SEALED_BY_DEFAULT,
+            is_sealed: true,
             config_overrides: toml::Table::new(),
         }
     }

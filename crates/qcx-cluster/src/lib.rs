@@ -19,9 +19,7 @@ mod ports;
 mod process;
 
 pub use cluster::Cluster;
-pub use directory::{
-    AuthorityRole, ClusterSpec, IS_SEALED_BY_DEFAULT, is_local_cluster, list_authority_key_paths,
-};
+pub use directory::{AuthorityRole, ClusterSpec, is_local_cluster, list_authority_key_paths};
 pub use error::ClusterError;
 pub use node::{Node, NodeCommand, NodeInfo, fetch_endpoint, find_qcx_executable};
 pub use placement::{DEFAULT_GROUP_COUNT, balance_shards};

@@ -114,7 +114,7 @@ export class Venue {
     const venue = Venue.create(context);
     if (markets) fs.writeFileSync(path.join(venue.directory, "markets.csv"), markets);
     const marketsOption = markets ? " --markets markets.csv" : "";
-    venue.runCommand(`cluster up --sealed${marketsOption} ${options}`.trim());
+    venue.runCommand(`cluster up${marketsOption} ${options}`.trim());
     venue.runCommand(`deposit 100 BTC -a ${SELLER}`);
     venue.runCommand(`deposit 1000000 USD --pair BTC-USD -a ${BUYER}`);
     venue.runCommand(`gateway init -a ${SELLER} -a ${BUYER} ${FREE_PORTS}`);

@@ -46,7 +46,7 @@ pub struct ClusterOptions {
     /// The genesis file's checkpoint_interval
     #[arg(long, value_name = "N", default_value_t = DEFAULT_CHECKPOINT_INTERVAL)]
     checkpoint_interval: u64,
-    /// Give the operators sealing keys, so that clients seal their orders
+    /// Give the operators sealing keys, so that clients seal their orders [default]
     #[arg(long, conflicts_with = "unsealed")]
     sealed: bool,
     /// Give the operators no sealing keys
@@ -79,7 +79,7 @@ impl ClusterOptions {
     }
 
     pub fn is_sealed(&self) -> bool {
-        self.sealed || (qcx_cluster::IS_SEALED_BY_DEFAULT && !self.unsealed)
+        self.sealed || !self.unsealed
     }
 
     fn create_spec(&self, listing: &Listing) -> Result<ClusterSpec> {

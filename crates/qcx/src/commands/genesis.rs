@@ -60,17 +60,17 @@ pub struct Arguments {
 
 #[derive(Default, PartialEq, clap::Args)]
 pub struct SealingArguments {
-    /// Seal orders, so that no operator can read one before its position is final
+    /// Seal orders, so that no operator can read one before its position is final [default]
     #[arg(long = "sealed", conflicts_with = "is_unsealed")]
     is_sealed: bool,
-    /// Let each operator read every order as it arrives [default]
+    /// Let each operator read every order as it arrives, which costs less CPU time
     #[arg(long = "unsealed")]
     is_unsealed: bool,
 }
 
 impl SealingArguments {
     pub fn is_sealed(&self) -> bool {
-        self.is_sealed || (qcx_cluster::IS_SEALED_BY_DEFAULT && !self.is_unsealed)
+        self.is_sealed || !self.is_unsealed
     }
 }
 

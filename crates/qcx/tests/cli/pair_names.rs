@@ -102,7 +102,9 @@ fn name_needs_only_its_name_shard_and_its_own_shard() {
 
 #[test]
 fn listing_of_an_earlier_release_keeps_its_name() {
-    let workspace = Workspace::start_custom_cluster(|spec| spec.genesis_format_version = 4);
+    let workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.is_sealed, spec.genesis_format_version) = (false, 4);
+    });
     workspace.run_command("deposit 2 BTC --shard 1 -a 1");
     list_name_directly(&workspace, NAMES[0], 1);
     let listing = format!("{LISTING} --name {} --shard 0", NAMES[1]);

@@ -38,6 +38,7 @@ fn create_venue(workspace: &Workspace, ports: &[PortReservation]) -> String {
     workspace.assert_error(&command, 1, "already exists");
     workspace.run_command(&format!("{command} -o qcx-local"));
     workspace.assert_result("venue", json!({"cluster_id": cluster_id, "shard_groups": [0, 1]}));
+    assert_eq!(workspace.read_file("genesis.toml").matches("sealing_key").count(), 4);
     cluster_id.as_str().unwrap().to_owned()
 }
 
