@@ -59,6 +59,11 @@ impl TlsConnector {
         Self::from_keys(AcceptedKeys::Any, None)
     }
 
+    /// Like `with_deferred_key_check`, for a peer that proves its `identity`.
+    pub fn for_any_peer(identity: &TlsIdentity) -> Self {
+        Self::from_keys(AcceptedKeys::Any, Some(identity))
+    }
+
     fn from_keys(keys: AcceptedKeys, identity: Option<&TlsIdentity>) -> Self {
         let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])

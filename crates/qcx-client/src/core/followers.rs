@@ -27,6 +27,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_MARKET_UPDATE_AGE: Duration = Duration::from_secs(2);
 /// A follower that has sent an invalid proof or withheld an update is not used for this long.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
+/// Each further withheld update doubles the suspension, until the follower has withheld none for this long.
+const SUSPENSION_RESET_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 /// The follower at `index` of the topology has the node index `NodeIndex::MAX - index`.
 pub(crate) const fn convert_follower_index(index: usize) -> usize {
@@ -45,6 +47,21 @@ struct Follower {
     suspended_until: Timestamp,
     /// Until then it is not selected, but it still counts in the search for pruned history.
     lagging_until: Timestamp,
+    /// Of the suspension that ends at `lagging_until`.
+    lagging_duration: Duration,
+}
+
+impl Follower {
+    fn record_withheld_update(&mut self, now: Timestamp) {
+        if now < self.lagging_until {
+            return;
+        }
+        if now - self.lagging_until >= SUSPENSION_RESET_INTERVAL {
+            self.lagging_duration = Duration::ZERO;
+        }
+        self.lagging_duration = SUSPENSION_DURATION.max(2 * self.lagging_duration);
+        self.lagging_until = now + self.lagging_duration;
+    }
 }
 
 #[derive(Default)]
@@ -66,6 +83,7 @@ impl Followers {
             session: None,
             suspended_until: Timestamp::ZERO,
             lagging_until: Timestamp::ZERO,
+            lagging_duration: Duration::ZERO,
         };
         let followers = addresses.iter().map(create_follower).collect();
         Self { followers, seed: seed as u32 as usize, ..Self::default() }
@@ -92,7 +110,7 @@ impl Followers {
     pub fn select_follower(&self, now: Timestamp, group: GroupId) -> Option<NodeIndex> {
         let count = self.followers.len();
         let is_usable = |&index: &usize| {
-            let Follower { address, session, suspended_until, lagging_until } =
+            let Follower { address, session, suspended_until, lagging_until, .. } =
                 &self.followers[index];
             session.as_ref().is_some_and(|session| now < session.usable_until)
                 && now >= *suspended_until.max(lagging_until)
@@ -114,17 +132,6 @@ impl Followers {
             now >= follower.suspended_until && follower.address.groups.contains(&group)
         });
         followers.map(|(index, _)| convert_follower_index(index))
-    }
-
-    /// Whether a follower has one of a shard's `history_groups` without the next. It cannot serve
-    /// that history, because only the shard's current group knows which keys may read it.
-    pub fn has_unserved_history(&self, history_groups: &[GroupId]) -> bool {
-        self.followers.iter().any(|Follower { address, .. }| {
-            let is_followed = |group| address.groups.contains(group);
-            history_groups
-                .array_windows()
-                .any(|[first, next]| is_followed(first) && !is_followed(next))
-        })
     }
 
     /// Sends the logins that `lookup` needs first. `node` has a session.
@@ -225,7 +232,7 @@ impl ClientCore {
                 && age + PONG_LIFETIME < *now - followers.subscription_times[&update.shard]
                 && let Some(follower) = followers.followers.get_mut(convert_follower_index(node))
             {
-                follower.lagging_until = *now + SUSPENSION_DURATION;
+                follower.record_withheld_update(*now);
             }
         }
     }

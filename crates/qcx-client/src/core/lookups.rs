@@ -160,10 +160,9 @@ impl PendingLookup {
         let MissReports { absent, unauthorized, pruned, .. } = self.reports;
         let has_missed =
             |operator| [absent, unauthorized, pruned].iter().any(|set| set.contains(operator));
-        !followers.has_unserved_history(sessions.list_history_groups(shard))
-            && (*now >= pruned_at + PRUNED_SEARCH_TIMEOUT
-                || (OperatorId::ALL.into_iter().all(has_missed)
-                    && nodes.all(|node| self.asked_followers.get(&node) == Some(&true))))
+        *now >= pruned_at + PRUNED_SEARCH_TIMEOUT
+            || (OperatorId::ALL.into_iter().all(has_missed)
+                && nodes.all(|node| self.asked_followers.get(&node) == Some(&true)))
     }
 
     fn is_round_complete(&self) -> bool {

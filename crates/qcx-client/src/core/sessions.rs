@@ -299,12 +299,6 @@ impl Sessions {
         self.shard_groups[usize::from(shard.0)]
     }
 
-    /// The groups that hold the history of `shard`, up to its current one.
-    pub fn list_history_groups(&self, shard: ShardId) -> &[GroupId] {
-        let chain = &self.group_chains[usize::from(shard.0)];
-        &chain[..chain.partition_point(|&group| group <= self.get_group(shard))]
-    }
-
     /// Returns the shards that this announcement has routed to `group`.
     pub fn record_group_start(
         &mut self,

@@ -165,6 +165,25 @@ fn voters_replace_a_follower_that_answers_only_pings() {
 }
 
 #[test]
+fn each_withheld_update_doubles_the_suspension_of_a_follower() {
+    let mut followed = FollowedVenue::new();
+    followed.filter = |message| matches!(message, NodeMessage::Pong { .. }).then_some(message);
+    // With three feeds, a poll finds a withheld update only after over 2 s.
+    followed.venue.core.subscribe_account(followed.venue.origin, FeedStart::Live).unwrap();
+    let origin = Origin { account: AccountId(99), ..followed.venue.origin };
+    followed.venue.core.subscribe_account(origin, FeedStart::Upcoming(1)).unwrap();
+    let mut is_suspended = Vec::new();
+    for number in 1..=120 {
+        followed.place_orders(number..number + 1);
+        followed.run_milliseconds(2000);
+        is_suspended.push(followed.count_subscribed_voters() == 4);
+    }
+    let suspensions = is_suspended.chunk_by(|left, right| left == right).filter(|run| run[0]);
+    let minutes = Vec::from_iter(suspensions.map(|run| (2 * run.len() + 30) / 60));
+    assert!(minutes.starts_with(&[1, 2]), "the suspensions lasted {minutes:?} minutes");
+}
+
+#[test]
 fn follower_that_truncates_its_replies_does_not_slow_a_feed() {
     let mut followed = FollowedVenue::new();
     followed.place_orders(1..100);

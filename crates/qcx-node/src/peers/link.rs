@@ -10,6 +10,7 @@ use qcx_protocol::codec::DecodeError;
 use qcx_protocol::decode_limit::decode_with_limit;
 use qcx_protocol::{GroupId, OperatorId, PublicKey, Timestamp};
 use qcx_replica::PeerMessage;
+use qcx_replica::follower::FollowerMessage;
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ pub(super) enum LinkError {
     UnexpectedGroup(GroupId),
     #[error("a committee change retired the peer's key")]
     KeyRetired,
+    #[error("the peer's key is not in the known committee")]
+    UnknownKey,
     #[error("followers.toml no longer lists its key")]
     Unauthorized,
 }
@@ -74,6 +77,8 @@ struct Session<'a> {
     routes: Vec<Route<'a>>,
     /// Whether a frame has arrived, which shows that the peer accepted the handshake.
     is_confirmed: bool,
+    /// See `Link::receive_committee_changes`.
+    has_requested_changes: bool,
     /// Whether buffered frames may remain from an exhausted time slice.
     has_backlog: bool,
     expires_at: Timestamp,
@@ -115,7 +120,12 @@ impl<'a> Link<'a> {
     }
 
     pub fn start_dialing(&mut self, address: String) {
-        let connector = TlsConnector::new(self.tls_key, Some(&self.shared.identity.tls));
+        let identity = &self.shared.identity;
+        let connector = match identity.follower {
+            // It may learn of a source's new key only from that source.
+            Some(_) => TlsConnector::for_any_peer(&identity.tls),
+            None => TlsConnector::new(self.tls_key, Some(&identity.tls)),
+        };
         self.dialer = Some(Dialer::new(address, connector, self.limits));
     }
 
@@ -180,6 +190,7 @@ impl<'a> Link<'a> {
             connection,
             routes: Vec::new(),
             is_confirmed: false,
+            has_requested_changes: false,
             has_backlog: true,
             // A new attempt recovers from a lost SYN sooner than the kernel's 1 s retransmission.
             expires_at: now + if self.dialer.is_some() { self.timeout / 2 } else { self.timeout },
@@ -275,9 +286,14 @@ impl<'a> Link<'a> {
         };
         let mut now = self.shared.clock.now();
         let slice_end = now + time_slice;
-        session.expires_at = now + self.timeout;
+        if !session.has_unknown_key(self.tls_key) {
+            session.expires_at = now + self.timeout;
+        }
         session.has_backlog = true;
         while session.has_backlog && now < slice_end {
+            if session.has_unknown_key(self.tls_key) {
+                return self.receive_committee_changes(handle_message);
+            }
             if let Some(frame) = session.connection.next_frame()? {
                 let is_first = !std::mem::replace(&mut session.is_confirmed, true);
                 let is_group_list = is_first && self.dialer.is_some();
@@ -317,6 +333,48 @@ impl<'a> Link<'a> {
         Ok(())
     }
 
+    /// Serves a follower's session with a server whose key is not the source's, as far as it knows. The
+    /// session carries no group, and its first reply ends it. Only certified changes are taken from that.
+    fn receive_committee_changes(
+        &mut self,
+        mut handle_message: impl MessageHandler,
+    ) -> Result<(), LinkError> {
+        let (Some(session), now) = (&mut self.session, self.shared.clock.now()) else {
+            return Ok(());
+        };
+        if now >= session.expires_at {
+            return Err(LinkError::UnknownKey);
+        }
+        session.has_backlog = session.connection.receive(READ_BYTES)? > 0;
+        while let Some(frame) = session.connection.next_frame()? {
+            if !std::mem::replace(&mut session.has_requested_changes, true) {
+                let (_, groups): (_, Vec<GroupId>) = PeerVersions::decode_first_frame(frame)?;
+                let probe =
+                    FollowerMessage::Probe { epoch: self.shared.identity.committees.get_epoch() };
+                for group in self.groups.iter().filter(|group| groups.contains(group)) {
+                    session
+                        .connection
+                        .queue_message(&(group, PeerMessage::Follower(probe.clone())))?;
+                }
+            } else if let Some(((group, message), size)) = decode_frame(frame)? {
+                if let PeerMessage::Follower(FollowerMessage::Progress {
+                    committee_changes, ..
+                }) = message
+                    && self.groups.contains(&group)
+                {
+                    let handle = self.shared.get_group(group);
+                    let charge =
+                        handle.get_accounting(self.lane, self.peer).quota.create_charge(size);
+                    let message =
+                        PeerMessage::Follower(FollowerMessage::CommitteeChanges(committee_changes));
+                    handle_message(handle, self.peer, message, charge, now);
+                }
+                return Err(LinkError::UnknownKey);
+            }
+        }
+        Ok(())
+    }
+
     /// Drops the frame unless a session carries `group`. Until `deadline`, the frame may wait to share
     /// a packet with another one.
     pub fn queue_frame(&mut self, group: GroupId, payload: &[u8], deadline: Option<Timestamp>) {
@@ -348,6 +406,11 @@ impl<'a> Link<'a> {
 }
 
 impl Session<'_> {
+    fn has_unknown_key(&self, expected_key: PublicKey) -> bool {
+        !self.is_confirmed
+            && self.connection.get_remote_key().is_some_and(|key| key != expected_key)
+    }
+
     fn has_input(&self) -> bool {
         self.has_backlog || self.connection.is_readable()
     }

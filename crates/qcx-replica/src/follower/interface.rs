@@ -26,6 +26,8 @@ pub enum FollowerMessage {
     RequestFinalStateDigest,
     /// Of the snapshots from which the source's replica has started.
     FinalStateDigest(Digest),
+    /// What remains of a `Progress` whose sender's key the follower does not know. No node sends it.
+    CommitteeChanges(Vec<CertifiedCommitteeChange>),
 }
 
 #[derive(Debug)]

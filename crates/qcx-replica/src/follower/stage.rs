@@ -144,6 +144,7 @@ impl Following {
                 let next_height = self.local_history.is_none().then_some(self.state.height + 1);
                 self.sources.record_progress((source, height), next_height, now, outbox);
             }
+            FollowerMessage::CommitteeChanges(changes) => self.apply_committee_changes(&changes)?,
             FollowerMessage::Batches { records, .. } if records.is_empty() => {
                 self.needs_checkpoint = true;
             }

@@ -145,6 +145,23 @@ fn retired_key_is_refused_although_followers_toml_lists_it() {
 }
 
 #[test]
+fn follower_of_one_source_learns_the_new_keys_of_that_source() {
+    let (mut workspace, mut cluster) = start_cluster();
+    let mut follower = start_follower(&workspace, &mut cluster, "sources = [0]");
+    // The follower must not see the operators' committee.toml.
+    follower.stop().unwrap();
+    std::fs::create_dir(workspace.get_path("own")).unwrap();
+    let genesis_path = workspace.get_path("own/genesis.toml");
+    std::fs::copy(workspace.get_path("qcx-local/genesis.toml"), &genesis_path).unwrap();
+    follower.override_config(&format!("genesis_file = {genesis_path:?}").parse().unwrap()).unwrap();
+    workspace.cluster = Some(cluster);
+    rotate_keys(&mut workspace, "next", 0);
+    follower.start().unwrap();
+    let status = wait_for_height(&follower, &deposit_coin(&workspace));
+    assert_eq!(status["ordering"]["epoch"], 1);
+}
+
+#[test]
 fn follower_refuses_an_operator_key_a_voter_directory_and_invalid_sources() {
     let (workspace, mut cluster) = start_cluster();
     let follower = create_follower(&workspace, &mut cluster, "seat = 0");
@@ -400,10 +417,8 @@ fn outcome_that_only_a_follower_keeps_is_found_after_a_move() {
     workspace.run_command("admin move-shards");
     deposit_coin(&workspace);
     // Without the added group, the follower cannot tell whether the key is still valid.
-    let order = "order sell 0.01 BTC-USD -p 100 -a 1 --id 1 --timeout 5s";
-    let output = workspace.create_command(order).output().unwrap();
-    let error = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.code() == Some(4) && !error.contains("is pruned"), "{error}");
+    let order = "order sell 0.01 BTC-USD -p 100 -a 1 --id 1";
+    workspace.assert_error(order, 4, "its outcome is pruned. A repetition");
 
     cluster.start().unwrap();
     follower.stop().unwrap();
