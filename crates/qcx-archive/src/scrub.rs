@@ -12,7 +12,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// For each group. An object store may charge for each byte.
-const BYTES_PER_SECOND: u64 = 256 << 10;
+const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+/// A larger archive is read faster, so that no pass takes longer.
+const MAX_PASS_DURATION: Duration = Duration::from_secs(30 * 24 * 3600);
 
 pub struct ArchiveScrub {
     /// The heights from which the next existence check and the next read select their segments.
@@ -28,11 +30,22 @@ fn select_segment(catalog: &Catalog, next_height: &mut u64) -> Option<(Range<u64
     Some((heights, size))
 }
 
+fn get_end_height(catalog: &Catalog) -> u64 {
+    let last_file = catalog.get_last_name().and_then(|name| FileName::parse(&name));
+    last_file.and_then(|file| file.get_end_height()).unwrap_or(1)
+}
+
+/// Returns the time until the next read, after a segment of `size` bytes that has `height_count` of
+/// the archive's `total_height_count` heights.
+fn compute_read_interval(size: u64, height_count: u64, total_height_count: u64) -> Duration {
+    let share = height_count as f64 / total_height_count.max(height_count) as f64;
+    Duration::from_secs(size / MIN_BYTES_PER_SECOND).min(MAX_PASS_DURATION.mul_f64(share))
+}
+
 impl ArchiveScrub {
     /// It starts at an arbitrary height, because a node may restart more often than a pass ends.
     pub fn new(catalog: &Catalog) -> Self {
-        let last_file = catalog.get_last_name().and_then(|name| FileName::parse(&name));
-        let end_height = last_file.and_then(|file| file.get_end_height()).unwrap_or(1);
+        let end_height = get_end_height(catalog);
         let height = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64 % end_height;
         Self { check_height: height, read_height: height, next_read_at: Instant::now() }
     }
@@ -61,7 +74,10 @@ impl ArchiveScrub {
         let Some((heights, size)) = select_segment(catalog, &mut self.read_height) else {
             return Ok(None);
         };
-        self.next_read_at = Instant::now() + Duration::from_secs(size / BYTES_PER_SECOND);
+        let first_height = catalog.find_segment(0).map_or(0, |(heights, _)| heights.start);
+        let total_height_count = get_end_height(catalog).saturating_sub(first_height);
+        let interval = compute_read_interval(size, heights.end - heights.start, total_height_count);
+        self.next_read_at = Instant::now() + interval;
         let file = FileName::SealedSegment { heights: heights.clone() };
         let name = file.to_string();
         let verification = verify_file(&file, Arc::new(archive.open_reader(&name, size)))?;
@@ -76,5 +92,23 @@ impl ArchiveScrub {
         let gaps = verification.intact_heights.gaps(&heights);
         gaps.for_each(|gap| catalog.report_damage(heights.clone(), gap));
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pass_over_a_large_archive_takes_a_bounded_time() {
+        let compute_pass_duration = |segment_count: u32| {
+            compute_read_interval(256 << 20, 1000, 1000 * u64::from(segment_count)) * segment_count
+        };
+        assert_eq!(compute_pass_duration(4), Duration::from_secs(4096));
+        // 1 TiB and 64 TiB.
+        for segment_count in [1 << 12, 1 << 18] {
+            let duration = compute_pass_duration(segment_count);
+            assert!(duration.abs_diff(MAX_PASS_DURATION) < Duration::from_secs(1), "{duration:?}");
+        }
     }
 }

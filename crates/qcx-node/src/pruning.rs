@@ -8,6 +8,8 @@ use qcx_archive::{Disposal, PruneSummary, StorageLocation};
 use qcx_protocol::GroupId;
 use qcx_replica::audit::{AuditError, CertifiedHistory};
 use qcx_replica::checkpoints::CommonBase;
+use qcx_storage::names::FileName;
+use qcx_storage::retention::write_common_base_height;
 use qcx_storage::verification::verify_file;
 use qcx_storage::{DirectoryDisk, Disk, HistoryStore};
 use std::io;
@@ -48,11 +50,18 @@ pub fn prune_history(
                 result => result,
             }
         };
-        let result = compute_missing_base(&identity, group, history_disk).and_then(|base| {
+        let result = compute_base(&identity, group, history_disk.clone()).and_then(|base| {
             let Some(base) = base else { return prune_files() };
-            match write_base(&base) {
+            let is_stored = has_intact_file(&*history_disk, &base.get_file_name());
+            let store_base = || {
+                if !is_stored {
+                    write_base(&base)?;
+                }
+                write_common_base_height(&disk, base.height())
+            };
+            match store_base() {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                    prune_files().and_then(|summary| write_base(&base).map(|()| summary))
+                    prune_files().and_then(|summary| store_base().map(|()| summary))
                 }
                 result => result.and_then(|()| prune_files()),
             }
@@ -62,8 +71,14 @@ pub fn prune_history(
     open_groups_read_only(config)?.into_iter().map(prune_group).collect()
 }
 
-/// Returns `None` if `disk` has an intact file of the base, or no file of a batch that it needs.
-fn compute_missing_base(
+fn has_intact_file(disk: &dyn Disk, file: &FileName) -> bool {
+    let reader = disk.open_reader(&file.to_string());
+    let verification = reader.and_then(|reader| verify_file(file, reader.into()));
+    verification.is_ok_and(|verification| verification.is_intact)
+}
+
+/// Returns `None` if `disk` has no file of a batch that the base needs.
+fn compute_base(
     identity: &NodeIdentity,
     group: GroupId,
     disk: Arc<dyn Disk>,
@@ -73,7 +88,7 @@ fn compute_missing_base(
             history.add_committees(&identity.committees.get_chain());
             CommonBase::compute(&mut history)
         });
-    let base = match result {
+    match result {
         // An audit also reports an unreadable released batch as pruned.
         Err(AuditError::PrunedBatch { height, .. }) => {
             if !HistoryStore::open_read_only(disk.clone())?.contains_height(height) {
@@ -87,9 +102,5 @@ fn compute_missing_base(
         }
         result => result.map_err(|error| error.to_string()),
     }
-    .map_err(|cause| io::Error::other(format!("cannot replay to the retention height: {cause}")))?;
-    let Some(file) = base.as_ref().map(CommonBase::get_file_name) else { return Ok(None) };
-    let reader = disk.open_reader(&file.to_string());
-    let verification = reader.and_then(|reader| verify_file(&file, reader.into()));
-    Ok(base.filter(|_| !verification.is_ok_and(|verification| verification.is_intact)))
+    .map_err(|cause| io::Error::other(format!("cannot replay to the retention height: {cause}")))
 }

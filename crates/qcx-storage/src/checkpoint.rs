@@ -4,6 +4,7 @@ use crate::Disk;
 use crate::names::FileName;
 pub use crate::record_file::RecordReader as CheckpointReader;
 use crate::record_file::RecordWriter;
+use crate::retention::{read_common_base_height, read_retention_height};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -67,17 +68,34 @@ impl CheckpointStore {
     }
 
     /// Opens the lowest published or retained checkpoint from `min_height` and the retention height on.
+    /// Fails with `NotFound` if a replay could yield an earlier one, so that a peer which accepts the
+    /// checkpoint as its audit base can audit as much as this replica.
     pub fn open_earliest(&self, min_height: u64) -> io::Result<CheckpointReader> {
-        let min_height = min_height.max(crate::retention::read_retention_height(&*self.disk)?);
-        let files = FileName::list_files(&*self.disk)?.into_iter().filter_map(|name| match name {
+        let min_height = min_height.max(read_retention_height(&*self.disk)?);
+        let names = FileName::list_files(&*self.disk)?;
+        let has_earlier_state = names.iter().any(|name| match *name {
+            FileName::Checkpoint { height, .. } | FileName::RetainedCheckpoint { height, .. } => {
+                height < min_height
+            }
+            FileName::OpenSegment { first_height } => first_height == 1,
+            FileName::SealedSegment { ref heights } => heights.start == 1,
+            _ => false,
+        });
+        let files = names.into_iter().filter_map(|name| match name {
             FileName::Checkpoint { height, record_count }
             | FileName::RetainedCheckpoint { height, record_count } => {
                 (height >= min_height).then_some((height, record_count, name))
             }
             _ => None,
         });
-        let (_, record_count, name) =
+        let (height, record_count, name) =
             files.min_by_key(|&(height, ..)| height).ok_or(io::ErrorKind::NotFound)?;
+        if has_earlier_state
+            && height > min_height
+            && read_common_base_height(&*self.disk)? != Some(height)
+        {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         CheckpointReader::open(&*self.disk, &name.to_string(), 0..record_count)
     }
 
@@ -123,5 +141,35 @@ impl CheckpointStore {
         let Some(record_count) = self.record_counts.remove(&height) else { return Ok(()) };
         let name = FileName::Checkpoint { height, record_count };
         self.disk.remove_file(&name.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::retention::write_common_base_height;
+
+    /// A faulty peer could add its signature to a later checkpoint.
+    #[test]
+    fn replica_that_can_replay_to_the_retention_height_offers_no_later_audit_base() {
+        let first_segment = FileName::SealedSegment { heights: 1..8 };
+        let earlier_checkpoint = FileName::RetainedCheckpoint { height: 5, record_count: 1 };
+        for earlier_file in [first_segment, earlier_checkpoint].map(|name| name.to_string()) {
+            let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+            let store = CheckpointStore::open(disk.clone()).unwrap();
+            let retain =
+                |height: u8| store.write_retained(height.into(), [&[height][..]].into_iter());
+            let find_offer =
+                |min_height| Some(store.open_earliest(min_height).ok()?.read_record(0).unwrap()[0]);
+            retain(30).unwrap();
+            assert_eq!(find_offer(10), Some(30));
+            disk.open_writer(&earlier_file).unwrap();
+            assert_eq!([10, 30].map(find_offer), [None, Some(30)]);
+            // A shard lags at the heights 10 and 11.
+            retain(12).unwrap();
+            write_common_base_height(&*disk, 12).unwrap();
+            assert_eq!([10, 20].map(find_offer), [Some(12), None]);
+        }
     }
 }

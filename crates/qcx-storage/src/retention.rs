@@ -7,6 +7,7 @@ use std::io;
 
 const TEMPORARY_NAME: &str = "retention.tmp";
 const BASE_SUFFIX: &str = ".audit-base";
+const COMMON_BASE_SUFFIX: &str = ".common-base";
 
 fn list_heights(disk: &dyn Disk) -> io::Result<impl Iterator<Item = u64>> {
     Ok(disk.list_local_files()?.into_iter().filter_map(|name| match FileName::parse(&name)? {
@@ -35,19 +36,37 @@ pub fn write_retention_height(disk: &dyn Disk, height: u64) -> io::Result<()> {
     old_heights.try_for_each(|height| disk.remove_file(&format_name(height)))
 }
 
-/// Returns the height of the retained checkpoint from which the replica could last audit its history.
-pub fn read_base_height(disk: &dyn Disk) -> io::Result<Option<u64>> {
+fn read_marker(disk: &dyn Disk, suffix: &str) -> io::Result<Option<u64>> {
     let names = disk.list_local_files()?;
-    Ok(names.iter().find_map(|name| name.strip_suffix(BASE_SUFFIX)?.parse().ok()))
+    Ok(names.iter().find_map(|name| name.strip_suffix(suffix)?.parse().ok()))
 }
 
-/// Records the result of `read_base_height`, as an empty file.
-pub fn write_base_height(disk: &dyn Disk, height: Option<u64>) -> io::Result<()> {
-    let format_name = |height: u64| format!("{height:014}{BASE_SUFFIX}");
-    match (read_base_height(disk)?.map(format_name), height.map(format_name)) {
+/// Records `height` in the name of an empty file.
+fn write_marker(disk: &dyn Disk, suffix: &str, height: Option<u64>) -> io::Result<()> {
+    let format_name = |height: u64| format!("{height:014}{suffix}");
+    match (read_marker(disk, suffix)?.map(format_name), height.map(format_name)) {
         (Some(old_name), Some(name)) if old_name != name => disk.rename_file(&old_name, &name),
         (Some(old_name), None) => disk.remove_file(&old_name),
         (None, Some(name)) => disk.open_writer(&name).map(drop),
         _ => Ok(()),
     }
+}
+
+/// Returns the height of the retained checkpoint from which the replica could last audit its history.
+pub fn read_base_height(disk: &dyn Disk) -> io::Result<Option<u64>> {
+    read_marker(disk, BASE_SUFFIX)
+}
+
+pub fn write_base_height(disk: &dyn Disk, height: Option<u64>) -> io::Result<()> {
+    write_marker(disk, BASE_SUFFIX, height)
+}
+
+/// Returns the first height from a retention height on at which an audit can start, if `qcx prune`
+/// has computed one.
+pub fn read_common_base_height(disk: &dyn Disk) -> io::Result<Option<u64>> {
+    read_marker(disk, COMMON_BASE_SUFFIX)
+}
+
+pub fn write_common_base_height(disk: &dyn Disk, height: u64) -> io::Result<()> {
+    write_marker(disk, COMMON_BASE_SUFFIX, Some(height))
 }

@@ -3,7 +3,8 @@
 //! Without a retention height, an audit can start at genesis. With one, a download leaves the replica
 //! without any earlier state. It then counts as incomplete until it has one, so that disk
 //! replacements in turn cannot lose the last. It downloads the checkpoint that two peers sign as
-//! their earliest. Staggered checkpoints have no second signer, so `qcx prune` writes a `CommonBase`.
+//! their earliest. A peer that could replay to an earlier one signs none, until `qcx prune` has
+//! written that `CommonBase`.
 
 use super::discovery::Discovery;
 use super::download::Download;

@@ -42,6 +42,10 @@ impl CommonBase {
         Ok(None)
     }
 
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
     pub fn get_file_name(&self) -> FileName {
         FileName::RetainedCheckpoint {
             height: self.height,
