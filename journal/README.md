@@ -122,6 +122,7 @@ A superseded entry says in its first line what replaced it.
 - [Recovering from outages within the 2 s bound](recovery-after-outages.md)
 - [Restarting a venue from backups](disaster-recovery.md) (partly superseded)
 - [A source group's anchor freezes the shards whose moves it has lost](lost-moves.md)
+- [Confirming debits from a shard's state](custody-from-state.md)
 - [History: records that a lookup reads in parts](history-lookups.md)
 - [The cost of history, lookups and checkpoint writes](history-cost.md)
 - [Each operator votes for the anchor from its own disk](anchor-votes.md)

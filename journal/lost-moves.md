@@ -53,16 +53,15 @@ This is the existing rule for transfers, and on a venue with one balance it is t
 **The batches between H and M.** Their effects survive, but their outcomes, feed updates and trades are gone. A gateway with an empty disk treats the accounts that were active then like [those with pruned updates](pruned-feeds.md). An export omits the shard's balances at a time between H and the anchor
 in the source group, so they are counted once or reported as absent.
 
-**The proof of a withdrawal between H and M.** The state keeps its debit, but neither its amount nor its address. [A transfer's debit can be confirmed](bugs/storage-lost-move-strands-debit.md).
+**The proof of a withdrawal between H and M.** Before rules version 6, the state keeps neither its amount nor its address. [Later debits can be confirmed](custody-from-state.md).
 
 **The last copy.** The source no longer has the final state. If the added group later loses every disk and backup, `approve` refuses, and the shard can continue only from before the anchor.
 
 ## Left
 
-A shard's approvals of a retention height for its source group move with it. If the source falls back below that height, its new batches there count as released, as they already did after a recovery that kept the move.
 A mirror of the shard that runs across the anchor does not freeze. It fails the comparison of roots, starts again, and then finds the lost move.
 
 ## Tests
 
-`added_group_outlasts_a_lost_move_new_disks_and_further_recoveries` covers the three kinds of lookups, a debit from the lost range, the export, the audit, four new disks and two more plans.
+`added_group_outlasts_a_lost_move_new_disks_and_further_recoveries` covers the three kinds of lookups, a debit from the lost range, the export, the audit, four new disks and two more plans. `added_group_outlasts_the_lost_moves_of_two_sources` has transfers in both directions between the lost ranges.
 `final_state_keeps_no_credit_whose_debit_is_lost`, `omitted_lost_moves_of_an_anchor_hide_no_loss_and_false_ones_prove_nothing` and the tests of `download.rs` cover 3, 7 and 6.

@@ -1,5 +1,7 @@
 # A debit stayed in transit after a lost move
 
+Its fix was replaced by [custody from the state](../custody-from-state.md), which also covers what it left.
+
 **Found** by the random recovery sequences, whose USD total was short once [a recovery could keep an added group](../lost-moves.md). The first response was wrong: the assertion counted the amount in transit, and a new test asserted the loss.
 A model-run review objected. The assertion is strict again.
 

@@ -12,8 +12,8 @@ use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
 use qcx_protocol::fees::FeeRates;
 use qcx_protocol::funds::RecentTransfers;
 use qcx_protocol::rules::RulesVersion;
-use qcx_protocol::{AccountId, OrderNumber, PublicKey, Timestamp};
-use std::collections::BTreeMap;
+use qcx_protocol::{AccountId, Digest, OrderNumber, PublicKey, Timestamp};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use triomphe::Arc;
 
@@ -87,6 +87,8 @@ pub(crate) struct Settings {
     pub grants: Option<Box<GrantState>>,
     pub recent_transfers: Option<Box<RecentTransfers>>,
     pub fee_tier: FeeTierState,
+    /// The digests of the latest withdrawals, oldest first.
+    pub withdrawals: Option<Arc<VecDeque<Digest>>>,
 }
 
 impl Account {

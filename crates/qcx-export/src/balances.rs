@@ -2,13 +2,12 @@
 
 use crate::output::{Encoding, RowBuffer, TableWriter};
 use crate::row::{Origin, Position, define_row};
-use crate::{ExportError, ExportRequest, Table, replay_history};
+use crate::{ExportError, ExportRequest, Table, find_lost_moves_at_end, replay_history};
 use qcx_client::MarketDirectory;
 use qcx_engine::ShardEngine;
 use qcx_protocol::query::Balance;
 use qcx_protocol::{AccountId, Amount, ShardId};
 use qcx_replica::audit::{Audit, CertifiedHistory};
-use qcx_replica::disaster_recovery::{LostMoves, decode_lost_moves};
 use serde::Serialize;
 
 define_row! {
@@ -46,18 +45,7 @@ pub fn write_balances(
     // next group, which starts at that of the move, is not before `end_time`.
     let is_hosted = |engine: &&ShardEngine| !engine.is_frozen() && engine.time() < request.end_time;
     // Before the anchor of a lost move, this group has an outdated state of a shard that may be elsewhere.
-    let (next_height, mut lost_moves) = (state.height() + 1, LostMoves::new());
-    // Only an export by time combines groups, and it needs the next batch anyway.
-    if request.end_time < qcx_protocol::Timestamp::MAX {
-        history.process_batches(
-            next_height..=next_height.min(history.last_height()),
-            |batch| Ok::<_, ExportError>(decode_lost_moves(&batch.block.block)),
-            |moves| {
-                lost_moves = moves;
-                Ok(())
-            },
-        )?;
-    }
+    let lost_moves = find_lost_moves_at_end(history, request)?;
     for mut engine in
         state.iter_engines().filter(is_hosted).filter(|it| !lost_moves.contains_key(&it.shard()))
     {

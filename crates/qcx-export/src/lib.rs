@@ -20,6 +20,8 @@ use qcx_client::MarketDirectory;
 use qcx_protocol::query::{Query, QueryResult};
 use qcx_protocol::{Height, PairId, ShardId, Timestamp};
 use qcx_replica::audit::{Audit, AuditError, CertifiedHistory};
+use qcx_replica::disaster_recovery::{LostMoves, decode_lost_moves};
+use qcx_replica::execution::CertifiedBatch;
 use row::{Column, Row};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -36,6 +38,12 @@ pub enum ExportError {
         "a certified fill in pair #{pair} of shard {shard} lacks its other side or its listing"
     )]
     IncompleteTrade { shard: ShardId, pair: PairId },
+    #[error(
+        "a disaster recovery has lost the last batches of shard {shard} before its move, which \
+         preceded height {height}. Their trades, withdrawals and transfers remain in effect, but \
+         are in no table. Pass --accept-lost-batches to export without them"
+    )]
+    LostBatches { shard: ShardId, height: Height },
     #[error("a value of {column} exceeds Parquet's DECIMAL(38,18)")]
     DecimalOverflow { column: &'static str },
     #[error(transparent)]
@@ -76,6 +84,8 @@ pub struct ExportRequest<'a> {
     pub heights: RangeInclusive<Height>,
     /// The time that determined the end of `heights`, or `Timestamp::MAX`.
     pub end_time: Timestamp,
+    /// Whether the event tables may omit the batches that were lost with a shard's move.
+    pub accepts_lost_batches: bool,
     pub output_directory: &'a Path,
 }
 
@@ -142,12 +152,20 @@ fn write_tables(
     let tables =
         Vec::from_iter(request.tables.iter().copied().filter(|&table| table != Table::Balances));
     let mut writers = tables.iter().copied().map(create_writer).collect::<Result<Vec<_>, _>>()?;
-    let convert_batch = |batch| {
+    let check_lost_moves = |height, moves: LostMoves| match moves.into_keys().next() {
+        Some(shard) if !request.accepts_lost_batches => {
+            Err(ExportError::LostBatches { shard, height })
+        }
+        _ => Ok(()),
+    };
+    let convert_batch = |batch: CertifiedBatch| {
+        check_lost_moves(batch.certificate.header.height, decode_lost_moves(&batch.block.block))?;
         let batch = DecodedBatch::decode(batch, &markets)?;
         let buffers = tables.iter().map(|&table| encode_events(&batch, table, encoding));
         Ok::<_, ExportError>((batch.header.height, buffers.collect::<Result<Vec<_>, _>>()?))
     };
     if !tables.is_empty() {
+        check_lost_moves(end_height + 1, find_lost_moves_at_end(history, request)?)?;
         history.process_batches(request.heights.clone(), convert_batch, |(height, buffers)| {
             report_progress(height);
             writers.iter_mut().zip(buffers).try_for_each(|(writer, rows)| writer.write_rows(rows))
@@ -157,6 +175,27 @@ fn write_tables(
         files.push(writer.finish_file()?);
     }
     Ok(GroupExport { files, coverage })
+}
+
+/// Returns the moves that are lost between the last exported batch and `request.end_time`, or later
+/// but before the next batch.
+fn find_lost_moves_at_end(
+    history: &mut CertifiedHistory,
+    request: &ExportRequest,
+) -> Result<LostMoves, ExportError> {
+    let (next_height, mut lost_moves) = (request.heights.end() + 1, LostMoves::new());
+    // Only an export by time combines groups, and it needs the next batch anyway.
+    if request.end_time < Timestamp::MAX {
+        history.process_batches(
+            next_height..=next_height.min(history.last_height()),
+            |batch| Ok::<_, ExportError>(decode_lost_moves(&batch.block.block)),
+            |moves| {
+                lost_moves = moves;
+                Ok(())
+            },
+        )?;
+    }
+    Ok(lost_moves)
 }
 
 fn encode_events(

@@ -22,7 +22,14 @@ fn export_table(
 ) -> Result<Vec<u8>, ExportError> {
     let directory = tempfile::tempdir()?;
     let (output_directory, end_time) = (directory.path(), Timestamp::MAX);
-    let request = ExportRequest { tables: &[table], format, heights, end_time, output_directory };
+    let request = ExportRequest {
+        tables: &[table],
+        format,
+        heights,
+        end_time,
+        accepts_lost_batches: false,
+        output_directory,
+    };
     let mut history = CertifiedHistory::open(&CONTEXTS[0].genesis, GROUP, chain.write_history())?;
     let mut export = export_group(&mut history, &request, |_| {})
         .inspect_err(|_| assert_eq!(output_directory.read_dir().unwrap().count(), 0))?;

@@ -86,8 +86,8 @@ pub enum Capability {
     GroupStartTime,
     /// A change of a pair's mode, band or window supersedes only earlier changes of the same setting.
     SeparateProtectionProposals,
-    /// Custodians can read an account's recent debits, to confirm one whose batch is lost.
-    CustodianDebitReads,
+    /// A shard keeps the digests of withdrawals, and an approved credit needs no receipt.
+    CustodyFromState,
 }
 
 impl Capability {
@@ -131,7 +131,7 @@ impl Capability {
             | Self::NoWaitForEvictedStream
             | Self::GroupStartTime
             | Self::SeparateProtectionProposals
-            | Self::CustodianDebitReads => V6,
+            | Self::CustodyFromState => V6,
         }
     }
 }

@@ -9,6 +9,7 @@ pub mod committee;
 pub mod condition;
 pub mod controls;
 pub mod coverage;
+pub mod custody;
 pub mod decode_limit;
 pub mod entry;
 pub mod envelope;

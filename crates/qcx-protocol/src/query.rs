@@ -1,6 +1,7 @@
 //! Reads of committed state. An answer is verified when two replicas sign it alike.
 
 use crate::controls::{AccountControls, ShardControls};
+use crate::custody::{AccountDebits, DebitId, TransferState};
 use crate::entry::AccountGrants;
 use crate::event::{ApiKey, Authorizer, Side};
 use crate::fees::FeeRates;
@@ -80,6 +81,7 @@ impl Query {
             | Self::AccountOwners(accounts)
             | Self::Registrations(accounts) => accounts.len(),
             Self::Account { query: AccountQuery::Funds(transfers), .. } => 1 + transfers.len(),
+            Self::Account { query: AccountQuery::TransferStates(debits), .. } => 1 + debits.len(),
             _ => self.iter_keys().count(),
         }
     }
@@ -115,7 +117,6 @@ pub enum AccountQuery {
     Grants,
     /// The balances and recent transfers, and whether the shard has credited each of these
     /// transfers. Any key may read it for an account that is not registered in the shard.
-    /// A custodian may name one transfer whose source is this shard, and reads only the debits.
     Funds(Vec<TransferId>),
     /// Like `OpenOrders`, with the terms of stop orders.
     DetailedOrders {
@@ -124,6 +125,10 @@ pub enum AccountQuery {
     },
     /// Administrators may also read this.
     FeeTier,
+    /// Only custodians may read this.
+    Debits,
+    /// The state of each of these transfers to the shard. Only custodians may read this.
+    TransferStates(Vec<DebitId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +152,8 @@ pub enum QueryResult {
     Funds(ShardFunds),
     DetailedOrders(Vec<DetailedOrder>),
     FeeTier(Option<FeeRates>),
+    Debits(AccountDebits),
+    TransferStates(Vec<TransferState>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@
 
 use crate::entry::verify_standalone_record;
 use crate::event::{Action, Event};
-use crate::funds::TransferId;
-use crate::header::SignedHeader;
+use crate::funds::{RecentDebit, TransferId};
+use crate::header::{Header, SignedHeader};
 use crate::merkle::MerkleProof;
 use crate::outcome::{Outcome, Record};
 use crate::receipt::Receipt;
@@ -16,6 +16,19 @@ use serde::{Deserialize, Serialize};
 /// A refund is a transfer in the opposite direction, whose index is this plus the sequence number
 /// of the debit. Every return of a transfer therefore proves the same refund, which is credited once.
 pub const REFUND_INDEX_OFFSET: u64 = 1 << 62;
+
+/// No batch has this header, so an approver who searches the history never confirms it.
+const EMPTY_HEADER: Header = Header {
+    epoch: 0,
+    group: GroupId(0),
+    height: 0,
+    parent: Digest::ZERO,
+    block: Digest::ZERO,
+    requests_digest: Digest::ZERO,
+    time: Timestamp::ZERO,
+    outcomes_root: Digest::ZERO,
+    state_root: Digest::ZERO,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -65,6 +78,37 @@ impl TransferProof {
             signer_epoch: receipt.committee_changes.len() as Epoch,
         };
         Some((destination, proof))
+    }
+
+    /// Returns the credit of a `debit` that the state of `source` lists. It proves nothing, so it is
+    /// valid only in an `ApprovedTransferIn`, from rules version 6.
+    pub fn from_listed_debit(source: ShardId, debit: &RecentDebit, asset_name: String) -> Self {
+        let RecentDebit { number, sequence, transfer_index, asset, amount, .. } = *debit;
+        Self {
+            source,
+            transfer_index,
+            asset,
+            asset_name,
+            amount,
+            number,
+            sequence,
+            feed_index: 0,
+            proof: MerkleProof { leaf_index: 0, siblings: Vec::new() },
+            certificate: SignedHeader { header: EMPTY_HEADER, signatures: Vec::new() },
+            signer_epoch: 0,
+        }
+    }
+
+    /// Converts the result of `from_listed_debit` for a transfer that `destination` has returned.
+    /// The state does not keep the sequence number of the return.
+    pub fn into_listed_refund(self, destination: ShardId) -> Self {
+        let transfer_index = REFUND_INDEX_OFFSET + self.sequence;
+        Self { source: destination, transfer_index, sequence: 0, ..self }
+    }
+
+    /// Whether it stands for a debit that the custodians have read in a shard's state.
+    pub fn is_from_state(&self) -> bool {
+        self.certificate.header == EMPTY_HEADER
     }
 
     pub fn get_id(&self) -> TransferId {

@@ -6,6 +6,7 @@
 //! selects that block and decides who votes.
 
 mod anchor;
+mod approvers;
 mod chain_tip;
 mod dependencies;
 mod log_tail;

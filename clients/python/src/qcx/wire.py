@@ -1813,6 +1813,17 @@ class AccountQueryFeeTier:
     tag: ClassVar[str] = "fee_tier"
 
 
+@dataclass(frozen=True, slots=True)
+class AccountQueryDebits:
+    tag: ClassVar[str] = "debits"
+
+
+@dataclass(frozen=True, slots=True)
+class AccountQueryTransferStates:
+    tag: ClassVar[str] = "transfer_states"
+    value: tuple[DebitId, ...]
+
+
 AccountQuery: TypeAlias = (
     AccountQuerySummary
     | AccountQueryOpenOrders
@@ -1823,6 +1834,8 @@ AccountQuery: TypeAlias = (
     | AccountQueryFunds
     | AccountQueryDetailedOrders
     | AccountQueryFeeTier
+    | AccountQueryDebits
+    | AccountQueryTransferStates
 )
 
 
@@ -1958,6 +1971,18 @@ class QueryResultFeeTier:
     value: FeeRates | None
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultDebits:
+    tag: ClassVar[str] = "debits"
+    value: AccountDebits
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultTransferStates:
+    tag: ClassVar[str] = "transfer_states"
+    value: tuple[TransferState, ...]
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1976,6 +2001,8 @@ QueryResult: TypeAlias = (
     | QueryResultFunds
     | QueryResultDetailedOrders
     | QueryResultFeeTier
+    | QueryResultDebits
+    | QueryResultTransferStates
 )
 
 
@@ -2174,6 +2201,24 @@ class RecentDebit:
     transfer_index: U64
     asset: AssetId
     amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class AccountDebits:
+    transfers: tuple[RecentDebit, ...]
+    withdrawals: tuple[Digest, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class DebitId:
+    transfer: TransferId
+    sequence: U64
+
+
+class TransferState(StrEnum):
+    PENDING = "pending"
+    CREDITED = "credited"
+    RETURNED = "returned"
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,6 +1,7 @@
 //! The thread-safe handle for applications.
 
 mod account;
+mod custody;
 mod feed_source;
 mod funding;
 mod grants;

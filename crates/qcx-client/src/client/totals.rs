@@ -5,10 +5,9 @@ use super::{Account, Verified, extract_result};
 use crate::ClientError;
 use futures_util::future::join_all;
 use qcx_protocol::event::Authorizer;
-use qcx_protocol::funds::{RECENT_TRANSFER_COUNT, RecentDebit, TransferId};
+use qcx_protocol::funds::{RECENT_TRANSFER_COUNT, TransferId};
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::query::{AccountQuery, Balance, QueryResult};
-use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::{Amount, AssetId, ShardId, WideAmount};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,22 +35,6 @@ impl Account {
         transfers: Vec<TransferId>,
     ) -> ReadResult {
         extract_result!(self.read_state(shard, AccountQuery::Funds(transfers)).await?, Funds)
-    }
-
-    /// Whether the state of `proof.source` lists exactly this debit to `destination`. It lists the last
-    /// `RECENT_TRANSFER_COUNT`, except refunded ones. From rules version 6, a custodian's key may call it.
-    pub async fn has_recent_debit(
-        &self,
-        destination: ShardId,
-        proof: &TransferProof,
-    ) -> Result<bool, ClientError> {
-        let TransferProof { source, number, sequence, transfer_index, asset, amount, .. } = *proof;
-        let debit = RecentDebit { number, sequence, destination, transfer_index, asset, amount };
-        let account = self.start_timeout();
-        let funds = account.read_funds(source, vec![proof.get_id()]).await?.value;
-        // The destination credits the asset by its name.
-        Ok(funds.transfers.debits.contains(&debit)
-            && account.get_asset_name(source, asset).await? == proof.asset_name)
     }
 
     /// Returns the name, which identifies an asset across shards.

@@ -6,6 +6,7 @@ use crate::market::is_valid_text;
 use crate::metering::SIGNATURE_WORK;
 use crate::state::TransferChannel;
 use qcx_protocol::capability::Capability;
+use qcx_protocol::custody::compute_withdrawal_digest;
 use qcx_protocol::event::{Event, MIN_CLOCK_NUMBER};
 use qcx_protocol::funds::{RecentDebit, TransferId};
 use qcx_protocol::header::SignedHeader;
@@ -86,6 +87,7 @@ impl ShardEngine {
     pub(super) fn withdraw_escrow(
         &mut self,
         index: AccountIndex,
+        number: OrderNumber,
         asset: AssetId,
         amount: Amount,
         address: &str,
@@ -94,6 +96,8 @@ impl ShardEngine {
         let account = self.check_debit(index, asset, amount)?;
         reject_if(!is_valid_text(address), RejectReason::InvalidAddress)?;
         self.ledger.withdraw(account, asset, amount.0);
+        let digest = compute_withdrawal_digest(self.sequence, number, asset, amount, address);
+        self.record_withdrawal(index, digest);
         Ok(Outcome::Applied)
     }
 
@@ -140,10 +144,14 @@ impl ShardEngine {
             true => self.check_recipient(index, asset)?,
             false => self.check_credit(index, asset, proof.amount)?,
         };
-        let signers = self.find_signers(proof.source, &proof.certificate, proof.signer_epoch)?;
-        let is_valid = proof.verify(account, self.shard, signers);
-        let is_current = self.has_current_signers(&proof.certificate, signers);
-        self.meter.add_work(proof.certificate.signatures.len() as u64 * SIGNATURE_WORK);
+        let is_confirmed = is_approved
+            && proof.is_from_state()
+            && self.has_capability(Capability::CustodyFromState);
+        let (is_valid, is_current) = if is_confirmed {
+            (self.check_destination(proof.source).is_ok(), false)
+        } else {
+            self.verify_transfer_proof(account, proof)?
+        };
         // A disaster recovery can lose a debit and keep its return.
         let lacks_debit = (proof.transfer_index.checked_sub(REFUND_INDEX_OFFSET))
             .is_some_and(|debit_sequence| !self.has_sequence(debit_sequence));
@@ -157,6 +165,19 @@ impl ShardEngine {
         self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
         self.record_credit(index, asset, proof);
         Ok(Outcome::Applied)
+    }
+
+    /// Returns whether `proof` is valid, and whether its signers are current.
+    fn verify_transfer_proof(
+        &mut self,
+        account: AccountId,
+        proof: &TransferProof,
+    ) -> Result<(bool, bool), RejectReason> {
+        let signers = self.find_signers(proof.source, &proof.certificate, proof.signer_epoch)?;
+        let is_valid = proof.verify(account, self.shard, signers);
+        let is_current = self.has_current_signers(&proof.certificate, signers);
+        self.meter.add_work(proof.certificate.signatures.len() as u64 * SIGNATURE_WORK);
+        Ok((is_valid, is_current))
     }
 
     pub(super) fn credit_approved_transfer(

@@ -4,11 +4,10 @@
 use super::ShardEngine;
 use crate::account::AccountIndex;
 use qcx_protocol::capability::Capability;
-use qcx_protocol::event::{Action, Authorizer, Event, Order, Side};
+use qcx_protocol::event::{Action, Event, Order, Side};
 use qcx_protocol::funds::*;
-use qcx_protocol::query::{AccountQuery, QueryResult};
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
-use qcx_protocol::{AccountId, AssetId, PublicKey};
+use qcx_protocol::{AccountId, AssetId};
 
 fn push_recent<T>(list: &mut Vec<T>, value: T) {
     if list.len() >= RECENT_TRANSFER_COUNT {
@@ -90,26 +89,6 @@ impl ShardEngine {
 
     fn get_recent_transfers(&self, id: AccountId) -> Option<&RecentTransfers> {
         self.accounts[self.find_account(id)?].settings.recent_transfers.as_deref()
-    }
-
-    /// Answers a custodian's `AccountQuery::Funds` with the debits alone, which its lookups show too.
-    /// Readers of balances name no transfer from this shard, so they never get this partial answer.
-    pub(super) fn answer_debit_query(
-        &self,
-        id: AccountId,
-        key: &PublicKey,
-        query: &AccountQuery,
-    ) -> Option<QueryResult> {
-        let AccountQuery::Funds(transfers) = query else { return None };
-        let is_authorized = self.has_capability(Capability::CustodianDebitReads)
-            && matches!(transfers[..], [TransferId { source, .. }] if source == self.shard)
-            && self.can_read_outcome(id, key, Authorizer::AccountManagement);
-        is_authorized.then(|| {
-            let mut funds = self.get_funds(id, transfers);
-            funds.balances.clear();
-            funds.transfers.credits.clear();
-            QueryResult::Funds(funds)
-        })
     }
 
     pub(super) fn get_funds(&self, id: AccountId, transfers: &[TransferId]) -> ShardFunds {

@@ -2,6 +2,7 @@
 
 mod controls;
 mod custody;
+mod custody_reads;
 mod deadlines;
 mod entries;
 mod execution;

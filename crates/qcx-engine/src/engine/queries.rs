@@ -191,16 +191,21 @@ impl ShardEngine {
             AccountQuery::Controls => self.can_read_outcome(id, key, Authorizer::Custodians),
             AccountQuery::FeeTier => self.can_read_outcome(id, key, Authorizer::Administrators),
             AccountQuery::Funds(_) => self.can_read(id, key) || !self.is_registered(id),
+            AccountQuery::Debits | AccountQuery::TransferStates(_) => {
+                self.authorities().custodians.keys.contains(key)
+            }
             _ => self.can_read(id, key),
         };
         if !is_authorized {
-            return self.answer_debit_query(id, key, query).ok_or(QueryError::Unauthorized);
+            return Err(QueryError::Unauthorized);
         }
         let Some(index) = self.find_account(id) else {
             return Ok(match query {
                 AccountQuery::Controls => QueryResult::AccountControls(AccountControls::default()),
                 AccountQuery::Funds(transfers) => QueryResult::Funds(self.get_funds(id, transfers)),
                 AccountQuery::FeeTier => QueryResult::FeeTier(None),
+                AccountQuery::Debits => QueryResult::Debits(self.list_debits(id)),
+                AccountQuery::TransferStates(debits) => self.list_transfer_states(debits),
                 // No other query is authorized for an account that does not exist.
                 _ => QueryResult::OrderStatus(OrderStatus::Unused),
             });
@@ -238,6 +243,8 @@ impl ShardEngine {
                     .collect(),
             }),
             AccountQuery::FeeTier => QueryResult::FeeTier(account.get_fee_tier()),
+            AccountQuery::Debits => QueryResult::Debits(self.list_debits(id)),
+            AccountQuery::TransferStates(ref debits) => self.list_transfer_states(debits),
             AccountQuery::Grants => QueryResult::Grants(account.describe_grants()),
             AccountQuery::Funds(ref transfers) => QueryResult::Funds(self.get_funds(id, transfers)),
             AccountQuery::Settings => QueryResult::Settings(AccountSettings {

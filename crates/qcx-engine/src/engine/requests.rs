@@ -560,7 +560,7 @@ impl ShardEngine {
             Action::EnterShard(ref proof) => self.enter_shard(account, proof),
             Action::Deposit { asset, amount } => self.deposit_escrow(account, asset, amount),
             Action::Withdraw { asset, amount, ref address } => {
-                self.withdraw_escrow(account, asset, amount, address)
+                self.withdraw_escrow(account, event.number, asset, amount, address)
             }
             Action::TransferOut { destination, asset, amount } => {
                 self.send_transfer(account, event.number, destination, asset, amount)

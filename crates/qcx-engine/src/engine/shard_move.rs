@@ -8,7 +8,8 @@ use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::shard_move::{GroupDefinition, MovePlan};
-use qcx_protocol::{AccountId, GroupId, OrderNumber, Timestamp};
+use qcx_protocol::{AccountId, GroupId, Height, OrderNumber, Timestamp};
+use std::collections::BTreeMap;
 
 impl ShardEngine {
     pub(super) fn move_to_dedicated_group(&mut self) -> ActionResult {
@@ -72,16 +73,18 @@ impl ShardEngine {
             account_indexes: self.account_indexes.clone(),
             market_feed_index: self.market_feed_index,
             rules_version: self.rules_version(),
+            retention_heights: self.controls.retention_heights.clone(),
         }
     }
 }
 
-/// The outcomes and updates that a shard had produced at one moment.
+/// The outcomes, updates and retention heights that a shard had produced at one moment.
 pub struct HistoryExtent {
     accounts: Accounts,
     account_indexes: SlotIndex<AccountId>,
     market_feed_index: u64,
     rules_version: RulesVersion,
+    retention_heights: triomphe::Arc<BTreeMap<GroupId, Height>>,
 }
 
 impl HistoryExtent {
@@ -100,6 +103,11 @@ impl HistoryExtent {
         self.find_account(account).is_some_and(|account| {
             account.get_used_numbers(authorizer, number, self.rules_version).contains(number.0)
         })
+    }
+
+    /// Returns 0 without an approval.
+    pub fn get_retention_height(&self, group: GroupId) -> Height {
+        self.retention_heights.get(&group).copied().unwrap_or(0)
     }
 
     /// Returns the last index of the feed of `account`, or of the market feed.

@@ -51,6 +51,10 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     if state.rules_version.has_capability(Capability::SeparateProtectionProposals) {
         state.protections.iter().for_each(|pair| writer.write_value(pair.band_proposals));
     }
+    if state.rules_version.has_capability(Capability::CustodyFromState) {
+        let accounts = iter_prefetched(&state.accounts);
+        accounts.for_each(|account| writer.write_value(&account.settings.withdrawals));
+    }
 }
 
 /// Reads what follows the format version. The fields are evaluated in the order of `write_state`.
@@ -105,6 +109,11 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
     let is_stored = state.rules_version.has_capability(Capability::SeparateProtectionProposals);
     for pair in &mut state.protections {
         pair.band_proposals = if is_stored { reader.read_value()? } else { [pair.proposal; 2] };
+    }
+    if state.rules_version.has_capability(Capability::CustodyFromState) {
+        for index in 0..state.accounts.len() {
+            state.accounts[index].settings_mut().withdrawals = reader.read_value()?;
+        }
     }
     Ok(state)
 }

@@ -54,6 +54,11 @@ impl ShardSnapshot {
         self.0.shard
     }
 
+    /// Returns `None` while the authorities are those of the genesis.
+    pub fn get_changed_authorities(&self) -> Option<&qcx_protocol::controls::Authorities> {
+        self.0.controls.authorities.as_deref()
+    }
+
     /// The group of the shard's latest move.
     pub fn get_destination(&self) -> Option<&GroupDefinition> {
         self.0.destination.as_deref()

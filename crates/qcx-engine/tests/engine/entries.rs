@@ -6,7 +6,7 @@ use crate::reference::{compare_records, predict_records};
 use crate::reference_transfers::get_variant_name;
 use RejectReason::*;
 use qcx_protocol::entry::EntryProof;
-use qcx_protocol::funds::{RECENT_TRANSFER_COUNT, TransferId};
+use qcx_protocol::funds::RECENT_TRANSFER_COUNT;
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::testing::append_test_change;
@@ -16,12 +16,12 @@ use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 use std::collections::BTreeSet;
 
-const OWNER: PublicKey = PublicKey([0x41; 32]);
-const TRADER: PublicKey = PublicKey([0x51; 32]);
-const OTHER: PublicKey = PublicKey([0x52; 32]);
+pub const OWNER: PublicKey = PublicKey([0x41; 32]);
+pub const TRADER: PublicKey = PublicKey([0x51; 32]);
+pub const OTHER: PublicKey = PublicKey([0x52; 32]);
 const TRADE_SCOPES: Scopes = Scopes { read: true, trade: true, withdraw: false };
-const APPLIED: EventResult = Ok(Outcome::Applied);
-const UNAUTHORIZED: EventResult = Err(SkipCause::Unauthorized);
+pub const APPLIED: EventResult = Ok(Outcome::Applied);
+pub const UNAUTHORIZED: EventResult = Err(SkipCause::Unauthorized);
 
 type EventResult = Result<Outcome, SkipCause>;
 
@@ -40,8 +40,8 @@ pub fn compare_account_query(
 }
 
 /// Three shards. Account A has 1,000 of `QUOTE` in the registry, and `TRADER` is granted.
-struct TestVenue {
-    shards: [(TestShard, ReferenceShard); 3],
+pub struct TestVenue {
+    pub shards: [(TestShard, ReferenceShard); 3],
     chain: CommitteeChain,
 }
 
@@ -64,7 +64,7 @@ impl TestVenue {
     }
 
     /// `versions` has the rules version of each shard.
-    fn from_versions(versions: [u32; 3]) -> Self {
+    pub fn from_versions(versions: [u32; 3]) -> Self {
         let mut venue = Self::create_empty(versions.into_iter().min().unwrap());
         for (index, version) in versions.into_iter().enumerate() {
             venue.activate_rules(index, version);
@@ -76,7 +76,7 @@ impl TestVenue {
         venue
     }
 
-    fn execute_action(
+    pub fn execute_action(
         &mut self,
         index: usize,
         key: PublicKey,
@@ -104,7 +104,7 @@ impl TestVenue {
         }
     }
 
-    fn certify_last_event(&self, index: usize) -> Receipt {
+    pub fn certify_last_event(&self, index: usize) -> Receipt {
         let shard = &self.shards[index].0;
         let tree = MerkleTree::new(shard.leaves.iter().map(|leaf| hash_leaf(leaf.bytes)));
         create_receipt(shard, shard.updates[0].clone(), &tree, 0, &self.chain)
@@ -143,7 +143,7 @@ fn create_grant(key: PublicKey) -> Action {
     Action::GrantKey(ApiKey { key, scopes: TRADE_SCOPES })
 }
 
-fn create_debit(destination: u16) -> Action {
+pub fn create_debit(destination: u16) -> Action {
     Action::TransferOut { destination: ShardId(destination), asset: QUOTE, amount: Amount(1) }
 }
 
@@ -367,35 +367,6 @@ fn entry_beyond_the_key_limit_changes_nothing() {
     }
     assert_eq!(venue.enter_shard(OWNER, 1), Ok(Outcome::Rejected(TooManyKeys)));
     assert!(!venue.can_read(1, TRADER));
-}
-
-#[test]
-fn custodian_reads_only_the_debits_of_an_account_from_rules_version_6() {
-    let custodian = GENESIS.custodians.keys[0];
-    for version in [5, 6] {
-        let mut venue = TestVenue::from_versions([version; 3]);
-        venue.execute_action(0, TRADER, create_debit(1)).unwrap();
-        let (shard, reference) = &venue.shards[0];
-        for (key, sources) in [
-            (custodian, &[0][..]),
-            (custodian, &[]),
-            (custodian, &[1]),
-            (custodian, &[0, 1]),
-            (OTHER, &[0]),
-        ] {
-            let to_id = |&source| TransferId { source: ShardId(source), transfer_index: 1 };
-            let query = AccountQuery::Funds(sources.iter().map(to_id).collect());
-            let query = Query::Account { account: A, key, query };
-            let answer = shard.engine.answer_query(&query);
-            assert_eq!(answer, reference.answer_query(&query));
-            if (version, key, sources) == (6, custodian, &[0]) {
-                let Ok(QueryResult::Funds(funds)) = answer else { panic!("{answer:?}") };
-                assert_eq!((funds.balances.len(), funds.transfers.debits.len()), (0, 1));
-            } else {
-                assert_eq!(answer, Err(QueryError::Unauthorized));
-            }
-        }
-    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod bots;
 mod controls;
 mod custody;
+mod custody_from_state;
 mod entries;
 mod fee_tiers;
 mod guards;

@@ -308,6 +308,10 @@ impl Recovery<'_> {
                         source_height,
                     });
                 }
+                Some(UnbackedCredit::Unreported { height, source_shard }) => {
+                    let source_group = self.find_shard_group(source_shard, &parents);
+                    return Err(RecoveryError::UnreportedDebit { group, height, source_group });
+                }
                 Some(UnbackedCredit::Unconfirmed { source_shard, missing_height }) => {
                     let source_group = self.find_shard_group(source_shard, &parents);
                     return Err(RecoveryError::UnconfirmedDebit {

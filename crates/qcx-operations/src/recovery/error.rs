@@ -196,6 +196,14 @@ pub enum RecoveryError {
     )]
     UnbackedCredit { group: GroupId, height: Height, source_group: GroupId, source_height: Height },
     #[error(
+        "group {group} credited a transfer without a receipt at height {height}, and fewer than two operators \
+         report its debit. On two operators' nodes, restore the newest backup of group {source_group}, and join \
+         again. If no backup has that debit, group {group} counts as lost, even with intact disks, and loses its \
+         receipts from that height on: back up each intact directory, restore group {group} on all nodes with \
+         --below-height {height}, and start a new plan with --lost-group {group}"
+    )]
+    UnreportedDebit { group: GroupId, height: Height, source_group: GroupId },
+    #[error(
         "group {group} credited a transfer whose debit fewer than two operators report, and its history lacks \
          the batch at height {missing_height}, so the credit cannot be checked. On two operators' nodes, restore \
          group {source_group} from its newest backup, and join again. If no backup has that debit, add the older \

@@ -64,6 +64,7 @@ fn every_action_and_envelope_field_encodes_as_documented() {
 
 #[test]
 fn every_type_and_variant_encodes_as_documented() {
+    use qcx_protocol::custody::{AccountDebits, DebitId, TransferState};
     use qcx_protocol::legacy::{EncodedLeaf as Leaf, UntimedAccountUpdate, UntimedMarketUpdate};
     use qcx_protocol::trade::ShardTradeId;
     macro_rules! check_types {
@@ -81,7 +82,7 @@ fn every_type_and_variant_encodes_as_documented() {
         ListedAsset Listing BookOrders BookOrder AccountSettings FeedRange FeedReader
         ShardControls Authorities PairControls AccountControls BotDeadline Condition NodeVersions
         EntryProof RegistryKeys Grant AccountGrants TransferId ShardFunds RecentTransfers
-        RecentDebit RecentCredit
+        RecentDebit RecentCredit AccountDebits DebitId TransferState
     }
 }
 

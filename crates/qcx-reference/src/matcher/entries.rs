@@ -3,6 +3,7 @@
 use super::ReferenceShard;
 use super::controls::Setting;
 use super::venue::{AccountKeys, require_that};
+use qcx_protocol::custody::{AccountDebits, DebitId, MAX_LISTED_WITHDRAWALS, TransferState};
 use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, RegistryKeys};
 use qcx_protocol::event::{ApiKey, MAX_API_KEYS};
 use qcx_protocol::funds::*;
@@ -19,6 +20,7 @@ pub struct EntryHistory {
     destinations: BTreeSet<ShardId>,
     last_proof_sequence: Sequence,
     pub(super) transfers: RecentTransfers,
+    withdrawals: Vec<Digest>,
 }
 
 impl ReferenceShard {
@@ -174,6 +176,30 @@ impl ReferenceShard {
         AccountGrants {
             granted_keys: self.accounts[&account].grants.keys().copied().collect(),
             entered_shards: self.get_history(account).destinations.into_iter().collect(),
+        }
+    }
+
+    pub(super) fn record_withdrawal(&mut self, account: AccountId, digest: Digest) {
+        if self.rules_version >= RulesVersion::V6 {
+            let digests = &mut self.entry_histories.entry(account).or_default().withdrawals;
+            digests.push(digest);
+            digests.drain(..digests.len().saturating_sub(MAX_LISTED_WITHDRAWALS));
+        }
+    }
+
+    pub(super) fn describe_debits(&self, account: AccountId) -> AccountDebits {
+        let EntryHistory { transfers, withdrawals, .. } = self.get_history(account);
+        AccountDebits { transfers: transfers.debits, withdrawals }
+    }
+
+    pub(super) fn get_transfer_state(&self, debit: DebitId) -> TransferState {
+        let TransferId { source, transfer_index } = debit.transfer;
+        if self.received_transfers.contains(&(source, transfer_index)) {
+            return TransferState::Credited;
+        }
+        match self.returned_debits.contains(&(source, debit.sequence)) {
+            true => TransferState::Returned,
+            false => TransferState::Pending,
         }
     }
 

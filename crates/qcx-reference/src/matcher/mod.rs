@@ -28,6 +28,7 @@ use ledger::Ledger;
 use listing::Listing;
 use protection::RecentPrices;
 use qcx_protocol::condition::Condition;
+use qcx_protocol::custody::compute_withdrawal_digest;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::fees::FeeRates;
 use qcx_protocol::funds::RecentDebit;
@@ -255,6 +256,9 @@ impl ReferenceShard {
             Action::Deposit { asset, amount } => self.deposit_funds(account, asset, amount)?,
             Action::Withdraw { asset, amount, ref address } => {
                 self.withdraw_funds(account, asset, amount, address)?;
+                let (sequence, number) = (self.sequence, event.number);
+                let digest = compute_withdrawal_digest(sequence, number, asset, amount, address);
+                self.record_withdrawal(account, digest);
             }
             Action::TransferIn(ref proof) => self.receive_transfer(account, proof, WEAK_QUORUM)?,
             Action::ApprovedTransferIn(ref proof) => {

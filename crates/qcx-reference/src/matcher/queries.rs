@@ -78,31 +78,11 @@ impl ReferenceShard {
             }
             Query::Account { account, key, ref query } => {
                 if !self.can_read(account, &key, query) {
-                    return self.list_debits_for_custodian(account, &key, query);
+                    return Err(QueryError::Unauthorized);
                 }
                 self.answer_account_query(account, query)
             }
         })
-    }
-
-    fn list_debits_for_custodian(
-        &self,
-        account: AccountId,
-        key: &PublicKey,
-        query: &AccountQuery,
-    ) -> Result<QueryResult, QueryError> {
-        match query {
-            AccountQuery::Funds(ids)
-                if self.rules_version >= rules::RulesVersion::V6
-                    && self.controls.authorities.custodians.keys.contains(key)
-                    && ids.iter().map(|id| id.source).eq([self.shard]) =>
-            {
-                let mut funds = self.describe_funds(account, ids);
-                (funds.balances, funds.transfers.credits) = (Vec::new(), Vec::new());
-                Ok(QueryResult::Funds(funds))
-            }
-            _ => Err(QueryError::Unauthorized),
-        }
     }
 
     fn can_read(&self, account: AccountId, key: &PublicKey, query: &AccountQuery) -> bool {
@@ -113,6 +93,9 @@ impl ReferenceShard {
             }
             AccountQuery::OrderStatus { authorizer, .. } => authorizer,
             AccountQuery::FeeTier => Authorizer::Administrators,
+            AccountQuery::Debits | AccountQuery::TransferStates(_) => {
+                return self.controls.authorities.custodians.keys.contains(key);
+            }
             _ => Authorizer::Account,
         };
         let is_authority = (self.controls.authorities.get_authority(role))
@@ -157,6 +140,10 @@ impl ReferenceShard {
                 })
             }
             AccountQuery::FeeTier => QueryResult::FeeTier(self.fee_tiers.get(&account).copied()),
+            AccountQuery::Debits => QueryResult::Debits(self.describe_debits(account)),
+            AccountQuery::TransferStates(ref debits) => QueryResult::TransferStates(
+                debits.iter().map(|&debit| self.get_transfer_state(debit)).collect(),
+            ),
             AccountQuery::Grants => QueryResult::Grants(self.describe_grants(account)),
             AccountQuery::Funds(ref ids) => QueryResult::Funds(self.describe_funds(account, ids)),
             AccountQuery::Settings => {

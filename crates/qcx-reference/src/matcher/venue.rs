@@ -134,7 +134,16 @@ impl ReferenceShard {
             amount_result?;
         }
         self.check_asset_and_account(account, asset)?;
-        let current_signer_count = self.verify_proof(account, proof)?;
+        let needs_no_proof = min_current_signers == 0
+            && proof.is_from_state()
+            && self.rules_version >= rules::RulesVersion::V6;
+        let current_signer_count = if needs_no_proof {
+            let is_known = usize::from(proof.source.0) < self.shard_groups.len();
+            require_that(is_known && proof.source != self.shard, InvalidTransferProof)?;
+            0
+        } else {
+            self.verify_proof(account, proof)?
+        };
         if proof.is_refund() {
             let debit = proof.transfer_index - REFUND_INDEX_OFFSET;
             let is_lost = self.lost_sequences.iter().any(|range| range.contains(&debit));

@@ -6,6 +6,8 @@ use crate::execution::MAX_LAG;
 use crate::history::decode_batch;
 use crate::ordering::CertifiedBlock;
 use qcx_protocol::event::Action;
+use qcx_protocol::request::Request;
+use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::{CommitteeChain, GroupId, Height, ShardId, SignedRequest};
 use qcx_sequencer::RequestKey;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +25,31 @@ pub enum UnbackedCredit {
     Lost { height: Height, source: GroupId, source_height: Height },
     /// Fewer than two operators report the debit, and the search for the credit has reached a gap.
     Unconfirmed { source_shard: ShardId, missing_height: Height },
+    /// The credit names no header, and fewer than two operators report its debit.
+    Unreported { height: Height, source_shard: ShardId },
+}
+
+impl UnbackedCredit {
+    fn get_height(self) -> Height {
+        match self {
+            Self::Lost { height, .. } | Self::Unreported { height, .. } => height,
+            Self::Unconfirmed { missing_height, .. } => missing_height,
+        }
+    }
+}
+
+fn is_reported(proof: &TransferProof, destination: ShardId, reports: &[TransferSet]) -> bool {
+    let (mut unreported, indexes) =
+        (TransferSet::default(), proof.transfer_index..=proof.transfer_index);
+    unreported.insert_range(TransferRange { source: proof.source, destination, indexes });
+    unreported.remove_common(reports);
+    unreported.is_empty()
+}
+
+/// Only its approvals show that a client has not invented such an action.
+fn needs_approval_check(action: &Action) -> bool {
+    matches!(action, Action::SetCustodians { .. })
+        || matches!(action, Action::ApprovedTransferIn(proof) if proof.is_from_state())
 }
 
 /// A stored chain together with the verified blocks that lead to the surviving tip.
@@ -30,6 +57,8 @@ pub struct SurvivingChain<'a> {
     stored: &'a StoredChain,
     /// The requested credits and moves whose outcomes may be in no stored batch.
     requested_actions: Vec<(Height, ShardId, Action)>,
+    /// The requests with an action of `needs_approval_check`, until `add_approved_actions` takes them.
+    unchecked_requests: Vec<(Height, Request)>,
     /// The shards that an earlier anchor has frozen, whose last credits the chain lacks.
     pub lost_moves: BTreeSet<ShardId>,
 }
@@ -68,7 +97,12 @@ impl StoredChain {
     ) -> io::Result<Option<SurvivingChain<'_>>> {
         let Some(path) = self.find_path_to_tip(tip, blocks) else { return Ok(None) };
         let lost_moves = self.transfers.lost_moves.clone();
-        let mut chain = SurvivingChain { stored: self, requested_actions: Vec::new(), lost_moves };
+        let mut chain = SurvivingChain {
+            stored: self,
+            requested_actions: Vec::new(),
+            unchecked_requests: Vec::new(),
+            lost_moves,
+        };
         let stored_height = self.tip.get_stored_height();
         for (certified, height) in path.iter().zip(stored_height + 1..) {
             chain.add_requests(height, &certified.requests);
@@ -83,8 +117,8 @@ impl StoredChain {
             let Some(record) = self.store.read_record(height)? else {
                 // `replay_history` has read every batch above the checkpoint. Of the requests up to it,
                 // the executed credits are in `transfers.credits`, even those of a lagging shard.
-                for (shard, action) in &self.transfers.pending_actions {
-                    chain.add_action(height, *shard, action);
+                for request in &self.transfers.waiting_requests {
+                    chain.add_request(height, request);
                 }
                 break;
             };
@@ -94,6 +128,7 @@ impl StoredChain {
             }
             chain.add_requests(height, &batch.block.requests);
         }
+        chain.add_approved_actions();
         Ok(Some(chain))
     }
 }
@@ -101,15 +136,38 @@ impl StoredChain {
 impl SurvivingChain<'_> {
     fn add_requests(&mut self, height: Height, requests: &[SignedRequest]) {
         for part in requests.iter().flat_map(SignedRequest::decode_parts) {
-            part.events.iter().for_each(|event| self.add_action(height, part.shard, &event.action));
+            self.add_request(height, &part);
         }
     }
 
-    fn add_action(&mut self, height: Height, shard: ShardId, action: &Action) {
-        if action.has_transfer_proof()
-            || action.find_move_destination(shard, self.get_group()).is_some()
-        {
-            self.requested_actions.push((height, shard, action.clone()));
+    fn add_request(&mut self, height: Height, request: &Request) {
+        let actions = request.events.iter().map(|event| &event.action);
+        if actions.clone().any(needs_approval_check) {
+            self.unchecked_requests.push((height, request.clone()));
+        }
+        for action in actions.filter(|action| !needs_approval_check(action)) {
+            if action.has_transfer_proof()
+                || action.find_move_destination(request.shard, self.get_group()).is_some()
+            {
+                self.requested_actions.push((height, request.shard, action.clone()));
+            }
+        }
+    }
+
+    /// A request may wait for the one that names its custodians, so their order does not matter.
+    fn add_approved_actions(&mut self) {
+        let (mut approvers, mut has_new_approvers) =
+            (self.stored.transfers.approvers.clone(), true);
+        while std::mem::take(&mut has_new_approvers) {
+            let approved = (self.unchecked_requests)
+                .extract_if(.., |(_, request)| approvers.is_approved(request));
+            for (height, Request { shard, events, .. }) in Vec::from_iter(approved) {
+                for event in events.into_iter().filter(|event| needs_approval_check(&event.action))
+                {
+                    has_new_approvers |= approvers.record_action(&event.action);
+                    self.requested_actions.push((height, shard, event.action));
+                }
+            }
         }
     }
 
@@ -138,21 +196,26 @@ impl SurvivingChain<'_> {
         committees: &CommitteeChain,
     ) -> io::Result<Option<UnbackedCredit>> {
         let StoredChain { tip, store, transfers, .. } = self.stored;
-        let find_credit = |action: &Action, height| {
+        let find_credit = |action: &Action, destination, height| {
             let (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof)) = action else {
                 return None;
             };
+            if proof.is_from_state() {
+                let is_approved = matches!(action, Action::ApprovedTransferIn(_));
+                return (is_approved && !is_reported(proof, destination, reported_debits))
+                    .then_some(UnbackedCredit::Unreported { height, source_shard: proof.source });
+            }
             let (debit, signers) =
                 (&proof.certificate, committees.get_committee(proof.signer_epoch));
             let (source, source_height) = (debit.header.group, debit.header.height);
             (!tips.get(&source).is_some_and(|tip| tip.includes_header(&debit.header))
                 && !moved_shards.contains(&(source, proof.source))
                 && debit.verify_quorum(signers.ok()?).is_ok())
-            .then_some((height, source, source_height))
+            .then_some(UnbackedCredit::Lost { height, source, source_height })
         };
         let requested = self.requested_actions.iter();
         let mut credits = Vec::from_iter(
-            requested.filter_map(|(height, _, action)| find_credit(action, *height)),
+            requested.filter_map(|(height, shard, action)| find_credit(action, *shard, *height)),
         );
         let mut unchecked = transfers.credits.clone();
         unchecked.remove_common(reported_debits);
@@ -171,7 +234,7 @@ impl SurvivingChain<'_> {
                 else {
                     continue;
                 };
-                let credit = find_credit(&action, height);
+                let credit = find_credit(&action, destination, height);
                 // The earlier debits of a surviving one survive too. Refunds have no such order.
                 let first_index =
                     if credit.is_some() || proof.is_refund() { proof.transfer_index } else { 1 };
@@ -184,11 +247,6 @@ impl SurvivingChain<'_> {
                 credits.extend(credit);
             }
         }
-        let first_credit = credits.into_iter().min_by_key(|&(height, ..)| height);
-        Ok(first_credit.map(|(height, source, source_height)| UnbackedCredit::Lost {
-            height,
-            source,
-            source_height,
-        }))
+        Ok(credits.into_iter().min_by_key(|credit| credit.get_height()))
     }
 }

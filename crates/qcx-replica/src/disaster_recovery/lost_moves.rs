@@ -1,6 +1,6 @@
 //! The shards that have moved in the lost part of a source group's chain, and that its anchor freezes.
 
-use super::{TransferRange, TransferSet};
+use super::{CheckpointTransfers, TransferRange};
 use crate::shard_move::{FinalState, UNCONFIRMED_MARKER};
 use qcx_consensus::Block;
 use qcx_engine::{ShardSnapshot, Venue};
@@ -45,12 +45,13 @@ pub struct FinalStateSummary {
 }
 
 impl FinalStateSummary {
-    /// Adds the debits of `states` to `debits`. Returns `None` unless a voter would start from them.
+    /// Adds the debits and custodians of `states` to `transfers`.
+    /// Returns `None` unless a voter would start from them.
     pub(super) fn new(
         genesis: &Genesis,
         disk: &dyn Disk,
         states: &[FinalState],
-        debits: &mut TransferSet,
+        transfers: &mut CheckpointTransfers,
     ) -> io::Result<Option<Self>> {
         if disk.list_files()?.iter().any(|name| name == UNCONFIRMED_MARKER) {
             return Ok(None);
@@ -59,7 +60,10 @@ impl FinalStateSummary {
         for state in states {
             let snapshot =
                 ShardSnapshot::decode(&venue, &state.snapshot).map_err(io::Error::other)?;
-            debits.insert_debits(&snapshot);
+            transfers.debits.insert_debits(&snapshot);
+            if let Some(authorities) = snapshot.get_changed_authorities() {
+                transfers.approvers.insert_authority(&authorities.custodians);
+            }
             credits.extend(TransferRange::iter_credits(&snapshot));
             definition = snapshot.get_destination().cloned();
         }

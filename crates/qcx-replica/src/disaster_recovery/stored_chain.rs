@@ -1,5 +1,6 @@
 //! Reads the chain on a stopped replica's disk.
 
+use super::approvers::Approvers;
 use super::{
     ChainTip, FinalStateSummary, TransferRange, TransferSet, compute_rank, decode_lost_moves,
     list_certificates, read_live_log_rank, read_wal_records,
@@ -13,6 +14,7 @@ use crate::shard_move::FinalState;
 use crate::wal_writer::WalRecord;
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
+use qcx_protocol::request::Request;
 use qcx_protocol::{Genesis, GroupId, Height, ShardId, codec};
 use qcx_sequencer::{RequestKey, Sequencer};
 use qcx_storage::{CheckpointStore, Disk, HistoryStore, is_data_loss};
@@ -38,14 +40,14 @@ pub struct StoredChain {
 }
 
 /// The credits up to the newest intact checkpoint, and the debits up to the last stored batch.
-#[derive(Default)]
 pub struct CheckpointTransfers {
     /// Of the checkpoint.
     pub(super) height: Height,
     pub debits: TransferSet,
     pub(super) credits: TransferSet,
-    /// The waiting requests' actions.
-    pub(super) pending_actions: Vec<(ShardId, Action)>,
+    pub(super) waiting_requests: Vec<Request>,
+    /// Up to the last stored batch.
+    pub(super) approvers: Approvers,
     /// Each executed move's shard and destination. No header may cover them yet.
     pub(super) moves: BTreeMap<ShardId, GroupId>,
     /// The shards that an anchor has frozen, up to the last stored batch.
@@ -53,16 +55,30 @@ pub struct CheckpointTransfers {
 }
 
 impl CheckpointTransfers {
-    fn new(state: &GroupState, height: Height) -> Self {
-        let mut transfers = Self { height, ..Self::default() };
+    fn from_genesis(genesis: &Genesis) -> Self {
+        let mut approvers = Approvers::new(genesis.compute_cluster_id());
+        approvers.insert_authority(&genesis.custodians);
+        Self {
+            height: 0,
+            debits: TransferSet::default(),
+            credits: TransferSet::default(),
+            waiting_requests: Vec::new(),
+            approvers,
+            moves: BTreeMap::new(),
+            lost_moves: BTreeSet::new(),
+        }
+    }
+
+    fn new(genesis: &Genesis, state: &GroupState, height: Height) -> Self {
+        let mut transfers = Self { height, ..Self::from_genesis(genesis) };
         for engine in state.iter_engines() {
             let snapshot = engine.create_snapshot();
             let shard = snapshot.shard();
-            let events = snapshot.iter_waiting_requests().flat_map(|request| &request.events);
-            let actions = events.map(|event| event.action.clone());
+            let requests = snapshot.iter_waiting_requests().map(|part| Request::clone(part));
             let destination = engine.get_destination().filter(|_| engine.is_frozen());
             transfers.moves.extend(destination.map(|definition| (shard, definition.group)));
-            transfers.pending_actions.extend(actions.map(|action| (shard, action)));
+            transfers.waiting_requests.extend(requests);
+            transfers.approvers.insert_authority(&engine.authorities().custodians);
             transfers.lost_moves.extend(engine.has_lost_move().then_some(shard));
             transfers.debits.insert_debits(&snapshot);
             TransferRange::iter_credits(&snapshot)
@@ -101,9 +117,8 @@ impl StoredChain {
         chain.replay_history()?;
         // A plan discards the final states of a group without a batch.
         if chain.tip.last_header.is_some() {
-            let debits = &mut chain.transfers.debits;
             chain.tip.final_states =
-                FinalStateSummary::new(genesis, &**disk, &final_states, debits)?;
+                FinalStateSummary::new(genesis, &**disk, &final_states, &mut chain.transfers)?;
         }
         let blocks = chain.records.iter().flat_map(|record| &record.blocks);
         let anchor_moves = blocks.map(|block| decode_lost_moves(block));
@@ -136,6 +151,7 @@ impl StoredChain {
             }
             let group = batch.certificate.header.group;
             for (shard, action) in list_applied_actions(&batch) {
+                transfers.approvers.record_action(&action);
                 let destination = action.find_move_destination(shard, group);
                 tip.moved_shards.extend(destination.map(|destination| (shard, destination)));
                 if let Action::PruneHistory(prefix) = action
@@ -256,7 +272,7 @@ impl ChainTip {
         disk: &Arc<dyn Disk>,
     ) -> io::Result<(Sequencer, CheckpointTransfers)> {
         let (store, mut sequencer) = (CheckpointStore::open(disk.clone())?, Sequencer::default());
-        let mut transfers = CheckpointTransfers::default();
+        let mut transfers = CheckpointTransfers::from_genesis(genesis);
         for height in store.list_heights() {
             let file = store.open_checkpoint(height);
             let Snapshot { ordering, execution } =
@@ -269,7 +285,7 @@ impl ChainTip {
                 (self.height, sequencer) = (height, ordering.sequencer);
                 self.retention_height = execution.find_retention_height().max(1);
                 let state = GroupState::restore(genesis, execution).map_err(io::Error::other)?;
-                transfers = CheckpointTransfers::new(&state, height);
+                transfers = CheckpointTransfers::new(genesis, &state, height);
                 self.moved_shards = transfers.moves.clone();
                 self.moved_shards.retain(|&shard, _| state.is_shard_frozen(shard));
             }

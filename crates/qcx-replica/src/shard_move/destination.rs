@@ -562,8 +562,10 @@ impl Stage for DestinationExecution {
         }
         for link in self.links.values_mut() {
             link.send_lookups(outbox);
-            if let Some(execution) = &self.execution {
-                link.send_approvals(execution.approved_heights(), outbox);
+            if let Some(execution) = &self.execution
+                && !self.source_extents.is_empty()
+            {
+                link.send_approvals(execution.approved_heights(), &self.source_extents, outbox);
             }
         }
         self.report_waiting(outbox);

@@ -7,12 +7,13 @@ use super::{DestinationInput, SourceInput};
 use crate::execution::{ApprovedHeights, ExecutionInput};
 use crate::reply_window::ReplyWindows;
 use crate::{Acknowledgement, ConnectionId, Effect, Outbox, ReplicaContext, ReplicaInput};
-use qcx_protocol::GroupId;
+use qcx_engine::HistoryExtent;
 use qcx_protocol::event::HistoryPrefix;
 use qcx_protocol::message::{
     CallId, ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause,
 };
 use qcx_protocol::shard_move::SourceRequest;
+use qcx_protocol::{GroupId, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
@@ -92,8 +93,18 @@ impl SourceLink {
     }
 
     /// Sends the approvals again in each session, because the source replica may have a new disk.
-    pub fn send_approvals(&mut self, heights: &ApprovedHeights, outbox: &mut Outbox) {
-        let prefixes = heights.iter_prefixes(self.source);
+    /// It omits those of the final states, which `extents` describe. A source that has kept the move has
+    /// them in its frozen shards. One that has lost it may have other batches at those heights.
+    pub fn send_approvals(
+        &mut self,
+        heights: &ApprovedHeights,
+        extents: &BTreeMap<ShardId, HistoryExtent>,
+        outbox: &mut Outbox,
+    ) {
+        let prefixes = heights.iter_prefixes(self.source).filter(|prefix| {
+            let mut inherited = extents.values().map(|it| it.get_retention_height(prefix.group));
+            inherited.all(|height| height < prefix.end_height)
+        });
         if !(self.is_connected || self.is_local)
             || prefixes.clone().eq(self.sent_prefixes.iter().copied())
         {

@@ -2,15 +2,17 @@ use crate::chain::{CONTEXTS, Chain, GROUP, create_order, sign_by_quorum};
 use crate::checkpoints::open_checkpoints;
 use qcx_consensus::{Certificates, QuorumCertificate};
 use qcx_protocol::event::{Action, Event, Side};
+use qcx_protocol::funds::RecentDebit;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::outcome::{AccountUpdate, Leaf, Outcome, Record};
-use qcx_protocol::request::Request;
+use qcx_protocol::request::{ApprovalStatement, Request};
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::disaster_recovery::{
-    ChainTip, StoredChain, UnbackedCredit, create_anchor_statement, create_anchor_tc,
+    ChainTip, StoredChain, TransferRange, TransferSet, UnbackedCredit, create_anchor_statement,
+    create_anchor_tc,
 };
 use qcx_replica::wal_writer::{VotingState, WalRecord};
 use qcx_storage::wal::WAL_FILE_NAME;
@@ -120,6 +122,77 @@ fn credit_without_an_outcome_after_almost_three_seconds_needs_its_debit() {
     let credit =
         surviving.find_unbacked_credit(&tips, &[], &[].into(), &CONTEXTS[0].committees.get_chain());
     assert_eq!(credit.unwrap().map(get_credit_height), Some(2));
+}
+
+fn create_credit_from_state() -> Event {
+    let (number, asset, amount) = (OrderNumber(1), AssetId(0), Amount::ONE);
+    let destination = ShardId(0);
+    let debit = RecentDebit { number, sequence: 1, destination, transfer_index: 7, asset, amount };
+    let proof = TransferProof::from_listed_debit(ShardId(1), &debit, "USD".into());
+    Event::new(OrderNumber(9), Action::ApprovedTransferIn(proof.into()))
+}
+
+/// `report_count` operators report the debit of `create_credit_from_state`, and a further one only earlier debits.
+fn find_unreported_credit(chain: &Chain, report_count: usize) -> Option<UnbackedCredit> {
+    let create_report = |indexes| {
+        let mut report = TransferSet::default();
+        report.insert_range(TransferRange { source: ShardId(1), destination: ShardId(0), indexes });
+        report
+    };
+    let mut reports = vec![create_report(1..=7); report_count];
+    reports.push(create_report(1..=6));
+    let stored = StoredChain::read(&CONTEXTS[0].genesis, GROUP, &chain.write_history()).unwrap();
+    let surviving = stored.extend_to_tip(&stored.tip, &[]).unwrap().unwrap();
+    let (tips, committees) = ([(GROUP, &stored.tip)].into(), CONTEXTS[0].committees.get_chain());
+    surviving.find_unbacked_credit(&tips, &reports, &[].into(), &committees).unwrap()
+}
+
+const UNREPORTED: Option<UnbackedCredit> =
+    Some(UnbackedCredit::Unreported { height: 2, source_shard: ShardId(1) });
+
+#[test]
+fn old_credit_from_the_state_needs_two_reports_of_its_debit() {
+    let (mut chain, event) = (Chain::new(3), create_credit_from_state());
+    let records = vec![Record::Executed { sequence: 1, event, outcome: Outcome::Applied }];
+    let (shard, account) = (ShardId(0), AccountId(1));
+    let update = AccountUpdate { shard, account, feed_index: None, records, time: None };
+    chain.batches[1].leaves = vec![codec::encode(&Leaf::Account(update)).into()];
+    let header = &mut chain.batches[2].certificate.header;
+    header.time = header.time + std::time::Duration::from_secs(3600);
+    assert_eq!([1, 2].map(|count| find_unreported_credit(&chain, count)), [UNREPORTED, None]);
+}
+
+/// Otherwise any client could block a recovery with an invented debit.
+#[test]
+fn credit_from_the_state_without_an_outcome_counts_only_if_custodians_approved_it() {
+    let derive_key = |role, index| testing::derive_test_key(role, index);
+    let new_keys = Vec::from_iter((0..2).map(|index| derive_key("successor", index).public_key()));
+    let authority = Box::new(genesis::Authority { threshold: 2, keys: new_keys });
+    let change = Action::SetCustodians { authority, proposed_at: Timestamp::ZERO };
+    let change = Event::new(OrderNumber(8), change);
+    for (change_signers, credit_signers, expected) in [
+        (("custodian", 0), ("custodian", 2), UNREPORTED),
+        (("custodian", 0), ("custodian", 1), None),
+        (("custodian", 2), ("successor", 2), UNREPORTED),
+        (("successor", 2), ("successor", 2), None),
+    ] {
+        let mut chain = Chain::new(1);
+        let events =
+            [(create_credit_from_state(), credit_signers), (change.clone(), change_signers)];
+        let requests = events.map(|(event, (role, signer_count))| {
+            let mut request = Request::clone(&chain.sign_request(2, vec![event]).decode_part(0));
+            let Request { shard, account, ref events, .. } = request;
+            let statement =
+                ApprovalStatement { shard, account, events, expires_at: Timestamp::MAX };
+            let sign = |index| statement.sign(&CONTEXTS[0].cluster_id, &derive_key(role, index));
+            request.approvals = (0..signer_count).map(sign).collect();
+            SignedRequest::sign(request, &CONTEXTS[0].cluster_id, &derive_key("account", 2))
+                .unwrap()
+        });
+        chain.append_block(requests.into());
+        chain.batches[1].leaves.clear();
+        assert_eq!([1, 2].map(|count| find_unreported_credit(&chain, count)), [expected, None]);
+    }
 }
 
 #[test]

@@ -1,3 +1,4 @@
+use super::credit_transfer::fetch_debits;
 use crate::context::Context;
 use crate::decimals::ShardFormatter;
 use crate::describe::{describe_certificate, describe_update};
@@ -6,8 +7,9 @@ use crate::json_file::read_json;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Result, ensure};
-use qcx_client::Wait;
+use qcx_client::{ClientError, Wait};
 use qcx_config::KeyFile;
+use qcx_protocol::custody::{MAX_LISTED_WITHDRAWALS, compute_withdrawal_digest};
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{AccountUpdate, Outcome, Record};
 use qcx_protocol::receipt::Receipt;
@@ -96,13 +98,27 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         return Ok(report);
     }
     let (update, refuse) = (&receipt.update, |cause| to_failure(format!("{cause}; do not pay it")));
-    let (number, withdrawal) = describe_withdrawal(&formatter, update)
+    let (number, digest, withdrawal) = describe_withdrawal(&formatter, update)
         .ok_or_else(|| refuse("does not certify an executed withdrawal"))?;
     if let Some((key_path, session)) = arguments.key_path.zip(session) {
         let key = KeyFile::load(&key_path)?.to_secret_key();
-        let debit = session.fetch_debit(update.shard, update.account, number, key)?;
-        let is_confirmed = debit.is_some_and(|debit| debit.update == *update);
-        ensure!(is_confirmed, refuse("is not in the venue's history"));
+        match session.fetch_debit(update.shard, update.account, number, key.clone()) {
+            Err(error) if error.downcast_ref().is_some_and(ClientError::is_pruned) => {
+                let account = session.client.open_account(update.account, key);
+                let listed = fetch_debits(&session, &account, update.shard)?.withdrawals;
+                ensure!(
+                    listed.contains(&digest),
+                    "the withdrawal's batch is pruned, and the state of shard {} does not list it. \
+                     The receipt is forged, or precedes rules version 6 or the account's last \
+                     {MAX_LISTED_WITHDRAWALS} withdrawals",
+                    update.shard
+                );
+            }
+            debit => {
+                let is_confirmed = debit?.is_some_and(|debit| debit.update == *update);
+                ensure!(is_confirmed, refuse("is not in the venue's history"));
+            }
+        }
     }
     ensure!(
         has_current_signers || !arguments.is_offline,
@@ -150,7 +166,7 @@ fn verify_signers(
 fn describe_withdrawal(
     formatter: &ShardFormatter,
     update: &AccountUpdate,
-) -> Option<(OrderNumber, Report)> {
+) -> Option<(OrderNumber, Digest, Report)> {
     let [
         Record::Executed {
             sequence,
@@ -162,9 +178,11 @@ fn describe_withdrawal(
         return None;
     };
     let Action::Withdraw { asset, amount, address } = action else { return None };
+    let digest = compute_withdrawal_digest(*sequence, *number, *asset, *amount, address);
     let (id, asset) = (format!("{}-{sequence}", update.shard), formatter.format_asset(*asset));
     Some((
         *number,
+        digest,
         Report::new(
             format!(
                 "Withdrawal {id}: pay {amount} {asset} to {address:?}, unless {id} is already paid"

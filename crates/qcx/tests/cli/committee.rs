@@ -175,7 +175,7 @@ fn receipts_and_order_ids_survive_key_rotations() {
     workspace.assert_result("verify new.json", json!({"is_valid": true}));
 }
 
-fn sign_as_genesis_committee(
+pub fn sign_as_genesis_committee(
     workspace: &Workspace,
     statement: &impl Statement,
 ) -> Vec<OperatorSignature> {

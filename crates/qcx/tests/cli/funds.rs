@@ -28,15 +28,25 @@ fn only_an_executed_withdrawal_is_payable_and_it_has_one_id() {
 
 /// Debits 900 USD of account 2 for shard 1 under ID 5, without a check of the destination.
 pub fn debit_transfer(workspace: &Workspace) {
-    let cluster = workspace.cluster.as_ref().unwrap();
+    submit_debit(workspace, workspace.cluster.as_ref().unwrap(), ShardId(0), ShardId(1), 900);
+}
+
+/// Debits `usd_amount` from account 2 with ID 5, and credits nothing.
+pub fn submit_debit(
+    workspace: &Workspace,
+    cluster: &qcx_cluster::Cluster,
+    source: ShardId,
+    destination: ShardId,
+    usd_amount: u64,
+) {
     let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
     let key = KeyFile::load(&workspace.get_path("qcx-local/keys/account-2.key")).unwrap();
-    let (asset, amount) = (cluster.genesis.find_asset("USD").unwrap(), Amount::from_integer(900));
-    let event =
-        Event::new(OrderNumber(5), Action::TransferOut { destination: ShardId(1), asset, amount });
+    let (asset, amount) =
+        (cluster.genesis.find_asset("USD").unwrap(), Amount::from_integer(usd_amount));
+    let event = Event::new(OrderNumber(5), Action::TransferOut { destination, asset, amount });
     client
         .open_account(AccountId(2), key.to_secret_key())
-        .submit_event(ShardId(0), event)
+        .submit_event(source, event)
         .wait()
         .unwrap();
 }

@@ -409,6 +409,22 @@ impl Scenario {
         }
     }
 
+    /// Credits each debit that a shard's state lists and its destination lacks.
+    fn credit_listed_transfers(&mut self) {
+        for (source, account) in [(0, 1), (0, 2), (1, 1), (1, 2)] {
+            let command =
+                format!("credit-transfer --from {source} -a {account} --key {}", CUSTODIANS[0]);
+            loop {
+                let output = self.workspace.create_command(&command).output().unwrap();
+                if String::from_utf8_lossy(&output.stderr).contains("no transfer in transit") {
+                    break;
+                }
+                assert!(output.status.success(), "{output:?}");
+                println!("shard {source} listed a transfer of account {account} in transit");
+            }
+        }
+    }
+
     fn check_invariants(&mut self) {
         self.credit_lost_transfers();
         // A debit whose credit is lost needs the custodians. A second credit is rejected.
@@ -428,6 +444,7 @@ impl Scenario {
                 assert_eq!(repeated[field], outcome[field], "qcx {command}");
             }
         }
+        self.credit_listed_transfers();
         let balances =
             [1, 2].map(|account| self.workspace.run_command(&format!("balance -a {account}")));
         let rows = balances.iter().flat_map(|result| result["balances"].as_array().unwrap());

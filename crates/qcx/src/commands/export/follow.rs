@@ -223,6 +223,7 @@ impl<'a> FollowedGroup<'a> {
             format: arguments.format,
             heights: first_height..=last_height,
             end_time: Timestamp::MAX,
+            accepts_lost_batches: arguments.accepts_lost_batches,
             output_directory: &arguments.output_directory,
         };
         let export = qcx_export::export_with_state(history, audit, &request, |_| {})?;

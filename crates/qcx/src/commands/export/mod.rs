@@ -37,6 +37,9 @@ pub struct Arguments {
     /// The time between two files of a table and group
     #[arg(long, default_value = "5s", requires = "is_following", value_parser = humantime::parse_duration)]
     interval: std::time::Duration,
+    /// Continue if a disaster recovery has lost batches before a shard's move, whose effects remain
+    #[arg(long = "accept-lost-batches")]
+    accepts_lost_batches: bool,
     #[command(flatten)]
     range: RangeArguments,
     #[command(flatten)]
@@ -122,6 +125,7 @@ fn export_group(
         format: arguments.format,
         heights: stored.resolve_range(&mut history, &arguments.range)?,
         end_time: arguments.range.end_time.unwrap_or(Timestamp::MAX),
+        accepts_lost_batches: arguments.accepts_lost_batches,
         output_directory: &arguments.output_directory,
     };
     let (first_height, last_height) = request.heights.clone().into_inner();
