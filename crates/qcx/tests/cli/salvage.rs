@@ -196,11 +196,18 @@ fn salvage_of_a_pruned_node_starts_from_an_archived_checkpoint_and_repairs_archi
     run_salvage(&workspace, &cluster, &options);
     run_on_nodes(&workspace, &cluster.nodes[..1], "audit --from-height 1");
 
+    // A plan also counts the certified blocks that only the write-ahead log has.
+    let get_surviving_height = |plan_name: &str| {
+        let command = format!("disaster-recovery join {plan_name}");
+        let plan = run_on_nodes(&workspace, &cluster.nodes[..1], &command);
+        plan["groups"][0]["surviving_height"].as_u64().unwrap()
+    };
+    let surviving_height = get_surviving_height("intact.json");
+    assert!(surviving_height >= expected["height"].as_u64().unwrap());
     list_files(&cluster.nodes[0], "checkpoint").for_each(damage_file);
     run_on_nodes(&workspace, &cluster.nodes[..1], "prune --delete");
     assert_eq!(run_salvage(&workspace, &cluster, "")["height"], expected["height"]);
-    let plan = run_on_nodes(&workspace, &cluster.nodes[..1], "disaster-recovery join plan.json");
-    assert_eq!(plan["groups"][0]["surviving_height"], expected["height"]);
+    assert_eq!(get_surviving_height("damaged.json"), surviving_height);
 
     let local_paths = ["checkpoint", "retained"].map(|it| list_files(&cluster.nodes[0], it));
     local_paths.into_iter().flatten().chain(list_archived_files("retained")).for_each(damage_file);
