@@ -30,4 +30,8 @@ After rule 3, a later proof adds only grants whose version follows the owner's p
 
 **Liveness.** The owner's entry never depends on R, so a revocation always completes. A grant is valid in the shard if an entry of the owner precedes it, and `api-key add` makes one.
 
-**Left.** A shard that went from version 4 to 5 has lost the information. Only a proof from the time when shard 0 had version 5 and that shard did not is affected, and any later entry invalidates it.
+**From version 4 to 5,** a shard has lost the information. Only a proof from the time when shard 0 had version 5 and that shard did not is affected, and any later entry invalidates it.
+Under version 6, on a venue that began before version 5, the first entry therefore needs a proof from the last minute if the shard's owner key changed later than the registry's. A client's proof is seconds old.
+Applying rule 1 at the activation of version 6 instead would stop every grant from entering a shard in which the custodians registered the account later.
+
+**Left.** The proof still works under version 5, whose results are released, and during its first minute.

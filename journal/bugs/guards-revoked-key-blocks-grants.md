@@ -5,15 +5,16 @@
 **Cause.** An account's grants share one bucket for entries, and a group that the account has not entered cannot know of a revocation.
 
 **Fix.** Each key also has a bucket with the same burst and 1/128 of the rate. A key needs only one entry for each shard, ever. All 64 keys of an account together then sustain about half of the shared rate.
-A key whose bucket is empty is admitted only while the shared one keeps 1/16 of its burst, which is seven entries, for the other keys.
+A key is admitted only while the shared bucket keeps a reserve for the other keys. It grows with what the key has used: by a whole entry for each of its first four, and then slowly to 1/16 of the burst.
 
 | option | result |
 | --- | --- |
 | Only a bucket for each key | An account can create any number of keys, and each entry costs the frontend three signature checks. |
 | Refuse a key whose bucket is empty | The first fix. A model-run review found that a new key with 64 entries, signed again twice in a stall, then waited 40 s for each remaining one. |
+| A reserve only once the key's bucket is empty | The second fix. Each further revoked key had a full bucket, and kept the shared one empty for 50 s. |
 | A bucket for each key and shard | A stall repeats the entries of all shards of its group. |
 | Prefer the newest proof | A key can collect thousands of ever newer proofs before its revocation. |
 
-**Cost.** A revoked key can still empty the shared bucket once, which delays another entry by up to 0.7 s. Each further revoked key can extend that by 50 s, once in 80 minutes. A key that has emptied both buckets waits 3.5 s, and then continues at the shared rate of 2.4 entries/s.
+**Cost.** A revoked key ranks with an unused one for a single entry, which is 0.4 s of the shared rate. A key that has reached its reserve continues at the shared rate of 2.4 entries/s.
 
-**Tests.** `replays_of_one_grant_do_not_block_the_entry_of_another` and `key_whose_entries_were_signed_again_continues_at_the_rate_of_its_account`.
+**Tests.** `replays_of_one_grant_do_not_block_the_entry_of_another`, `replays_of_successive_grants_do_not_block_the_entry_of_another` and `key_whose_entries_were_signed_again_continues_at_the_rate_of_its_account`.

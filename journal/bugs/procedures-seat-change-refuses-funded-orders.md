@@ -8,4 +8,12 @@
 
 **Cost.** After the first committee change, an entry makes one more read.
 
-**Test.** None in the repository.
+**Rejected for the rest,** by reasoning:
+
+| option | result |
+| --- | --- |
+| The destination accepts two signatures of unchanged seats | A forged proof would need two keys instead of three, exactly while one is being replaced. |
+| The proof carries the committee change | A group would have two sources of its committee, and could credit on a chain that its own log never adopts. |
+| Wait before the debit | The order fails at the same timeout. |
+
+**Test.** `known_issue_entry_fails_until_its_group_has_the_seat_change`.

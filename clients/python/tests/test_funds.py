@@ -8,6 +8,7 @@ import qcx
 from qcx import wire
 
 SOURCE, DESTINATION = "BTC-USD", "SOL-USD"
+RECENT_TRANSFER_COUNT = 128
 
 
 async def get_available_dollars(account, pair):
@@ -139,3 +140,16 @@ async def test_granted_trading_key_funds_orders_in_a_new_shard(cluster, client, 
     assert (await trader.get_total_balances())["USD"] == qcx.TotalBalance(999_500, 500, 0, 10**6)
     with pytest.raises(qcx.UnauthorizedError):
         await trader.withdraw_funds(SOURCE, "USD", 1, "iban-1", number=trader.allocate_number())
+
+
+async def test_old_uncredited_transfer_counts_in_the_totals(client, maker):
+    debit = wire.ActionTransferOut(1, client.venue.genesis.assets.index("USD"), 100)
+    # No credit follows these debits, as when their destination is down.
+    executions = await asyncio.gather(
+        *(
+            maker._submit_action(SOURCE, lambda _: debit, number)
+            for number in range(RECENT_TRANSFER_COUNT + 1)
+        )
+    )
+    assert not any(execution.reject_reason for execution in executions)
+    assert (await maker.get_total_balances())["USD"].total == 1_000_000

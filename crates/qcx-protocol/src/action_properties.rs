@@ -55,6 +55,7 @@ impl Action {
             | Self::SetKey(_)
             | Self::RevokeKey { .. }
             | Self::GrantKey(_)
+            | Self::SettleDebits(_)
             | Self::AuthorizeEntry(_) => Category::Other(AccountManagement),
             Self::ListAsset { .. }
             | Self::ListPair { .. }
@@ -174,6 +175,7 @@ impl Action {
             | Self::GrantKey(_)
             | Self::AuthorizeEntry(_)
             | Self::EnterShard(_)
+            | Self::SettleDebits(_)
             | Self::ListAsset { .. }
             | Self::ListPair { .. }
             | Self::ActivateRules { .. }

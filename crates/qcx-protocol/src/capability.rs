@@ -74,6 +74,16 @@ pub enum Capability {
     ReturnNumberZone,
     /// An entry needs no identical owner replacement. `journal/owner-replacements.md` has the rules.
     OwnerReplacementOrder,
+    /// An account's first entry needs a recent proof if rules version 4 may have replaced its owner key.
+    FirstEntryAge,
+    /// A trading grant withdraws only if the grant itself has that scope.
+    GrantLimitsWithdrawal,
+    /// A shard lists a debit until its account settles it, instead of only the latest ones.
+    DebitSettlement,
+    /// On an unsealed venue, the guard of a market buy requires its cost at the current asks.
+    MarketBuyGuard,
+    /// A registration succeeds if an entry has copied the same proposal's registration from the registry.
+    RegistrationAfterEntry,
     /// A trade binds limit orders for a whole window, instead of until the tenth end of a step.
     WholeBandWindow,
     /// The dynamic band checks a replace against the book without its target.
@@ -125,6 +135,11 @@ impl Capability {
             | Self::TickChangeKeepsPrices
             | Self::ReturnNumberZone
             | Self::OwnerReplacementOrder
+            | Self::FirstEntryAge
+            | Self::GrantLimitsWithdrawal
+            | Self::DebitSettlement
+            | Self::MarketBuyGuard
+            | Self::RegistrationAfterEntry
             | Self::WholeBandWindow
             | Self::BandIgnoresTarget
             | Self::CreditedBeforeOverflow
@@ -186,6 +201,7 @@ impl Action {
                 Capability::Grants.get_first_version()
             }
             Self::SetFeeTier(_) => Capability::FeeTiers.get_first_version(),
+            Self::SettleDebits(_) => Capability::DebitSettlement.get_first_version(),
             Self::PlaceStop(_) => Capability::Stops.get_first_version(),
             Self::SetProtection(_) => Capability::PriceProtection.get_first_version(),
             Self::MoveShards(_) => Capability::MovePlans.get_first_version(),

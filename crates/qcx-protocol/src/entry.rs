@@ -12,6 +12,9 @@ use crate::receipt::Receipt;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
+/// The limit of `Capability::FirstEntryAge`. A client sends a proof as soon as it has it.
+pub const MAX_FIRST_PROOF_AGE: std::time::Duration = std::time::Duration::from_secs(60);
+
 /// An API key that is valid in every shard that its account enters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

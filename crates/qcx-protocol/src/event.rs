@@ -3,6 +3,7 @@
 use crate::entry::EntryProof;
 use crate::envelope::{Envelope, FIELD_INDEXES, Instruction};
 use crate::fees::FeeTierChange;
+use crate::funds::DebitRange;
 use crate::genesis::{Authority, Market};
 use crate::open_enum::{UnrecognizedVariant, impl_open_enum};
 use crate::protection::ProtectionChange;
@@ -227,6 +228,9 @@ pub enum Action {
     PlaceStop(Box<StopPlacement>),
     /// Sets the fee tier of the request's account, which need not be registered in the shard.
     SetFeeTier(FeeTierChange),
+    /// States that the destinations have credited these debits. The shard stops listing them, except
+    /// the account's latest `RECENT_TRANSFER_COUNT`. It needs the scope of a transfer.
+    SettleDebits(DebitRange),
     /// Has the outcome `Outcome::Echoed` with the same value.
     #[cfg(feature = "next-rules")]
     Echo(u64),

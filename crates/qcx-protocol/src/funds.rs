@@ -5,8 +5,18 @@ use crate::query::Balance;
 use crate::{Amount, AssetId, OrderNumber, Sequence, ShardId};
 use serde::{Deserialize, Serialize};
 
-/// A shard lists this many of an account's latest debits, and as many of its credits.
+/// A shard lists this many of an account's latest debits, and as many of its credits. From rules
+/// version 6, it also lists every earlier debit until an `Action::SettleDebits` covers it.
 pub const RECENT_TRANSFER_COUNT: usize = 128;
+/// A shard that lists this many debits of an account skips another as `TooManyUnsettledDebits`.
+pub const MAX_LISTED_DEBITS: usize = 4096;
+
+/// The debits whose sequence numbers are in this inclusive range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DebitRange {
+    pub first_sequence: Sequence,
+    pub last_sequence: Sequence,
+}
 
 /// Identifies a transfer in its destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +63,9 @@ pub struct ShardFunds {
     pub credited_flags: Vec<bool>,
 }
 
+/// A guard prices a market buy at this many resting asks, and a client at as many price levels.
+pub const MAX_PRICED_ASKS: u32 = 1000;
+
 /// What the sender of an event has read about the account's funds. If that no longer holds, the
 /// shard skips the event as `SkipCause::FundsChanged`, and the sender reads again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +73,8 @@ pub struct ShardFunds {
 pub enum FundsGuard {
     /// Skips a new order that lacks escrow, unless `other_funds` cannot cover its shortfall either.
     Order {
-        /// The order needs at least this escrow. A market buy has no requirement of its own.
+        /// The order needs at least this escrow. A market buy has no requirement of its own, except
+        /// with `Capability::MarketBuyGuard`.
         min_escrow: Amount,
         /// The most that the account can move to the shard, or `None` if that is unknown.
         other_funds: Option<Amount>,

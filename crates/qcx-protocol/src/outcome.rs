@@ -237,6 +237,10 @@ pub enum SkipCause {
     WrongClass,
     #[error("the account's funds have changed since the sender read them")]
     FundsChanged,
+    #[error(
+        "the shard lists 4,096 debits of the account that are not settled; complete or refund its transfers"
+    )]
+    TooManyUnsettledDebits,
     #[error("skip cause {0} of a later release")]
     #[serde(skip)]
     Unrecognized(u32),

@@ -20,7 +20,7 @@ pub struct TokenBucket {
 }
 
 impl TokenBucket {
-    fn count_consumed_tokens(&self, limit: RateLimit, now: Timestamp) -> f64 {
+    pub fn count_consumed_tokens(&self, limit: RateLimit, now: Timestamp) -> f64 {
         let refill = (now - self.updated_at).as_secs_f64() * limit.per_second as f64;
         (self.consumed_tokens - refill).max(0.0)
     }

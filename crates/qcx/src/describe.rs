@@ -143,6 +143,13 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
         Action::AuthorizeEntry(destination) => {
             describe!("authorize the entry into shard {destination}", destination)
         }
+        Action::SettleDebits(qcx_protocol::funds::DebitRange { first_sequence, last_sequence }) => {
+            describe!(
+                "settle the credited debits from sequence {first_sequence} to {last_sequence}",
+                first_sequence,
+                last_sequence
+            )
+        }
         Action::EnterShard(_) => describe!("enter the shard with the keys of shard 0"),
         Action::RevokeKey { key } => describe!("revoke key {key}", key),
         Action::SetDeadManSwitch { timeout_ms: Some(timeout_ms) } => {

@@ -902,6 +902,12 @@ class ActionSetFeeTier:
     value: FeeTierChange
 
 
+@dataclass(frozen=True, slots=True)
+class ActionSettleDebits:
+    tag: ClassVar[str] = "settle_debits"
+    value: DebitRange
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -953,6 +959,7 @@ Action: TypeAlias = (
     | ActionPruneHistory
     | ActionPlaceStop
     | ActionSetFeeTier
+    | ActionSettleDebits
 )
 
 
@@ -970,6 +977,12 @@ class FundsGuardDebit:
 
 
 FundsGuard: TypeAlias = FundsGuardOrder | FundsGuardDebit
+
+
+@dataclass(frozen=True, slots=True)
+class DebitRange:
+    first_sequence: U64
+    last_sequence: U64
 
 
 @dataclass(frozen=True, slots=True)
@@ -1580,6 +1593,7 @@ class SkipCause(OpenEnum):
     MALFORMED_PAYLOAD = "malformed_payload"
     WRONG_CLASS = "wrong_class"
     FUNDS_CHANGED = "funds_changed"
+    TOO_MANY_UNSETTLED_DEBITS = "too_many_unsettled_debits"
 
 
 class RejectReason(OpenEnum):

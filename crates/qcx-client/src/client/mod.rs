@@ -10,6 +10,7 @@ mod numbers;
 mod pair_feed;
 mod pair_names;
 mod refund;
+mod settlement;
 mod snapshot;
 mod subscription;
 mod totals;
@@ -98,6 +99,7 @@ struct Shared {
     markets: Mutex<Arc<MarketDirectory>>,
     numbers: Mutex<NumberAllocator>,
     funding: funding::FundingTables,
+    settlements: settlement::RunningSettlements,
     subscription_queue_capacity: usize,
     worker: WorkerHandle,
 }
@@ -129,6 +131,7 @@ impl Client {
             markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
             numbers: Mutex::default(),
             funding: funding::FundingTables::default(),
+            settlements: settlement::RunningSettlements::default(),
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
         };

@@ -17,10 +17,14 @@ pub(super) type ShardReads = BTreeMap<ShardId, Verified<ShardFunds>>;
 pub(super) type Debit = (ShardId, RecentDebit);
 pub(super) type ReadResult = Result<Verified<ShardFunds>, ClientError>;
 
-/// The balances of `shards`, plus `uncredited_debits`, minus `early_credits`, count each transfer once.
+/// The balances of `shards`, plus `uncredited_debits` and `late_credits`, minus `early_credits`, count
+/// each transfer once.
 pub(super) struct FundsSnapshot {
     pub shards: ShardReads,
     pub uncredited_debits: Vec<Debit>,
+    /// The credits that follow the read of their destination, and whose source had stopped listing
+    /// the debit at its own read.
+    pub late_credits: Vec<(ShardId, RecentCredit)>,
     /// The credits whose debit follows the read of its source, each with its destination.
     pub early_credits: Vec<(ShardId, RecentCredit)>,
 }
@@ -59,21 +63,68 @@ pub(super) async fn select_uncredited<F: Future<Output = ReadResult>>(
     debits: &[Debit],
     read: impl FnOnce(ShardId, Vec<TransferId>) -> F,
 ) -> Result<Option<Vec<Debit>>, ClientError> {
-    let mut debits = debits.to_vec();
-    debits.retain(|debit| debit.1.destination == destination && !has_credit(funds, debit));
+    let debits = list_candidates(destination, funds, debits);
     if debits.is_empty() {
         return Ok(Some(debits));
     }
     let later = read(destination, list_transfer_ids(&debits)).await?.value;
+    Ok(filter_uncredited(debits, funds, &later))
+}
+
+/// Returns those of `debits` to `destination` whose credit `funds` does not list.
+fn list_candidates(destination: ShardId, funds: &ShardFunds, debits: &[Debit]) -> Vec<Debit> {
+    let mut debits = debits.to_vec();
+    debits.retain(|debit| debit.1.destination == destination && !has_credit(funds, debit));
+    debits
+}
+
+/// `later` has the flags of `candidates`.
+fn filter_uncredited(
+    candidates: Vec<Debit>,
+    funds: &ShardFunds,
+    later: &ShardFunds,
+) -> Option<Vec<Debit>> {
     let mut uncredited = Vec::new();
-    for (debit, &is_credited) in debits.into_iter().zip(&later.credited_flags) {
-        if !is_credited || has_credit(&later, &debit) {
+    for (debit, &is_credited) in candidates.into_iter().zip(&later.credited_flags) {
+        if !is_credited || has_credit(later, &debit) {
             uncredited.push(debit);
-        } else if !lists_new_credits(Some(funds), &later) {
-            return Ok(None);
+        } else if !lists_new_credits(Some(funds), later) {
+            return None;
         }
     }
-    Ok(Some(uncredited))
+    Some(uncredited)
+}
+
+/// Like `select_uncredited`, and also returns the `FundsSnapshot::late_credits` of `destination`.
+async fn read_incoming<F: Future<Output = ReadResult>>(
+    destination: ShardId,
+    shards: &ShardReads,
+    debits: &[Debit],
+    read: &impl Fn(ShardId, Vec<TransferId>) -> F,
+) -> Result<Option<(Vec<Debit>, Vec<(ShardId, RecentCredit)>)>, ClientError> {
+    let funds = &shards[&destination].value;
+    // A source drops no debit before its list is full. The margin covers refunds, which shorten it.
+    let may_lack_debits = shards.iter().any(|(&source, funds)| {
+        source != destination && funds.value.transfers.debits.len() >= RECENT_TRANSFER_COUNT / 2
+    });
+    if !may_lack_debits {
+        let uncredited = select_uncredited(destination, funds, debits, read).await?;
+        return Ok(uncredited.map(|debits| (debits, Vec::new())));
+    }
+    let candidates = list_candidates(destination, funds, debits);
+    let later = read(destination, list_transfer_ids(&candidates)).await?.value;
+    let is_late = |credit: &&RecentCredit| {
+        !funds.transfers.credits.contains(credit)
+            && shards.get(&credit.source).is_some_and(|source| {
+                let mut listed = source.value.transfers.debits.iter();
+                credit.debit_sequence <= source.sequence
+                    && listed.all(|debit| debit.sequence != credit.debit_sequence)
+            })
+    };
+    let late_credits = later.transfers.credits.iter().filter(is_late).map(|&it| (destination, it));
+    let uncredited = filter_uncredited(candidates, funds, &later)
+        .filter(|_| lists_new_credits(Some(funds), &later));
+    Ok(uncredited.map(|debits| (debits, late_credits.collect())))
 }
 
 pub(super) async fn read_shards<F: Future<Output = ReadResult>>(
@@ -99,13 +150,20 @@ pub(super) async fn read_snapshot<F: Future<Output = ReadResult>>(
         if lists_early_credits {
             let debits = Vec::from_iter(iter_debits(&shards));
             let mut selections = Vec::new();
-            for (&destination, funds) in &shards {
-                selections.push(select_uncredited(destination, &funds.value, &debits, &read));
+            for &destination in shards.keys() {
+                selections.push(read_incoming(destination, &shards, &debits, &read));
             }
-            if let Some(lists) = Option::<Vec<_>>::from_iter(try_join_all(selections).await?) {
-                let (uncredited_debits, early_credits) =
-                    (lists.concat(), list_early_credits(&shards));
-                return Ok(FundsSnapshot { shards, uncredited_debits, early_credits });
+            if let Some((debits, credits)) =
+                Option::<(Vec<_>, Vec<_>)>::from_iter(try_join_all(selections).await?)
+            {
+                let (uncredited_debits, late_credits) = (debits.concat(), credits.concat());
+                let early_credits = list_early_credits(&shards);
+                return Ok(FundsSnapshot {
+                    shards,
+                    uncredited_debits,
+                    late_credits,
+                    early_credits,
+                });
             }
         }
         previous = shards;
@@ -134,7 +192,7 @@ mod tests {
     use std::cell::RefCell;
 
     const SHARD_COUNT: u16 = 3;
-    const INITIAL_BALANCE: u128 = 1_000_000;
+    const INITIAL_BALANCE: u128 = 1_000_000_000;
 
     /// Shards that execute random debits, credits and refunds before each read.
     struct Model {
@@ -144,6 +202,8 @@ mod tests {
         in_transit: Vec<Debit>,
         credited: std::collections::BTreeSet<u64>,
         read_count: usize,
+        /// Only the shards below it debit.
+        source_count: u16,
     }
 
     fn push_recent<T>(list: &mut Vec<T>, value: T) {
@@ -152,7 +212,7 @@ mod tests {
     }
 
     impl Model {
-        fn new(seed: u64) -> Self {
+        fn new(seed: u64, source_count: u16) -> Self {
             let (available, reserved) = (Amount(INITIAL_BALANCE), Amount::ZERO);
             let balances = vec![Balance { asset: AssetId(0), available, reserved }];
             Self {
@@ -162,6 +222,7 @@ mod tests {
                 in_transit: Vec::new(),
                 credited: Default::default(),
                 read_count: 0,
+                source_count,
             }
         }
 
@@ -172,7 +233,7 @@ mod tests {
             let is_overdue =
                 self.in_transit.first().is_some_and(|it| it.1.sequence + 60 < sequence);
             if self.in_transit.is_empty() || (!is_overdue && self.random.random_bool(0.5)) {
-                let source = self.random.random_range(0..SHARD_COUNT);
+                let source = self.random.random_range(0..self.source_count);
                 let offset = self.random.random_range(1..SHARD_COUNT);
                 let debit = RecentDebit {
                     number: OrderNumber(sequence),
@@ -216,10 +277,10 @@ mod tests {
     }
 
     /// Returns the largest number of reads for one snapshot.
-    fn check_totals(burst_ppm: u32) -> usize {
+    fn check_totals(burst_ppm: u32, source_count: u16) -> usize {
         let mut max_read_count = 0;
         for seed in 0..10 {
-            let model = RefCell::new(Model::new(seed));
+            let model = RefCell::new(Model::new(seed, source_count));
             let mut shard_ids = Vec::from_iter((0..SHARD_COUNT).map(ShardId));
             for _ in 0..40 {
                 shard_ids.shuffle(&mut model.borrow_mut().random);
@@ -230,7 +291,9 @@ mod tests {
                 let balances = snapshot.shards.values().map(|it| it.value.balances[0].available.0);
                 let debits = snapshot.uncredited_debits.iter().map(|(_, debit)| debit.amount.0);
                 let credits = snapshot.early_credits.iter().map(|(_, credit)| credit.amount.0);
-                let total = balances.chain(debits).sum::<u128>() - credits.sum::<u128>();
+                let late_credits = snapshot.late_credits.iter().map(|(_, credit)| credit.amount.0);
+                let total = balances.chain(debits).chain(late_credits).sum::<u128>()
+                    - credits.sum::<u128>();
                 assert_eq!(total, INITIAL_BALANCE * u128::from(SHARD_COUNT), "seed {seed}");
                 let read_count = std::mem::take(&mut model.borrow_mut().read_count);
                 max_read_count = max_read_count.max(read_count);
@@ -241,11 +304,16 @@ mod tests {
 
     #[test]
     fn snapshot_takes_three_rounds_during_transfers_in_all_directions() {
-        assert!(check_totals(0) <= 3 * usize::from(SHARD_COUNT));
+        assert!(check_totals(0, SHARD_COUNT) <= 3 * usize::from(SHARD_COUNT));
     }
 
     #[test]
     fn total_is_constant_if_more_credits_than_a_shard_lists_separate_two_reads() {
-        assert!(check_totals(150_000) > 3 * usize::from(SHARD_COUNT));
+        assert!(check_totals(150_000, SHARD_COUNT) > 3 * usize::from(SHARD_COUNT));
+    }
+
+    #[test]
+    fn total_is_constant_if_a_source_stops_listing_debits_between_two_reads() {
+        assert!(check_totals(150_000, 1) > 3 * usize::from(SHARD_COUNT));
     }
 }

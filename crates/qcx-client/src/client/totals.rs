@@ -5,17 +5,17 @@ use super::{Account, Verified, extract_result};
 use crate::ClientError;
 use futures_util::future::join_all;
 use qcx_protocol::event::Authorizer;
-use qcx_protocol::funds::{RECENT_TRANSFER_COUNT, TransferId};
+use qcx_protocol::funds::TransferId;
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::query::{AccountQuery, Balance, QueryResult};
 use qcx_protocol::{Amount, AssetId, ShardId, WideAmount};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A shard that takes longer to answer is awaited only by a call that needs it.
 pub(super) const FAST_READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// Limits the completion of other calls' transfers, which the present call does not need.
-const COMPLETION_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const COMPLETION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One asset of an account, summed over the shards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -67,7 +67,7 @@ impl Account {
     /// Returns `None` if the early credits exceed what the snapshot shows as available.
     async fn sum_snapshot(
         &self,
-        FundsSnapshot { shards, uncredited_debits, early_credits }: FundsSnapshot,
+        FundsSnapshot { shards, uncredited_debits, late_credits, early_credits }: FundsSnapshot,
     ) -> Result<Option<Vec<TotalBalance>>, ClientError> {
         let (mut parts, zero) = (Vec::new(), Amount::ZERO);
         for (&shard, funds) in &shards {
@@ -77,6 +77,9 @@ impl Account {
         }
         for (source, debit) in uncredited_debits {
             parts.push((source, debit.asset, [zero, zero, debit.amount, zero]));
+        }
+        for (destination, credit) in late_credits {
+            parts.push((destination, credit.asset, [zero, zero, credit.amount, zero]));
         }
         for (destination, credit) in early_credits {
             parts.push((destination, credit.asset, [zero, zero, zero, credit.amount]));
@@ -114,7 +117,7 @@ impl Account {
     }
 
     /// Returns those of `debits` to `destination` that it has not credited.
-    async fn list_incoming_debits(
+    pub(super) async fn list_incoming_debits(
         &self,
         destination: ShardId,
         debits: &[Debit],
@@ -138,23 +141,15 @@ impl Account {
         }
     }
 
-    /// Completes the debits that `source` will soon stop listing, because no total would then count them.
-    pub(super) async fn complete_oldest_debits(&self, source: ShardId) {
-        let Ok(funds) = self.read_funds(source, Vec::new()).await else { return };
-        let debits = funds.value.transfers.debits;
-        let old_count = debits.len().saturating_sub(RECENT_TRANSFER_COUNT / 2);
-        let debits = Vec::from_iter(debits[..old_count].iter().map(|&debit| (source, debit)));
-        let destinations = BTreeSet::from_iter(debits.iter().map(|(_, debit)| debit.destination));
-        join_all(destinations.into_iter().map(|shard| self.try_complete_incoming(shard, &debits)))
-            .await;
-    }
-
     pub(super) async fn complete_debits(&self, debits: Vec<Debit>) -> Result<(), ClientError> {
         let completions = debits.into_iter().map(|debit| self.complete_transfer(debit));
         join_all(completions).await.into_iter().collect()
     }
 
-    async fn complete_transfer(&self, (source, debit): Debit) -> Result<(), ClientError> {
+    pub(super) async fn complete_transfer(
+        &self,
+        (source, debit): Debit,
+    ) -> Result<(), ClientError> {
         let execution =
             self.get_outcome(source, Authorizer::AccountManagement, debit.number).await?;
         let receipt = execution.ok_or(ClientError::InvalidTransferReceipt)?.to_receipt();

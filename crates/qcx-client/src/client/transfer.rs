@@ -88,8 +88,7 @@ impl Account {
             .get_outcome(transfer.source, Authorizer::AccountManagement, transfer.number)
             .await?;
         if debit.is_none() {
-            let completion = self.complete_oldest_debits(transfer.source);
-            join(self.check_destination(transfer), completion).await.0?;
+            self.check_destination(transfer).await?;
         }
         Ok(debit)
     }
@@ -97,7 +96,13 @@ impl Account {
     /// Fails if this key could not credit `transfer`: the destination must have the account, the
     /// asset, and the key as a grant or with the withdraw scope. Its owner key must be that of the
     /// source. The account enters the destination if that is necessary and possible.
+    ///
+    /// Call it before each debit, because it also completes and settles the source's old debits.
     pub async fn check_destination(&self, transfer: &Transfer) -> Result<(), ClientError> {
+        join(self.check_credit(transfer), self.maintain_debit_list(transfer.source)).await.0
+    }
+
+    async fn check_credit(&self, transfer: &Transfer) -> Result<(), ClientError> {
         let shard = transfer.destination;
         let destination = self.read_with_entry(shard, || self.check_transfer_scope(shard));
         let (owner_key, source) = join(destination, self.get_settings(transfer.source)).await;

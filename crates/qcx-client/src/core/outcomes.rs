@@ -143,14 +143,23 @@ impl ClientCore {
             // A leaf that was fetched for another number may be older than a submission in flight.
             // Only that submission's own record shows whether it is a duplicate.
             if !is_outcome_lookup
-                && let Some(SentSubmission { submission, first_sent_at, sent_at, .. }) =
+                && let Some(first) =
                     self.submissions.take_used(&self.context, id, Some(&event.action))
             {
-                self.recent_outcomes.record_update(id.space, submission.key, certified);
-                let mut execution =
-                    create_execution(certified, record_index, Some(&submission.event));
-                (execution.first_sent_at, execution.sent_at) = (Some(first_sent_at), Some(sent_at));
-                self.complete_after_bot_check(&submission, execution);
+                let repetitions = self.submissions.take_repetitions(id, &first);
+                let mut has_original = false;
+                for SentSubmission { submission, first_sent_at, sent_at, .. } in
+                    std::iter::once(first).chain(repetitions)
+                {
+                    self.recent_outcomes.record_update(id.space, submission.key, certified);
+                    let mut execution =
+                        create_execution(certified, record_index, Some(&submission.event));
+                    execution.is_resubmission |= has_original;
+                    has_original |= !execution.is_resubmission;
+                    (execution.first_sent_at, execution.sent_at) =
+                        (Some(first_sent_at), Some(sent_at));
+                    self.complete_after_bot_check(&submission, execution);
+                }
             }
         }
     }
@@ -262,6 +271,7 @@ impl ClientCore {
             | SkipCause::MalformedPayload
             | SkipCause::WrongClass
             | SkipCause::FundsChanged
+            | SkipCause::TooManyUnsettledDebits
             | SkipCause::Unrecognized(_) => {
                 let is_permanent = matches!(
                     cause,
@@ -317,15 +327,21 @@ impl ClientCore {
         }
     }
 
-    /// Ends the retries of the submission of `id`, if there is one, and returns its key.
-    fn detach_used(&mut self, id: EventId, cause: DetachCause) -> Option<KeyId> {
-        let sent = self.submissions.take_used(&self.context, id, None)?;
-        let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
-        let timeout_at = deadline + self.context.config.expiry_check_timeout;
-        let key = sent.submission.key;
-        let detached =
-            DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);
-        self.detached.entry(id).or_default().push(detached);
+    /// Ends the retries of the sent submissions of `id`, and returns the key of the first.
+    fn detach_used(&mut self, id: EventId, mut cause: DetachCause) -> Option<KeyId> {
+        let first = self.submissions.take_used(&self.context, id, None)?;
+        let (key, repetitions) =
+            (first.submission.key, self.submissions.take_repetitions(id, &first));
+        for sent in std::iter::once(first).chain(repetitions) {
+            let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
+            let timeout_at = deadline + self.context.config.expiry_check_timeout;
+            let detached =
+                DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);
+            self.detached.entry(id).or_default().push(detached);
+            if cause == DetachCause::Used {
+                cause = DetachCause::StalledDuplicate;
+            }
+        }
         Some(key)
     }
 

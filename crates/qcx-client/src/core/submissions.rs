@@ -372,6 +372,20 @@ impl Submissions {
         self.take_submission(context, event, action, None)
     }
 
+    /// Removes the later requests' submissions of the used number of `first`. Each would otherwise wait
+    /// for a record of its own, although the one that completed `first` may have been its record.
+    pub fn take_repetitions(
+        &mut self,
+        event: EventId,
+        first: &SentSubmission,
+    ) -> Vec<SentSubmission> {
+        let Some(serial) = first.repeated_after else { return Vec::new() };
+        let repetitions = self.update_pipeline(event.space, |pipeline, digests| {
+            pipeline.take_repetitions(serial, &first.submission, digests)
+        });
+        repetitions.unwrap_or_default()
+    }
+
     /// Returns the digest of the sent request in which `event` records only `tag`.
     pub fn find_standalone_tag(&mut self, event: EventId, tag: &Tag) -> Option<Digest> {
         self.pipelines.get_mut(&event.space)?.find_standalone_tag(event, tag)

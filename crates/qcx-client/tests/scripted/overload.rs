@@ -200,9 +200,7 @@ fn cancellation_overtakes_only_the_refused_orders_that_it_does_not_depend_on() {
 }
 
 /// The nodes refuse such a request whole, so only its sender can split it.
-#[test]
-#[should_panic(expected = "the cancellation is refused with the order")]
-fn known_issue_full_disks_refuse_a_cancellation_that_shares_a_request_with_an_order() {
+fn check_mixed_request_on_full_disks(is_cancellation_first: bool) {
     let mut venue = Venue::new();
     venue.submit_event(create_buy(1));
     venue.run_milliseconds(100);
@@ -212,11 +210,27 @@ fn known_issue_full_disks_refuse_a_cancellation_that_shares_a_request_with_an_or
     venue.run_milliseconds(100);
     venue.get_execution(separate);
 
-    let cancellation = submit_cancellation(&mut venue, 3, 1);
-    venue.submit_event(create_buy(4));
+    let earlier_order = (!is_cancellation_first).then(|| venue.submit_event(create_buy(3)));
+    let cancellation = submit_cancellation(&mut venue, 4, 1);
+    let order = earlier_order.unwrap_or_else(|| venue.submit_event(create_buy(5)));
     venue.run_milliseconds(2000);
     let is_executed = venue.find_result(cancellation).is_some_and(Result::is_ok);
     assert!(is_executed, "the cancellation is refused with the order");
+    assert!(venue.find_result(order).is_none());
+    set_refusal(&mut venue, None);
+    venue.run_milliseconds(2000);
+    assert!(!venue.get_execution(order).is_resubmission);
+}
+
+#[test]
+fn full_disks_execute_a_cancellation_that_precedes_an_order_in_its_request() {
+    check_mixed_request_on_full_disks(true);
+}
+
+#[test]
+#[should_panic(expected = "the cancellation is refused with the order")]
+fn known_issue_full_disks_refuse_a_cancellation_that_follows_an_order_in_its_request() {
+    check_mixed_request_on_full_disks(false);
 }
 
 #[test]

@@ -127,6 +127,28 @@ fn same_number_with_other_content_yields_the_original_outcome() {
 }
 
 #[test]
+fn record_of_the_second_submission_of_a_number_completes_both() {
+    for (second_price, is_number_used) in [(9, false), (8, false), (8, true)] {
+        let mut venue = Venue::new();
+        if is_number_used {
+            venue.inject_event(venue.origin.account, create_order(1, Side::Buy, 7, 1));
+        }
+        venue.run_milliseconds(50);
+        let ids = [(9, true), (second_price, false)].map(|(price, is_lost)| {
+            venue.update_replicas(|replica| replica.is_censoring = is_lost);
+            let options = SubmitOptions { is_chained: false, ..Default::default() };
+            let event = create_order(1, Side::Buy, price, 1);
+            let id = venue.core.submit_event(venue.origin, event, options).unwrap();
+            venue.run_milliseconds(20);
+            id
+        });
+        let expected =
+            if is_number_used { [true; 2] } else { [second_price != 9, second_price == 9] };
+        assert_eq!(ids.map(|id| venue.get_execution(id).is_resubmission), expected);
+    }
+}
+
+#[test]
 fn resubmission_is_flagged_when_another_lookup_returns_its_leaf_first() {
     let mut venue = Venue::new();
     let originals = [1, 2].map(|number| venue.submit_event(create_buy(number)));

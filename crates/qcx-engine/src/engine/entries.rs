@@ -5,7 +5,7 @@ use crate::account::{Account, AccountIndex};
 use crate::grants::GrantState;
 use crate::metering::SIGNATURE_WORK;
 use qcx_protocol::capability::Capability;
-use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, RegistryKeys};
+use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, MAX_FIRST_PROOF_AGE, RegistryKeys};
 use qcx_protocol::event::{Action, ApiKey, Event, MAX_API_KEYS, MIN_CLOCK_NUMBER, Scopes};
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::request::Request;
@@ -33,6 +33,30 @@ impl Account {
         self.is_owner(key)
             || (scopes.withdraw && (is_granted || !is_entry))
             || (scopes.trade && is_granted && event.number.0 >= MIN_CLOCK_NUMBER)
+    }
+
+    /// A trading grant can move the funds of all shards here, so a local scope does not suffice for it.
+    pub(super) fn may_withdraw(&self, key: &PublicKey, rules: RulesVersion) -> bool {
+        let grant = self.grants().and_then(|grants| grants.by_key.get(key));
+        let is_limited = rules.has_capability(Capability::GrantLimitsWithdrawal)
+            && grant.is_some_and(|it| it.api_key.scopes.trade && !it.api_key.scopes.withdraw);
+        self.get_scopes(key).withdraw && !is_limited
+    }
+
+    /// Whether the owner key has changed after the registry's last change in `keys`, and neither a
+    /// recorded replacement nor an entry tells whether that has revoked the grants.
+    fn has_untracked_change(&self, keys: &RegistryKeys) -> bool {
+        let controls = self.settings.controls.as_ref();
+        self.grants().is_none_or(|it| it.owner_replacement.is_none() && it.entry_sequence == 0)
+            && controls.is_some_and(|it| it.owner_key_proposal.get_time() > keys.owner_proposed_at)
+    }
+
+    /// Whether an entry has copied a registration of `owner_key` that was proposed at `proposed_at`.
+    pub(super) fn has_entered_as(&self, owner_key: PublicKey, proposed_at: Timestamp) -> bool {
+        let proposal = self.settings.controls.as_ref().map(|controls| controls.owner_key_proposal);
+        self.is_owner(&owner_key)
+            && self.grants().is_some_and(|grants| grants.entry_sequence > 0)
+            && proposal.is_some_and(|it| !it.is_unset() && it.get_time() == proposed_at)
     }
 
     pub(super) fn describe_grants(&self) -> AccountGrants {
@@ -194,6 +218,11 @@ impl ShardEngine {
         let Some(account) = self.find_account(id).map(|index| &self.accounts[index]) else {
             return Ok(());
         };
+        let may_be_stale = self.has_capability(Capability::FirstEntryAge)
+            && !self.venue.genesis.get_initial_rules().has_capability(Capability::Grants)
+            && account.has_untracked_change(keys)
+            && self.time - certificate.header.time > MAX_FIRST_PROOF_AGE;
+        reject_if(may_be_stale, RejectReason::InvalidEntryProof)?;
         let entry_sequence = account.grants().map_or(0, |state| state.entry_sequence);
         reject_if(proof.sequence <= entry_sequence, RejectReason::AlreadyEntered)?;
         let has_other_owner = account.owner_key.is_some_and(|key| key != keys.owner_key)

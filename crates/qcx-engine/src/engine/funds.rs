@@ -9,8 +9,9 @@ use qcx_protocol::funds::*;
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
 use qcx_protocol::{AccountId, AssetId};
 
-fn push_recent<T>(list: &mut Vec<T>, value: T) {
-    if list.len() >= RECENT_TRANSFER_COUNT {
+/// Drops the oldest value of a list that has `max_count`.
+fn push_recent<T>(list: &mut Vec<T>, value: T, max_count: usize) {
+    if list.len() >= max_count {
         list.remove(0);
     }
     list.push(value);
@@ -26,9 +27,30 @@ impl ShardEngine {
     }
 
     pub(super) fn record_debit(&mut self, index: AccountIndex, debit: RecentDebit) {
+        let max_count = match self.has_capability(Capability::DebitSettlement) {
+            true => usize::MAX,
+            false => RECENT_TRANSFER_COUNT,
+        };
         if let Some(transfers) = self.get_recent_transfers_mut(index) {
-            push_recent(&mut transfers.debits, debit);
+            push_recent(&mut transfers.debits, debit, max_count);
         }
+    }
+
+    /// Rules without `Capability::DebitSettlement` never list `MAX_LISTED_DEBITS`.
+    pub(super) fn exceeds_debit_limit(&self, id: AccountId, action: &Action) -> bool {
+        matches!(action, Action::TransferOut { .. })
+            && self.get_recent_transfers(id).is_some_and(|it| it.debits.len() >= MAX_LISTED_DEBITS)
+    }
+
+    /// The latest debits stay, because `FundsGuard::Debit` compares with them.
+    pub(super) fn settle_debits(&mut self, index: AccountIndex, range: DebitRange) {
+        let Some(RecentTransfers { debits, .. }) = self.get_recent_transfers_mut(index) else {
+            return;
+        };
+        let old_debits = &debits[..debits.len().saturating_sub(RECENT_TRANSFER_COUNT)];
+        let end = old_debits.partition_point(|debit| debit.sequence <= range.last_sequence);
+        let start = debits[..end].partition_point(|debit| debit.sequence < range.first_sequence);
+        debits.drain(start..end);
     }
 
     pub(super) fn record_credit(
@@ -44,15 +66,17 @@ impl ShardEngine {
             None => push_recent(
                 &mut transfers.credits,
                 RecentCredit { source, debit_sequence, asset, amount },
+                RECENT_TRANSFER_COUNT,
             ),
         }
     }
 
     /// The account of `event` exists, and any guard applies to its action.
-    pub(super) fn violates_guard(&self, id: AccountId, event: &Event) -> bool {
+    pub(super) fn violates_guard(&mut self, id: AccountId, event: &Event) -> bool {
         match (event.envelope.guard, &event.action) {
             (Some(FundsGuard::Order { min_escrow, other_funds }), action) => {
                 self.compute_required_escrow(action).is_some_and(|(asset, required)| {
+                    let required = self.price_market_buy(id, action).unwrap_or(required);
                     let available = self.ledger.get_available(Some(id), asset);
                     let shortfall = required.max(min_escrow.0).saturating_sub(available);
                     shortfall > 0 && other_funds.is_none_or(|amount| shortfall <= amount.0)
@@ -67,6 +91,36 @@ impl ShardEngine {
             }),
             _ => false,
         }
+    }
+
+    /// Returns what a market buy costs at the first `MAX_PRICED_ASKS` asks, without the account's own.
+    /// On a sealed venue, an operator could otherwise cancel its asks to read the order and skip it.
+    fn price_market_buy(&mut self, id: AccountId, action: &Action) -> Option<u128> {
+        let &Action::Place(Order { pair, side: Side::Buy, price: None, quantity, .. }) = action
+        else {
+            return None;
+        };
+        if !self.has_capability(Capability::MarketBuyGuard) || self.committees.last()?.is_sealing()
+        {
+            return None;
+        }
+        let (market, account) = (self.markets.find_pair(pair)?, self.find_account(id)?);
+        let (units, rules) = (self.markets.get_units(market), self.markets.get_rules(market));
+        let (mut remaining, mut cost, mut work) = (quantity.0, 0_u128, 0);
+        let mut asks =
+            self.books.list_orders(market, Side::Sell, None).take(MAX_PRICED_ASKS as usize);
+        while remaining > 0
+            && let Some(ask) = asks.next()
+        {
+            let lot_count = if ask.account == account { 0 } else { remaining.min(ask.quantity) };
+            let part = units.compute_escrow(Side::Buy, ask.price, lot_count, rules.taker_fee_ppm);
+            cost = cost.saturating_add(part.unwrap_or(u128::MAX));
+            (remaining, work) = (remaining - lot_count, work + 1);
+        }
+        drop(asks);
+        self.meter.add_work(work);
+        self.meter.attribute_work(id, work);
+        Some(cost)
     }
 
     /// Returns `None` for an order of an unknown pair, or whose escrow overflows.

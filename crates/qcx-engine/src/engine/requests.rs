@@ -187,9 +187,12 @@ impl ShardEngine {
             }
             (Authorizer::AccountManagement, action) => {
                 account.is_some_and(|account| match action {
-                    Action::Withdraw { .. } => account.get_scopes(&request.key).withdraw,
+                    Action::Withdraw { .. } => {
+                        account.may_withdraw(&request.key, self.rules_version)
+                    }
                     Action::TransferOut { .. }
                     | Action::TransferIn(_)
+                    | Action::SettleDebits(_)
                     | Action::AuthorizeEntry(_) => account.may_cross_shards(&request.key, event),
                     _ => account.is_owner(&request.key),
                 })
@@ -330,6 +333,9 @@ impl ShardEngine {
             if is_management && self.is_management_quota_exhausted(&context) {
                 // Clients send the event again after this cause, and take an unknown one as final.
                 cause.get_or_insert(SkipCause::TooManyWaiting);
+            }
+            if is_management && self.exceeds_debit_limit(request.account, &event.action) {
+                cause.get_or_insert(SkipCause::TooManyUnsettledDebits);
             }
             if !event.envelope.is_empty() {
                 cause = self.apply_dependencies(request, event, cause, last_executed, ready);
@@ -499,6 +505,11 @@ impl ShardEngine {
                 self.deposit_escrow(account, asset, amount)
             }
             (Condition::ProposedAt(time), &Action::Register { owner_key }) => {
+                if self.has_capability(Capability::RegistrationAfterEntry)
+                    && self.accounts[account].has_entered_as(owner_key, time)
+                {
+                    return Ok(Outcome::Applied);
+                }
                 self.register_account(account, owner_key, has_controls.then_some(time))
             }
             (Condition::ProposedAt(time), Action::SetRules { pair, rules, expected_rules }) => {
@@ -566,6 +577,10 @@ impl ShardEngine {
                 self.send_transfer(account, event.number, destination, asset, amount)
             }
             Action::TransferIn(ref proof) => self.credit_transfer(account, proof, false),
+            Action::SettleDebits(range) => {
+                self.settle_debits(account, range);
+                Ok(Outcome::Applied)
+            }
             Action::ApprovedTransferIn(ref proof) => {
                 self.credit_approved_transfer(account, proof, 0)
             }

@@ -5,8 +5,8 @@ use crate::harness::*;
 use crate::reference::{compare_records, predict_records};
 use crate::reference_transfers::get_variant_name;
 use RejectReason::*;
-use qcx_protocol::entry::EntryProof;
-use qcx_protocol::funds::RECENT_TRANSFER_COUNT;
+use qcx_protocol::entry::{EntryProof, MAX_FIRST_PROOF_AGE};
+use qcx_protocol::funds::{DebitRange, MAX_LISTED_DEBITS, RECENT_TRANSFER_COUNT};
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::testing::append_test_change;
@@ -15,6 +15,7 @@ use qcx_reference::ReferenceShard;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 pub const OWNER: PublicKey = PublicKey([0x41; 32]);
 pub const TRADER: PublicKey = PublicKey([0x51; 32]);
@@ -120,6 +121,14 @@ impl TestVenue {
         self.execute_action(destination.into(), key, entry)
     }
 
+    fn list_debit_indexes(&self) -> Vec<u64> {
+        let query = Query::Account { account: A, key: OWNER, query: AccountQuery::Funds(vec![]) };
+        let Ok(QueryResult::Funds(funds)) = self.shards[0].0.engine.answer_query(&query) else {
+            panic!("the query failed");
+        };
+        funds.transfers.debits.iter().map(|debit| debit.transfer_index).collect()
+    }
+
     fn can_read(&self, index: usize, key: PublicKey) -> bool {
         self.shards[index].0.engine.can_read(A, &key)
     }
@@ -189,10 +198,22 @@ fn local_change_in_the_registry_narrows_a_grant_and_never_widens_it() {
 }
 
 #[test]
-#[should_panic(expected = "the key has withdrawn the funds of shard 0")]
-fn known_issue_withdraw_scope_in_one_shard_reaches_the_funds_of_another() {
+fn withdraw_scope_of_a_trading_grant_in_one_shard_reaches_no_funds_of_another() {
     let mut venue = TestVenue::new();
     assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+    check_local_withdraw_scope(venue);
+}
+
+/// Shard 1 cannot tell this key from one that is only local.
+#[test]
+#[should_panic(expected = "the key has withdrawn the funds of shard 0")]
+fn known_issue_withdraw_scope_in_a_shard_that_lacks_the_grant_reaches_the_funds_of_another() {
+    let mut venue = TestVenue::new();
+    assert_eq!(venue.execute_action(1, OWNER, Action::Register { owner_key: OWNER }), APPLIED);
+    check_local_withdraw_scope(venue);
+}
+
+fn check_local_withdraw_scope(mut venue: TestVenue) {
     // A fix can refuse this change, the debit or the withdrawal.
     _ = venue.execute_action(1, OWNER, Action::SetKey(ApiKey { key: TRADER, scopes: Scopes::ALL }));
     _ = venue.execute_action(0, TRADER, create_debit(1));
@@ -312,16 +333,31 @@ fn no_proof_restores_a_key_after_a_replacement_and_the_owner_can_always_grant_ag
 #[test]
 #[should_panic(expected = "the proof has restored the revoked key")]
 fn known_issue_shard_that_went_from_rules_version_4_to_5_accepts_a_stale_entry() {
+    check_stale_entry(Duration::ZERO);
+}
+
+#[test]
+fn rules_version_6_refuses_an_old_entry_from_before_a_replacement_under_version_4() {
+    let mut venue = check_stale_entry(MAX_FIRST_PROOF_AGE + Duration::from_nanos(1));
+    assert_eq!(venue.execute_action(0, OWNER, create_grant(OTHER)), APPLIED);
+    assert_eq!(venue.enter_shard(OTHER, 1), APPLIED);
+}
+
+fn check_stale_entry(proof_age: Duration) -> TestVenue {
     let mut venue = TestVenue::from_versions([5, 4, 4]);
     let stale_entry = venue.authorize_entry(TRADER, 1);
     for index in [0, 1] {
         assert_eq!(venue.replace_owner(index, OWNER, 50), APPLIED);
         venue.activate_rules(index, 5);
         venue.activate_rules(index, 6);
+        let (shard, reference) = &mut venue.shards[index];
+        shard.time = shard.time + proof_age;
+        reference.advance_time(shard.time);
     }
     assert!(!venue.can_read(1, TRADER));
     _ = venue.execute_action(1, TRADER, stale_entry);
     assert!(!venue.can_read(1, TRADER), "the proof has restored the revoked key");
+    venue
 }
 
 #[test]
@@ -337,6 +373,34 @@ fn replacement_that_only_the_registry_executed_under_rules_version_4_blocks_no_g
     assert_eq!(venue.execute_action(0, OWNER, create_grant(TRADER)), APPLIED);
     assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
     assert!(venue.can_read(1, TRADER));
+}
+
+#[test]
+fn only_the_proposal_that_the_registry_executed_registers_an_entered_shard() {
+    let register = |owner_key, time| {
+        Action::Register { owner_key }.with_condition(Condition::ProposedAt(Timestamp(time)))
+    };
+    let rejection = Ok(Outcome::Rejected(AlreadyRegistered));
+    for (version, expected) in [(5, &rejection), (6, &APPLIED)] {
+        let mut venue = TestVenue::create_empty(version);
+        assert_eq!(venue.execute_action(0, OWNER, register(OWNER, 50)), APPLIED);
+        assert_eq!(venue.enter_shard(OWNER, 1), APPLIED);
+        for (index, owner_key, time) in [(0, OWNER, 50), (1, OWNER, 51), (1, OTHER, 50)] {
+            assert_eq!(venue.execute_action(index, OWNER, register(owner_key, time)), rejection);
+        }
+        assert_eq!(venue.execute_action(1, OWNER, register(OWNER, 50)), *expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the shard lacks the committee of the proof")]
+fn known_issue_entry_fails_until_its_group_has_the_seat_change() {
+    let mut venue = TestVenue::new();
+    let old_committees = venue.shards[1].0.committees.clone();
+    venue.replace_seat();
+    venue.shards[1].1.set_committees(&old_committees);
+    venue.shards[1].0.committees = old_committees;
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED, "the shard lacks the committee of the proof");
 }
 
 #[test]
@@ -370,17 +434,53 @@ fn entry_beyond_the_key_limit_changes_nothing() {
 }
 
 #[test]
-fn shard_lists_a_bounded_number_of_debits() {
-    let mut venue = TestVenue::new();
+fn rules_version_5_lists_only_the_latest_debits() {
+    let mut venue = TestVenue::from_versions([5; 3]);
     for _ in 0..RECENT_TRANSFER_COUNT + 2 {
         venue.execute_action(0, TRADER, create_debit(1)).unwrap();
     }
-    let query = Query::Account { account: A, key: OWNER, query: AccountQuery::Funds(vec![]) };
-    let Ok(QueryResult::Funds(funds)) = venue.shards[0].0.engine.answer_query(&query) else {
-        panic!("the query failed");
-    };
-    let indexes = funds.transfers.debits.iter().map(|debit| debit.transfer_index);
-    assert!(indexes.eq((3..).take(RECENT_TRANSFER_COUNT)));
+    assert!(venue.list_debit_indexes().into_iter().eq((3..).take(RECENT_TRANSFER_COUNT)));
+    let result = venue.execute_action(0, TRADER, create_settlement(0, u64::MAX));
+    assert_eq!(result, Err(SkipCause::UnsupportedEvent));
+}
+
+#[test]
+#[should_panic(expected = "the uncredited debit is not listed")]
+fn known_issue_rules_version_5_drops_an_old_uncredited_debit() {
+    let mut venue = TestVenue::from_versions([5; 3]);
+    for _ in 0..=RECENT_TRANSFER_COUNT {
+        venue.execute_action(0, TRADER, create_debit(1)).unwrap();
+    }
+    assert_eq!(venue.list_debit_indexes()[0], 1, "the uncredited debit is not listed");
+}
+
+fn create_settlement(first_sequence: Sequence, last_sequence: Sequence) -> Action {
+    Action::SettleDebits(DebitRange { first_sequence, last_sequence })
+}
+
+#[test]
+fn shard_lists_each_debit_until_it_is_settled_and_skips_one_beyond_the_limit() {
+    let mut venue = TestVenue::new();
+    let deposit = Action::Deposit { asset: QUOTE, amount: Amount(MAX_LISTED_DEBITS as u128) };
+    assert_eq!(venue.execute_action(0, OWNER, deposit), APPLIED);
+    let (shard, reference) = &mut venue.shards[0];
+    let start = shard.engine.sequence();
+    for _ in 0..MAX_LISTED_DEBITS / 64 {
+        let debits = std::iter::repeat_n(create_debit(1), 64);
+        let request = Request { key: OWNER, ..shard.create_request(A, debits) };
+        let expected = predict_records(reference, &request);
+        compare_records(shard, &[request], expected);
+    }
+    let result = venue.execute_action(0, TRADER, create_debit(2));
+    assert_eq!(result, Err(SkipCause::TooManyUnsettledDebits));
+    assert_eq!(venue.execute_action(0, OTHER, create_settlement(0, u64::MAX)), UNAUTHORIZED);
+    for (first, last) in [(3, 2), (2, 2), (4, 1_000_000)] {
+        let settlement = create_settlement(start + first, start + last);
+        assert_eq!(venue.execute_action(0, TRADER, settlement), APPLIED);
+    }
+    let latest = (1..=MAX_LISTED_DEBITS as u64).skip(MAX_LISTED_DEBITS - RECENT_TRANSFER_COUNT);
+    assert_eq!(venue.list_debit_indexes(), Vec::from_iter([1, 3].into_iter().chain(latest)));
+    venue.execute_action(0, TRADER, create_debit(2)).unwrap();
 }
 
 #[test]

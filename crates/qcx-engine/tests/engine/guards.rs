@@ -55,10 +55,7 @@ fn market_buy_needs_the_escrow_of_its_guard() {
 }
 
 /// Two clients have each read the best ask, and moved its price from a shard with ample funds.
-#[test]
-#[should_panic(expected = "the payable buy is cancelled")]
-fn known_issue_market_buy_of_another_client_cancels_a_payable_one() {
-    let mut shard = TestShard::with_escrow(100);
+fn check_second_market_buy(mut shard: TestShard) {
     for price in [50, 60] {
         shard.rest_order(B, create_sell(1, price));
     }
@@ -67,6 +64,33 @@ fn known_issue_market_buy_of_another_client_cancels_a_payable_one() {
     assert_eq!(send_event(&mut shard, 1000, order.clone()), Ok(create_placed(&[(1, 50)], 0, 0)));
     let result = send_event(&mut shard, 1001, order);
     assert_ne!(result, Ok(create_placed(&[], 0, 1)), "the payable buy is cancelled");
+    assert_eq!(result, Err(FundsChanged));
+}
+
+#[test]
+fn market_buy_of_another_client_does_not_cancel_a_payable_one() {
+    check_second_market_buy(TestShard::with_escrow(100));
+}
+
+#[test]
+#[should_panic(expected = "the payable buy is cancelled")]
+fn known_issue_market_buy_of_another_client_cancels_a_payable_sealed_one() {
+    let mut shard = TestShard::with_escrow(100);
+    let genesis = qcx_protocol::testing::add_test_sealing_keys(GENESIS.clone());
+    shard.committees = vec![Committee::from_genesis(&genesis)].into();
+    check_second_market_buy(shard);
+}
+
+#[test]
+fn guard_prices_a_market_buy_without_own_asks_and_yields_to_a_proven_lack_of_funds() {
+    let mut shard = TestShard::with_escrow(100);
+    for (account, price) in [(A, 40), (B, 50), (B, 60)] {
+        shard.rest_order(account, create_sell(1, price));
+    }
+    let order = Action::Place(Order { price: None, ..create_buy(2, 1) });
+    let add_guard = |other_funds| order.clone().with_guard(create_guard(0, Some(other_funds)));
+    assert_eq!(send_event(&mut shard, 1000, add_guard(10)), Err(FundsChanged));
+    assert_eq!(send_event(&mut shard, 1000, add_guard(9)), Ok(create_placed(&[(1, 50)], 0, 1)));
 }
 
 #[test]

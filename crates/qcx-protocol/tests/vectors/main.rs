@@ -81,6 +81,7 @@ fn every_type_and_variant_encodes_as_documented() {
         QueryResult Depth DepthLevel AccountSummary Balance OpenOrder OrderStatus ShardMarkets
         ListedAsset Listing BookOrders BookOrder AccountSettings FeedRange FeedReader
         ShardControls Authorities PairControls AccountControls BotDeadline Condition NodeVersions
+        DebitRange
         EntryProof RegistryKeys Grant AccountGrants TransferId ShardFunds RecentTransfers
         RecentDebit RecentCredit AccountDebits DebitId TransferState
     }

@@ -59,7 +59,13 @@ impl ReferenceShard {
             (Authorizer::Administrators, _) => {
                 self.is_approved(&self.controls.authorities.administrators, request)
             }
-            (Authorizer::AccountManagement, Action::Withdraw { .. }) => is_owner || scopes.withdraw,
+            (Authorizer::AccountManagement, Action::Withdraw { .. }) => {
+                let grant = keys.and_then(|keys| keys.grants.get(&request.key));
+                let is_limited = self.rules_version >= RulesVersion::V6
+                    && grant.is_some_and(|(granted, _)| granted.trade && !granted.withdraw);
+                is_owner || (scopes.withdraw && !is_limited)
+            }
+            (Authorizer::AccountManagement, Action::SettleDebits(_)) => may_transfer,
             (Authorizer::AccountManagement, Action::TransferOut { .. } | Action::TransferIn(_)) => {
                 may_transfer
             }

@@ -4,7 +4,7 @@ use super::ReferenceShard;
 use super::controls::Setting;
 use super::venue::{AccountKeys, require_that};
 use qcx_protocol::custody::{AccountDebits, DebitId, MAX_LISTED_WITHDRAWALS, TransferState};
-use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, RegistryKeys};
+use qcx_protocol::entry::{AccountGrants, EntryProof, Grant, MAX_FIRST_PROOF_AGE, RegistryKeys};
 use qcx_protocol::event::{ApiKey, MAX_API_KEYS};
 use qcx_protocol::funds::*;
 use qcx_protocol::outcome::RejectReason::{self, *};
@@ -87,6 +87,19 @@ impl ReferenceShard {
         }
     }
 
+    pub(super) fn has_entered_as(
+        &self,
+        account: AccountId,
+        owner_key: PublicKey,
+        proposed_at: Timestamp,
+    ) -> bool {
+        self.rules_version >= RulesVersion::V6
+            && self.get_history(account).last_proof_sequence > 0
+            && self.accounts[&account].owner_key == owner_key
+            && proposed_at.0 > 0
+            && self.controls.find_latest_change(Setting::OwnerKey(account)) == proposed_at
+    }
+
     /// Returns the keys that `account` has after the entry.
     pub(super) fn compute_entered_keys(
         &self,
@@ -99,6 +112,13 @@ impl ReferenceShard {
         let signer_count = self.count_current_signers(&proof.certificate, signers);
         require_that(signer_count >= WEAK_QUORUM, InvalidEntryProof)?;
         let history = self.get_history(account);
+        let may_be_stale = self.initial_rules < RulesVersion::V5
+            && self.rules_version >= RulesVersion::V6
+            && (history.owner_replacement, history.last_proof_sequence) == (None, 0)
+            && self.controls.find_latest_change(Setting::OwnerKey(account))
+                > proof.keys.owner_proposed_at
+            && proof.certificate.header.time + MAX_FIRST_PROOF_AGE < self.time;
+        require_that(!may_be_stale, InvalidEntryProof)?;
         require_that(proof.sequence > history.last_proof_sequence, AlreadyEntered)?;
         let RegistryKeys { owner_key, ref grants, .. } = proof.keys;
         let mut keys = self.accounts.get(&account).cloned().unwrap_or(AccountKeys::new(owner_key));
@@ -148,11 +168,25 @@ impl ReferenceShard {
     }
 
     pub(super) fn record_debit(&mut self, account: AccountId, debit: RecentDebit) {
+        let drops_old_debits = self.rules_version < RulesVersion::V6;
         if let Some(history) = self.get_history_mut(account) {
             let debits = &mut history.transfers.debits;
             debits.push(debit);
-            debits.drain(..debits.len().saturating_sub(RECENT_TRANSFER_COUNT));
+            if drops_old_debits {
+                debits.drain(..debits.len().saturating_sub(RECENT_TRANSFER_COUNT));
+            }
         }
+    }
+
+    pub(super) fn count_listed_debits(&self, account: AccountId) -> usize {
+        self.entry_histories.get(&account).map_or(0, |history| history.transfers.debits.len())
+    }
+
+    pub(super) fn settle_debits(&mut self, account: AccountId, range: DebitRange) {
+        let debits = &mut self.entry_histories.entry(account).or_default().transfers.debits;
+        let latest = debits.split_off(debits.len().saturating_sub(RECENT_TRANSFER_COUNT));
+        debits.retain(|it| !(range.first_sequence..=range.last_sequence).contains(&it.sequence));
+        debits.extend(latest);
     }
 
     pub(super) fn record_credit(

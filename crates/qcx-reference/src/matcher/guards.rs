@@ -3,7 +3,8 @@
 use super::ReferenceShard;
 use super::stops::compute_reserved_price;
 use qcx_protocol::event::{Action, Side};
-use qcx_protocol::funds::FundsGuard;
+use qcx_protocol::funds::{FundsGuard, MAX_PRICED_ASKS};
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::*;
 
 impl ReferenceShard {
@@ -18,7 +19,7 @@ impl ReferenceShard {
                 let Some((asset, cost)) = self.find_cost(action) else { return false };
                 let available = self.ledger.get_available(account, asset);
                 let limit = available.saturating_add(other_funds.unwrap_or(Amount(u128::MAX)).0);
-                let required = cost.max(min_escrow.0);
+                let required = cost.max(min_escrow.0).max(self.price_market_buy(account, action));
                 available < required && required <= limit
             }
             FundsGuard::Debit { sequence } => {
@@ -30,6 +31,25 @@ impl ReferenceShard {
                 })
             }
         }
+    }
+
+    /// Returns 0 unless the guard prices `action`, whose pair is listed, at the asks.
+    fn price_market_buy(&self, account: AccountId, action: &Action) -> u128 {
+        let Action::Place(order) = action else { return 0 };
+        if (order.side, order.price) != (Side::Buy, None)
+            || self.rules_version < RulesVersion::V6
+            || self.committees.last().is_some_and(Committee::is_sealing)
+        {
+            return 0;
+        }
+        let (listing, mut remaining) = (&self.listings[&order.pair], order.quantity);
+        let asks = self.book.iter_side(order.pair, Side::Sell, None).take(MAX_PRICED_ASKS as usize);
+        let costs = asks.filter(|&(maker, _)| maker != account).map(|(_, ask)| {
+            let quantity = remaining.min(ask.open_quantity);
+            remaining.0 -= quantity.0;
+            listing.compute_cost(Side::Buy, ask.price, quantity, listing.rules.taker_fee_ppm)
+        });
+        costs.fold(0, |sum, cost| sum.saturating_add(cost.unwrap_or(u128::MAX)))
     }
 
     fn find_cost(&self, action: &Action) -> Option<(AssetId, u128)> {

@@ -56,6 +56,7 @@ pub struct Execution {
 pub struct ReferenceShard {
     shard: ShardId,
     rules_version: RulesVersion,
+    initial_rules: RulesVersion,
     /// The group to which the shard last moved, or that of the genesis.
     group: GroupId,
     shard_groups: Vec<GroupId>,
@@ -113,6 +114,7 @@ impl ReferenceShard {
         Self {
             shard,
             rules_version: genesis.get_initial_rules(),
+            initial_rules: genesis.get_initial_rules(),
             group: genesis.shard_groups[usize::from(shard.0)],
             shard_groups: genesis.shard_groups.clone(),
             committees: vec![Committee::from_genesis(genesis)],
@@ -308,6 +310,7 @@ impl ReferenceShard {
             Action::SetVenueStatus { status, proposed_at } => {
                 self.set_venue_status(status, proposed_at)?
             }
+            Action::SettleDebits(range) => self.settle_debits(account, range),
             Action::SetFeeTier(change) => self.set_fee_tier(account, change)?,
             Action::SetProtection(ref change) => self.set_protection(change)?,
             Action::DelistPair { pair } => self.delist_pair(pair)?,
@@ -353,6 +356,11 @@ impl ReferenceShard {
                 };
                 require_that(is_owner, reason)?;
                 self.deposit_funds(account, asset, amount)
+            }
+            (Condition::ProposedAt(time), &Action::Register { owner_key })
+                if self.has_entered_as(account, owner_key, time) =>
+            {
+                Ok(())
             }
             (Condition::ProposedAt(time), &Action::Register { owner_key }) => {
                 self.register_account(account, owner_key)?;

@@ -113,6 +113,11 @@ impl ReferenceShard {
         if bot.is_some_and(|bot| bot == 0 || !can_have_bot) {
             return Err(SkipCause::InvalidBot);
         }
+        if matches!(action, Action::TransferOut { .. })
+            && self.count_listed_debits(account) >= funds::MAX_LISTED_DEBITS
+        {
+            return Err(SkipCause::TooManyUnsettledDebits);
+        }
         if guard.is_some_and(|guard| self.have_funds_changed(account, guard, action)) {
             return Err(SkipCause::FundsChanged);
         }

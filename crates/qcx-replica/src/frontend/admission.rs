@@ -36,8 +36,8 @@ const APPROVALS_DOMAIN: HashDomain = HashDomain::new("qcx/1/admission-approvals"
 const BYTES_PER_EVENT: usize = 256;
 /// The cost, in events, of a signature that execution verifies.
 const EVENTS_PER_SIGNATURE: usize = 20;
-/// A key above its own limit of entries leaves `burst` divided by this to its account's other keys.
-const ENTRY_RESERVE_DIVISOR: u64 = 16;
+/// A key leaves up to twice `burst` divided by this to its account's keys that have sent fewer entries.
+const ENTRY_RESERVE_DIVISOR: u64 = 32;
 /// A sender can choose `expires_at` so that its hash is always low. Its admitted rate is then
 /// still bounded by this multiple of the threshold.
 const MAX_THRESHOLD_EXCESS: f64 = 2.0;
@@ -395,7 +395,7 @@ impl Admission {
     }
 
     /// Also charges the signing key, so that a revoked one cannot keep the limit of the grants exhausted.
-    /// A key above its own limit only has a lower priority, because a stall makes clients sign entries again.
+    /// A key that has used more only has a lower priority, because a stall makes clients sign entries again.
     fn admit_entry(
         &mut self,
         request: &SignedRequest,
@@ -407,16 +407,14 @@ impl Admission {
             ((request.account, request.key), compute_entry_limit(self.config.approved_limit));
         let mut bucket = self.senders.entry_buckets.get(&key).copied().unwrap_or_default();
         let token_count = compute_cost(request) + self.compute_result_cost(group, request);
-        if !bucket.has_tokens(token_count.min(limit.burst.max(1)), limit, now) {
-            let shared_limit = sender.get_limit(&self.config);
-            let required_count = token_count + shared_limit.burst / ENTRY_RESERVE_DIVISOR;
-            if !self.senders.get_usage_mut(sender).bucket.has_tokens(
-                required_count,
-                shared_limit,
-                now,
-            ) {
-                return Err(RefusalCause::RateLimited);
-            }
+        // It rises steeply at first, so that each key soon leaves a whole entry to an unused one.
+        let used_count = (bucket.count_consumed_tokens(limit, now) as u64).min(limit.burst);
+        let reserve = used_count.min(limit.burst / ENTRY_RESERVE_DIVISOR)
+            + used_count / ENTRY_RESERVE_DIVISOR;
+        let (shared_limit, usage) =
+            (sender.get_limit(&self.config), self.senders.get_usage_mut(sender));
+        if reserve > 0 && !usage.bucket.has_tokens(token_count + reserve, shared_limit, now) {
+            return Err(RefusalCause::RateLimited);
         }
         let rank = self.charge_request(request, group, sender, sender, now)?;
         bucket.consume_tokens(token_count, limit, now);

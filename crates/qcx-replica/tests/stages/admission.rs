@@ -265,6 +265,17 @@ fn replays_of_one_grant_do_not_block_the_entry_of_another() {
 }
 
 #[test]
+fn replays_of_successive_grants_do_not_block_the_entry_of_another() {
+    let (harness, numbers) = (&mut FrontendHarness::new(FrontendConfig::default()), &mut (1..));
+    assert_eq!(submit_entries(harness, 2, numbers, 130), Err(RateLimited));
+    for signer in 3..6 {
+        harness.now = harness.now + Duration::from_secs(1);
+        assert_eq!(submit_entries(harness, signer, numbers, 20), Err(RateLimited));
+        assert_eq!(submit_entries(harness, 10 + signer, numbers, 1), Ok(()));
+    }
+}
+
+#[test]
 fn key_whose_entries_were_signed_again_continues_at_the_rate_of_its_account() {
     let (harness, numbers) = (&mut FrontendHarness::new(FrontendConfig::default()), &mut (1..));
     assert_eq!(submit_entries(harness, 2, numbers, 3 * 64), Err(RateLimited));

@@ -261,3 +261,20 @@ fn onboarding_is_repeated_and_renewed_from_its_file() {
         workspace.assert_result(&command, json!({"applied_count": 6, "resubmission_count": 6}));
     }
 }
+
+#[test]
+fn interrupted_onboarding_deposits_once_in_a_shard_that_was_entered_meanwhile() {
+    let workspace = Workspace::start_cluster();
+    let key = workspace.generate_key("owner.key");
+    write_table(&workspace, &format!("1,{key},0,USD,5\n1,,1,USD,7"));
+    let submission = approve_proposal(&workspace, "onboard accounts.csv", "all.json", &CUSTODIANS);
+    let mut events: Vec<Value> = serde_json::from_str(&workspace.read_file("all.json")).unwrap();
+    events.retain(|event| event["shard"] == 0);
+    workspace.write_file("part.json", json!(events).to_string());
+    workspace.run_command(&submission.replace("all.json", "part.json"));
+    workspace.run_command("transfer 1 USD --from 0 --to 1 -a 1 --key owner.key");
+    assert_eq!(workspace.run_expecting("onboard accounts.csv", 3)["applied_count"], 0);
+    workspace.assert_result(&submission, json!({"applied_count": 4, "resubmission_count": 2}));
+    let balances = json!({"balances": [{"available": "8"}]});
+    workspace.assert_result("balance -a 1 --shard 1 --key owner.key", balances);
+}

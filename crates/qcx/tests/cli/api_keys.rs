@@ -70,3 +70,17 @@ fn repeated_revocation_spares_a_shard_that_lacked_the_key() {
     workspace.assert_result(&revocation, json!({"results": [{"is_resubmission": true}]}));
     assert_eq!(list_scopes(&workspace, &key, 2), [Value::Null, json!(["read"])]);
 }
+
+#[test]
+fn repeated_revocation_spares_a_shard_that_the_account_has_joined_since() {
+    let workspace = Workspace::start_cluster();
+    workspace.run_command("deposit 10 USD --shard 0 -a 2");
+    let key = workspace.generate_key("bot.key");
+    workspace.run_command(&format!("api-key add {key} --scopes read -a 2"));
+    let revocation = format!("api-key revoke {key} -a 2 --id 1");
+    workspace.run_command(&revocation);
+    workspace.run_command("deposit 10 USD --shard 1 -a 2");
+    workspace.run_command(&format!("api-key add {key} --scopes read --shard 1 -a 2"));
+    workspace.run_command(&revocation);
+    assert_eq!(list_scopes(&workspace, &key, 2), [Value::Null, json!(["read"])]);
+}

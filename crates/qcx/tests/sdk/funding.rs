@@ -33,6 +33,53 @@ fn transfer_that_empties_its_source_pays_for_an_order_in_either_shard() {
 }
 
 #[test]
+fn transfer_that_cannot_be_credited_fails_no_payable_order() {
+    let fixture = Fixture::start();
+    let trader = grant_trading_key(&fixture);
+    // The shard then rejects a credit above 200 USD.
+    let amount = Amount(u128::MAX - Amount::from_integer(INITIAL_BALANCE + 200).0);
+    let deposit = vec![Action::Deposit { asset: USD, amount }];
+    assert_eq!(fixture.execute_approved(AccountId(1), SHARD, deposit), [Outcome::Applied]);
+    debit_registry(&trader, 500);
+    assert_placed(trader.submit_funded_event(SHARD, create_buy(&fixture, 1, "100")).wait());
+    assert_eq!(read_usd_totals(&trader), ["100", "500"]);
+}
+
+#[test]
+fn order_is_not_judged_by_reads_from_before_its_call() {
+    let fixture = Fixture::start();
+    let account = &fixture.taker;
+    account.enter_shard(SHARD).wait().unwrap();
+    let (unpayable, payable) =
+        (create_buy(&fixture, 1, "20000000"), create_buy(&fixture, 2, "6000000"));
+    let wait_for_reads =
+        || [REGISTRY, SHARD].map(|shard| account.get_summary(shard).wait().unwrap());
+    for step_count in 2..6 {
+        let bid = fixture.place_order(account, Side::Buy, "9000000", "1").wait().unwrap();
+        let mut first = account.fund_event(SHARD, &unpayable).boxed_local();
+        let has_ended = (0..step_count).any(|_| {
+            let has_ended = (&mut first).now_or_never().is_some();
+            wait_for_reads();
+            has_ended
+        });
+        wait_for_outcome(account.cancel_order(&fixture.pair, bid.event().number));
+        if has_ended {
+            break;
+        }
+        let mut second = account.fund_event(SHARD, &payable).boxed_local();
+        for _ in 0..3 {
+            assert!((&mut second).now_or_never().is_none());
+            wait_for_reads();
+        }
+        futures_util::future::try_join(first, second).wait().unwrap();
+        let (number, amount) = (fixture.client.allocate_number(), Amount::from_integer(6_000_000));
+        let transfer =
+            Transfer { number, source: SHARD, destination: REGISTRY, asset: USD, amount };
+        account.transfer_escrow(transfer).wait().expect("the payable order has its funds");
+    }
+}
+
+#[test]
 fn grant_reaches_a_later_registration_and_a_denied_shard_is_not_empty() {
     let fixture = Fixture::start();
     let trader = grant_trading_key(&fixture);
@@ -141,6 +188,61 @@ fn interrupted_transfer_is_completed_before_its_source_stops_listing_it() {
         futures_util::future::try_join_all((0..4).map(execute_transfer)).wait().unwrap();
     }
     assert_eq!(read_usd_totals(&fixture.taker), ["0", "0"]);
+}
+
+#[test]
+fn transfer_settles_the_credited_debits_and_the_totals_count_every_other() {
+    let fixture = Fixture::start();
+    let account = &fixture.taker;
+    account.enter_shard(SHARD).wait().unwrap();
+    let debit = Action::TransferOut { destination: SHARD, asset: USD, amount: Amount::ONE };
+    let debits = (0..300).map(|_| account.submit_action(REGISTRY, debit.clone()));
+    let debits = futures_util::future::try_join_all(debits).wait().unwrap();
+    assert_eq!(read_usd_totals(account), ["0", "300"]);
+    let credits =
+        debits[1..].iter().map(async |it| account.credit_transfer(&it.to_receipt()).await);
+    futures_util::future::try_join_all(credits).wait().unwrap();
+    assert_eq!(read_usd_totals(account), ["0", "1"]);
+    let keys = fixture.cluster.load_authority_keys(qcx_cluster::AuthorityRole::Custodian).unwrap();
+    let custodian = fixture.client.open_account(account.id(), keys[0].clone());
+    // A settlement is omitted if a read is slow.
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while custodian.list_debits(REGISTRY).wait().unwrap().value.transfers.len() >= debits.len() {
+        assert!(std::time::Instant::now() < deadline, "no debit is settled");
+        let (number, amount) = (fixture.client.allocate_number(), Amount::ONE);
+        let transfer =
+            Transfer { number, source: REGISTRY, destination: SHARD, asset: USD, amount };
+        account.transfer_escrow(transfer).wait().unwrap();
+    }
+    account.complete_transfers().wait().unwrap();
+    assert_eq!(read_usd_totals(account), ["0", "0"]);
+}
+
+/// Each order is payable alone. With this timing, no round lets either of them execute.
+#[test]
+#[should_panic(expected = "each client has moved the other's funds away")]
+fn known_issue_two_clients_move_the_same_funds_back_and_forth() {
+    let fixture = Fixture::start();
+    let accounts = [fixture.taker.clone(), open_test_account(&fixture.client, 2)];
+    let price = "6000000";
+    let orders = [
+        (SHARD, create_buy(&fixture, 1, price)),
+        (REGISTRY, create_registry_buy(&fixture, 2, price)),
+    ];
+    let fund_order = |index: usize| {
+        let (shard, event) = &orders[index];
+        accounts[index].fund_event(*shard, event).wait().unwrap().unwrap().get_guard()
+    };
+    let mut guard = fund_order(0);
+    let has_execution = [0, 1, 0].into_iter().any(|index| {
+        let (shard, event) = orders[index].clone();
+        let event = event.with_guard(std::mem::replace(&mut guard, fund_order(1 - index)));
+        match accounts[index].submit_event(shard, event).wait() {
+            Err(error) if error.is_guard_skip() => false,
+            result => matches!(result.unwrap().outcome(), Outcome::Placed { .. }),
+        }
+    });
+    assert!(has_execution, "each client has moved the other's funds away");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::plan::Source;
 use crate::{Account, ClientError, SubmissionFailure, Transfer};
-use futures_util::future::{join, join_all, join3};
+use futures_util::future::{join, join_all};
 use qcx_protocol::event::Action;
 use qcx_protocol::funds::FundsGuard;
 use qcx_protocol::outcome::{Outcome, RejectReason};
@@ -44,13 +44,10 @@ impl Account {
     async fn check_move(&self, transfer: Transfer) -> Result<Option<MoveResult>, ClientError> {
         let source = transfer.source;
         let scope = self.read_with_entry(source, || self.check_transfer_scope(source));
-        let completion = self.complete_oldest_debits(source);
-        match join3(self.check_destination(&transfer), scope, completion).await {
-            (Err(ClientError::DifferentOwner(_)), ..) => Ok(Some(MoveResult::Refused(source))),
-            (Ok(()), Err(error), ()) if error.is_denial() => {
-                Ok(Some(MoveResult::Forbidden(source)))
-            }
-            (destination, scope, ()) => destination.and(scope).map(|_| None),
+        match join(self.check_destination(&transfer), scope).await {
+            (Err(ClientError::DifferentOwner(_)), _) => Ok(Some(MoveResult::Refused(source))),
+            (Ok(()), Err(error)) if error.is_denial() => Ok(Some(MoveResult::Forbidden(source))),
+            (destination, scope) => destination.and(scope).map(|_| None),
         }
     }
 

@@ -37,12 +37,16 @@ impl FundingTables {
         FundingPosition::new(shard, queue, self.next_index.fetch_add(1, Ordering::Relaxed))
     }
 
+    /// The orders below this index have been called.
+    pub(super) fn get_next_index(&self) -> u64 {
+        self.next_index.load(Ordering::Relaxed)
+    }
+
     /// Returns whether order `index` of `queue` must search for incoming debits, because no search
     /// has started since its call.
     pub(super) fn start_search(&self, queue: &ShardQueue, index: u64) -> bool {
         queue.searched_index.load(Ordering::Relaxed) <= index && {
-            let next_index = self.next_index.load(Ordering::Relaxed);
-            queue.searched_index.fetch_max(next_index, Ordering::Relaxed);
+            queue.searched_index.fetch_max(self.get_next_index(), Ordering::Relaxed);
             true
         }
     }

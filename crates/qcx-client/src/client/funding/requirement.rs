@@ -4,7 +4,7 @@ use crate::client::{Verified, extract_result};
 use crate::{Account, ClientError, Pair};
 use futures_util::future::{try_join, try_join_all};
 use qcx_protocol::event::{Action, Side};
-use qcx_protocol::funds::FundsGuard;
+use qcx_protocol::funds::{FundsGuard, MAX_PRICED_ASKS};
 use qcx_protocol::market_data::DepthLevel;
 use qcx_protocol::query::{Query, QueryResult};
 use qcx_protocol::stop::DetailedOrder;
@@ -12,7 +12,6 @@ use qcx_protocol::{Amount, AssetId, PairId, Price, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
-const MAX_PRICED_LEVELS: u32 = 1000;
 /// The book can move before a market buy executes.
 const MARKET_BUY_MARGIN_PPM: u32 = 10_000;
 
@@ -168,7 +167,7 @@ impl Account {
         pairs: BTreeSet<PairId>,
     ) -> Result<BTreeMap<PairId, Vec<DepthLevel>>, ClientError> {
         let read_asks = |pair| async move {
-            let query = Query::Depth { pair, max_levels: MAX_PRICED_LEVELS };
+            let query = Query::Depth { pair, max_levels: MAX_PRICED_ASKS };
             let depth = extract_result!(self.client.read_state(shard, query).await?, Depth)?;
             Ok((pair, depth.value.asks))
         };

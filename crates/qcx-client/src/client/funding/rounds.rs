@@ -11,8 +11,9 @@ use crate::client::totals::FAST_READ_TIMEOUT;
 use crate::{Account, ClientError, ReadTimeout};
 use futures_util::future::{Either, join, join_all, select, try_join, try_join_all};
 use qcx_protocol::funds::ShardFunds;
+use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::query::QueryError;
-use qcx_protocol::{AssetId, ShardId};
+use qcx_protocol::{AssetId, Sequence, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
@@ -37,6 +38,8 @@ pub(super) struct Funding<'a> {
     refused_sources: BTreeSet<ShardId>,
     /// The shards with funds that this key may not move.
     forbidden_sources: BTreeSet<ShardId>,
+    /// The debits that this client cannot credit, by source and sequence number.
+    uncreditable_debits: BTreeSet<(ShardId, Sequence)>,
     awaits_slow_shards: bool,
     has_moved_funds: bool,
 }
@@ -50,6 +53,7 @@ impl<'a> Funding<'a> {
             first_order,
             refused_sources,
             forbidden_sources,
+            uncreditable_debits: BTreeSet::new(),
             awaits_slow_shards,
             has_moved_funds,
         }
@@ -92,8 +96,11 @@ impl<'a> Funding<'a> {
         if self.first_order.is_ready() {
             return Ok(());
         }
+        // The reads prove nothing about an order that is called after they have started.
+        let end_index = self.account.client.shared.funding.get_next_index();
         let (shards, mut unread) = self.read_reachable_shards().await?;
-        let batch = self.list_priced_batch(position, &claimants).await?;
+        let mut batch = self.list_priced_batch(position, &claimants).await?;
+        batch.retain(|order| order.index < end_index);
         let (funds, has_executions) = try_join(
             self.collect_funds(&shards, &mut unread),
             self.remove_executed_orders(&claimants, &batch),
@@ -107,10 +114,10 @@ impl<'a> Funding<'a> {
         match plan {
             Plan::Move(moves) => self.execute_moves(moves, incoming_debits).await,
             Plan::Wait => {
-                self.account.complete_debits([incoming_debits, other_debits].concat()).await
+                self.execute_moves(Vec::new(), [incoming_debits, other_debits].concat()).await
             }
             Plan::Incomplete(count) => self.resolve_unread_shards(unread, &batch[..count]).await,
-            Plan::Unpayable => self.account.complete_debits(incoming_debits).await,
+            Plan::Unpayable => self.execute_moves(Vec::new(), incoming_debits).await,
         }
     }
 
@@ -192,7 +199,10 @@ impl<'a> Funding<'a> {
     ) -> Result<Option<AssetFunds>, ClientError> {
         let destination = self.first_order.shard;
         let mut debits = Vec::from_iter(iter_debits(shards));
-        debits.retain(|(source, debit)| assets.get(source) == Some(&debit.asset));
+        debits.retain(|&(source, debit)| {
+            assets.get(&source) == Some(&debit.asset)
+                && !self.uncreditable_debits.contains(&(source, debit.sequence))
+        });
         let read =
             |shard, ids| async move { self.create_reader(shard).read_funds(shard, ids).await };
         let mut selections = Vec::new();
@@ -283,23 +293,27 @@ impl<'a> Funding<'a> {
         if has_progress { Ok(()) } else { Err(QueryError::Unauthorized.into()) }
     }
 
+    /// Also completes `debits`.
     async fn execute_moves(
         &mut self,
         moves: Vec<(Source, u128)>,
-        incoming_debits: Vec<Debit>,
+        debits: Vec<Debit>,
     ) -> Result<(), ClientError> {
         let (account, destination) = (self.account, self.first_order.shard);
         let execution = async {
+            if moves.is_empty() {
+                return Ok(Vec::new());
+            }
             let obstacles = account.check_moves(destination, &moves).await?;
             if !obstacles.is_empty() {
                 return Ok(obstacles);
             }
             let results = moves.iter().map(|&entry| account.execute_move(destination, entry));
-            self.has_moved_funds |= !moves.is_empty();
+            self.has_moved_funds = true;
             join_all(results).await.into_iter().collect::<Result<_, _>>()
         };
-        let (results, completions) =
-            join(execution, account.complete_debits(incoming_debits)).await;
+        let completions = join_all(debits.iter().map(|&debit| account.complete_transfer(debit)));
+        let (results, completions) = join(execution, completions).await;
         for result in results? {
             match result {
                 MoveResult::Ended => {}
@@ -308,7 +322,26 @@ impl<'a> Funding<'a> {
                 MoveResult::FrozenDestination => self.first_order.set_verdict(Verdict::Unguarded),
             }
         }
-        completions
+        for ((source, debit), result) in debits.into_iter().zip(completions) {
+            match result {
+                Err(error) if is_final_credit_failure(&error) => {
+                    self.uncreditable_debits.insert((source, debit.sequence));
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether a repetition of the credit would fail again, as one that needs the custodians does.
+fn is_final_credit_failure(error: &ClientError) -> bool {
+    match error {
+        ClientError::TransferRejected { reason, .. } => {
+            *reason != RejectReason::FutureTransferEpoch
+        }
+        ClientError::RefundIncomplete(cause) => is_final_credit_failure(cause),
+        error => error.is_pruned() || matches!(error, ClientError::InvalidTransferReceipt),
     }
 }
 

@@ -107,6 +107,8 @@ pub(super) struct SentSubmission {
     pub was_retried: bool,
     /// Set for the first result of a request that waited for the retry budget.
     pub was_throttled: bool,
+    /// Its request, if `Pipeline::take_submission` finds that a later one may have the same number.
+    pub repeated_after: Option<RequestSerial>,
 }
 
 /// A pipeline's part of a signed request.
@@ -186,6 +188,7 @@ impl InFlightRequest {
             last_refusal,
             was_retried: was_retried || self.signed.has_copy,
             was_throttled,
+            repeated_after: None,
         }
     }
 }
@@ -217,6 +220,9 @@ pub(super) struct Pipeline {
     window: window::CongestionWindow,
     /// Whether a chained submission has had a number that may be used.
     needs_stream: bool,
+    highest_number: Option<OrderNumber>,
+    /// Whether a number that may be used has failed to exceed all earlier ones.
+    may_repeat_number: bool,
     /// Whether the last flush left chained events queued.
     has_deferred_chain: bool,
     pub is_flush_scheduled: bool,
@@ -275,6 +281,10 @@ impl Pipeline {
     pub fn push(&mut self, now: Timestamp, mut submission: Submission, is_delayed_by_link: bool) {
         submission.options.can_overtake &=
             submission.options.is_chained && submission.event.envelope.stream.is_none();
+        let number = Some(submission.event.number);
+        self.may_repeat_number |=
+            number <= self.highest_number && !submission.options.is_number_new;
+        self.highest_number = self.highest_number.max(number);
         // Outside the chain, this event would release such a request before its predecessors.
         if self.awaited_numbers.contains_key(&submission.event.number) {
             (submission.options.is_chained, submission.options.can_overtake) = (true, false);
@@ -408,7 +418,25 @@ impl Pipeline {
         let index = (request.submissions.iter().position(is_recorded))
             .or_else(|| request.find_submission(event.number))?;
         (self.retry_count, self.timeout_count) = (0, 0);
-        Some(self.remove_submission(serial, index, digests))
+        let mut sent = self.remove_submission(serial, index, digests);
+        sent.repeated_after = self.may_repeat_number.then_some(serial);
+        Some(sent)
+    }
+
+    /// Removes the submissions with the number and the key of `first` from the requests after `serial`.
+    pub fn take_repetitions(
+        &mut self,
+        serial: RequestSerial,
+        first: &Submission,
+        digests: &mut DigestIndex,
+    ) -> Vec<SentSubmission> {
+        let repetitions = self.requests.list_later_submissions(first.event.number, serial);
+        let take_repetition = |(serial, id)| {
+            let mut submissions = self.requests[serial].submissions.iter();
+            let index = submissions.position(|it| it.id == id && it.key == first.key)?;
+            Some(self.remove_submission(serial, index, digests))
+        };
+        repetitions.into_iter().filter_map(take_repetition).collect()
     }
 
     pub fn find_standalone_tag(&mut self, event: EventId, tag: &Tag) -> Option<Digest> {

@@ -165,6 +165,7 @@ impl Pipeline {
         }
         self.retry_count += 1;
         self.retry_old_successors(context);
+        self.copy_leading_cancellations(context, space, time);
         let (mut has_throttled, mut is_chain_throttled) = (false, false);
         for serial in self.requests.list_serials(|request| request.state != RequestState::Sent) {
             // A predecessor may have absorbed the request.
@@ -183,6 +184,43 @@ impl Pipeline {
             }
         }
         has_throttled
+    }
+
+    /// Full disks refuse a request whole if it has an order. If that is the first of the chain, this
+    /// sends its leading cancellations also alone. Their results complete them in the request.
+    fn copy_leading_cancellations(
+        &mut self,
+        context: &mut Context,
+        space: NumberSpace,
+        shard_time: Timestamp,
+    ) {
+        let first = self.requests.range(..).find(|(_, request)| request.get_options().is_chained);
+        let Some((serial, request)) = first.filter(|(_, request)| {
+            request.state == RequestState::BackingOff
+                && request.last_refusal == Some(RefusalCause::DiskFull)
+                && !request.has_stopped_submission()
+        }) else {
+            return;
+        };
+        let is_cancellation = |submission: &&Submission| {
+            submission.options.can_overtake && submission.event.action.is_cancellation()
+        };
+        let count = request.submissions.iter().take_while(is_cancellation).count();
+        let mut draft = create_request(context, space, shard_time, &request.submissions, None);
+        // A successor waits for the highest number, so that must stay with the other events.
+        let highest = draft.events.iter().map(|event| event.number).max();
+        draft.events.truncate(count);
+        if count == 0 || draft.events.iter().any(|event| Some(event.number) == highest) {
+            return;
+        }
+        let Submission { key, options, .. } = request.submissions[0];
+        let request = &mut self.requests[serial];
+        request.max_expires_at = request.max_expires_at.max(draft.expires_at);
+        request.was_retried = true;
+        let is_sealed = must_seal(context, space, &draft);
+        let job = SigningJob::new(context, [draft], key, options.recipients, is_sealed);
+        job.set_predecessor(|| None);
+        job.send_request(context);
     }
 
     /// A successor waits in the shard until its predecessor's retry executes. If it expired

@@ -125,14 +125,29 @@ impl RequestTable {
         if found.is_some() || self.len() <= LINEAR_SEARCH_COUNT {
             return found.map(|(serial, _)| serial);
         }
+        self.update_number_index();
+        let entry = self.number_index.range((number, 0, SubmissionId(0))..).next()?;
+        (entry.0 == number).then_some(entry.1)
+    }
+
+    /// Lists the submissions with `number` in the requests after `serial`.
+    pub fn list_later_submissions(
+        &mut self,
+        number: OrderNumber,
+        serial: RequestSerial,
+    ) -> Vec<(RequestSerial, SubmissionId)> {
+        self.update_number_index();
+        let entries = self.number_index.range((number, serial + 1, SubmissionId(0))..);
+        entries.take_while(|entry| entry.0 == number).map(|&(_, serial, id)| (serial, id)).collect()
+    }
+
+    fn update_number_index(&mut self) {
         let indexed_count = self.count_requests_before(self.first_unindexed_serial);
         for &(serial, ref request) in self.requests.range(indexed_count..) {
             let submissions = request.submissions.iter();
             self.number_index.extend(submissions.map(|item| (item.event.number, serial, item.id)));
         }
         self.first_unindexed_serial = self.next_serial;
-        let entry = self.number_index.range((number, 0, SubmissionId(0))..).next()?;
-        (entry.0 == number).then_some(entry.1)
     }
 
     /// Removes the submission at `index`. Also returns the request if that was its last one.

@@ -10,7 +10,7 @@ use crate::report::{Report, print_notice};
 use crate::session::Session;
 use crate::submission::{Submission, create_receipt_file, describe_receipt, submit_to_shards};
 use anyhow::{Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use qcx_client::{Account, ClientError, SubmissionFailure, Wait};
 use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Scopes};
 use qcx_protocol::outcome::{Outcome, RejectReason};
@@ -190,8 +190,9 @@ impl<'a> KeyChange<'a> {
             .is_ok_and(|grants| grants.value.granted_keys.contains(&self.arguments.public_key)))
     }
 
-    /// Whether `--id` has executed in a shard in which the key has changed since. A shard that
-    /// answers late shows nothing, because it must not delay a revocation in the others.
+    /// Whether the revocation `--id` has completed, or `--id` has executed in a shard in which the key
+    /// has changed since. A shard that answers late shows nothing, because it must not delay a
+    /// revocation in the others.
     fn is_superseded(&self, shards: &[ShardId]) -> bool {
         let account = &self.account.with_timeout(self.session.context.timeout / 3).start_timeout();
         let check_shard = async |shard| {
@@ -201,17 +202,22 @@ impl<'a> KeyChange<'a> {
                 && *execution.outcome() == Outcome::Applied;
             Some(has_applied && self.read_scopes(account, shard).await.ok()?? != self.scopes)
         };
-        self.arguments.sender.event.id.is_some()
-            && join_all(shards.iter().copied().map(check_shard)).wait().contains(&Some(true))
+        let has_marker = async |shard| {
+            let marker = self.create_completion_marker()?;
+            let lookup = account.get_outcome(shard, Authorizer::AccountManagement, marker.number);
+            Some(*lookup.await.ok()??.event() == marker)
+        };
+        let checks = shards.iter().map(async |&shard| {
+            let (is_changed, is_complete) = join(check_shard(shard), has_marker(shard)).await;
+            [is_changed, is_complete].contains(&Some(true))
+        });
+        self.arguments.sender.event.id.is_some() && join_all(checks).wait().contains(&true)
     }
 
     fn change_each_shard(&self, shards: &[ShardId]) -> Result<Vec<Report>> {
         let is_superseded = self.is_superseded(shards);
-        let is_selected = |shard| {
-            let is_selected =
-                if is_superseded { self.is_repetition(shard) } else { self.is_affected(shard) };
-            anyhow::Ok(is_selected? && !self.has_only_used_id(shard)?)
-        };
+        let is_selected =
+            |shard| if is_superseded { self.is_repetition(shard) } else { self.is_affected(shard) };
         if self.arguments.sender.event.receipt_path.is_some() {
             let counts = shards.iter().map(|&shard| is_selected(shard).map(usize::from));
             let count = counts.sum::<Result<usize>>()?;
@@ -227,39 +233,31 @@ impl<'a> KeyChange<'a> {
         let entries = self.update_entered_shards();
         let reports = reports?;
         entries?;
-        if self.scopes.is_none() && !reports.is_empty() && !is_superseded {
-            self.use_revocation_id(shards);
+        let is_complete = reports.iter().all(|report| report.failure.is_none());
+        if is_complete && !reports.is_empty() && !is_superseded {
+            self.record_completion(shards);
         }
         Ok(reports)
     }
 
-    /// Uses `--id` in the account's shards that lack the key, so that a repetition spares a later addition
-    /// there. A failure is ignored, because the key is revoked.
-    fn use_revocation_id(&self, shards: &[ShardId]) {
-        let account = &self.account.with_timeout(self.session.context.timeout / 3).start_timeout();
-        let use_id = async |shard| {
-            if let Ok(Some(None)) = self.read_scopes(account, shard).await {
-                _ = account
-                    .submit_event(shard, Event::new(self.id, self.create_local_action()))
-                    .await;
-            }
-        };
-        if self.arguments.sender.event.id.is_some() {
-            join_all(shards.iter().copied().map(use_id)).wait();
-        }
+    /// Returns the event that follows a revocation with `--id` once no shard accepts the key. It is the
+    /// same revocation, which is rejected, under an ID of the high zone that `--id` determines.
+    fn create_completion_marker(&self) -> Option<Event> {
+        let id = self.arguments.sender.event.id.filter(|_| self.scopes.is_none())?;
+        Some(Event::new(OrderNumber((id.0 ^ (1 << 62)) | (1 << 63)), self.create_local_action()))
     }
 
-    /// Whether `--id` has executed in `shard` as a revocation of a key that it lacked.
-    fn has_only_used_id(&self, shard: ShardId) -> Result<bool> {
-        if self.scopes.is_some() || self.arguments.sender.event.id.is_none() {
-            return Ok(false);
-        }
-        let authorizer = Authorizer::AccountManagement;
-        let execution = self.session.fetch_outcome(&self.account, shard, authorizer, self.id)?;
-        Ok(execution.is_some_and(|execution| {
-            execution.event().action == self.create_local_action()
-                && *execution.outcome() == Outcome::Rejected(RejectReason::UnknownKey)
-        }))
+    /// Lets a repetition spare a later addition of the key in any shard. A failure is ignored, because
+    /// the key is revoked.
+    fn record_completion(&self, shards: &[ShardId]) {
+        let Some(marker) = self.create_completion_marker() else { return };
+        let account = &self.account.with_timeout(self.session.context.timeout / 3).start_timeout();
+        let submissions = shards.iter().map(async |&shard| {
+            if let Ok(Some(None)) = self.read_scopes(account, shard).await {
+                _ = account.submit_event(shard, marker.clone()).await;
+            }
+        });
+        join_all(submissions).wait();
     }
 
     fn update_entered_shards(&self) -> Result<()> {
