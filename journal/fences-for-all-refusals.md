@@ -16,7 +16,7 @@ got its answer up to 8 s later.
 | A mass cancel of all pairs | An expired step gets no fence, because the answer is then `unknown`. The first version fenced it, and a new gateway that read that fence ended the repetition. |
 | The nodes refuse the fence or a recent order, or the account is not in the shard | The refusal waits for the timeout, and at least 10 s. |
 
-**What remains.** The last row is still a proof by time. It is wrong if another gateway has a timeout above both 10 s and this one's, and its attempt executes after no fence could be recorded for that long.
+**What remained,** until [expiry notices](bugs/gateway-refusal-without-fence-misses-longer-timeout.md). The last row was a proof by time alone. It is wrong if another gateway has a timeout above both 10 s and this one's, and its attempt executes after no fence could be recorded for that long.
 
 | option | result |
 | --- | --- |

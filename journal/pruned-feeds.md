@@ -35,3 +35,14 @@ A mass cancel with an ID writes no end marker, so its repetition on a complete g
 ## Limits
 
 FIX and the CCXT classes give every cancellation an ID, so they cannot cancel single orders in such a shard. The ID of a withdrawal is unique in the whole venue, so a gap in any shard refuses it.
+
+## A second look
+
+Two further designs were worked out, and neither was built.
+
+| option | result |
+| --- | --- |
+| Resume when a summary shows no open order, and accept only IDs with a prefix that names a later feed index | It keeps the guarantee with no change of the nodes. But the account must cancel its orders, and every client must change its IDs, again after each lost disk. The tag count must be found by a binary search of skipped events. |
+| `qcx prune` keeps the tags of what it removes | The index above, built only when needed. It still needs a lookup that two nodes confirm, a transfer to replaced disks, and the placed and filled quantities of old open orders. It cannot cover a lost move, whose batches no node had. |
+
+The index of tags remains the only complete fix, also of the wait of a new gateway. [A lost move](bugs/gateway-lost-move-disables-gateway.md) has a procedure that keeps the gateway's own copy.

@@ -1,6 +1,7 @@
 """The CCXT classes against a real gateway and venue."""
 
 import asyncio
+import contextlib
 import json
 import re
 import subprocess
@@ -310,8 +311,27 @@ def test_edit_moves_only_the_funds_that_it_lacks(cluster, gateway):
     assert buyer.fetch_balance()["USD"]["total"] == 10000
 
 
-@expect_failure("the fee is that of another shard's tier")
-def test_known_issue_fee_of_an_unentered_shard_has_the_tier_of_another(cluster, gateway):
+def test_edit_that_needs_funds_in_transit_keeps_its_id(gateway):
+    buyer = ccxt.qcx(gateway.create_config(2) | {"timeout": 60_000})
+    bid = buyer.create_limit_buy_order("SOL/USD", 1, 100)
+    arguments = bid["id"], "SOL/USD", "limit", "buy", 90, 100, {"clientOrderId": "edit"}
+    send_request = buyer._send_request
+
+    def report_transit(method, path, *fields):
+        response = send_request(method, path, *fields)
+        if "totals" in response:
+            response["balances"] = [row for row in response["balances"] if row["shard"] != 0]
+            response["totals"] = [{"asset": "USD", "in_transit": "9900"}]
+        return response
+
+    buyer._send_request = report_transit
+    with pytest.raises(ccxt.OperationFailed, match="in transit"):
+        buyer.edit_order(*arguments)
+    buyer._send_request = send_request
+    assert select_fields(buyer.edit_order(*arguments), "status amount") == ["open", 90]
+
+
+def test_fee_of_an_unentered_shard_ignores_the_tier_of_another(cluster, gateway):
     cluster.run_command("admin set-rules SOL-USD --taker-fee-ppm 2000")
     cluster.run_command("admin set-fee-tier -a 2 --shard 0 --maker-fee-ppm 0 --taker-fee-ppm 1000")
     buyer = ccxt.qcx(gateway.create_config(2) | {"timeout": 60_000})
@@ -319,3 +339,37 @@ def test_known_issue_fee_of_an_unentered_shard_has_the_tier_of_another(cluster, 
     buyer.create_order("BTC/USD", "limit", "buy", 1, 100)
     fee = buyer.fetch_trading_fee("SOL/USD")
     assert fee["taker"] == 0.002, "the fee is that of another shard's tier"
+
+
+@expect_failure("the call has read all orders")
+def test_known_issue_closed_orders_since_reads_only_the_rows_that_it_needs(gateway):
+    seller, row_counts = ccxt.qcx(gateway.create_config(1) | {"timeout": 60_000}), []
+    order = {"symbol": "SOL/USD", "type": "limit", "side": "sell", "amount": 1, "price": 100}
+    seller.create_orders([order] * 50, {"timeInForce": "IOC"})
+    send_request = seller._send_request
+
+    def count_rows(*arguments):
+        response = send_request(*arguments)
+        row_counts.append(len(response["orders"]))
+        return response
+
+    seller._send_request = count_rows
+    assert len(seller.fetch_closed_orders("SOL/USD", since=1, limit=1)) == 1
+    assert sum(row_counts) < 50, "the call has read all orders"
+
+
+@expect_failure("the payable edit was rejected")
+def test_known_issue_another_order_spends_the_funds_of_an_edit(gateway):
+    buyer, other = (ccxt.qcx(gateway.create_config(2) | {"timeout": 60_000}) for _ in range(2))
+    bid = buyer.create_limit_buy_order("SOL/USD", 1, 100)
+    send_request = buyer._send_request
+
+    def spend_before_replace(method, path, *fields):
+        if path[-1] == "replace":
+            other.create_limit_buy_order("SOL/USD", 1, 100)
+        return send_request(method, path, *fields)
+
+    buyer._send_request = spend_before_replace
+    with contextlib.suppress(ccxt.InsufficientFunds):
+        bid = buyer.edit_order(bid["id"], "SOL/USD", "limit", "buy", 2, 100)
+    assert bid["amount"] == 2, "the payable edit was rejected"

@@ -43,7 +43,8 @@ def create_message(channel, index):
     message = {"type": "update", "channel": channel}
     if channel == "account":
         reports = [{"order": create_order(index), "fill": create_trade(index)}]
-        return message | {"shard": 0, "receipt_id": f"0-{index}-R1", "reports": reports}
+        position = {"shard": 0, "feed_index": index, "receipt_id": f"0-{index}-R1"}
+        return message | position | {"reports": reports}
     if channel == "balances":
         return message
     values = dict.fromkeys(
@@ -180,6 +181,29 @@ async def test_balance_change_outlasts_a_failed_read(gateway, exchange):
     totals = [{"asset": "USD", "available": "1", "total": "3"}]
     gateway.handlers["balances"] = lambda _: {"totals": totals}
     assert (await exchange.watch_balance())["used"] == exchange.balance["used"] == {"USD": 2}
+
+
+async def test_update_from_two_gateways_is_returned_once(gateway, exchange):
+    task = asyncio.create_task(exchange.watch_my_trades())
+    await gateway.accept_subscription()
+    first_socket = gateway.socket
+    await first_socket.send_json(create_message("account", 1))
+    assert list_ids(await task) == [1]
+    exchange.urls["api"] = exchange.urls["api"].replace("127.0.0.1", "localhost")
+    task = asyncio.create_task(exchange.watch_my_trades())
+    await gateway.accept_subscription()
+    await first_socket.send_json(create_message("account", 2))
+    while len(exchange.myTrades) < 2:
+        await asyncio.sleep(0.01)
+    await gateway.socket.send_json(create_message("account", 2))
+    assert list_ids(await task) == [2]
+    await gateway.deliver_message(exchange, create_message("account", 3))
+    assert list_ids(await exchange.watch_my_trades()) == [3]
+    for index in (3, 4):
+        await first_socket.send_json(create_message("account", index))
+    while len(exchange.myTrades) < 4:
+        await asyncio.sleep(0.01)
+    assert list_ids(await exchange.watch_my_trades()) == [4]
 
 
 async def test_update_above_10_mib_arrives(gateway, exchange):

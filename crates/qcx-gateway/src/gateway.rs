@@ -64,6 +64,7 @@ impl Gateway {
         let timeout = Duration::from_millis(config.request_timeout_ms.into());
         let sdk_config = ClientConfig {
             seed: rand::random(),
+            pads_for_tags: true,
             committee_changes: committees.changes().to_vec(),
             ..ClientConfig::default()
         };

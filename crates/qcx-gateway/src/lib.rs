@@ -4,6 +4,7 @@
 //! The gateway holds account keys and reports only what the SDK has verified. All three protocols
 //! share `orders::OrderEntry`.
 
+mod anonymous_connections;
 mod clients;
 mod config;
 mod error;
@@ -33,3 +34,4 @@ pub use config::{
 };
 pub use error::GatewayError;
 pub use gateway::Gateway;
+pub use orders::reset_store;

@@ -1,8 +1,11 @@
 //! Accepts a bounded number of TCP connections, with or without TLS.
 
+use crate::anonymous_connections::{AnonymousConnections, Registration};
 use crate::config::{GatewayConfig, TlsSection};
 use crate::error::GatewayError;
 use crate::metrics::METRICS;
+use futures_util::FutureExt;
+use futures_util::future::{MaybeDone, maybe_done};
 use prometheus::IntGauge;
 use qcx_config::ConfigError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -11,10 +14,10 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -29,6 +32,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// megabytes, which takes a slow reader longer than `WRITE_TIMEOUT`.
 const MAX_UNSENT_BYTES: u32 = 64 * 1024;
 const MAX_CONNECTION_COUNT: u64 = 65_536;
+const EVICTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -36,8 +40,25 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 pub struct Socket {
     stream: Box<dyn ByteStream>,
+    pub registration: Arc<Registration>,
+    eviction: MaybeDone<oneshot::Receiver<()>>,
     _permit: OwnedSemaphorePermit,
     connection_count: IntGauge,
+}
+
+impl Socket {
+    /// Fails once the listener has evicted the connection.
+    fn get_stream(&mut self, context: &mut Context) -> io::Result<Pin<&mut dyn ByteStream>> {
+        let _ = self.eviction.poll_unpin(context);
+        if let MaybeDone::Done(Ok(())) = self.eviction {
+            return Err(describe_eviction());
+        }
+        Ok(Pin::new(&mut *self.stream))
+    }
+}
+
+fn describe_eviction() -> io::Error {
+    io::Error::other("the listener is full, and the connection has presented no token")
 }
 
 impl Drop for Socket {
@@ -52,7 +73,7 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        self.get_stream(context)?.poll_read(context, buffer)
     }
 }
 
@@ -62,7 +83,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        self.get_stream(context)?.poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -70,7 +91,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        self.get_stream(context)?.poll_write_vectored(context, slices)
     }
 
     /// Otherwise hyper copies a body, which releases its share of the client's output quota.
@@ -79,7 +100,7 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        self.get_stream(context)?.poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
@@ -178,13 +199,30 @@ impl Listener {
         mut self,
         serve: impl FnOnce(PendingSocket, SocketAddr) -> F + Clone + Send + 'static,
     ) -> ! {
+        let mut anonymous = AnonymousConnections::default();
         loop {
-            let permit = self.connection_permits.clone().acquire_owned().await;
-            let permit = permit.expect("the semaphore is never closed");
             // This method retries after errors such as an aborted connection.
             let (socket, address) = axum::serve::Listener::accept(&mut self.listener).await;
-            let (tls, connection_count) = (self.tls.clone(), self.connection_count.clone());
-            let socket = PendingSocket { socket, address, tls, permit, connection_count };
+            let permit = loop {
+                if self.connection_permits.available_permits() == 0 {
+                    anonymous.evict_connection(Instant::now());
+                }
+                let permit = self.connection_permits.clone().acquire_owned();
+                if let Ok(permit) = tokio::time::timeout(EVICTION_RETRY_INTERVAL, permit).await {
+                    break permit.expect("the semaphore is never closed");
+                }
+            };
+            let (registration, eviction) =
+                anonymous.register_connection(address.ip(), Instant::now());
+            let socket = PendingSocket {
+                socket,
+                address,
+                tls: self.tls.clone(),
+                registration: Arc::new(registration),
+                eviction,
+                permit,
+                connection_count: self.connection_count.clone(),
+            };
             let serve = serve.clone();
             tokio::spawn(async move { serve(socket, address).await });
         }
@@ -196,6 +234,8 @@ pub struct PendingSocket {
     socket: TcpStream,
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
+    pub registration: Arc<Registration>,
+    eviction: oneshot::Receiver<()>,
     permit: OwnedSemaphorePermit,
     connection_count: IntGauge,
 }
@@ -203,13 +243,21 @@ pub struct PendingSocket {
 impl PendingSocket {
     /// Returns `None` if the listener has TLS and the handshake fails or exceeds `timeout`.
     pub async fn establish_connection(self, timeout: Duration) -> Option<Socket> {
-        let Self { socket, address, tls, permit, connection_count } = self;
-        let result = tokio::time::timeout(timeout, complete_handshake(tls, socket)).await;
+        let Self { socket, address, tls, registration, eviction, permit, connection_count } = self;
+        let mut eviction = maybe_done(eviction);
+        let wait_for_eviction = async {
+            (&mut eviction).await;
+            matches!(eviction, MaybeDone::Done(Ok(())))
+        };
+        let result = tokio::select! {
+            result = tokio::time::timeout(timeout, complete_handshake(tls, socket)) => result,
+            true = wait_for_eviction => Ok(Err(describe_eviction())),
+        };
         let stream = (result.unwrap_or_else(|elapsed| Err(elapsed.into())))
             .inspect_err(|error| tracing::info!(%address, %error, "a TLS handshake failed"))
             .ok()?;
         connection_count.inc();
-        Some(Socket { stream, _permit: permit, connection_count })
+        Some(Socket { stream, registration, eviction, _permit: permit, connection_count })
     }
 }
 

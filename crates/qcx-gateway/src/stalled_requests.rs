@@ -1,8 +1,8 @@
 //! Counts the requests of a connection that wait for a stalled shard. They must not stop the
 //! reading of the connection, whose later requests can be cancellations in other shards.
 
-use crate::orders::{OrderReference, Request};
-use qcx_client::MarketDirectory;
+use crate::orders::{OrderEntry, Request};
+use qcx_protocol::AccountId;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,25 +17,34 @@ struct ShardRequests {
     progress: Option<(u64, Instant)>,
 }
 
-pub struct StalledRequests(Vec<ShardRequests>);
+pub struct StalledRequests {
+    shards: Vec<ShardRequests>,
+    /// Each request holds a clone if the search for its target waits for all shards.
+    search_counter: Arc<()>,
+}
 
 impl StalledRequests {
     pub fn new(shard_count: usize) -> Self {
-        Self(std::iter::repeat_with(Default::default).take(shard_count).collect())
+        let shards = std::iter::repeat_with(Default::default).take(shard_count).collect();
+        Self { shards, search_counter: Arc::default() }
     }
 
     /// The request counts until the result is dropped.
     pub fn register_request(
         &self,
-        directory: &MarketDirectory,
+        orders: &OrderEntry,
+        account: AccountId,
         request: &Request,
     ) -> Option<Arc<()>> {
-        let shard = match (request.get_pair(), request.command.get_target()) {
-            (Some(name), _) => directory.find_pair(name).ok()?.shard,
-            (_, Some(OrderReference::OrderId(id))) => id.shard,
+        let shard = match (request.get_pair(), request.command.get_target_client_order_id()) {
+            (Some(name), _) => orders.sdk.get_directory().find_pair(name).ok()?.shard,
+            (_, Some(id)) => match orders.find_target_shard(account, &id) {
+                Some(shard) => shard,
+                None => return Some(self.search_counter.clone()),
+            },
             _ => request.command.get_shard()?,
         };
-        Some(self.0.get(usize::from(shard.0))?.counter.clone())
+        Some(self.shards.get(usize::from(shard.0))?.counter.clone())
     }
 
     /// `feed_indexes` has the index of the last update applied, by shard.
@@ -45,6 +54,8 @@ impl StalledRequests {
             let (_, since) = *shard.progress.get_or_insert((feed_index, now));
             (now - since >= MIN_STALL_DURATION).then(|| Arc::strong_count(&shard.counter) - 1)
         };
-        self.0.iter_mut().zip(feed_indexes).filter_map(count_stalled).sum()
+        let counts = self.shards.iter_mut().zip(feed_indexes).filter_map(count_stalled);
+        let stalled_count = counts.reduce(|total, count| total + count);
+        stalled_count.map_or(0, |count| count + Arc::strong_count(&self.search_counter) - 1)
     }
 }

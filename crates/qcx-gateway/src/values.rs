@@ -116,6 +116,14 @@ pub enum FeedCursor {
     ReceiptId(String),
 }
 
+impl FeedCursor {
+    /// A subscription that starts in an unread shard gets its start time instead of a receipt ID.
+    pub fn parse_time(&self) -> Option<jiff::Timestamp> {
+        let Self::ReceiptId(text) = self else { return None };
+        text.parse().ok()
+    }
+}
+
 /// Consensus time, in RFC 3339 form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Time(pub Timestamp);

@@ -258,6 +258,30 @@ test("an order whose only source is stalled is not rejected", async (context) =>
   assertIncludes(await sendBid("stalled"), { order: { status: "open" } });
 });
 
+test("a cancellation passes a funded order and the replace of another order", async (context) => {
+  const venue = startCluster(context);
+  for (const deposit of ["1000 USD --shard 0", "10 SOL"])
+    venue.runCommand(`deposit ${deposit} -a ${BUYER}`);
+  venue.runCommand(`gateway init -a ${BUYER} ${FREE_PORTS}`);
+  await venue.startGateway();
+  const stream = await venue.openStream(BUYER);
+  const placeAsk = (id) =>
+    stream.callMethod("place_order", createOrder(id, "sell", "900", "1", { pair: PAIR }));
+  const [replaced] = [await placeAsk("replaced"), await placeAsk("cancelled")];
+  await stallShard(venue, 0, async () => {
+    const terms = { client_order_id: "new", pair: PAIR, price: "901", quantity: "1" };
+    stream.sendCall("place_order", createBid("funded"));
+    const ids = [
+      stream.sendCall("replace_order", terms, "client:replaced"),
+      stream.sendCall("cancel_order", {}, replaced.result.order.order_id),
+    ];
+    const answer = await stream.callMethod("cancel_order", { pair: PAIR }, "client:cancelled");
+    assertIncludes(answer, { result: { order: { status: "cancelled" } } });
+    const earlier = stream.messages.slice(0, stream.messages.indexOf(answer));
+    assert(!earlier.some(({ id }) => ids.includes(id)), "an earlier change has an answer");
+  });
+});
+
 test("a key that may not move funds is refused, and uses up no ID", async (context) => {
   const venue = await Venue.start(context);
   const apiKey = venue.runCommand("keygen qcx-local/gateway/api.key").public_key;

@@ -132,16 +132,18 @@ test("pruning keeps the reports of a client that is logged out", async (context)
   await venue.startGateway();
   const second = new Initiator(context, venue, SELLER, first);
   await second.assertExchange(null, "150=F|11=a|14=1", "150=F|11=a|14=2");
-  await second.assertExchange(order, "150=8|103=6|39=1|14=2");
+  await second.assertExchange(order, "150=I|39=1|14=2");
 });
 
-test("the status of a pruned order is not a rejection", async (context) => {
+test("the status of an old order is not a rejection", async (context) => {
   const venue = await Venue.start(context, (config) => config.replace("= 259200", "= 1"));
   const seller = await new Initiator(context, venue, SELLER).waitForLogon();
-  await venue.placeOrder("bid", "buy", "100", "1");
+  await venue.placeOrder("bid", "buy", "100", "2");
+  await venue.placeOrder("rest", "sell", "100", "1");
   await seller.assertExchange(`35=D|11=a|${ASK}|44=100|38=1`, "150=0", "150=F|39=2");
-  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:a")).error);
-  await seller.assertExchange(`35=H|11=a|${ASK}`, "35=j|372=H|379=a|380=0");
+  await venue.waitUntilPruned();
+  await seller.assertExchange(`35=H|11=a|${ASK}`, "150=I|39=2|14=1");
+  await seller.assertExchange(`35=H|11=rest|${ASK}`, "35=j|372=H|379=rest|380=0");
 });
 
 test("sequence numbers survive a kill, and unconfirmed messages also a reset", async (context) => {

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
-import { SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 import { addProxiedGateway } from "./proxy.js";
 
 const formatAsk = (id) => `11=${id}|55=BTC-USD|54=2|40=2|44=100|38=1`;
@@ -48,25 +48,57 @@ test("a gateway that returns after a failover cancels only earlier orders", asyn
   assertIncludes(await readOrder("new"), { status: "open" });
 });
 
-test("an unanswered order is cancelled only if this gateway has placed it", async (context) => {
+for (const isRestarted of [false, true])
+  test(`an order that was repeated elsewhere stays open, with isRestarted ${isRestarted}`, async (context) => {
+    const venue = await Venue.start(context);
+    const proxied = await addProxiedGateway(context, venue);
+    const client = await placeCoveredAsk(proxied);
+    proxied.proxy.setState("replies-stalled");
+    client.sendMessage("D", formatAsk("own"));
+    const readStatus = async (id) =>
+      (await venue.sendRequest(SELLER, "GET", `orders/client:${id}`)).status;
+    await waitUntil(() => readStatus("own"));
+    proxied.proxy.setState("closed");
+    for (const id of ["repeated", "unsent"]) client.sendMessage("D", formatAsk(id));
+    await client.assertExchange("5", "58=failover", "35=5");
+    await client.waitUntilClosed();
+    await sleep(1100);
+    const successor = new FixClient(venue);
+    await successor.assertLogon("141=Y", "35=A", "11=own|150=0");
+    await successor.assertExchange("D", `97=Y|${formatAsk("repeated")}`, "150=0");
+    if (isRestarted) {
+      // The answer to a Logon that needs a commit shows that the cutoff is stored.
+      const other = new FixClient(proxied, BUYER);
+      await other.assertLogon("141=Y", "35=A");
+      await proxied.gateway.sendSignal("SIGKILL");
+      await proxied.startGateway();
+    }
+    proxied.proxy.setState("open");
+    await waitUntil(async () => (await readStatus("own")) === "cancelled");
+    // A cancellation of "repeated" would be in the same queue, and at most one step later.
+    await proxied.placeOrder("barrier", "sell", "100", "1", { time_in_force: "ioc" });
+    assert.deepEqual(
+      [await readStatus("old"), await readStatus("repeated")],
+      ["cancelled", "open"],
+    );
+    await waitUntil(async () => (await readStatus("unsent")) !== "open");
+  });
+
+test("a gateway that was paused cancels its own orders, and no later one", async (context) => {
   const venue = await Venue.start(context);
-  const proxied = await addProxiedGateway(context, venue);
-  const client = await placeCoveredAsk(proxied);
-  proxied.proxy.setState("stalled");
-  for (const id of ["repeated", "own"]) client.sendMessage("D", formatAsk(id));
-  await client.assertExchange("1", "112=queued", "35=0");
-  proxied.proxy.setState("closed");
-  await client.assertExchange("5", "58=failover", "35=5");
-  await client.waitUntilClosed();
+  const paused = await venue.addGateway(context);
+  const client = await placeCoveredAsk(paused);
+  await paused.pauseGateway();
+  client.sendMessage("D", formatAsk("unread"));
+  client.socket.end();
   await sleep(1100);
-  const successor = new FixClient(venue);
-  await successor.assertLogon("141=Y", "35=A");
-  await successor.assertExchange("D", `97=Y|${formatAsk("repeated")}`, "150=0");
-  proxied.proxy.setState("open");
+  await venue.placeOrder("new", "sell", "100", "1");
+  paused.gateway.child.kill("SIGCONT");
   const readStatus = async (id) =>
-    (await venue.sendRequest(SELLER, "GET", `orders/client:${id}`)).status;
-  await waitUntil(async () => (await readStatus("own")) === "cancelled");
-  assert.deepEqual([await readStatus("old"), await readStatus("repeated")], ["cancelled", "open"]);
+    (await paused.sendRequest(SELLER, "GET", `orders/client:${id}`)).status;
+  await waitUntil(async () => (await readStatus("old")) === "cancelled");
+  await waitUntil(async () => (await readStatus("unread")) !== "open");
+  assert.equal(await readStatus("new"), "open");
 });
 
 test("a cancellation that waits for a halt survives a tick change and a restart", async (context) => {

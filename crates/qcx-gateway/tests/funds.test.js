@@ -118,6 +118,30 @@ test("a gateway completes a transfer in transit after its start, and is then idl
   assert.deepEqual(await listAvailableAmounts(venue), ["999990", "340282366920938462473"]);
 });
 
+test("a running gateway completes the transfer of a gateway that has stopped", async (context) => {
+  const { venue, transferEscrow, endOverflow } = await startIncompleteTransfer(context);
+  endOverflow();
+  assertIncludes(await transferEscrow(), { httpStatus: 200 });
+  const standby = await venue.addGateway(context);
+  const readAmountInTransit = async () =>
+    (await standby.sendRequest(BUYER, "GET", "balances")).totals[0].in_transit;
+  assert.equal(await readAmountInTransit(), "0");
+  venue.runCommand(`deposit 990 USD --pair SOL-USD -a ${BUYER}`);
+  assertIncludes(await transferEscrow({ client_order_id: "second" }), { httpStatus: 504 });
+  await venue.gateway.sendSignal("SIGKILL");
+  endOverflow();
+  await waitUntil(async () => (await readAmountInTransit()) === "0");
+});
+
+test("a funded order that needs no move completes an interrupted one", async (context) => {
+  const { venue, endOverflow } = await startIncompleteTransfer(context);
+  endOverflow();
+  const options = { pair: "SOL-USD", auto_fund: true };
+  assertIncludes(await venue.placeOrder("bid", "buy", "100", "1", options), { httpStatus: 200 });
+  const readTotals = async () => (await venue.sendRequest(BUYER, "GET", "balances")).totals;
+  await waitUntil(async () => (await readTotals())[0].in_transit === "0");
+});
+
 test("the console shows each asset's total and the amount in transit", async (context) => {
   const { venue, transferEscrow, endOverflow } = await startIncompleteTransfer(context);
   endOverflow();

@@ -191,6 +191,11 @@ export class Venue {
     await waitUntil(() => indexes.every((index) => isStopped(this.#readNodePid(index))));
   }
 
+  async pauseGateway() {
+    this.gateway.child.kill("SIGSTOP");
+    await waitUntil(() => isStopped(this.gateway.child.pid));
+  }
+
   /** Returns once the nodes have exited. */
   async killNodes(...indexes) {
     indexes.forEach((index) => this.signalNode(index, "SIGKILL"));

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 
 const ORDER_COUNT = 2500;
 
@@ -40,3 +41,22 @@ test("each interface reports every order of a large cancellation once", async (c
   await replay.callMethod("subscribe", { channel: "account", after });
   assert.deepEqual(await waitUntil(() => replay.listMessages("account")[0]), update);
 });
+
+testKnownIssue(
+  "a FIX answer does not wait for the reports of a large cancellation",
+  /^the answer follows all reports/,
+  async (context) => {
+    const client = new FixClient(await Venue.start(context));
+    await client.assertLogon("141=Y", "35=A");
+    const messages = client.recordMessages();
+    const placeAsk = (id) =>
+      client.sendMessage("D", `11=${id}|55=BTC-USD|54=2|40=2|44=100|38=0.001`);
+    for (let index = 0; index < ORDER_COUNT; index++) placeAsk(index);
+    client.sendMessage("q", "11=all|530=1|55=BTC-USD");
+    placeAsk("next");
+    const findAnswerIndex = () => messages.findIndex((fields) => fields[11] === "next");
+    await waitUntil(() => findAnswerIndex() >= 0);
+    const reports = messages.slice(0, findAnswerIndex()).filter((fields) => fields[150] === "4");
+    assert(reports.length < ORDER_COUNT, "the answer follows all reports");
+  },
+);

@@ -191,6 +191,33 @@ test("a gap in one shard's feed stops no other shard and no cancellation", async
   });
 });
 
+test("a reset keeps a shard whose updates no node has, and reads the others again", async (context) => {
+  const venue = await startPrunedVenue(context);
+  venue.runCommand(`deposit 100 SOL -a ${SELLER}`);
+  const placeBoth = (id) =>
+    Promise.all([
+      venue.placeOrder(id, "sell", "100", "1"),
+      venue.placeOrder(`sol-${id}`, "sell", "100", "1", { pair: "SOL-USD" }),
+    ]);
+  const readLists = () =>
+    Promise.all(["orders", "deposits"].map((target) => venue.sendRequest(SELLER, "GET", target)));
+  const [, { receipt_id }] = await placeBoth("old");
+  const lists = await readLists();
+  assert.throws(() => venue.runCommand("gateway reset --keep-shard 0"));
+  await venue.gateway.sendSignal("SIGTERM");
+  assert.throws(() => venue.runCommand("gateway reset --keep-shard 9"));
+  venue.runCommand("gateway reset --keep-shard 0");
+  await venue.startGateway();
+  assert.deepEqual(await readLists(), lists);
+  assertIncludes(await placeBoth("old"), [{ duplicate: true }, { duplicate: true, receipt_id }]);
+  assertIncludes(await placeBoth("new"), [{ duplicate: false }, { duplicate: false }]);
+
+  await venue.gateway.sendSignal("SIGTERM");
+  venue.runCommand("gateway reset --keep-shard 1");
+  await venue.startGateway();
+  assertIncludes(await placeBoth("new"), [{ error: { code: "pruned" } }, { duplicate: true }]);
+});
+
 testKnownIssue(
   "a gateway with an empty disk accepts a new ID of an account whose feed is pruned",
   /"code":"pruned"/,

@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
-import { testKnownIssue } from "./known_issues.js";
 
 function startVenue(context) {
   return Venue.start(context, (config) =>
@@ -72,50 +71,29 @@ test("each kind of request gets its outcome after the retention period", async (
   }
 });
 
-test("a repeated FIX replace whose outcome is pruned does not deny its order", async (context) => {
+test("each repeated FIX request gets its outcome after the retention period", async (context) => {
   const venue = await startVenue(context);
   const client = new FixClient(venue);
-  const terms = "55=BTC-USD|54=2|40=2|44=100|38=1";
+  const formatTerms = (quantity, price) => `55=BTC-USD|54=2|40=2|44=${price}|38=${quantity}`;
+  const requests = [
+    ["D", `11=filled|${formatTerms(1, 100)}`, "150=0", "150=I|39=2|14=1|6=100"],
+    ["D", `11=old|${formatTerms(2, 101)}`, "150=0", "150=I|39=4|14=0"],
+    ["G", `11=new|41=old|${formatTerms(2, 102)}`, "150=5", "150=I|39=4|14=1|6=102"],
+    ["D", `11=rejected|${formatTerms(1000, 103)}`, "150=8", "150=I|39=8|103=3"],
+    ["F", "11=cancel|41=new|55=BTC-USD|54=2", "150=4", "150=I|39=4|14=1"],
+    ["F", "11=cancel-rest|41=rest|55=BTC-USD|54=2", "150=4", "150=I|39=4|14=0"],
+    ["q", "11=all|530=1|55=BTC-USD", "35=r|533=0", "35=r|533=0"],
+  ];
+  await venue.placeOrder("rest", "sell", "200", "1");
   await client.assertLogon("141=Y", "35=A");
-  await client.assertExchange("D", `11=old|${terms}`, "150=0");
-  await client.assertExchange("G", `11=new|41=old|${terms}`, "150=5");
-  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:old")).error);
+  for (const [type, fields, answer] of requests) {
+    await client.assertExchange(type, fields, answer);
+    if (type !== "G") continue;
+    await venue.placeOrder("bid", "buy", "102", "2");
+    await client.assertAnswers("150=F", "150=F");
+  }
   await venue.waitUntilPruned();
-  await client.assertExchange("G", `11=new|41=old|${terms}`, "35=j|380=0");
+  for (const [type, fields, , answer] of requests)
+    await client.assertExchange(type, fields, answer);
+  await client.assertExchange("D", `11=filled|${formatTerms(2, 100)}`, "150=8|103=6");
 });
-
-test("a repeated FIX order or cancel whose order is pruned is not rejected", async (context) => {
-  const venue = await startVenue(context);
-  const client = new FixClient(venue);
-  const order = ["D", "11=ask|55=BTC-USD|54=2|40=2|44=100|38=2"];
-  const cancellation = ["F", "11=cancel|41=ask|55=BTC-USD|54=2"];
-  await client.assertLogon("141=Y", "35=A");
-  await client.assertExchange(...order, "150=0");
-  await venue.placeOrder("bid", "buy", "100", "1");
-  await client.assertAnswers("150=F");
-  await client.assertExchange(...cancellation, "150=4");
-  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:ask")).error);
-  await venue.waitUntilPruned();
-  for (const request of [order, cancellation])
-    await client.assertExchange(...request, "35=j|380=0");
-});
-
-testKnownIssue(
-  "a repeated FIX order gets its outcome after the retention period",
-  /^the repetition got a BusinessMessageReject/,
-  async (context) => {
-    const venue = await startVenue(context);
-    const client = new FixClient(venue);
-    const order = ["D", "11=ask|55=BTC-USD|54=2|40=2|44=100|38=1"];
-    await client.assertLogon("141=Y", "35=A");
-    await client.assertExchange(...order, "150=0");
-    await venue.placeOrder("bid", "buy", "100", "1");
-    await client.assertAnswers("150=F");
-    const readOrder = () => venue.sendRequest(SELLER, "GET", "orders/client:ask");
-    await waitUntil(async () => (await readOrder()).error);
-    await venue.waitUntilPruned();
-    const [answer] = await client.assertExchange(...order, `56=account-${SELLER}`);
-    assert.notEqual(answer[35], "j", "the repetition got a BusinessMessageReject");
-    assertIncludes(answer, { 35: "8", 11: "ask", 39: "2" });
-  },
-);

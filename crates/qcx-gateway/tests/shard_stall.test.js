@@ -155,47 +155,56 @@ test("a repeated mass cancel that waits for a stalled shard delays no later one"
   await client.assertExchange("q", "11=second|530=7", "11=later|150=4");
 });
 
-/** The mass cancel "all" ends before the account enters shard 1 and places the order "later". */
-async function placeOrderAfterMassCancel(context) {
+/** Returns a venue on which the mass cancel "all" has ended, and the account is only in shard 0. */
+async function endMassCancel(context) {
   const venue = startCluster(context);
   venue.runCommand(`deposit 10 BTC -a ${SELLER}`);
   venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
   await venue.startGateway();
   const client = await logOn(venue);
   await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=0");
-  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
-  await waitUntil(async () => (await placeAsk(venue, "later", 1)).order);
   return { venue, client };
 }
 
-test("a repeated mass cancel executes in a later shard only if its end cannot be read", async (context) => {
-  const { venue, client } = await placeOrderAfterMassCancel(context);
+test("a repeated mass cancel spares a shard that the account joined since", async (context) => {
+  const { venue, client } = await endMassCancel(context);
+  const stream = await venue.openStream(SELLER);
+  await stream.callMethod("subscribe", { channel: "account" });
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  const isEndCopy = ({ kind, request, funds }) => kind === "other" && request && !funds;
+  await waitUntil(() =>
+    stream.listMessages("account").some((it) => it.shard === 1 && it.reports.some(isEndCopy)),
+  );
+  await waitUntil(async () => (await placeAsk(venue, "later", 1)).order);
   await stallShard(venue, 0, async () => {
-    await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=0");
+    const other = await venue.addGateway(context);
+    await waitUntil(async () => (await getStatus(other, "later", 1)) === "open");
+    for (const session of [client, await logOn(other)])
+      for (const flag of ["", "97=Y|"])
+        await session.assertExchange("q", `${flag}11=all|530=7`, "35=r|531=7|533=0");
     assert.equal(await getStatus(venue, "later", 1), "open");
-    const other = await logOn(await venue.addGateway(context));
-    await other.assertExchange("q", "97=Y|11=all|530=7", "35=j|380=4");
-    assert.equal(await getStatus(venue, "later", 1), "open");
-    other.sendMessage("q", "11=all|530=7");
-    await waitUntil(async () => (await getStatus(venue, "later", 1)) === "cancelled");
   });
 });
 
 testKnownIssue(
-  "an unflagged repetition of a mass cancel spares a shard that the account joined since",
+  "an unflagged repetition of a mass cancel spares a shard that no gateway has seen",
   /^the repetition has cancelled the later order/,
   async (context) => {
-    const { venue } = await placeOrderAfterMassCancel(context);
+    const { venue } = await endMassCancel(context);
+    await venue.gateway.sendSignal("SIGKILL");
+    venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
     await stallShard(venue, 0, async () => {
       const settings = applySettings({ request_timeout_ms: TIMEOUT_MS / 2 });
       const other = await venue.addGateway(context, settings);
-      await waitUntil(async () => (await getStatus(other, "later", 1)) === "open");
+      await waitUntil(async () => (await placeAsk(other, "later", 1)).order);
       const client = await logOn(other);
+      await client.assertExchange("q", "97=Y|11=all|530=7", "35=j|380=4");
+      assert.equal(await getStatus(other, "later", 1), "open");
       const messages = client.recordMessages();
       client.sendMessage("q", "11=all|530=7");
       const finalStatus = await waitUntil(async () => {
         const isAnswered = messages.some((fields) => ["r", "j"].includes(fields[35]));
-        const status = await getStatus(venue, "later", 1);
+        const status = await getStatus(other, "later", 1);
         return (isAnswered || status === "cancelled") && status;
       });
       assert.equal(finalStatus, "open", "the repetition has cancelled the later order");
@@ -235,6 +244,24 @@ test("a WebSocket's calls for a stalled shard delay no cancellation in another",
       stream.sendCall("place_order", createOrder(`${index}`, "sell", "100", "0.001"));
     await stream.callMethod("cancel_order", { pair: "SOL-USD" }, "client:ask");
     assertIncludes(stream.messages, [{ result: { order: { status: "cancelled" } } }]);
+  });
+});
+
+test("cancellations without a pair for a stalled shard block no WebSocket", async (context) => {
+  const venue = await startVenue(context);
+  await venue.gateway.sendSignal("SIGTERM");
+  const other = await venue.addGateway(context, LONG_TIMEOUT);
+  for (const shard of [0, 1])
+    await waitUntil(async () => (await placeAsk(other, `ask-${shard}`, shard)).order);
+  const stream = await other.openStream(SELLER);
+  await stallShard(venue, 0, async () => {
+    // Each kind of target exceeds the 8,192 unanswered calls at which a connection is not read.
+    for (const target of ["client:ask-0", "client:absent"])
+      for (let index = 0; index < 8300; index++)
+        stream.sendCall("cancel_order", { client_order_id: `${target}-${index}` }, target);
+    assertIncludes(await stream.callMethod("cancel_order", {}, "client:ask-1"), {
+      result: { order: { status: "cancelled" } },
+    });
   });
 });
 

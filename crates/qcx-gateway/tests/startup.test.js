@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
+import { FixClient } from "./fix_client.js";
 import { SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { testKnownIssue } from "./known_issues.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
@@ -32,6 +33,31 @@ testKnownIssue(
   },
 );
 
+testKnownIssue(
+  "a standby sends no FIX report that the client has confirmed",
+  /^the standby has sent the report again/,
+  async (context) => {
+    const venue = await Venue.start(context);
+    const placeAsk = async (gateway, id) => {
+      const client = new FixClient(gateway);
+      const messages = client.recordMessages();
+      client.sendMessage("A", `141=Y|98=0|108=30|554=${client.token}`);
+      client.sendMessage("D", `11=${id}|55=BTC-USD|54=2|40=2|44=100|38=1`);
+      await waitUntil(() => messages.some((fields) => fields[11] === id));
+      return { client, messages };
+    };
+    const { client, messages } = await placeAsk(venue, "confirmed");
+    const listFromReport = () => messages.slice(messages.findIndex((fields) => fields[11]));
+    const request = await waitUntil(() => listFromReport().find((fields) => fields[35] === "1"));
+    client.sendMessage("0", `112=${request[112]}`);
+    client.sendMessage("5", "58=failover");
+    await client.waitUntilClosed();
+    const successor = await placeAsk(await venue.addGateway(context), "new");
+    const isResent = successor.messages.some((fields) => fields[11] === "confirmed");
+    assert(!isResent, "the standby has sent the report again");
+  },
+);
+
 test("SIGTERM stops a gateway whose requests wait for the nodes", async (context) => {
   const venue = await addProxiedGateway(context, await Venue.start(context));
   await venue.placeOrder("first", "sell", "100", "1");
@@ -60,12 +86,18 @@ test("an account subscription omits the history of a shard that is read later", 
   venue.proxy.setState("stalled");
   await venue.startGateway();
   const [stream, replay] = [await venue.openStream(SELLER), await venue.openStream(SELLER)];
-  await stream.callMethod("subscribe", { channel: "account" });
+  const { result } = await stream.callMethod("subscribe", { channel: "account" });
+  const resumption = { channel: "account", after: { ...result.after, ...result.receipt_ids } };
+  const [early, late] = [await venue.openStream(SELLER), await direct.openStream(SELLER)];
+  await early.callMethod("subscribe", resumption);
   await replay.callMethod("subscribe", { channel: "account", after: { 0: 0 } });
   await direct.placeOrder("new", "sell", "100", "1");
+  await late.callMethod("subscribe", resumption);
   venue.proxy.setState("open");
   for (const [client, expected] of [
     [stream, ["new"]],
+    [early, ["new"]],
+    [late, ["new"]],
     [replay, ["old", "new"]],
   ]) {
     const listIds = () =>

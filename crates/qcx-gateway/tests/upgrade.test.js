@@ -92,10 +92,7 @@ test("the unreported fill of a pruned order of release 0.1.0 reaches its client"
   const standby = await venue.addGateway(context);
   await new Initiator(context, standby, SELLER).assertExchange(null, "150=0", "150=F|11=fix-ask");
   const pruned = await venue.addGateway(context, (config) => config.replace("3000000000", "1"));
-  await waitUntil(
-    async () =>
-      (await pruned.sendRequest(SELLER, "GET", "orders/client:fix-ask")).httpStatus === 410,
-  );
+  await pruned.waitUntilPruned();
   await new Initiator(context, pruned, SELLER).assertExchange(null, "150=0", "150=F|11=fix-ask");
 });
 

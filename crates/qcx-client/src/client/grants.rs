@@ -11,7 +11,7 @@ use qcx_protocol::{PublicKey, ShardId};
 
 impl ClientError {
     /// Whether a shard has answered that the key, or its rules version, does not permit the call.
-    pub(super) fn is_denial(&self) -> bool {
+    pub fn is_denial(&self) -> bool {
         use SubmissionFailure::{OutcomeInaccessible, TagRefused, Unauthorized};
         matches!(
             self,

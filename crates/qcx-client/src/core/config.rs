@@ -35,6 +35,8 @@ pub struct ClientConfig {
     /// Keeps call order between an account's trading events and its withdrawals, transfers and key
     /// changes in one shard. Each change between the two kinds then waits for the earlier results.
     pub chains_across_authorizers: bool,
+    /// Pads every sealed event like one with a tag. Set it if only some kinds of action have tags.
+    pub pads_for_tags: bool,
     /// Seeds the backoff jitter and the choice of replicas. Give each client its own.
     pub seed: u64,
     /// Changes that the client knows from the start, so that it never connects to a retired key.
@@ -58,6 +60,7 @@ impl Default for ClientConfig {
             max_polled_feeds: usize::MAX,
             connects_on_demand: false,
             chains_across_authorizers: false,
+            pads_for_tags: false,
             seed: 0,
             committee_changes: Vec::new(),
         }

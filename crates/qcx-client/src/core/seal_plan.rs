@@ -25,8 +25,9 @@ pub(super) fn must_seal(context: &Context, space: NumberSpace, request: &Request
 }
 
 /// Returns a size that does not depend on the actions, and that few requests exceed.
-fn compute_padded_size(parts: &[Request]) -> usize {
+fn compute_padded_size(parts: &[Request], pads_for_tags: bool) -> usize {
     let sizes = parts.iter().flat_map(|part| &part.events).map(|event| match &event.envelope {
+        _ if pads_for_tags => TAGGED_EVENT_BYTES,
         envelope if envelope.is_empty() => PLAIN_EVENT_BYTES,
         envelope if envelope.tag.is_none() => ENVELOPED_EVENT_BYTES,
         _ => TAGGED_EVENT_BYTES,
@@ -41,6 +42,7 @@ pub(super) struct SealPlan {
     sets: SmallVec<[SubkeySet; 1]>,
     is_unconfirmed: bool,
     is_declared: bool,
+    pads_for_tags: bool,
     /// Differs for each request of a key, also between processes.
     salt_input: [u64; 4],
 }
@@ -58,6 +60,7 @@ impl SealPlan {
             sets: SmallVec::from_slice(sets),
             is_unconfirmed,
             is_declared,
+            pads_for_tags: config.pads_for_tags,
             salt_input: [part.expires_at.0, statistics.signed_request_count, now.0, config.seed],
         }
     }
@@ -91,7 +94,7 @@ impl SealPlan {
                 is_declared: self.is_declared,
                 has_key_checks: self.is_unconfirmed,
                 predecessor: predecessor.filter(|_| !self.is_declared),
-                min_padded_bytes: compute_padded_size(parts),
+                min_padded_bytes: compute_padded_size(parts, self.pads_for_tags),
             };
             SignedRequest::seal_parts(parts, cluster_id, key, &parameters)
         };

@@ -209,6 +209,21 @@ fn size_does_not_depend_on_the_action() {
 }
 
 #[test]
+fn size_hides_a_missing_tag_if_the_client_pads_for_tags() {
+    let config = ClientConfig { pads_for_tags: true, ..ClientConfig::default() };
+    let (mut venue, mut tagged) = (Venue::with_sealing(config, true), create_buy(1));
+    let tag = Tag { id: "i".repeat(36), metadata: "m".repeat(96) };
+    tagged.envelope.tag = Some(EventTag { tag, known_tag_count: 0 });
+    for event in [tagged, Event::new(OrderNumber(2), Action::CancelAll { pair: PAIR })] {
+        venue.submit_event(event);
+        venue.run_milliseconds(20);
+    }
+    let requests = take_sent_requests(&mut venue, 0);
+    let sizes = Vec::from_iter(requests.iter().map(|request| request.as_bytes().len()));
+    assert_eq!(sizes, [sizes[0]; 2]);
+}
+
+#[test]
 fn chained_request_names_the_previous_one_in_flight() {
     let mut venue = start_sealed_venue();
     venue.is_number_new = true;

@@ -78,6 +78,7 @@ impl Acceptor {
         let route = self.find_route(&logon)?;
         // A Logout would take one of the client's inbound numbers, and hide the message that has it.
         let principal = self.authenticate_logon(&logon, &route.id)?;
+        socket.registration.end_registration();
         let permit =
             timeout(HANDOVER_TIMEOUT, route.exclusive_access.clone().acquire_owned()).await;
         let permit =

@@ -173,7 +173,7 @@ impl Application {
             ..Request::new(Some(echo.client_order_id.clone()), command)
         };
         let registration =
-            self.stalled_requests.register_request(&self.sdk.get_directory(), &request);
+            self.stalled_requests.register_request(&self.orders, self.principal.account, &request);
         let (target_order_id, sender) =
             (echo.order_id, Mutex::new(Some(self.reply_sender.downgrade())));
         let queue_reply = Arc::new(move |mut result: ApiResult<Completion>, is_last: bool| {
@@ -346,6 +346,12 @@ impl Application {
             self.orders.find_outcome(self.principal.account, &echo.client_order_id, command)
         });
         match outcome {
+            // `result` comes from the venue's history, which the cache no longer has.
+            Some(Err(ApiError { code: ErrorCode::Expired, .. }))
+                if error.code == ErrorCode::ClientOrderIdConflict =>
+            {
+                (result, false)
+            }
             Some(Err(error)) if is_refusal || error.code == ErrorCode::ClientOrderIdConflict => {
                 (Err(error), false)
             }

@@ -6,6 +6,7 @@ use super::disconnect::Canceller;
 use super::framing::Decoder;
 use super::message::Message;
 use super::message_store::MessageStore;
+use super::pauses::PauseDetector;
 use super::requests::decode_request;
 use super::session::{ClockReading, Phase, Session};
 use crate::clients::Principal;
@@ -129,17 +130,18 @@ async fn serve_connection(
     let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
     application.start_connection();
     let session = Session::new(id, store, read_clock());
-    let mut driver = Driver { session, application, decoder, output, garbled_count: 0 };
+    let pauses = PauseDetector::new(read_clock());
+    let mut driver = Driver { session, application, decoder, output, garbled_count: 0, pauses };
     tracing::info!(client = id.client, "a FIX client connected");
     driver.process_message(logon)?;
     if matches!(driver.session.get_phase(), Phase::LoggedOn) {
         canceller.stop_cancellation().await;
     }
     let cause = driver.run_session(&mut reader, &mut shutdown).await?;
-    let Driver { mut session, output, .. } = driver;
+    let Driver { mut session, output, mut pauses, .. } = driver;
     let last_output = (session.take_output(), session.store.flush_changes());
     if session.cancels_on_disconnect {
-        canceller.start_cancellation();
+        canceller.start_cancellation(pauses.record_step(read_clock(), true));
     }
     tracing::info!(client = id.client, cause, "a FIX client disconnected");
     drop(permit);
@@ -166,6 +168,7 @@ struct Driver<'a> {
     output: mpsc::Sender<Output>,
     /// How often the decoder has skipped input. Only powers of two are logged.
     garbled_count: u64,
+    pauses: PauseDetector,
 }
 
 impl Driver<'_> {
@@ -213,6 +216,7 @@ impl Driver<'_> {
                 return Ok("the client was removed or changed".into());
             }
             self.session.now = read_clock();
+            self.pauses.record_step(self.session.now, matches!(event, Event::Input));
             if !is_reading {
                 self.session.reset_receive_timeout();
             }

@@ -47,11 +47,13 @@ impl Canceller {
         Ok(canceller)
     }
 
-    /// Queues the first attempt behind the connection's requests.
-    pub fn start_cancellation(&mut self) {
+    /// Queues the first attempt behind the connection's requests. There is none if the connection
+    /// may have ended at any time since `pause_start`.
+    pub fn start_cancellation(&mut self, pause_start: Option<jiff::Timestamp>) {
         if self.principal.check_not_revoked().is_ok() && !self.principal.is_read_only {
             let deadline = jiff::Timestamp::now() + FIRST_ATTEMPT_LIFETIME;
-            self.spawn_task(self.services.orders.create_cutoff(&self.principal), Some(deadline));
+            let cutoff = self.services.orders.create_cutoff(&self.principal, pause_start);
+            self.spawn_task(cutoff, pause_start.is_none().then_some(deadline));
         }
     }
 

@@ -16,6 +16,7 @@ mod framing;
 mod message;
 mod message_store;
 mod order_fields;
+mod pauses;
 mod refusals;
 mod rejection;
 mod reports;

@@ -3,7 +3,7 @@
 use super::bodies::*;
 use super::extractors::*;
 use crate::clients::{Principal, Protocol};
-use crate::error::ApiResult;
+use crate::error::{ApiResult, ErrorCode};
 use crate::market_data::Freshness;
 use crate::orders::{Completion, OrderReference, OrderState, Request, check_order_pair};
 use crate::services::Services;
@@ -227,13 +227,37 @@ pub async fn list_balances(
     Ok(Json(body))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccountQuery {
+    pair: Option<String>,
+    /// A shard shows the account's settings only once the account has entered it.
+    #[serde(default)]
+    enter: bool,
+}
+
 pub async fn get_account(
     services: SharedServices,
     Authenticated(principal): Authenticated,
-    Query(filter): Query<PairFilter>,
+    Query(AccountQuery { pair, enter }): Query<AccountQuery>,
 ) -> ApiResult<Json<Value>> {
-    let summaries = filter.read_summaries(&services, principal.account).await?;
+    if enter && pair.is_none() {
+        return Err(to_invalid_request("enter requires pair"));
+    }
     let (account, bot) = (&services.orders.get_account(principal.account), principal.bot);
+    let filter = PairFilter { pair };
+    let mut summaries = filter.read_summaries(&services, principal.account).await?;
+    if enter
+        && summaries.is_empty()
+        && let [shard] = filter.list_shards(&services, Freshness::Current).await?[..]
+        && services.orders.get_summary(principal.account, ShardId::REGISTRY).await?.is_some()
+    {
+        match account.enter_shard(shard).await {
+            Ok(()) => summaries = filter.read_summaries(&services, principal.account).await?,
+            Err(error) if error.is_denial() => {}
+            Err(error) => return Err(ErrorCode::Unavailable.with_message(error)),
+        }
+    }
     let read_shard = |shard| async move {
         let (settings, controls, fee_tier) = tokio::try_join!(
             account.get_settings(shard),

@@ -1,5 +1,6 @@
 //! Authentication, and JSON bodies with typed errors.
 
+use crate::anonymous_connections::Registration;
 use crate::clients::{Principal, Reader};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::quota::Quota;
@@ -105,12 +106,20 @@ define_extractor!(Query);
 pub struct Authenticated(pub Arc<Principal>);
 
 /// Counts a connection towards the first token that it presents, or towards its visitor.
-#[derive(Clone, Default)]
-pub struct ConnectionQuota(Arc<OnceLock<ApiResult<OwnedSemaphorePermit>>>);
+#[derive(Clone)]
+pub struct ConnectionQuota {
+    permit: Arc<OnceLock<ApiResult<OwnedSemaphorePermit>>>,
+    registration: Arc<Registration>,
+}
 
 impl ConnectionQuota {
+    pub fn new(registration: Arc<Registration>) -> Self {
+        Self { permit: Arc::default(), registration }
+    }
+
     pub fn admit_connection(&self, quota: &Quota) -> ApiResult<()> {
-        self.0.get_or_init(|| quota.admit_connection()).as_ref().map(drop).map_err(ApiError::clone)
+        let admit = || quota.admit_connection().inspect(|_| self.registration.end_registration());
+        self.permit.get_or_init(admit).as_ref().map(drop).map_err(ApiError::clone)
     }
 
     pub fn admit_client(&self, principal: Arc<Principal>) -> ApiResult<Arc<Principal>> {
@@ -118,7 +127,7 @@ impl ConnectionQuota {
     }
 
     pub fn is_exceeded(&self) -> bool {
-        self.0.get().is_some_and(Result::is_err)
+        self.permit.get().is_some_and(Result::is_err)
     }
 }
 

@@ -1,6 +1,7 @@
 //! REST endpoints that move escrow: withdrawals, and transfers between shards.
 
 use super::extractors::{Authenticated, Json, SharedServices};
+use crate::clients::Principal;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::orders::{Command, Key, OrderEntry, Request, check_permissions};
 use crate::services::Services;
@@ -54,6 +55,16 @@ pub async fn transfer_escrow(
     Authenticated(principal): Authenticated,
     Json(transfer): Json<Transfer>,
 ) -> ApiResult<Json<Value>> {
+    // A closed connection drops this future, which must not separate the debit from its credit.
+    let result = tokio::spawn(execute_transfer(services.0, principal, transfer)).await;
+    result.unwrap_or_else(|error| Err(ErrorCode::Unknown.with_message(error)))
+}
+
+async fn execute_transfer(
+    services: Arc<Services>,
+    principal: Arc<Principal>,
+    transfer: Transfer,
+) -> ApiResult<Json<Value>> {
     let Transfer {
         client_order_id,
         source_shard: source,
@@ -80,7 +91,6 @@ pub async fn transfer_escrow(
         Err(error) => return Err(error.clone()),
     };
     let is_pruned = result.is_err();
-    let services = Arc::clone(&services);
     // The credit continues after the deadline.
     let credit = tokio::spawn(async move {
         let receipt = match services.orders.get_receipt(account, debit_id).await {

@@ -156,7 +156,7 @@ async fn serve_router(
     let listener_services = services.clone();
     let service = TowerToHyperService::new(router.with_state(services.clone()));
     let serve = |socket: PendingSocket, address: SocketAddr| async move {
-        let quota = ConnectionQuota::default();
+        let quota = ConnectionQuota::new(socket.registration.clone());
         // A visitor's quota lasts while its reader does.
         let reader = visitors
             .filter(|visitors| !visitors.has_proxy())

@@ -10,7 +10,7 @@ use crate::error::ApiError;
 use crate::orders::FeedUpdate;
 use crate::quota::{Output, QuotaPermit};
 use crate::services::Services;
-use crate::values::FeedCursor;
+use crate::values::{FeedCursor, ReceiptId};
 use bytes::Bytes;
 use qcx_protocol::{AccountId, ShardId};
 use serde::Serialize;
@@ -107,15 +107,29 @@ impl Subscriber {
         }
         let mut unread_shards = self.services.orders.list_unread_shards(account);
         unread_shards.retain(|shard| !after.contains_key(shard));
+        // The gateway can read such a shard's history after the subscription has started.
+        let mut start_times =
+            BTreeMap::from_iter(unread_shards.iter().map(|&shard| (shard, start_time)));
         let mut stream = self.services.orders.subscribe_reports(account);
         for (shard, cursor) in after {
-            if let Err(error) = stream.resume_at_cursor(shard, &cursor, skip_pruned) {
+            let result = match cursor.parse_time() {
+                Some(time) => {
+                    start_times.insert(shard, time);
+                    stream.resume_at_time(shard, time, skip_pruned).map_err(ApiError::from)
+                }
+                None => stream.resume_at_cursor(shard, &cursor, skip_pruned),
+            };
+            if let Err(error) = result {
                 responder.into_inner().send_error(error);
                 return None;
             }
         }
         let positions: BTreeMap<_, _> = stream.last_indexes.iter().enumerate().collect();
-        let describe = |ids| json!({"after": positions, "receipt_ids": ids});
+        let describe = |ids: BTreeMap<ShardId, ReceiptId>| {
+            let ids = ids.into_iter().map(|(shard, id)| (shard, id.to_string()));
+            let times = start_times.iter().map(|(&shard, time)| (shard, time.to_string()));
+            json!({"after": positions, "receipt_ids": BTreeMap::from_iter(ids.chain(times))})
+        };
         let result = stream.list_positions().map(describe).map_err(ApiError::from);
         responder.into_inner().send_result(result.clone());
         result.ok()?;
@@ -134,14 +148,13 @@ impl Subscriber {
                 }
             };
             let (shard, feed_index) = (update.receipt_id.shard, update.receipt_id.feed_index);
-            // The gateway reads such a shard's history after the subscription has started.
-            if unread_shards.contains(&shard) {
-                if update.time.to_utc() < start_time
-                    && !self.services.orders.is_live_update(account, update.receipt_id)
-                {
+            if let Some(&time) = start_times.get(&shard) {
+                let is_live = unread_shards.contains(&shard)
+                    && self.services.orders.is_live_update(account, update.receipt_id);
+                if update.time.to_utc() < time && !is_live {
                     continue;
                 }
-                unread_shards.remove(&shard);
+                start_times.remove(&shard);
             }
             let message =
                 AccountMessage { channel: Channel::Account, shard, feed_index, update: &update };

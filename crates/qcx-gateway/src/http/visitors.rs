@@ -1,6 +1,7 @@
 //! The quotas of the public listener's clients, one for each address.
 
 use super::extractors::to_invalid_request;
+use crate::anonymous_connections::to_host_network;
 use crate::clients::Reader;
 use crate::config::PublicSection;
 use crate::error::ApiResult;
@@ -8,15 +9,13 @@ use crate::quota::{Quota, SharedQuota};
 use axum::http::HeaderMap;
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// An unused quota has its whole burst again after this time, so it equals a new one.
 const QUOTA_RETENTION: Duration = Duration::from_secs(1);
-/// One IPv6 host usually controls a whole /64 network.
-const IPV6_NETWORK_MASK: u128 = u128::MAX << 64;
 
 pub struct Visitors {
     /// The quota of each address, and when it was last looked up.
@@ -55,12 +54,7 @@ impl Visitors {
     }
 
     pub fn get_reader(&self, address: IpAddr) -> Reader {
-        let network = match address.to_canonical() {
-            IpAddr::V6(address) => {
-                Ipv6Addr::from_bits(address.to_bits() & IPV6_NETWORK_MASK).into()
-            }
-            address => address,
-        };
+        let network = to_host_network(address);
         let (mut quotas, now) = (self.quotas.lock(), Instant::now());
         if quotas.len() == quotas.capacity() {
             quotas.retain(|_, (quota, used_at)| {

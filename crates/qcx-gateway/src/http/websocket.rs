@@ -250,14 +250,13 @@ impl Connection {
     }
 
     /// The request counts towards its shard until the result is dropped.
-    fn register_request(&mut self, request: &Request) -> Option<Arc<()>> {
-        let sdk = &self.services.sdk;
-        let shard_count = sdk.genesis().shard_groups.len();
+    fn register_request(&mut self, account: AccountId, request: &Request) -> Option<Arc<()>> {
+        let shard_count = self.services.sdk.genesis().shard_groups.len();
         let stalls = self.stalls.get_or_insert_with(|| {
             let extra_permits = Arc::new(Semaphore::new(MAX_EXTRA_PERMITS));
             Box::new(Stalls { requests: StalledRequests::new(shard_count), extra_permits })
         });
-        stalls.requests.register_request(&sdk.get_directory(), request)
+        stalls.requests.register_request(&self.services.orders, account, request)
     }
 
     fn handle_message(&mut self, bytes: &[u8], mut responder: Responder) {
@@ -275,7 +274,7 @@ impl Connection {
         match step {
             Ok(Step::Acknowledge) => responder.send_result(Ok(())),
             Ok(Step::Submit(principal, request)) => {
-                let registration = self.register_request(&request);
+                let registration = self.register_request(principal.account, &request);
                 let reply = |result| {
                     drop(registration);
                     responder.send_result(result);

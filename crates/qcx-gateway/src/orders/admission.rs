@@ -56,7 +56,11 @@ impl State {
         action: impl Into<Instruction>,
     ) -> Result<Instruction, StoreError> {
         let known_tag_count = self.store.get(Key::TagCount(self.account, shard))?.unwrap_or(0);
-        Ok(action.into().with_tag(EventTag { tag: label.into_tag(), known_tag_count }))
+        let (has_source, mut tag) = (label.source.is_some(), label.into_tag());
+        if has_source {
+            tag.metadata.push_str(self.queues.get_process_mark());
+        }
+        Ok(action.into().with_tag(EventTag { tag, known_tag_count }))
     }
 
     /// `shard` is the result of `find_request_shard`, or the shard of an earlier call with the

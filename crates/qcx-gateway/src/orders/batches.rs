@@ -14,7 +14,7 @@ use super::label::{CARRIER_ACTION, Label, Purpose};
 use super::mass_cancel::find_end_id;
 use super::queue::{Call, SentCall, ShardQueue};
 use super::results::describe_unauthorized_key;
-use super::state::Draft;
+use super::state::{Draft, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::values::OrderId;
@@ -87,7 +87,7 @@ impl Dispatcher<'_> {
     /// Returns `None` if no waiting call can be sent.
     fn send_batch(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Option<()> {
         let (calls, events) = self.build_batch(shard, queue);
-        let mut deadline = calls.iter().map(|(call, ..)| call.expires_at).min()?;
+        let mut deadline = calls.iter().map(|(call, _)| self.compute_expiry(shard, call)).min()?;
         let has_order = calls.iter().any(|(call, _)| is_order(call));
         // In its chain, the SDK holds events back while the nodes refuse earlier ones. That is only
         // flow control. A few cancellations bypass it, so another client's orders cannot delay them.
@@ -133,7 +133,9 @@ impl Dispatcher<'_> {
         });
         while events.len() < max_count
             && bytes.len() < MAX_BATCH_BYTES
-            && let () = queue.promote_cancellation()
+            && let () = queue.promote_cancellation(|target| {
+                Some(self.state.resolve_reference(target, shard).ok()?.0)
+            })
             && let Some(call) = queue.waiting.pop_front()
         {
             if let Some(result) = self.state.find_original_result(&self.directory, &call.request) {
@@ -161,6 +163,11 @@ impl Dispatcher<'_> {
                 }
             };
             let number = self.environment.allocate_number();
+            if self.state.queues.is_past_cutoff(&call, number) {
+                let cause = "its connection ended with cancel on disconnect";
+                self.finish_call(call, Err(describe_unknown_outcome(cause)));
+                continue;
+            }
             let (id, event) =
                 (OrderId { shard, number }, Event::new(number, action.action.clone()));
             self.state.drafts.insert(id, Draft::new(shard, &event, &call.request.command));
@@ -213,7 +220,7 @@ impl Dispatcher<'_> {
         if let Some(guard) = guard {
             action = action.with_guard(guard);
         }
-        if let Some(id) = absent_id {
+        if let Some(id) = absent_id.or_else(|| self.find_notice_id(shard, call)) {
             action = action.with_absent_tag(id.to_string());
         }
         if let Some(bot) = call.principal.bot {
@@ -246,7 +253,8 @@ impl Dispatcher<'_> {
         if call.request.client_order_id.is_none() {
             min_lifetime /= 4;
         }
-        if call.expires_at <= self.environment.read_clock() + min_lifetime {
+        let min_expiry = environment.read_clock() + min_lifetime;
+        if call.expires_at <= min_expiry {
             return Poll::Ready(Err(call.describe_expiry()));
         }
         call.principal.check_not_revoked()?;
@@ -265,6 +273,10 @@ impl Dispatcher<'_> {
                 || self.state.is_import_pending(id)?
             {
                 return Poll::Pending;
+            }
+            if self.compute_expiry(shard, call) <= min_expiry {
+                let message = "a gateway with a shorter timeout may have refused the request";
+                return Poll::Ready(Err(ErrorCode::NotExecuted.with_message(message)));
             }
             self.state.check_other_shards(id, shard, command)?;
             ready!(self.poll_entry_read(shard, call))?;

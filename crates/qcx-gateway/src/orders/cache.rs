@@ -17,6 +17,22 @@ const CACHE_NAME: &str = "cache";
 const TEMPORARY_NAME: &str = "cache.tmp";
 /// Holds a cache of an earlier format until its successor has its FIX sessions.
 const OUTDATED_NAME: &str = "cache.outdated";
+/// Holds a complete cache that replaces the current one.
+const SUCCESSOR_NAME: &str = "cache.next";
+
+/// Replaces the cache with the one that `copy` fills from it. `disk` holds the lock on `directory`.
+pub fn replace_cache(
+    disk: Arc<dyn Disk>,
+    directory: &Path,
+    cluster_id: Digest,
+    copy: impl FnOnce(&Arc<Database>, &Arc<Database>) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    let source = open_cache(disk.clone(), directory, cluster_id)?;
+    copy(&source, &Arc::new(Database::open(&directory.join(TEMPORARY_NAME))?))?;
+    drop(source);
+    disk.rename_file(TEMPORARY_NAME, SUCCESSOR_NAME)?;
+    open_cache(disk, directory, cluster_id).map(drop)
+}
 
 /// `disk` holds the lock on `directory`.
 pub fn open_cache(
@@ -32,6 +48,12 @@ pub fn open_cache(
     };
     if temporary_path.try_exists()? {
         fs::remove_dir_all(&temporary_path)?;
+    }
+    if directory.join(SUCCESSOR_NAME).try_exists()? {
+        if path.try_exists()? {
+            remove_cache(CACHE_NAME)?;
+        }
+        disk.rename_file(SUCCESSOR_NAME, CACHE_NAME)?;
     }
     let open_database = || -> Result<_, StoreError> {
         let database = Database::open_existing(&path, identity)?;

@@ -386,6 +386,12 @@ pub struct Source {
     pub protocol: Protocol,
 }
 
+impl Source {
+    pub fn is_fix(&self) -> bool {
+        self.protocol == Protocol::Fix
+    }
+}
+
 impl OrderType {
     fn get_default_time_in_force(self) -> TimeInForce {
         match self {

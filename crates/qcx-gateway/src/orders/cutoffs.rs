@@ -3,6 +3,7 @@
 use super::command::Source;
 use super::entry::OrderEntry;
 use super::keys::Key;
+use super::queue::{Call, Queues};
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, Time};
@@ -12,8 +13,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// An order that another gateway sends this soon after the disconnection may be cancelled.
+/// The connection's orders are sent for this long after its end, so an order's number tells them from
+/// their repetitions on another gateway, also after a restart. An earlier repetition may be cancelled.
 const FAILOVER_MARGIN: Duration = Duration::from_secs(1);
+
+/// Exceeds the time from the end of a pause to a cutoff that it affects.
+const RECENT_EVENT_AGE: Duration = Duration::from_secs(3);
 
 fn create_fix_source(client: &Arc<str>) -> Source {
     Source { client: client.clone(), protocol: Protocol::Fix }
@@ -30,9 +35,44 @@ pub struct Cutoff {
     time: Timestamp,
     /// The connection's requests that could still execute.
     unanswered_ids: BTreeSet<Arc<str>>,
+    /// The connection's latest events, if a pause of the gateway has put them after `time`.
+    late_events: BTreeSet<OrderId>,
+    /// No event of the connection executes after this time.
+    expires_at: Timestamp,
     /// Whether an earlier process made it. This one does not know that one's events in flight.
     #[serde(skip)]
     is_restored: bool,
+}
+
+impl Cutoff {
+    fn get_max_own_number(&self) -> OrderNumber {
+        to_order_number(self.time + FAILOVER_MARGIN)
+    }
+}
+
+impl Queues {
+    /// The event `id` of a call of `source` has executed.
+    pub fn record_fix_event(&mut self, source: &Source, id: OrderId) {
+        let events = self.recent_fix_events.entry(source.clone()).or_default();
+        let min_number = id.number.0.saturating_sub(RECENT_EVENT_AGE.as_micros() as u64);
+        while events.pop_front_if(|first| first.number.0 < min_number).is_some() {}
+        events.push_back(id);
+    }
+
+    /// Returns the recent events of `source`, and those in flight.
+    fn list_latest_events(&self, source: &Source) -> BTreeSet<OrderId> {
+        let clients = self.clients.iter().filter(|((other, _), _)| other == source);
+        let sent = clients.flat_map(|(_, client)| &client.shards).flat_map(|(&shard, queue)| {
+            queue.sent.iter().map(move |sent| OrderId { shard, number: sent.event.number })
+        });
+        sent.chain(self.recent_fix_events.get(source).into_iter().flatten().copied()).collect()
+    }
+
+    /// Whether cancel on disconnect would miss an order that `call` places with `number`.
+    pub fn is_past_cutoff(&self, call: &Call, number: OrderNumber) -> bool {
+        self.max_order_numbers.get(&call.source).is_some_and(|&max_number| number > max_number)
+            && !call.request.command.is_cancellation()
+    }
 }
 
 pub struct EarlierOrders {
@@ -42,17 +82,27 @@ pub struct EarlierOrders {
 }
 
 impl OrderEntry {
-    /// The cutoff is stored until `remove_cutoff`.
-    pub fn create_cutoff(&self, Principal { account, name, .. }: &Principal) -> Cutoff {
+    /// The cutoff is stored until `remove_cutoff`. After a pause, it is at `pause_start`.
+    pub fn create_cutoff(
+        &self,
+        Principal { account, name, .. }: &Principal,
+        pause_start: Option<jiff::Timestamp>,
+    ) -> Cutoff {
         let mut state = self.lock_state(*account);
         let now = Time::from_utc(jiff::Timestamp::now()).unwrap_or_default();
-        let time = state.open_orders.values().map(|order| order.created_at).fold(now, Ord::max).0;
+        let latest_time =
+            state.open_orders.values().map(|order| order.created_at).fold(now, Ord::max).0;
         let source = create_fix_source(name);
-        state.queues.events_after_cutoff.insert(source.clone(), Default::default());
         let calls = state.queues.iter_calls(&source);
         let unanswered_ids =
             calls.filter_map(|call| call.request.client_order_id.clone()).collect();
-        let cutoff = Cutoff { time, unanswered_ids, is_restored: false };
+        let (time, late_events) = match pause_start.and_then(Time::from_utc) {
+            Some(Time(time)) => (time, state.queues.list_latest_events(&source)),
+            None => (latest_time, BTreeSet::new()),
+        };
+        let expires_at = latest_time + self.timeout;
+        let cutoff = Cutoff { time, unanswered_ids, late_events, expires_at, is_restored: false };
+        state.queues.max_order_numbers.insert(source, cutoff.get_max_own_number());
         state.store.insert(Key::FixCutoff(*account, name), &cutoff);
         cutoff
     }
@@ -65,14 +115,14 @@ impl OrderEntry {
 
     pub fn remove_cutoff(&self, Principal { account, name, .. }: &Principal) {
         let mut state = self.lock_state(*account);
-        state.queues.events_after_cutoff.remove(&create_fix_source(name));
+        state.queues.max_order_numbers.remove(&create_fix_source(name));
         state.store.remove(Key::FixCutoff(*account, name));
     }
 
     /// Reads the open orders in `shard` that precede `cutoff`.
     pub async fn read_earlier_orders(
         &self,
-        &Principal { account, ref name, .. }: &Principal,
+        &Principal { account, .. }: &Principal,
         shard: ShardId,
         cutoff: &Cutoff,
     ) -> ApiResult<EarlierOrders> {
@@ -85,17 +135,12 @@ impl OrderEntry {
             Ok((time, _)) => {
                 let state = self.lock_state(account);
                 let range = to_id(OrderNumber(0))..=to_id(OrderNumber(u64::MAX));
-                let own_events = state.queues.events_after_cutoff.get(&create_fix_source(name));
-                // The client repeats an unanswered request on another gateway under the same ID.
-                let may_be_own = |id: &OrderId| {
-                    own_events.is_none_or(|events| events.contains(id))
-                        || id.number <= to_order_number(cutoff.time + FAILOVER_MARGIN)
-                };
                 let orders = state.open_orders.range(range).filter(|(order_id, order)| {
                     let id = order.client_order_id.as_ref();
                     order.created_at.0 <= cutoff.time
+                        || cutoff.late_events.contains(order_id)
                         || id.is_some_and(|id| cutoff.unanswered_ids.contains(id))
-                            && may_be_own(order_id)
+                            && order_id.number <= cutoff.get_max_own_number()
                 });
                 (time, orders.map(|(&id, order)| (id, order.pair_id)).collect())
             }
@@ -108,9 +153,8 @@ impl OrderEntry {
             }
             Err(error) => return Err(error),
         };
-        let may_have_events = cutoff.is_restored
-            && !cutoff.unanswered_ids.is_empty()
-            && time <= cutoff.time + self.timeout;
+        let may_have_events =
+            cutoff.is_restored && !cutoff.unanswered_ids.is_empty() && time <= cutoff.expires_at;
         Ok(EarlierOrders { orders, is_final: !has_calls && !may_have_events })
     }
 }

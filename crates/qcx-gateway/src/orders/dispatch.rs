@@ -40,6 +40,7 @@ impl<'a> Dispatcher<'a> {
         update: impl FnOnce(&mut Dispatcher),
     ) -> Vec<(Reply, ApiResult<Completion>)> {
         let mut dispatcher = Self { environment, state, directory, answers: Vec::new() };
+        dispatcher.apply_notices();
         update(&mut dispatcher);
         dispatcher.advance_queues();
         dispatcher.answers
@@ -64,9 +65,7 @@ impl<'a> Dispatcher<'a> {
         {
             result = Err(describe_unknown_outcome(error.message));
         }
-        // A FIX answer is the order's current state, which the outcome does not give.
         if let Err(expiry) = &result
-            && call.source.protocol != Protocol::Fix
             && let Some(receipt_id) = find_old_outcome(&call.request, expiry)
         {
             let outcome = self.environment.fetch_old_outcome(

@@ -144,6 +144,7 @@ pub struct OrderEntry {
     /// One for each account whose transfers are being completed in the background.
     pub(super) completion_permits: Semaphore,
     pub timeout: Duration,
+    pub(super) history_retention: Duration,
     /// Holds the lock on the data directory.
     pub(super) _disk: Arc<DirectoryDisk>,
 }

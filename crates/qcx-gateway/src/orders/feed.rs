@@ -1,6 +1,7 @@
 //! Follows each account's certified feeds, and streams the resulting reports without gaps.
 
 use super::entry::{OrderEntry, ShardFeed};
+use super::expiry_notices::Notice;
 use super::keys::Key;
 use super::label::CARRIER_ACTION;
 use super::large_updates::LargeUpdate;
@@ -96,6 +97,7 @@ impl State {
         }
         if id.feed_index == 1 {
             self.queues.shard_entries.insert(id.shard, (self.queues.last_serial, None));
+            self.queues.unapplied_notices.push(Notice::Entry(id.shard, time));
         }
         // Under the lock, so that no order state is visible before the reports that led to it.
         feed.set_index(id.feed_index);
@@ -198,6 +200,9 @@ impl OrderEntry {
         }
         let applied = state.apply_records(&directory, feed, id, times, records)?;
         drop(state);
+        if self.is_live_update(account, id) {
+            self.record_debits(account, &applied.update);
+        }
 
         let update = match parts {
             Some(parts) => applied.update.run_job(|| applied.update.merge_parts(parts).into()),
@@ -339,6 +344,32 @@ impl ReportStream {
         self.resume_after(shard, id.feed_index, skip_pruned)?;
         self.cursors.insert(shard, id);
         Ok(self.check_cursors()?)
+    }
+
+    /// Continues `shard` after the last applied update that precedes `time`.
+    pub fn resume_at_time(
+        &mut self,
+        shard: ShardId,
+        time: jiff::Timestamp,
+        skip_pruned: bool,
+    ) -> Result<(), StoreError> {
+        let mut state = self.entry.lock_state(self.account);
+        let pruned_index = state.store.get(Key::PrunedFeedIndex(self.account, shard))?.unwrap_or(0);
+        let (mut low, mut high) =
+            (pruned_index, self.entry.get_feed(self.account, shard).get_index());
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            if state.load_stored_update(ReceiptId::new(shard, middle))?.time.to_utc() < time {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        drop(state);
+        // A pruned update is older than the retention period, and older than each stored one.
+        let may_have_gap =
+            low == pruned_index && time < jiff::Timestamp::now() - self.entry.history_retention;
+        self.resume_after(shard, if may_have_gap { 0 } else { low }, skip_pruned)
     }
 
     /// Returns, by shard, the update after which the stream continues, unless it starts at the first.

@@ -21,7 +21,7 @@ use futures_util::FutureExt;
 use qcx_client::{ClientError, InputError, SubmissionFailure};
 use qcx_protocol::ShardId;
 use qcx_protocol::event::{Action, Event};
-use qcx_protocol::outcome::SkipCause::{DuplicateTag, StaleTagCount};
+use qcx_protocol::outcome::SkipCause::{DuplicateTag, StaleTagCount, UnsupportedTag};
 use std::sync::{Arc, OnceLock};
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
@@ -50,10 +50,14 @@ enum Stage {
     Recorded(Instant),
     /// The shard accepts no fence from this gateway.
     Failed,
+    /// The shard's rules have no tags, and therefore no streams, so no attempt needs a notice.
+    Unsupported,
 }
 
 pub struct Fence {
     shard: ShardId,
+    /// Every later update follows the arrival of the refused call.
+    read_index: u64,
     stage: Stage,
     has_expired: bool,
     was_refused: bool,
@@ -122,14 +126,13 @@ impl Dispatcher<'_> {
         let environment = self.environment;
         let shard_count = environment.get_genesis().shard_groups.len() as u16;
         for shard in shard.map_or(0..shard_count, |shard| shard.0..shard.0 + 1).map(ShardId) {
-            if environment.get_feed(shard).get_index() > 0
-                && !fences.iter().any(|fence| fence.shard == shard)
-            {
+            let read_index = environment.get_feed(shard).get_index();
+            if read_index > 0 && !fences.iter().any(|fence| fence.shard == shard) {
                 let stage = Stage::Unsent(call.received_at);
                 let refused_at = self.state.queues.order_refusal_times.get(&shard);
                 let was_refused = refused_at
                     .is_some_and(|&time| environment.read_clock() < time + MAX_ORDER_REFUSAL_AGE);
-                fences.push(Fence { shard, stage, has_expired: false, was_refused });
+                fences.push(Fence { shard, read_index, stage, has_expired: false, was_refused });
             }
         }
         let (mut is_recorded, mut is_refused, mut last_time) = (true, fences.is_empty(), None);
@@ -149,6 +152,18 @@ impl Dispatcher<'_> {
             return Ok(FenceStatus::Pending);
         }
         Ok(FenceStatus::Recorded)
+    }
+
+    /// Returns whether each shard that has not recorded its fence has an expiry notice instead.
+    pub fn advance_notices(&mut self, fences: &[Fence]) -> ApiResult<bool> {
+        let mut are_recorded = true;
+        for fence in fences
+            .iter()
+            .filter(|fence| !matches!(fence.stage, Stage::Recorded(_) | Stage::Unsupported))
+        {
+            are_recorded &= self.advance_notice(fence.shard, fence.read_index)?;
+        }
+        Ok(are_recorded)
     }
 
     /// Until the cache has `fence`, it keeps a read running, whose end makes the caller poll again.
@@ -180,7 +195,7 @@ impl Dispatcher<'_> {
             };
         }
         match fence.stage {
-            Stage::Recorded(_) | Stage::Failed => return Ok(()),
+            Stage::Recorded(_) | Stage::Failed | Stage::Unsupported => return Ok(()),
             Stage::Ended(_, index)
                 if self.environment.get_feed(fence.shard).get_index() >= index =>
             {
@@ -235,6 +250,10 @@ impl Fence {
             }
             ClientError::Submission { failure: Unknown { .. } | NotSent, .. }
             | ClientError::Input(InputError::TooManyPending(_)) => self.has_expired = true,
+            ClientError::Submission { failure: TagRefused(UnsupportedTag), .. } => {
+                self.was_refused = true;
+                return Stage::Unsupported;
+            }
             _ => {
                 self.was_refused = true;
                 return Stage::Failed;

@@ -35,12 +35,18 @@ pub enum Key<'a> {
     IdRecords(AccountId, &'a str),
     /// `MassCancelOutcome`, by the tag ID of the mass cancel's end.
     MassCancelOutcome(AccountId, &'a str),
+    /// The number of mass cancels of all pairs that a client has named.
+    MassCancelCount(AccountId),
+    /// The client order ID of one of the latest of those, by its index in a ring buffer.
+    RecentMassCancel(AccountId, u64),
     /// `()`: a gateway may have reported a FIX request with this client order ID as refused.
     RefusedFixId(AccountId, &'a str),
     /// `()`: this cache has read each of the account's feeds to its end once.
     HasEarlierIds(AccountId),
     /// `()`: the destination has returned the transfer with this source shard and debit sequence.
     ReturnedTransfer(AccountId, ShardId, Sequence),
+    /// `()`: a FIX request has named this order of another protocol.
+    FixTarget(AccountId, OrderId),
     /// The same ID.
     OpenOrder(AccountId, OrderId),
     /// The format version and the cluster ID.
@@ -106,8 +112,40 @@ pub fn encode_marker_key(keyspace_index: usize, batch_number: u64) -> Vec<u8> {
     [&[get_marker_tag(keyspace_index)][..], &batch_number.to_be_bytes()].concat()
 }
 
+/// Which feeds a record derives from.
+pub enum KeyScope<'a> {
+    /// It stays true if any feed is read again.
+    Venue,
+    Shard(ShardId),
+    /// Those that have a record of this tag ID.
+    TagId(AccountId, &'a str),
+    /// Each `IdRecord` names its own.
+    IdRecords,
+}
+
+/// Returns `None` for a record that depends on all feeds, or on a FIX session.
+pub fn find_key_scope(bytes: &[u8]) -> Option<KeyScope<'_>> {
+    let (&tag, rest) = bytes.split_first()?;
+    let (account, rest) = rest.split_first_chunk()?;
+    let (shard, rest) = rest.split_first_chunk()?;
+    let suffix = rest.get(size_of::<u64>()..)?;
+    Some(match tag {
+        0x00 => KeyScope::IdRecords,
+        0x01 => {
+            KeyScope::TagId(AccountId(u64::from_be_bytes(*account)), str::from_utf8(suffix).ok()?)
+        }
+        0x0e | 0x11 | 0x1c => KeyScope::Venue,
+        0x05 | 0x06 | 0x0b | OPEN_ORDER_TAG | 0x12 | 0x14..=0x17 | 0x1b | 0x1d | 0x20 | 0x23 => {
+            KeyScope::Shard(ShardId(u16::from_be_bytes(*shard)))
+        }
+        0x22 => KeyScope::Shard(ShardId(u16::from_be_bytes(*suffix.first_chunk()?))),
+        _ => return None,
+    })
+}
+
 impl<'a> Key<'a> {
-    /// Integers are big-endian, so that consecutive IDs are adjacent in the tree.
+    /// Integers are big-endian, so that consecutive IDs are adjacent in the tree. A new variant also
+    /// needs its scope in `find_key_scope`.
     pub fn encode_into(self, buffer: &mut Vec<u8>) {
         let (no_account, no_shard) = Default::default();
         let (tag, account, shard, number, text) = match self {
@@ -120,6 +158,7 @@ impl<'a> Key<'a> {
             Self::CatchUpIndex(account, shard) => (0x0b, account, shard, 0, ""),
             Self::FixCutoff(account, client) => (0x0d, account, no_shard, 0, client),
             Self::RefusedFixId(account, id) => (0x0e, account, no_shard, 0, id),
+            Self::FixTarget(account, id) => (0x1d, account, id.shard, id.number.0, ""),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::TagCount(account, shard) => (0x12, account, shard, 0, ""),
@@ -139,6 +178,8 @@ impl<'a> Key<'a> {
                 (0x22, account, ShardId(kind as u16), time.0.0, "")
             }
             Self::CancelledPart(account, id, _) => (0x23, account, id.shard, id.feed_index, ""),
+            Self::MassCancelCount(account) => (0x24, account, no_shard, 0, ""),
+            Self::RecentMassCancel(account, index) => (0x25, account, no_shard, index, ""),
             Self::PrunedHistoryTime(account, kind) => (0x1c, account, no_shard, kind as u64, ""),
         };
         buffer.push(tag);

@@ -78,6 +78,7 @@ pub struct ImportedEvent {
 }
 
 /// `Tag::metadata` is this tuple as a JSON array: the source, fingerprint, target and purpose.
+/// `Queues::get_process_mark` follows it in the tag of a request.
 pub type Metadata<P = Purpose> =
     (Option<(Arc<str>, Protocol)>, Option<u64>, Option<Arc<str>>, Option<P>);
 

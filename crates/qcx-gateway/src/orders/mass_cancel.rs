@@ -29,6 +29,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
+const GENERATED_ID_PREFIX: &str = "cancel-all-";
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A gateway that is still reading the feeds waits this long for an end marker in another shard.
 const MAX_START_DELAY: Duration = Duration::from_millis(1500);
@@ -36,7 +37,12 @@ const MAX_START_DELAY: Duration = Duration::from_millis(1500);
 const MAX_RECORDED_REJECTION_BYTES: usize = 160;
 
 fn create_mass_cancel_id() -> Arc<str> {
-    format!("cancel-all-{:032x}", rand::random::<u128>()).into()
+    format!("{GENERATED_ID_PREFIX}{:032x}", rand::random::<u128>()).into()
+}
+
+/// Whether `id` has the form of `create_mass_cancel_id`, so that no client repeats it.
+pub fn is_generated_id(id: &str) -> bool {
+    id.strip_prefix(GENERATED_ID_PREFIX).is_some_and(|suffix| suffix.len() == 32)
 }
 
 /// Returns the ID of the mass cancel whose start marker or part `request` is.
@@ -122,7 +128,7 @@ impl MassCancelOutcome {
 }
 
 impl State {
-    fn find_mass_cancel_outcome(
+    pub fn find_mass_cancel_outcome(
         &mut self,
         id: &str,
     ) -> Result<Option<MassCancelOutcome>, StoreError> {

@@ -4,9 +4,13 @@ use super::command::{Command, OrderReference};
 use super::dispatch::Dispatcher;
 use super::queue::{Call, ShardQueue};
 use crate::error::ApiResult;
+use crate::values::OrderId;
 use futures_util::future::BoxFuture;
 use qcx_client::{FundingClaim, FundingPosition};
 use std::sync::{Arc, OnceLock};
+
+/// Each step looks up the target of each change that a cancellation could pass.
+const MAX_CHANGE_COUNT: usize = 256;
 
 pub type FundingResult = ApiResult<Option<FundingClaim>>;
 type FundingTask = dyn Fn(Option<FundingPosition>) -> BoxFuture<'static, FundingResult> + Send;
@@ -68,28 +72,40 @@ impl Dispatcher<'_> {
 
 impl ShardQueue {
     /// If the first waiting call is being prepared, moves before it the first cancellation whose
-    /// target no earlier waiting call can create or change.
-    pub fn promote_cancellation(&mut self) {
+    /// target no earlier waiting call can create or change. `resolve_target` returns `None` for an
+    /// order that the cache lacks.
+    pub fn promote_cancellation(
+        &mut self,
+        mut resolve_target: impl FnMut(&OrderReference) -> Option<OrderId>,
+    ) {
         if !self.may_have_targets || !self.waiting.front().is_some_and(Call::is_preparing) {
             return;
         }
         let (mut earlier_ids, mut has_targets) = (foldhash::HashSet::default(), false);
+        // The targets of the earlier replaces and reductions, which can name an order in another way.
+        let mut changed_orders = Vec::new();
         for (index, Call { request, .. }) in self.waiting.iter().enumerate() {
             let is_cancellation =
                 matches!(request.command, Command::Cancel(_) | Command::CancelMatching { .. });
-            match request.command.get_target() {
-                Some(OrderReference::ClientOrderId(id))
-                    if is_cancellation && earlier_ids.contains(id) =>
+            if let Some(target) = request.command.get_target() {
+                let is_waiting =
+                    matches!(target, OrderReference::ClientOrderId(id) if earlier_ids.contains(id));
+                if !is_cancellation {
+                    let order = resolve_target(target);
+                    if (order.is_none() && !is_waiting) || changed_orders.len() == MAX_CHANGE_COUNT
+                    {
+                        return;
+                    }
+                    changed_orders.push(order);
+                } else if !is_waiting
+                    && (changed_orders.is_empty()
+                        || resolve_target(target)
+                            .is_some_and(|id| !changed_orders.contains(&Some(id))))
                 {
-                    has_targets = true
-                }
-                Some(_) if is_cancellation => {
                     self.waiting.make_contiguous()[..=index].rotate_right(1);
                     return;
                 }
-                // A replace or a reduction can name the same order in another way.
-                Some(_) => return,
-                None => {}
+                has_targets |= is_cancellation;
             }
             earlier_ids.extend(&request.client_order_id);
         }

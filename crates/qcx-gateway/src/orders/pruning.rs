@@ -5,6 +5,7 @@ use super::database::{compute_age_s, split_value};
 use super::entry::OrderEntry;
 use super::ids::{IdRecord, IdUsage};
 use super::keys::Key;
+use super::report::OrderState;
 use super::state::State;
 use crate::clients::ClientRegistry;
 use crate::config::GatewayConfig;
@@ -75,7 +76,7 @@ impl Pruner {
                 && self.entry.accounts.get(account).is_some()
                 && let (commit_time, value) = split_value(&value)?
                 && compute_age_s(commit_time) > self.history_s
-                && !is_pruned_id(key, value)?
+                && !is_permanent(key, value)?
             {
                 let state = &mut *self.entry.lock_state(account);
                 if state.store.count_uncommitted_bytes() >= MAX_BATCH_BYTES {
@@ -101,7 +102,10 @@ impl Pruner {
                 }
                 state.store.insert(key, &records);
             }
-            Key::Order(account, id) if !state.open_orders.contains_key(&id) => {
+            Key::Order(account, id)
+                if !state.open_orders.contains_key(&id)
+                    && state.store.get::<()>(Key::FixTarget(account, id))?.is_none() =>
+            {
                 prune_indexed(state, key, Key::PrunedOrderNumber(account, id.shard), id.number.0)?;
             }
             Key::Update(account, id) if self.is_reported(state, id)? => {
@@ -141,10 +145,14 @@ impl Pruner {
     }
 }
 
-fn is_pruned_id(key: Key, value: &[u8]) -> Result<bool, StoreError> {
+/// A FIX repetition is answered with its order's last state, which no single update has.
+fn is_permanent(key: Key, value: &[u8]) -> Result<bool, StoreError> {
     let has_outcome = |record: &IdRecord| matches!(record.usage, IdUsage::Executed(_));
-    Ok(matches!(key, Key::IdRecords(..))
-        && !codec::decode::<Vec<IdRecord>>(value)?.iter().any(has_outcome))
+    Ok(match key {
+        Key::IdRecords(..) => !codec::decode::<Vec<IdRecord>>(value)?.iter().any(has_outcome),
+        Key::Order(..) => codec::decode::<OrderState>(value)?.is_from_fix(),
+        _ => false,
+    })
 }
 
 /// Removes `key`, and raises the value of `marker` to `index`.

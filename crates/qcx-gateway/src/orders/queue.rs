@@ -2,6 +2,7 @@
 
 use super::command::{Request, Source};
 use super::environment::PendingResult;
+use super::expiry_notices::{Notice, ShardNotices};
 use super::fences::{Fence, FenceReceipt};
 use super::preparation::Preparation;
 use super::report::{Completion, RequestInfo};
@@ -15,8 +16,10 @@ use qcx_protocol::stream::StreamPosition;
 use qcx_protocol::{OrderNumber, ShardId};
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
+
+const PROCESS_MARK_BITS: u32 = 24;
 
 pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
 
@@ -147,8 +150,13 @@ pub struct Queues {
     /// For each shard whose first update this process has applied: `last_serial` then, and a later
     /// time once a call needs one.
     pub shard_entries: foldhash::HashMap<ShardId, (u64, Option<Instant>)>,
-    /// For each client with a `Cutoff` of this process, its events that have executed since.
-    pub events_after_cutoff: foldhash::HashMap<Source, foldhash::HashSet<OrderId>>,
+    /// For each client with a `Cutoff`, the highest number with which its orders may be sent.
+    pub max_order_numbers: foldhash::HashMap<Source, OrderNumber>,
+    /// By FIX client, its events that have executed last. An event's number gives its age.
+    pub recent_fix_events: foldhash::HashMap<Source, VecDeque<OrderId>>,
+    /// Those of the updates since the last step.
+    pub unapplied_notices: Vec<Notice>,
+    pub notices: foldhash::HashMap<ShardId, ShardNotices>,
     /// When an order in each shard last expired after the nodes had refused it.
     pub order_refusal_times: foldhash::HashMap<ShardId, Instant>,
     /// A queue that is built again gets a new stream, so its abandoned events delay no later one.
@@ -156,6 +164,7 @@ pub struct Queues {
     last_stream_index: u64,
     /// Its random keys separate the streams and fences of different processes.
     process_hasher: RandomState,
+    process_mark: OnceLock<String>,
 }
 
 impl Queues {
@@ -224,6 +233,15 @@ impl Queues {
             let calls = self.active_ids.range((id.clone(), 0)..=(id.clone(), u64::MAX));
             self.fenced_serials.extend(calls.map(|((_, serial), _)| serial));
         }
+    }
+
+    /// Returns the whitespace that follows the JSON in the tags of this process's requests. Two
+    /// gateways can give one request the same number, and their events then differ only in this.
+    pub fn get_process_mark(&self) -> &str {
+        self.process_mark.get_or_init(|| {
+            let bits = self.process_hasher.hash_one(());
+            (0..PROCESS_MARK_BITS).map(|index| [' ', '\t'][(bits >> index & 1) as usize]).collect()
+        })
     }
 
     pub fn is_fenced(&self, call: &Call) -> bool {
@@ -299,8 +317,8 @@ impl Queues {
             (queue.was_refused, queue.window) = (false, queue.window.map(|window| window + 1));
             Some(sent)
         })?;
-        if let Some(event_ids) = self.events_after_cutoff.get_mut(&sent.call.source) {
-            event_ids.insert(info.event_id);
+        if sent.call.source.is_fix() {
+            self.record_fix_event(&sent.call.source, info.event_id);
         }
         self.unregister_call(&sent.call);
         self.take_reply(sent.call)

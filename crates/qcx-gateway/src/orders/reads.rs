@@ -14,6 +14,7 @@ use qcx_protocol::event::Order;
 use qcx_protocol::query::AccountSummary;
 use qcx_protocol::{AccountId, ShardId};
 use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// An update that a read or a receipt has shown counts as missed after this time.
@@ -140,6 +141,14 @@ impl OrderEntry {
         let shards = state.list_id_records(id)?.into_iter().map(|record| record.shard);
         let listing_shards = shards.filter(|&shard| directory.find_listing(shard, name).is_some());
         Ok(listing_shards.min_by_key(|&shard| Some(shard) != named_shard).or(named_shard))
+    }
+
+    /// Returns the shard of the order `id`, if an earlier call or the cache shows it.
+    pub fn find_target_shard(&self, account: AccountId, id: &Arc<str>) -> Option<ShardId> {
+        let mut state = self.lock_state(account);
+        let active_shard = state.queues.find_active_shard(id, u64::MAX).flatten();
+        let reference = OrderReference::ClientOrderId(id.clone());
+        active_shard.or_else(|| state.find_order_shard(&reference).ok()?)
     }
 
     /// Returns a state that is no older than the call. With `pair`, it reads no other shard.

@@ -2,7 +2,8 @@
 //! execute, so a request with a client order ID is refused only if a later read of the feed lacks it.
 //!
 //! If its cause need not apply to another gateway, the refusal also covers the attempts that any
-//! gateway has read. `fences` ends those. Where the venue records no fence, they must have expired.
+//! gateway has read. `fences` ends those. Where the venue records no fence, they must have
+//! expired, which `expiry_notices` ensures.
 
 use super::command::Command;
 use super::dispatch::Dispatcher;
@@ -24,8 +25,6 @@ const MAX_WAITING_COUNT: usize = 1024;
 const MAX_FIX_WAITING_COUNT: usize = 16_384;
 /// This many waiting refusals are confirmed only at the interval of `expire_requests`.
 const MIN_BACKLOG_COUNT: usize = 2048;
-/// Without a fence, a refusal waits at least this long, which is the default request timeout.
-const MIN_EXPIRY_WAIT: Duration = Duration::from_secs(10);
 /// Covers an attempt that a gateway reads after the fence. Each gateway compares a request's `deadline` with its own clock.
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(1);
 
@@ -136,7 +135,8 @@ impl Dispatcher<'_> {
                     ready!(self.poll_refusal_read(target, call.deadline))?;
                     return Poll::Ready(Err(describe_unknown_outcome(&error.message)));
                 }
-                FenceStatus::Refused => call.deadline.max(call.received_at + MIN_EXPIRY_WAIT),
+                FenceStatus::Refused if !self.advance_notices(fences)? => return Poll::Pending,
+                FenceStatus::Refused => call.received_at + self.get_expiry_wait(),
             };
             ready!(self.poll_refusal_read(target, min_time))?;
         }

@@ -149,6 +149,10 @@ impl OrderState {
         })
     }
 
+    pub fn is_from_fix(&self) -> bool {
+        self.source.as_ref().is_some_and(Source::is_fix)
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.status, OrderStatus::Open | OrderStatus::PartiallyFilled)
     }

@@ -57,6 +57,7 @@ impl OrderEntry {
             commits: Default::default(),
             completion_permits: Semaphore::new(MAX_CONCURRENT_COMPLETIONS),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
+            history_retention: Duration::from_secs(config.history_retention_s.into()),
             _disk: disk,
         });
         entry.set_account_keys(&clients.borrow().account_keys)?;
@@ -145,9 +146,12 @@ impl OrderEntry {
                 Some(result) = feeds.join_next() => return result?,
                 Some(activation) = activations.recv() => {
                     feeds.spawn(self.clone().run_activation(activation));
-                    if let Activation::Account(account) = activation {
-                        tokio::spawn(self.clone().start_account(account));
-                    }
+                    match activation {
+                        Activation::Account(id) => tokio::spawn(self.clone().start_account(id)),
+                        Activation::Feed(id, shard) => {
+                            tokio::spawn(self.clone().copy_end_markers(id, shard))
+                        }
+                    };
                 }
             }
         }

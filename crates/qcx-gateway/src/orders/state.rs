@@ -8,10 +8,11 @@ use super::queue::Queues;
 use super::report::{Completion, FeedUpdate, OrderState};
 use super::store::Store;
 use super::synchronization::{ReadTarget, SharedRead};
+use super::transit::UncheckedTransfers;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId};
 use qcx_protocol::event::{Action, Event, Order};
-use qcx_protocol::{AccountId, Amount, PairId, Quantity, ShardId};
+use qcx_protocol::{AccountId, Amount, OrderNumber, PairId, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -80,6 +81,9 @@ pub struct State {
     pub draft_ids: foldhash::HashMap<Arc<str>, OrderId>,
     /// The bot of each feed's next event, which can be in a later update than its `Record::Bot`.
     pub next_event_bots: BTreeMap<ShardId, u8>,
+    /// The number of the last tag in each feed that has this process's mark.
+    pub last_own_events: BTreeMap<ShardId, OrderNumber>,
+    pub unchecked_transfers: UncheckedTransfers,
     /// The latest attempt of each mass cancel in progress, by client order ID.
     pub mass_cancel_attempts: foldhash::HashMap<Arc<str>, u64>,
     /// Whether each imported request is either bound or can no longer execute.
@@ -112,6 +116,8 @@ impl State {
             drafts: Default::default(),
             draft_ids: Default::default(),
             next_event_bots: BTreeMap::new(),
+            last_own_events: BTreeMap::new(),
+            unchecked_transfers: Default::default(),
             mass_cancel_attempts: Default::default(),
             are_imports_final: false,
             is_poisoned: false,
@@ -132,6 +138,14 @@ impl State {
         } else if self.open_orders.remove(&id).is_some() {
             self.store.remove(Key::OpenOrder(self.account, id));
         }
+    }
+
+    /// Keeps order `id` beyond the retention period, because a FIX request has named it.
+    pub fn retain_fix_target(&mut self, id: OrderId) -> Result<(), StoreError> {
+        if self.find_order(id)?.is_some_and(|order| !order.is_from_fix()) {
+            self.store.insert(Key::FixTarget(self.account, id), &());
+        }
+        Ok(())
     }
 
     pub fn iter_open_orders(

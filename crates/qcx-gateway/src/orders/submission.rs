@@ -61,9 +61,11 @@ impl OrderEntry {
         mut options: RequestOptions,
         reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
     ) {
-        options.preparation = request
-            .is_auto_funded
-            .then(|| self.prepare_funding(principal.account, &request).into());
+        if request.is_auto_funded {
+            // It may repeat an order whose funding another gateway has left in transit.
+            self.schedule_transfer_check(principal.account);
+            options.preparation = Some(self.prepare_funding(principal.account, &request).into());
+        }
         self.dispatch_calls(principal.account, |dispatcher| {
             dispatcher.submit_call(principal, protocol, request, options, reply);
         });

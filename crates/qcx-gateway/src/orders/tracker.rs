@@ -2,12 +2,14 @@
 //!
 //! The result depends only on the feed, so every gateway derives the same reports.
 
+use super::command::Source;
+use super::expiry_notices::{NOTICE_ID, Notice};
 use super::ids::{IdRecord, IdUsage, StoredRequest};
 use super::keys::Key;
 use super::label::{CARRIER_ACTION, Label, Purpose, is_part_id};
 use super::queue::Reply;
 use super::report::*;
-use super::state::{EventLabel, State, find_event_order, find_terms};
+use super::state::{EventLabel, State, find_event_order, find_terms, mark_duplicate};
 use crate::error::StoreError;
 use crate::values::{OrderId, ReceiptId, Time};
 use qcx_client::MarketDirectory;
@@ -17,6 +19,7 @@ use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::transfer::REFUND_INDEX_OFFSET;
 use qcx_protocol::{OrderNumber, PairId, WideAmount};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 pub struct Tracker<'a> {
     state: &'a mut State,
@@ -110,6 +113,9 @@ impl<'a> Tracker<'a> {
         self.request = None;
         match record {
             &Record::Tagged { number, ref event_tag, tag_count } => {
+                if event_tag.metadata.ends_with(self.state.queues.get_process_mark()) {
+                    self.state.last_own_events.insert(self.update.receipt_id.shard, number);
+                }
                 self.apply_tag(number, Label::from_tag(event_tag), tag_count)?;
             }
             Record::Executed { event, outcome, .. } => {
@@ -199,6 +205,10 @@ impl<'a> Tracker<'a> {
     ) -> Result<(), StoreError> {
         self.known_tag_count = Some(tag_count);
         let Some(label) = label else { return Ok(()) };
+        if let (NOTICE_ID, Some(wait_ms)) = (&*label.client_order_id, label.fingerprint) {
+            let notice = Notice::Recorded(self.update.receipt_id, Duration::from_millis(wait_ms));
+            self.state.queues.unapplied_notices.push(notice);
+        }
         if let Some(Purpose::Reservation { shard }) = label.purpose {
             let Some(shard) = shard else {
                 self.state.apply_fence(&label);
@@ -237,6 +247,7 @@ impl<'a> Tracker<'a> {
                     self.state.store.insert(key, &outcome);
                 }
             }
+            None => self.state.record_mass_cancel_start(id)?,
             _ => {}
         }
         Ok(())
@@ -273,8 +284,18 @@ impl<'a> Tracker<'a> {
                 .save_id_record(client_order_id, IdRecord { shard: event_id.shard, usage })?;
         }
         let info = describe_request(event_id, label);
-        let call = self.state.queues.take_executed_call(event, &info, bot);
-        self.completed.extend(Some(event_id).zip(call));
+        if info.source.as_ref().is_some_and(Source::is_fix)
+            && let Some(target) = event.action.get_operands().and_then(|operands| operands.target)
+        {
+            self.state.retain_fix_target(self.to_id(target))?;
+        }
+        if let Some(reply) = self.state.queues.take_executed_call(event, &info, bot) {
+            let is_own = info.client_order_id.is_none()
+                || self.state.last_own_events.get(&event_id.shard) == Some(&event.number);
+            let reply =
+                if is_own { reply } else { Box::new(|result| reply(mark_duplicate(result))) };
+            self.completed.push_back((event_id, reply));
+        }
         // A mass cancel has one answer, so its parts are reported like events without a client.
         let is_part = info.client_order_id.as_deref().is_some_and(is_part_id);
         Ok(if is_part { describe_request(event_id, None) } else { info })

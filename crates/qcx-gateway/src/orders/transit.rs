@@ -1,8 +1,10 @@
 //! Completes, in the background, the transfers that a crash or an outage has left in transit.
 
 use super::entry::OrderEntry;
+use super::report::{FeedUpdate, FundsKind, Report};
 use crate::values::iter_shards;
 use qcx_protocol::{AccountId, ShardId};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +13,51 @@ pub const MAX_CONCURRENT_COMPLETIONS: usize = 16;
 /// The delays between the attempts to complete an interrupted move double from this one.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_COUNT: u32 = 12;
+/// The sender of a debit has this long to credit it.
+const CHECK_DELAY: Duration = Duration::from_secs(2);
+
+/// The transfers that the feeds have shown since the last check, whose sender may have stopped.
+#[derive(Default)]
+pub struct UncheckedTransfers {
+    /// Their sources and destinations.
+    shards: BTreeSet<ShardId>,
+    is_check_due: bool,
+}
 
 impl OrderEntry {
+    /// Notes the debits of `update`. Those of another gateway's clients are checked without a request.
+    pub(super) fn record_debits(self: &Arc<Self>, account: AccountId, update: &FeedUpdate) {
+        let source = update.receipt_id.shard;
+        for Report { funds, request, .. } in &update.reports {
+            let debit = funds.as_ref().filter(|funds| funds.kind == FundsKind::TransferOut);
+            let Some(destination) = debit.and_then(|debit| debit.other_shard) else { continue };
+            let mut state = self.lock_state(account);
+            state.unchecked_transfers.shards.extend([source, destination]);
+            let is_foreign = request.as_ref().is_some_and(|request| {
+                request.source.is_some()
+                    && state.last_own_events.get(&source) != Some(&request.event_id.number)
+            });
+            drop(state);
+            if is_foreign {
+                self.schedule_transfer_check(account);
+            }
+        }
+    }
+
+    /// Completes the unchecked transfers after `CHECK_DELAY`.
+    pub(super) fn schedule_transfer_check(self: &Arc<Self>, account: AccountId) {
+        let transfers = &mut self.lock_state(account).unchecked_transfers;
+        if transfers.shards.is_empty() || std::mem::replace(&mut transfers.is_check_due, true) {
+            return;
+        }
+        let entry = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(CHECK_DELAY).await;
+            let shards = std::mem::take(&mut entry.lock_state(account).unchecked_transfers).shards;
+            entry.complete_with_retries(account, &Vec::from_iter(shards)).await;
+        });
+    }
+
     /// Returns whether the attempt succeeded.
     async fn complete_transfers(&self, account: AccountId, shards: &[ShardId]) -> bool {
         let _permit = self.completion_permits.acquire().await;

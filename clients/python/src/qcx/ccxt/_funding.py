@@ -50,9 +50,12 @@ class Funding:
         finally:
             self._escrow_claims.pop(claim_id, None)
 
-    def _read_available_amounts(self, asset, pair=None):
-        rows = (yield self._send_request("GET", ["balances"], {"pair": pair}))["balances"]
-        return {row["shard"]: row["available"] for row in rows if row["asset"] == asset}
+    def _read_amounts(self, asset, pair=None):
+        """Returns the available amounts by shard, and without `pair` the amount in transit."""
+        response = yield self._send_request("GET", ["balances"], {"pair": pair})
+        rows = [row for row in response["balances"] if row["asset"] == asset]
+        totals = {row["asset"]: row["in_transit"] for row in response.get("totals", [])}
+        return {row["shard"]: row["available"] for row in rows}, totals.get(asset, "0")
 
     def _read_reserved_fee(self, target, listing):
         """Returns the fee that `target` reserves, which has the account's maker rate."""
@@ -77,7 +80,7 @@ class Funding:
         if Precise.string_gt(added_amount, "0"):
             self._escrow_claims[claim_id] = (shard, asset, shortfall)
         if Precise.string_gt(shortfall, "0"):
-            amounts = yield from self._read_available_amounts(asset, target["pair"])
+            amounts, _ = yield from self._read_amounts(asset, target["pair"])
             unclaimed = functools.reduce(Precise.string_sub, claims, amounts.get(shard, "0"))
             shortfall = Precise.string_sub(shortfall, Precise.string_max(unclaimed, "0"))
         if Precise.string_le(shortfall, "0"):
@@ -88,10 +91,15 @@ class Funding:
         ):
             return
         try:
-            amounts = yield from self._read_available_amounts(asset)
+            amounts, in_transit = yield from self._read_amounts(asset)
             total = functools.reduce(Precise.string_add, amounts.values(), "0")
-            if Precise.string_lt(total, added_amount):
+            if Precise.string_lt(Precise.string_add(total, in_transit), added_amount):
                 return
+            if Precise.string_lt(total, added_amount):
+                # An interrupted attempt may have moved it. A rejection would use the edit's ID.
+                raise ccxt.ExchangeNotAvailable(
+                    f"qcx edit_order needs {in_transit} {asset} that is in transit; repeat the call"
+                )
             for source in sorted(amounts.keys() - {shard}, key=lambda key: -float(amounts[key])):
                 amount = Precise.string_min(shortfall, amounts[source])
                 if Precise.string_le(amount, "0"):

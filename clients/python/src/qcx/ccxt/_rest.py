@@ -238,20 +238,18 @@ class RestMethods(Funding, OrderFields, Parsers):
         yield self.load_markets()
         fields = {"pair": self._get_pair(symbol)}
         listing = yield from self._read_listing(fields["pair"])
-        response = yield self._send_request("GET", ["account"], fields, params)
-        if not response["shards"]:
-            # A shard shows no tier before the account enters it, but by default a tier covers all.
-            response = yield self._send_request("GET", ["account"], params)
-        tiers = [shard["fee_tier"] for shard in response["shards"]]
+        # A shard shows no tier before the account enters it.
+        response = yield self._send_request("GET", ["account"], fields | {"enter": "true"}, params)
+        shards = response["shards"]
         maker, taker = listing["maker_fee_ppm"], listing["taker_fee_ppm"]
-        if tiers and (tier := tiers[0]) and all(other == tier for other in tiers):
+        if shards and (tier := shards[0]["fee_tier"]):
             # A rebate never exceeds the taker's fee.
             maker = min(maker, tier["maker_fee_ppm"]) - min(taker, tier["maker_rebate_ppm"])
             taker = min(taker, tier["taker_fee_ppm"])
         return {
             "symbol": self.symbol(symbol),
-            "maker": maker / PARTS_PER_MILLION,
-            "taker": taker / PARTS_PER_MILLION,
+            "maker": maker / PARTS_PER_MILLION if shards else None,
+            "taker": taker / PARTS_PER_MILLION if shards else None,
             "percentage": True,
             "tierBased": True,
             "info": response,

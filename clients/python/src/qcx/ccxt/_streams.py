@@ -72,6 +72,8 @@ class AsyncExchange(RestMethods, ccxt.async_support.Exchange):
         # By cache name and symbol. Like the cursors, they outlive a connection.
         self._account_buffers = {}
         self._account_cursors = {}
+        # By shard, the `feed_index` of the last update applied.
+        self._account_indexes = {}
 
     def describe(self):
         return self.deep_extend(
@@ -101,7 +103,7 @@ class AsyncExchange(RestMethods, ccxt.async_support.Exchange):
 
     def clean_ws_data(self):
         super().clean_ws_data()
-        self._account_buffers, self._account_cursors = {}, {}
+        self._account_buffers, self._account_cursors, self._account_indexes = {}, {}, {}
 
     def _get_stream_url(self):
         return f"ws{self.urls['api'].removeprefix('http')}/v1/ws"
@@ -165,7 +167,7 @@ class AsyncExchange(RestMethods, ccxt.async_support.Exchange):
         client.subscriptions.pop(key, None)
         if key == ACCOUNT_SUBSCRIPTION and message["error"]["code"] == "expired":
             # The gap is permanent, so each method reports it once, and then continues from now.
-            self._account_cursors = {}
+            self._account_cursors, self._account_indexes = {}, {}
             for buffer in self._account_buffers.values():
                 buffer.set_error(error)
             client.resolve(None, key)
@@ -176,6 +178,10 @@ class AsyncExchange(RestMethods, ccxt.async_support.Exchange):
         return self.safe_integer(self.options, option, DEFAULT_CACHE_SIZE)
 
     def _apply_account_update(self, message):
+        # After a change of `urls["api"]`, the connections to both gateways deliver each update.
+        if message["feed_index"] <= self._account_indexes.get(message["shard"], 0):
+            return {}
+        self._account_indexes[message["shard"]] = message["feed_index"]
         if self.orders is None:
             self.orders = ArrayCacheBySymbolById(self._get_cache_size("ordersLimit"))
         if self.myTrades is None:

@@ -17,7 +17,9 @@ use futures_util::future::BoxFuture;
 use qcx_client::{ClientError, MarketDirectory, SubmissionFailure};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::event::Event;
+use qcx_protocol::message::RefusalCause;
 use qcx_protocol::outcome::{AccountUpdate, Record, SkipCause};
+use qcx_protocol::query::{self, Query, QueryResult, ReadAnswer};
 use qcx_protocol::{Genesis, OrderNumber, ShardId};
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, LazyLock};
@@ -143,6 +145,14 @@ impl Environment for SimulatedEnvironment {
     fn create_waker(&self) -> Waker {
         Waker::noop().clone()
     }
+}
+
+fn describe_full_disk(shard: ShardId) -> SubmissionFailure {
+    let (min_height, min_time, epoch, height, time, sequence) = Default::default();
+    let read = query::Read { shard, min_height, min_time, query: Query::Markets };
+    let result = Ok(QueryResult::FeedIndexes(Vec::new()));
+    let answer = Box::new(ReadAnswer { epoch, read, height, time, sequence, result });
+    SubmissionFailure::Expired { answer, last_refusal: Some(RefusalCause::DiskFull) }
 }
 
 pub struct Gateway {
@@ -292,8 +302,12 @@ impl Gateway {
                 _ => None,
             });
             let used_index = venue.shards[usize::from(shard.0)].number_indexes.get(&sent.number);
-            let timeout = (*deadline_ms < self.environment.time_ms)
-                .then_some(Err(SubmissionFailure::Unknown { last_refusal: None }));
+            let timeout = (*deadline_ms < self.environment.time_ms).then(|| {
+                Err(match venue.admits_events(std::slice::from_ref(sent)) {
+                    true => SubmissionFailure::Unknown { last_refusal: None },
+                    false => describe_full_disk(*shard),
+                })
+            });
             result.or(used_index.copied().map(Ok)).or(timeout)
         };
         for submission in self.environment.submissions.take() {

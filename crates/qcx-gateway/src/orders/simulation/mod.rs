@@ -222,7 +222,7 @@ impl Simulation {
                 gateway.advance_reads(&self.venue);
             }
             for (shard, events, deadline_ms) in gateway.take_due_requests() {
-                if !self.draw_fault(0.01) {
+                if !self.draw_fault(0.01) && self.venue.admits_events(&events) {
                     let request =
                         self.venue.create_request(shard, events, to_timestamp(deadline_ms));
                     self.requests_in_transit
@@ -234,6 +234,7 @@ impl Simulation {
 
     fn check_answers(&self) {
         let mut last_sequences = std::collections::BTreeMap::new();
+        let mut original_ids = std::collections::BTreeSet::new();
         for (index, Attempt { request, shard, process, answer }) in self.attempts.iter().enumerate()
         {
             let id = request.client_order_id.as_ref().unwrap();
@@ -265,6 +266,7 @@ impl Simulation {
                 "{id}"
             );
             if !is_duplicate {
+                assert!(original_ids.insert(id), "{id} has two answers without `duplicate`");
                 let previous = last_sequences.insert((process, shard), execution.sequence);
                 assert!(previous < Some(execution.sequence), "{id} has passed an earlier call");
             }
@@ -331,6 +333,55 @@ fn refusal_ends_the_attempt_of_a_gateway_that_is_cut_off() {
         simulation.run_steps(1000);
         assert!(simulation.attempts[0].answer.get().is_some_and(Result::is_err));
         assert!(simulation.venue.shards.iter().all(|shard| shard.executions.is_empty()));
+    }
+}
+
+#[test]
+fn refusal_without_a_fence_ends_the_attempt_of_a_gateway_with_a_longer_timeout() {
+    let directory = tempfile::tempdir().unwrap();
+    let database = Arc::new(Database::open(directory.path()).unwrap());
+    // The last case has no refusal, so the attempt lasts for its whole timeout.
+    for (format_version, reconnection_time_ms, is_refused) in
+        [(5, 0, true), (5, 16_000, true), (4, 16_000, true), (5, 16_000, false)]
+    {
+        let mut simulation = Simulation::new(0, format_version, false, &database);
+        simulation.gateways[0].environment.timeout_ms = 60_000;
+        simulation.run_steps(10);
+        simulation.venue.is_disk_full = true;
+        simulation.gateways[0].reconnection_time_ms = reconnection_time_ms;
+        simulation.send_new_request();
+        let (request, shard) = simulation.requests[0].clone();
+        if is_refused {
+            simulation.gateway_index = 1;
+            simulation.send_attempt(request, shard);
+        }
+        simulation.run_steps(1400);
+        for Attempt { answer, .. } in &simulation.attempts[1..] {
+            let code = answer.get().and_then(|answer| Some(answer.as_ref().err()?.code));
+            assert_eq!(code, Some(ErrorCode::NotExecuted));
+        }
+        simulation.venue.is_disk_full = false;
+        simulation.run_steps(600);
+        simulation.check_answers();
+        let executions = &simulation.venue.shards[usize::from(shard.0)].executions;
+        assert_eq!(executions.contains_key("0"), !is_refused);
+    }
+}
+
+#[test]
+fn equal_events_of_two_gateways_have_one_original_answer() {
+    let directory = tempfile::tempdir().unwrap();
+    let database = Arc::new(Database::open(directory.path()).unwrap());
+    for seed in 0..10 {
+        let mut simulation = Simulation::new(seed, 5, false, &database);
+        simulation.run_steps(10);
+        simulation.send_new_request();
+        let (request, shard) = simulation.requests[0].clone();
+        simulation.gateway_index = 1;
+        simulation.send_attempt(request, shard);
+        simulation.run_steps(100);
+        let answers = simulation.attempts.iter().map(|attempt| attempt.answer.get().unwrap());
+        assert_eq!(answers.filter(|answer| !answer.as_ref().unwrap().duplicate).count(), 1);
     }
 }
 

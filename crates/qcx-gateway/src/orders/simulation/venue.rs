@@ -32,6 +32,7 @@ pub struct Shard {
 pub struct Venue {
     pub genesis: Genesis,
     pub shards: Vec<Shard>,
+    pub is_disk_full: bool,
     cluster_id: Digest,
     key: SecretKey,
 }
@@ -53,7 +54,8 @@ impl Venue {
             next_label: None,
         });
         let cluster_id = Committee::from_genesis(&genesis).cluster_id;
-        let mut venue = Self { genesis, shards: shards.into(), cluster_id, key };
+        let mut venue =
+            Self { genesis, shards: shards.into(), is_disk_full: false, cluster_id, key };
         for shard in SHARDS {
             let (asset, amount) = (AssetId(u32::from(shard.0) + 1), Amount::from_integer(1 << 30));
             let events = vec![
@@ -72,6 +74,12 @@ impl Venue {
             venue.execute_batch(shard, vec![request], 0);
         }
         venue
+    }
+
+    pub fn admits_events(&self, events: &[Event]) -> bool {
+        let is_cancellation =
+            |event: &Event| matches!(event.action, Action::Cancel { .. } | Action::Reduce { .. });
+        !self.is_disk_full || events.iter().all(is_cancellation)
     }
 
     pub fn create_request(

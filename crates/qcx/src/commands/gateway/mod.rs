@@ -1,6 +1,7 @@
 mod add_client;
 mod demo;
 mod init;
+mod reset;
 mod traffic;
 
 use crate::context::Context;
@@ -38,6 +39,7 @@ pub struct Arguments {
 enum Command {
     Init(init::Arguments),
     AddClient(add_client::Arguments),
+    Reset(reset::Arguments),
     Demo(demo::Arguments),
 }
 
@@ -46,6 +48,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     match arguments.command {
         Some(Command::Init(arguments)) => init::run(context, &path, arguments),
         Some(Command::AddClient(arguments)) => add_client::run(context, &path, arguments),
+        Some(Command::Reset(arguments)) => reset::run(context, &path, arguments),
         Some(Command::Demo(arguments)) => demo::run(context, arguments),
         None => {
             let gateway = start_gateway(context, &path)?;

@@ -1,0 +1,13 @@
+# A paused gateway's cancel on disconnect cancelled orders from after the failover
+
+**Found** by a check of clients' records, with SIGSTOP for 5 s.
+
+**Cause.** The cutoff was the time at which the gateway read the end of the connection.
+
+**Fix.** A session that has taken no step for 1 s has been paused. If its connection ends before it is idle for 300 ms, or within 2 s, the cutoff is the pause's start, plus the session's own latest events. No attempt on whole pairs is made.
+
+**Options.** `TCP_INFO` has the time of the FIN, but not after a pause of the whole machine.
+
+**Cost.** Orders of other interfaces from the pause stay, also if the connection ended after them.
+
+**Test.** "a gateway that was paused cancels its own orders, and no later one".
