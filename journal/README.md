@@ -22,7 +22,8 @@ A superseded entry says in its first line what replaced it.
 - [Fairness by the clients' send times](fairness-by-send-times.md)
 - [The merge during a backlog](merge-during-a-backlog.md)
 - [Limits in bytes](limits-in-bytes.md)
-- [A time limit on the backlog](time-limit-of-a-backlog.md) (removed)
+- [A time limit on the backlog](time-limit-of-a-backlog.md)
+- [Executing the oldest blocks first](oldest-blocks-first.md)
 - [The node's cost outside ordering, verification and execution](frontend-cache-misses.md)
 - [The expired backlog of a stall](expired-backlog.md)
 - [The commit path](commit-path.md)

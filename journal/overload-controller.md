@@ -70,7 +70,7 @@ between the replicas. A queue *stands* while that delay exceeds 55% of `target_q
 | 1.5 to 3 s | falls linearly |
 | 3 s or more | 190 ms |
 
-So a burst that drains is admitted completely. Each batch adds at most 60 ms to that time, so a stall or a slower network is not an overload. [A time limit](time-limit-of-a-backlog.md) was built and removed.
+So a burst that drains is admitted completely. Each batch adds at most 60 ms to that time, so a stall or a slower network is not an overload. [A time limit](time-limit-of-a-backlog.md#the-second-design) covers stalls and slow blocks.
 The time without a queue is subtracted from it.
 
 Beyond the tolerated delay, the threshold starts at the drain rate and falls tenfold for each further 60 ms. It stays above a 500th of the drain rate,

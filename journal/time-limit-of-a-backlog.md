@@ -1,6 +1,6 @@
 # A time limit on the backlog
 
-**Built in `999ffbaf` and `a64884de`, and [removed](#why-it-was-removed).** The product has neither rule.
+The first design was built in `999ffbaf` and `a64884de`, and [removed](#why-it-was-removed). The product has [the second](#the-second-design).
 
 ## Problem
 
@@ -100,3 +100,43 @@ A next attempt should limit only the events that the node's own frontends have a
 - **With 30,000 equal senders, a light one is refused too.** Its 4 orders/s are about its fair share, and the threshold overshoots. The SDK retries, so its wait includes a backoff.
 - At three times the capacity, those senders wait up to 2.3 s in the model.
 - A long stall ends with the refusal of cancellations too, at 1.8 s of the earlier traffic instead of 800,000 events.
+
+## The second design
+
+`frontend/overload/time_limit.rs` counts only the uncertified events that the node's own frontends have admitted. Ordering marks them in the pool, and carries their number with each block, also with an incomplete one.
+The queue delay of the controller is unchanged, so the elapsed time of a batch is no longer part of it.
+
+- That backlog *stands* above 190 ms and five round trips of the peak drain rate, and above 20,000 events.
+- The limit applies once a standing backlog has grown for 0.8 s, or has had no batch for 1 s. That time rises to 3 s, and falls while nothing stands, which also covers the queues that clients send after a stall.
+- The threshold falls over the range from 630 to 1,260 ms. A larger burst starts at 40% of its own range, where only heavy senders are refused.
+
+The three adversary tests pass unchanged. The model has a second source of events.
+
+**The question for a 32-core machine:** which of this limit, [the bounded lead of a shard](oldest-blocks-first.md) and [the rule for a lagging node](bugs/node-that-sheds-alone-never-catches-up.md) shortens a light account's wait?
+Four nodes and a generator need 12 cores of their own.
+
+One build had a switch for each. A node had two cores of an AMD guest without AVX-512, two venues ran side by side, and one account placed 4 orders/s. The control is `8f0e7cdc`.
+Steal time was at most 6%, except where stated. We estimate the capacity at 60,000 to 70,000 single signatures per second.
+
+| case | control | without the time limit | with all three |
+| --- | --- | --- | --- |
+| Sealed `retail` at 48,000/s, two nodes pause for 4 s: s to the first receipt | 7.9, 7.9, 7.4 | 7.9, 7.5 | 4.4, 3.3, 3.7, 3.2 |
+| Unsealed `retail` at 130,000/s: orders over 2 s, of 36 | 0, 17 | 17, 22 | 3, 14 |
+| At 140,000/s, of 44 | 42 (21% steal) | | 6 (21% steal), 38 |
+| At 200,000/s, of 36 | 32 | | **35**, and the longest wait was 7.9 s instead of 4.7 |
+| Sealed `crash` at 300,000/s, of 44 | 24 | | **29, 27**, at a goodput of 89,000 and 144,000/s instead of 188,000 |
+
+With all 32 cores and at 250,000 events/s, nothing was refused. The p99 of `crash` was 337, 412 and 381 ms against 333, 322 and 427, and that of `retail` 188 against 202.
+
+**The wait after a stall is halved, but still over 2 s. No gain in an overload is shown,** and runs of one build differ more than the builds do. After a stall, the venue refuses more than before: about 30,000 requests/s were still refused 3 to 7 s later, against 2,000 to 9,000.
+
+| option | result |
+| --- | --- |
+| Count all the time for which the backlog stands, also if it does not grow | 5 and 37 of 44 late orders on `retail`, and 18 and 8 on `crash`. That may be better, but a slower network is then an overload, which `slower_network_is_not_an_overload_at_any_rate` forbids. |
+| With that: 0.5 s instead of 0.8, a limit of 420 ms, and a start at 55% of the range | 7 on `retail` and 18 on `crash`, in one run each. |
+
+### What stands in the way
+
+- **The first 0.8 s.** A shock of `crash` put 158,000 requests into the pool before the limit applied. The limit counts events, and that shock has a third of the usual events per signature. A limit in signatures, from the node's measured verification time, was not tried.
+- **The nodes shed different requests.** In the sustained overloads, a node often admitted 10,000 to 20,000 requests/s and fetched 20,000 to 40,000. A difference of 60 ms between two backlogs is a factor of ten between their thresholds, and the group orders the union.
+  The node that fetches falls further behind, and then refuses light senders too. Untried: keep refused requests for 100 ms, so that a peer's log entry needs no fetch, or send the thresholds in the heartbeats and use their median.

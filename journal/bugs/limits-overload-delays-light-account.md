@@ -2,6 +2,10 @@
 
 **Found** by a model-run test. At twice the capacity, an account with 4 orders/s waited 3 to 7 s. After a stall, the first receipts waited for up to 700,000 older events.
 
-**Cause.** The controller measures a queue's age in batches of at most 60 ms, and sheds nothing without batches. Only the limits on the memory remain.
+**Causes.** The controller measures a queue's age in batches of at most 60 ms, and sheds nothing without batches. Busy shards also executed later blocks while the header waited for the others.
 
-**Still open.** [A limit in time](../time-limit-of-a-backlog.md) shortened the wait after a stall of 12 s from 2.4 to 2.7 s to 1.5 to 2.0 s, and did not fix the overload. It let one faulty operator cause refusals, so it was removed. No test shows this bug yet.
+**Fix, in part.** The events that a node has admitted have [a limit in time](../time-limit-of-a-backlog.md#the-second-design), and [no shard runs far ahead](../oldest-blocks-first.md). The first receipt after a stall of 4 s took 3.2 to 4.4 s instead of 7.4 to 7.9.
+
+**Still open.** That is over 2 s, and the overload did not improve; see [what stands in the way](../time-limit-of-a-backlog.md#what-stands-in-the-way).
+
+**Tests.** `stalled_group_refuses_a_heavy_sender_and_admits_a_light_one`, and the model in `frontend/overload/tests.rs`, whose last two tests are expected to fail.

@@ -20,6 +20,8 @@ A request with approvals is never sealed, so ordering can read it. A replica sti
 | The engine requires the operators' signatures too | Exact, but it changes the procedure of every later upgrade. |
 
 **Left.** Once an honest operator runs a release with the version, a faulty one can activate it early, and the others must then upgrade. While exactly one node runs 0.4.0, a client can stall that node's log until its request expires, which counts as one fault.
+`activation_of_a_later_version_stalls_the_only_log_that_holds_it` is expected to fail. Accepting such a request without valid approvals needs the administrators' keys in ordering, also the future ones.
+Pooling it without logging it leaves a predecessor in one honest log, with which a faulty operator could release a successor at an old time. Neither was built.
 
 **Cost.** A venue that skips a release activates each version in turn.
 

@@ -31,6 +31,9 @@ const MAX_JOBS_PER_BLOCK: usize = 24;
 /// The job of such a batch returns its engine before hashing, because a burst's next block is near.
 const MIN_LARGE_BATCH_EVENTS: usize = 512;
 const MIN_REPORTED_SHARD_DELAY: Duration = Duration::from_millis(20);
+/// No shard executes more of the group's events than this ahead of the shards that the next header
+/// waits for. Work on later blocks would take their threads; see journal/oldest-blocks-first.md.
+const MAX_LEAD_EVENTS: u64 = 16_384;
 /// The job size of `execute_block`.
 const OFFLINE_EVENTS_PER_JOB: usize = 256;
 
@@ -129,10 +132,13 @@ impl GroupState {
         if self.committees.len() != committees.len() {
             self.committees = committees.into();
         }
+        let routes = self.router.route_block(&block);
+        let preceding_count = self.blocks.back().map_or(0, |last| last.total_event_count);
         self.blocks.push_back(Arc::new(RoutedBlock {
             height: self.get_queued_height() + 1,
             time,
-            routes: self.router.route_block(&block),
+            total_event_count: preceding_count + routes.count_events(),
+            routes,
             requests_digest: compute_requests_digest(block.iter_requests()),
             skips_lost_sequences: block.certified().block.skips_lost_sequences(),
             lost_moves: decode_lost_moves(&block.certified().block),
@@ -153,6 +159,20 @@ impl GroupState {
         self.lanes[index].skip_idle_blocks(blocks.map(Arc::as_ref));
     }
 
+    /// Returns the last block that any shard may execute now. A hot shard holds back no other, because
+    /// it can use only two threads. Nor does a lagging one, for which no header waits.
+    fn compute_max_height(&self) -> Height {
+        let cold_lanes = self.lanes.iter().filter(|lane| !lane.is_hot);
+        let min_height = cold_lanes.map(|lane| lane.executed_height).min();
+        let index = min_height.map(|height| self.get_block_index(height.max(self.height()) + 1));
+        let Some(first) = index.and_then(|index| self.blocks.get(index)) else {
+            return Height::MAX;
+        };
+        let max_count = first.total_event_count + MAX_LEAD_EVENTS;
+        let block_count = self.blocks.partition_point(|block| block.total_event_count <= max_count);
+        self.blocks[block_count - 1].height
+    }
+
     /// Returns jobs for all shards that can advance: first those of the shards with a backlog or a large
     /// batch, and then lowest block first. A shard for which `has_reader` holds stays within one block
     /// of the header, so that it can be read at each.
@@ -162,6 +182,7 @@ impl GroupState {
         has_reader: impl Fn(ShardId) -> bool,
     ) -> Vec<ShardJob> {
         let (height, mut runnable, mut tasks) = (self.height(), Vec::new(), Vec::new());
+        let max_height = self.compute_max_height();
         for index in 0..self.lanes.len() {
             let block_index = self.get_block_index(self.lanes[index].executed_height + 1);
             let Some(block) = self.blocks.get(block_index) else { continue };
@@ -170,7 +191,7 @@ impl GroupState {
             if lane.get_engine().is_none() {
                 continue;
             }
-            let max_height = if has_reader(lane.shard) { height + 1 } else { Height::MAX };
+            let max_height = if has_reader(lane.shard) { height + 1 } else { max_height };
             if block.height > max_height {
                 continue;
             }
@@ -311,7 +332,7 @@ impl GroupState {
             outcomes_root: tree.root(),
             state_root: build_state_tree(&self.lanes).root(),
         };
-        let event_count = block.routes.event_counts.iter().map(|&count| u64::from(count)).sum();
+        let event_count = block.routes.count_events();
         ExecutedBatch {
             header,
             tree,

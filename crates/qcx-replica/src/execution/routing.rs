@@ -39,6 +39,8 @@ pub struct RoutedBlock {
     pub skips_lost_sequences: bool,
     pub lost_moves: LostMoves,
     pub routes: Routes,
+    /// A running total of the blocks' events, which includes this block.
+    pub total_event_count: u64,
     /// It is computed with `routes`, while the requests are in the cache.
     pub requests_digest: Digest,
 }
@@ -76,6 +78,12 @@ impl ShardRouter {
             ends[lane] += 1;
         }
         Routes { parts, ends, event_counts }
+    }
+}
+
+impl Routes {
+    pub fn count_events(&self) -> u64 {
+        self.event_counts.iter().map(|&count| u64::from(count)).sum()
     }
 }
 

@@ -79,6 +79,8 @@ struct GroupAdmission {
     /// The same for `Sender::Approved`. Anyone can forge approvals, which are verified only after
     /// admission, so these events do not count against other senders.
     unreported_approved_event_count: u64,
+    /// Whether a request was shed since the latest `take_shedding_report`.
+    has_shed: bool,
     is_disk_full: bool,
     /// `ExecutedBatch::shard_delays` of the latest batch, and the largest of them.
     shard_delays: HashMap<ShardId, Duration>,
@@ -90,9 +92,15 @@ struct GroupAdmission {
 impl GroupAdmission {
     fn compute_backlog(&self, unreported_count: u64) -> Backlog {
         let OrderingLoad { backlog_event_count, limit_halving_count, round_trip, .. } = self.load;
+        // Ordering's own limits still bound the memory.
+        if self.load.is_only_replica_behind {
+            return Backlog { round_trip, ..Backlog::default() };
+        }
+        let count_queued_events =
+            |count: u64| count.saturating_sub(self.load.delayed_event_count) + unreported_count;
         Backlog {
-            event_count: backlog_event_count.saturating_sub(self.load.delayed_event_count)
-                + unreported_count,
+            event_count: count_queued_events(backlog_event_count),
+            admitted_event_count: count_queued_events(self.load.admitted_event_count),
             memory_event_count: ((self.effective_backlog + unreported_count)
                 << limit_halving_count)
                 .max(self.byte_backlog.saturating_add(unreported_count)),
@@ -161,7 +169,7 @@ impl Admission {
 
     /// Groups share the node's memory and cores, so every group's backlog counts, but only up to
     /// the size of this group's: a hot or stalled group does not make the others refuse requests.
-    pub fn set_load(&mut self, group: GroupId, load: OrderingLoad) {
+    pub fn set_load(&mut self, group: GroupId, load: OrderingLoad, now: Timestamp) {
         let other_backlog = (self.groups.iter().filter(|(id, _)| **id != group))
             .map(|(_, other)| other.load.backlog_event_count.min(load.backlog_event_count))
             .sum::<u64>();
@@ -171,7 +179,16 @@ impl Admission {
             let used_share = f64::from(load.memory_use_per_mille) / 1000.0;
             state.byte_backlog = (used_share * self.config.max_backlog_events as f64) as u64;
             (state.unreported_event_count, state.unreported_approved_event_count) = (0, 0);
+            // An added group executes nothing before its move, which is no stall.
+            if self.routes.has_state(group) {
+                state.controller.record_backlog(state.compute_backlog(0), now);
+            }
         }
+    }
+
+    /// Returns whether `group` has shed a request since the previous call.
+    pub fn take_shedding_report(&mut self, group: GroupId) -> bool {
+        self.groups.get_mut(&group).is_some_and(|state| std::mem::take(&mut state.has_shed))
     }
 
     pub fn set_disk_full(&mut self, group: GroupId, is_disk_full: bool) {
@@ -476,6 +493,7 @@ impl Admission {
                 false => threshold.orders,
             };
             if score.max(class.admitted.get_rate(now) / MAX_THRESHOLD_EXCESS) > threshold {
+                state.has_shed = true;
                 return Err(RefusalCause::Overloaded);
             }
             class.admitted.record_events(cost, now);

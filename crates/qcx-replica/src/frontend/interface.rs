@@ -84,7 +84,12 @@ pub struct OrderingLoad {
     pub is_accepting: bool,
     /// Events that this replica holds and has not yet certified.
     pub backlog_event_count: u64,
-    /// Those of them that wait for a predecessor. They take memory, and delay no other request.
+    /// Those of them that this node's frontends have admitted. No peer can add to them.
+    pub admitted_event_count: u64,
+    /// Whether the backlog is only this replica's. It would have to fetch each request that it
+    /// refuses, which takes as much memory and more time.
+    pub is_only_replica_behind: bool,
+    /// The events of the backlog that wait for a predecessor. They take memory, and delay no other request.
     pub delayed_event_count: u64,
     /// How much of ordering's limits in bytes is used. At 1,000 it accepts nothing.
     pub memory_use_per_mille: u16,

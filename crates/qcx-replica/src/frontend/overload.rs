@@ -6,11 +6,14 @@
 //! similar backlogs compute similar thresholds. `journal/overload-controller.md` names the test or
 //! the benchmark that detects the removal of each rule.
 
+mod time_limit;
+
 use super::FrontendConfig;
 use super::rate::{RateEstimator, compute_decay};
 use super::shedding::CANCELLATION_WEIGHT;
 use qcx_protocol::Timestamp;
 use std::time::Duration;
+use time_limit::TimeLimit;
 
 // Queue delays are fractions of `FrontendConfig::target_queue_delay_ms`.
 
@@ -48,8 +51,8 @@ const MAX_FLOOR_DECADES: f64 = 4.0;
 /// queues whenever a block leaves the backlog.
 const MAX_RISE_DECADES: f64 = 0.5;
 
-/// The part of the range from `shedding_backlog_events` to `max_backlog_events` in which the
-/// threshold for orders falls to zero. That for cancellations falls to zero in the remainder.
+/// The part of a limit's range in which the threshold for orders falls to zero. That for
+/// cancellations falls to zero in the remainder.
 const ORDER_RANGE: f64 = 0.75;
 /// The thresholds at the ends of those parts, in events per second and sender.
 const MAX_THRESHOLD: f64 = 1_000_000.0;
@@ -60,17 +63,25 @@ const MIN_THRESHOLD: f64 = 0.25;
 pub struct Backlog {
     /// The events that the group must execute before the request.
     pub event_count: u64,
+    /// Those of them that this node has admitted.
+    pub admitted_event_count: u64,
     /// The events that count against the node's memory.
     pub memory_event_count: u64,
     /// The round trip between the replicas. The events in transit are not a queue.
     pub round_trip: Duration,
 }
 
+impl Backlog {
+    fn compute_transit_seconds(self) -> f64 {
+        ROUND_TRIPS_PER_COMMIT * self.round_trip.as_secs_f64()
+    }
+}
+
 /// The largest admitted score of an order, and how much of a cancellation's precedence remains.
 #[derive(Clone, Copy)]
 pub struct Threshold {
     pub orders: f64,
-    /// Above 0 only when memory is so short that no order is admitted. At 1, nothing is.
+    /// Above 0 only when a limit is so close that no order is admitted. At 1, nothing is.
     cancellation_pressure: f64,
 }
 
@@ -91,6 +102,7 @@ pub struct OverloadController {
     target_delay: Duration,
     shedding_event_count: u64,
     max_event_count: u64,
+    time_limit: TimeLimit,
     drain_rate: RateEstimator,
     last_batch_at: Timestamp,
     /// How long a queue has stood, less the time since then in which none has.
@@ -103,17 +115,25 @@ pub struct OverloadController {
 
 impl OverloadController {
     pub fn new(config: &FrontendConfig) -> Self {
+        let target_delay = Duration::from_millis(config.target_queue_delay_ms.get().into());
         Self {
-            target_delay: Duration::from_millis(config.target_queue_delay_ms.get().into()),
+            target_delay,
+            time_limit: TimeLimit::new(target_delay),
             shedding_event_count: config.shedding_backlog_events,
             max_event_count: config.max_backlog_events,
             ..Self::default()
         }
     }
 
+    /// Must be called when the backlog changes.
+    pub fn record_backlog(&mut self, backlog: Backlog, now: Timestamp) {
+        self.time_limit.record_backlog(backlog, now);
+    }
+
     pub fn record_batch(&mut self, event_count: u64, backlog: Backlog, now: Timestamp) {
         let elapsed = now - std::mem::replace(&mut self.last_batch_at, now);
-        self.drain_rate.record_events(event_count, now);
+        let drain_rate = self.drain_rate.record_events(event_count, now);
+        self.time_limit.record_batch(event_count, (drain_rate, elapsed), backlog, now);
         let delay = self.compute_queue_delay(backlog);
         self.standing_duration = if delay > SHEDDING_DELAY && elapsed < STALL_DURATION {
             (self.standing_duration + elapsed.min(MAX_DURATION_PER_BATCH)).min(2 * BURST_DURATION)
@@ -147,8 +167,11 @@ impl OverloadController {
                 threshold.orders = self.get_drain_rate() * 0.1f64.powf(decades);
             }
         }
-        let pressure = self.compute_memory_pressure(backlog.memory_event_count);
-        if let Some(pressure) = pressure {
+        let pressures = [
+            self.compute_memory_pressure(backlog.memory_event_count),
+            self.time_limit.compute_pressure(backlog, now),
+        ];
+        if let Some(pressure) = pressures.into_iter().flatten().reduce(f64::max) {
             threshold.orders =
                 threshold.orders.min(reduce_rate(MAX_THRESHOLD, pressure / ORDER_RANGE));
             threshold.cancellation_pressure =
@@ -174,8 +197,7 @@ impl OverloadController {
         if backlog.event_count < MIN_BACKLOG_EVENTS {
             return 0.0;
         }
-        let transit_seconds = ROUND_TRIPS_PER_COMMIT * backlog.round_trip.as_secs_f64();
-        (backlog.event_count as f64 / self.get_drain_rate() - transit_seconds)
+        (backlog.event_count as f64 / self.get_drain_rate() - backlog.compute_transit_seconds())
             / self.target_delay.as_secs_f64()
     }
 

@@ -17,6 +17,13 @@ pub fn compute_decay(age: Duration) -> f64 {
     (-age.as_secs_f64() / TIME_CONSTANT_SECONDS).exp()
 }
 
+/// Returns the true rate of events that are recorded every `interval`, as a share of the estimate just
+/// after each recording.
+pub fn compute_mean_share(interval: Duration) -> f64 {
+    let ratio = interval.as_secs_f64() / TIME_CONSTANT_SECONDS;
+    if interval.is_zero() { 1.0 } else { -(-ratio).exp_m1() / ratio }
+}
+
 impl RateEstimator {
     pub fn get_rate(&self, now: Timestamp) -> f64 {
         if now == self.updated_at {

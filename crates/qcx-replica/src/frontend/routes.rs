@@ -108,7 +108,7 @@ impl Routes {
         self.has_state(group) || self.notice_ends.get(&group).is_some_and(|&end| now < end)
     }
 
-    fn has_state(&self, group: GroupId) -> bool {
+    pub fn has_state(&self, group: GroupId) -> bool {
         !group.is_added() || self.started_groups.contains(&group)
     }
 

@@ -198,7 +198,11 @@ impl Frontend {
     ) {
         match notice {
             FrontendNotice::Load(load) => {
-                self.admission.set_load(group, load);
+                self.admission.set_load(group, load, now);
+                if self.admission.take_shedding_report(group) {
+                    let input = ReplicaInput::Ordering(OrderingInput::Shedding);
+                    outbox.push(Effect::Deliver(group, input));
+                }
                 if load.is_clock_synchronized {
                     self.share_clock_offset(group, load.clock_offset, outbox);
                 }

@@ -17,6 +17,8 @@ const RECOVERY_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Heartbeats {
     /// See `MemoryLimit`.
     pub is_suspended: bool,
+    /// See `Reporter::has_spare_capacity`.
+    pub has_spare_capacity: bool,
     next_round_at: Timestamp,
     /// The latest epoch that each peer has reported. It is sent the later committee changes.
     peer_epochs: [Epoch; OPERATOR_COUNT],
@@ -71,10 +73,9 @@ impl Heartbeats {
                 .cloned()
                 .collect(),
             can_lead: safety.is_voting() && !recovery.is_leadership_delayed() && !self.is_suspended,
-            health: HealthFlags::new(recovery.has_complete_history(), silent_peers).with_lags(
-                health.is_execution_lagging(),
-                health[recipient].commit_lag.is_lagging(),
-            ),
+            health: HealthFlags::new(recovery.has_complete_history(), silent_peers)
+                .with_lags(health.is_execution_lagging(), health[recipient].commit_lag.is_lagging())
+                .with_spare_capacity(self.has_spare_capacity),
             height: chain.height(),
             log_clock: env.now + logs.clock_offset(),
             wall_clock: logs.clock().create_report(env.now),

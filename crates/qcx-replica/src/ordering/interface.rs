@@ -18,6 +18,8 @@ pub enum OrderingInput {
     /// From the driver, before each `poll`: every admitted request with a `received_at` up to this
     /// time has been delivered. With idle frontends, it is the current time.
     IntakeWatermark(Timestamp),
+    /// From a frontend: it has shed a request since the previous load.
+    Shedding,
     /// From the driver: how many groups of this node have recently received a request.
     ActiveGroupCount(usize),
     /// From execution: the consensus time at which the shard left its source group.

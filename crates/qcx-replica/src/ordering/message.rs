@@ -158,7 +158,7 @@ pub struct Heartbeat {
 }
 
 /// What a replica reports about itself, in one byte: a bit for each operator, one for history,
-/// and two for lags.
+/// two for lags, and one for its load.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HealthFlags(u8);
 
@@ -171,6 +171,15 @@ impl HealthFlags {
     pub fn with_lags(self, is_execution_lagging: bool, is_recipient_lagging: bool) -> Self {
         let lags = u8::from(is_execution_lagging) | u8::from(is_recipient_lagging) << 1;
         Self(self.0 | lags << (OPERATOR_COUNT + 1))
+    }
+
+    pub fn with_spare_capacity(self, has_spare_capacity: bool) -> Self {
+        Self(self.0 | u8::from(has_spare_capacity) << (OPERATOR_COUNT + 3))
+    }
+
+    /// Whether the sender admits every request, and certifies them without a queue.
+    pub fn has_spare_capacity(self) -> bool {
+        self.0 >> (OPERATOR_COUNT + 3) & 1 == 1
     }
 
     /// Whether the sender's execution is over a second behind its commits, or has no state.

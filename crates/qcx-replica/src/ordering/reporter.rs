@@ -30,6 +30,15 @@ const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(300);
 /// A replica that refuses requests during a catch-up must fetch them before it can vote. One that is
 /// further behind than this will skip to a checkpoint instead.
 const MAX_ADMISSION_LAG: Duration = Duration::from_secs(30);
+/// A backlog whose latest certified block is older than this is a queue.
+const MAX_CERTIFICATION_DELAY: Duration = Duration::from_millis(500);
+/// A replica has no spare capacity for this long after it has shed load.
+const SHEDDING_PERIOD: Duration = Duration::from_secs(1);
+
+fn has_queue(chain: &CommittedChain, store: &RequestStore, log_time: Timestamp) -> bool {
+    count_backlog_events(chain, store) > 0
+        && log_time > chain.get_certified_time() + MAX_CERTIFICATION_DELAY
+}
 
 fn count_backlog_events(chain: &CommittedChain, store: &RequestStore) -> u64 {
     store.event_count() + chain.count_uncertified_events()
@@ -86,6 +95,7 @@ pub(super) fn report_dropped_requests(env: &mut Environment, requests: Vec<(Dige
 #[derive(Default)]
 pub(super) struct Reporter {
     has_admitted: bool,
+    shedding_ends_at: Timestamp,
     /// The committed height at which the replica began to vote.
     start_height: Height,
     /// When a block above `start_height` first committed.
@@ -102,6 +112,22 @@ impl Reporter {
     /// A frontend that has passed on requests gets a report even if the load is unchanged.
     pub fn record_admission(&mut self) {
         self.has_admitted = true;
+    }
+
+    pub fn record_shedding(&mut self, now: Timestamp) {
+        self.shedding_ends_at = now + SHEDDING_PERIOD;
+    }
+
+    /// Whether the replica admits every request, and certifies them without a queue.
+    pub fn has_spare_capacity(
+        &self,
+        env: &Environment,
+        chain: &CommittedChain,
+        store: &RequestStore,
+    ) -> bool {
+        self.load.is_accepting
+            && env.now >= self.shedding_ends_at
+            && !has_queue(chain, store, env.now + self.load.clock_offset)
     }
 
     pub fn record_voting_start(&mut self, height: Height) {
@@ -144,6 +170,9 @@ impl Reporter {
         let load = OrderingLoad {
             is_accepting,
             backlog_event_count: count_backlog_events(chain, store),
+            admitted_event_count: store.admitted_event_count() + chain.count_admitted_events(),
+            is_only_replica_behind: has_queue(chain, store, env.now + logs.clock_offset())
+                && health.has_spare_capacity_above(env, chain.certified_height()),
             memory_use_per_mille: (1000.0 * memory.get_used_share(store)) as u16,
             delayed_event_count: self.update_delayed_count(chain, store),
             round_trip: health.get_sustained_round_trip(),

@@ -408,6 +408,7 @@ impl Ordering {
     fn send_heartbeats(&mut self, recipients: &[OperatorId]) {
         let Self { env, health, chain, logs, consensus, recovery, heartbeats, .. } = self;
         heartbeats.is_suspended = self.memory.is_suspended();
+        heartbeats.has_spare_capacity = self.reporter.has_spare_capacity(env, chain, &self.store);
         for &recipient in recipients {
             heartbeats.send_heartbeat(env, health, chain, logs, consensus, recovery, recipient);
         }
@@ -475,7 +476,9 @@ impl Ordering {
             let Some((block, qc)) = path.next().and_then(|id| consensus.commit_block(id)) else {
                 break;
             };
+            let admitted_count = store.admitted_event_count();
             let request_count = chain.apply_block(block, qc, |keys| store.remove_requests(keys));
+            chain.add_admitted_events(admitted_count - store.admitted_event_count());
             logs.credit_sequenced_requests(request_count);
             let (horizon, clock_floor) =
                 (chain.sequencer().horizon(), chain.sequencer().get_clock_floor());
@@ -642,6 +645,7 @@ impl Stage for Ordering {
         env.now = now;
         match input {
             OrderingInput::Admit(requests) => self.admit_requests(requests),
+            OrderingInput::Shedding => self.reporter.record_shedding(now),
             OrderingInput::IntakeWatermark(watermark) => env.intake_watermark = watermark,
             OrderingInput::MoveTime(time) => self.logs.advance_clock(time, env.now),
             OrderingInput::NodeClockOffset(offset) => self.logs.advance_clock(now + offset, now),

@@ -145,6 +145,18 @@ fn calls_are_rate_limited_per_connection() {
 }
 
 #[test]
+#[should_panic(expected = "each connection adds to the key's limit")]
+fn call_limit_multiplies_with_the_connections() {
+    let call_limit = RateLimit { per_second: 1, burst: 2 };
+    let mut harness = FrontendHarness::new(FrontendConfig { call_limit, ..Default::default() });
+    let verdicts = (0..100).flat_map(|_| {
+        let connection = harness.log_in_accounts([1]);
+        send_calls(&mut harness, connection, 1)
+    });
+    assert!(verdicts.flatten().count() < 100, "each connection adds to the key's limit");
+}
+
+#[test]
 fn pong_carries_the_log_clock_that_every_group_follows() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let clock_offset = qcx_replica::ClockOffset::from(Duration::from_secs(60));

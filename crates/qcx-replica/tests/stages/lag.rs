@@ -292,3 +292,54 @@ fn large_batch_returns_its_engine_before_it_is_hashed() {
     state.apply_result(hash_job.run(|_| unreachable!()));
     assert_eq!(state.take_batch().unwrap().header, expected[1].header);
 }
+
+/// Shard 0 has 4,000 events in each block, and shard 1 has one.
+#[test]
+fn hot_shard_waits_for_a_slow_cold_one_and_a_cold_shard_for_no_hot_one() {
+    for (is_hot_shard_slow, expected) in [(false, [7, 2]), (true, [2, 11])] {
+        let venue = create_venue(1);
+        let blocks = generate_blocks(&venue);
+        let (mut state, _) = execute_serially(&venue, &blocks[..2]);
+        for block in &blocks[2..CANCEL_HEIGHT - 1] {
+            let verified = VerifiedBlock::from_verdicts(block.certified.clone(), Vec::new());
+            state.push_block(verified, std::slice::from_ref(&venue.committee), block.time, false);
+        }
+        let mut slow_jobs = Vec::new();
+        while let jobs = state.take_jobs(1, |_| false)
+            && !jobs.is_empty()
+        {
+            for job in jobs {
+                if job.is_critical() == is_hot_shard_slow {
+                    slow_jobs.push(job);
+                } else {
+                    let result = job.run(|result| state.apply_result(result));
+                    state.apply_result(result);
+                }
+            }
+        }
+        let heights = [0, 1].map(|shard| state.share_latest_snapshot(ShardId(shard)));
+        assert_eq!(heights.map(|latest| latest.map_or(2, |(height, _)| height)), expected);
+        assert!(slow_jobs.len() == 1 && state.take_batch().is_none());
+    }
+}
+
+/// The job of shard 0 does not return, although its metered work takes no time.
+#[test]
+#[should_panic(expected = "the receipts of shard 1 wait for shard 0")]
+fn shard_that_is_slower_than_its_nominal_duration_delays_the_others() {
+    let venue = TestVenue::new(2, 1);
+    let mut state = GroupState::new(&venue.genesis, GROUP);
+    let registrations = [0, 1].map(|shard| venue.sign_registration(shard, 1));
+    let mut blocks = vec![create_block(1, registrations.into())];
+    blocks.extend((2..300).map(|height| create_block(height, Vec::new())));
+    for block in blocks {
+        let verified = VerifiedBlock::from_verdicts(block.certified.clone(), Vec::new());
+        state.push_block(verified, std::slice::from_ref(&venue.committee), block.time, false);
+    }
+    let [_slow_job, job] = state.take_jobs(1, |_| false).try_into().ok().unwrap();
+    state.apply_result(job.run(|_| unreachable!()));
+    for job in state.take_jobs(1, |_| false) {
+        state.apply_result(job.run(|_| unreachable!()));
+    }
+    assert!(state.take_batch().is_some(), "the receipts of shard 1 wait for shard 0");
+}

@@ -2,6 +2,7 @@
 
 use crate::fixture::*;
 use crate::frontend_harness::*;
+use qcx_protocol::event::Action;
 use qcx_protocol::message::{ClientMessage, LoginStatement, NodeMessage, RefusalCause};
 use qcx_protocol::request::Request;
 use qcx_protocol::sealing::testing::{FALSE_SUBKEY, replace_tag};
@@ -35,9 +36,12 @@ fn create_sealed_harness() -> FrontendHarness {
 }
 
 fn seal_order(harness: &FrontendHarness, number: u64) -> SignedRequest {
+    seal_actions(harness, number, vec![create_place()])
+}
+
+fn seal_actions(harness: &FrontendHarness, number: u64, actions: Vec<Action>) -> SignedRequest {
     let key = derive_account_key(VICTIM);
-    let part =
-        Request { key: key.public_key(), ..create_request(0, VICTIM, number, [create_place()]) };
+    let part = Request { key: key.public_key(), ..create_request(0, VICTIM, number, actions) };
     let parameters = SealParameters {
         group: GROUP,
         epoch: 0,
@@ -99,4 +103,19 @@ fn variants_of_a_request_use_neither_the_tokens_nor_the_deferral_of_its_account(
     let undisturbed = submit_orders(0);
     assert!(undisturbed.len() < 59 && undisturbed.contains(&false), "{undisturbed:?}");
     assert_eq!(submit_orders(200), undisturbed);
+}
+
+/// Unsealed, each of these events costs 65 tokens, of a burst of 40.
+#[test]
+#[should_panic(expected = "sealed entries were not charged for their results")]
+fn sealed_entries_are_not_charged_for_their_results_before_rules_version_6() {
+    let mut harness = create_sealed_harness();
+    let changes = [KeyChange::Rules { shard: ShardId(0), version: rules::RulesVersion::V5 }].into();
+    harness.send_notice(0, FrontendNotice::Keys { changes, is_complete: false });
+    let connection = harness.connect_registered_account(VICTIM);
+    let requests = [1, 2]
+        .map(|number| seal_actions(&harness, number, vec![Action::AuthorizeEntry(ShardId(1))]));
+    let verdicts = harness.submit_requests(connection, &requests);
+    assert_eq!(verdicts[0], Ok(()));
+    assert!(verdicts[1].is_err(), "sealed entries were not charged for their results");
 }

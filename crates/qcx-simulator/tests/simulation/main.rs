@@ -15,6 +15,7 @@ mod horizon;
 mod memory;
 mod messages;
 mod operations;
+mod overload;
 mod pacing;
 mod partitions;
 mod rare_paths;

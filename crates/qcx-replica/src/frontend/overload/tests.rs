@@ -15,6 +15,8 @@ struct QueueModel {
     /// Admitted events that have not committed, each with its arrival time.
     in_transit: VecDeque<(Timestamp, f64)>,
     queued_count: f64,
+    /// A faulty operator's events, which no frontend has admitted.
+    relayed_count: u64,
     commit_latency: Duration,
     /// The steps from one block to the next.
     block_step_count: u32,
@@ -31,6 +33,7 @@ impl QueueModel {
             capacity,
             in_transit: VecDeque::new(),
             queued_count: 0.0,
+            relayed_count: 0,
             commit_latency: Duration::ZERO,
             block_step_count: 1,
             round_trip: Duration::ZERO,
@@ -42,7 +45,13 @@ impl QueueModel {
     fn get_backlog(&self) -> Backlog {
         let transit_count: f64 = self.in_transit.iter().map(|(_, count)| count).sum();
         let event_count = (self.queued_count + transit_count) as u64;
-        Backlog { event_count, memory_event_count: event_count, round_trip: self.round_trip }
+        let total_count = event_count + self.relayed_count;
+        Backlog {
+            event_count: total_count,
+            admitted_event_count: event_count,
+            memory_event_count: total_count,
+            round_trip: self.round_trip,
+        }
     }
 
     fn get_delay_seconds(&self) -> f64 {
@@ -71,6 +80,7 @@ impl QueueModel {
             let threshold = threshold.map_or(f64::INFINITY, |threshold| threshold.orders);
             let rate: f64 = senders.iter().map(|(count, rate)| count * rate.min(threshold)).sum();
             self.in_transit.push_back((self.now, rate * STEP.as_secs_f64()));
+            self.controller.record_backlog(self.get_backlog(), self.now);
             if step % self.block_step_count == 0 {
                 self.execute_block();
             }
@@ -187,4 +197,108 @@ fn overload_that_ends_in_an_idle_period_affects_no_later_burst() {
     (model.queued_count, model.now) = (0.0, model.now + Duration::from_secs(5));
     assert_eq!(model.run_senders(&[(1.0, 2e6)], 0.04), f64::INFINITY);
     assert_eq!(model.run_senders(&[(1.0, 100e3)], 2.0), f64::INFINITY);
+}
+
+/// Large blocks are slow, so an overload lowers the rate of batches.
+#[test]
+fn twice_the_capacity_delays_no_event_by_two_seconds_at_any_block_rate_and_sender_count() {
+    for capacity in [50e3, 100e3, 300e3] {
+        for block_step_count in [1, 5, 10, 15] {
+            for sender_count in [16.0, 300.0, 30e3] {
+                let mut model = QueueModel::new(capacity);
+                model.run_senders(&[(sender_count, capacity / 2.0 / sender_count)], 2.0);
+                model.block_step_count = block_step_count;
+                let senders = [(sender_count, 2.0 * capacity / sender_count)];
+                let threshold = model.run_senders(&senders, 12.0);
+                let (case, seconds) =
+                    ((capacity, block_step_count, sender_count), model.max_delay_seconds);
+                assert!(seconds < 1.9, "{case:?}: a delay of {seconds} s");
+                assert!(threshold > 5.0 || sender_count > 300.0, "{case:?}: {threshold}/s");
+            }
+        }
+    }
+}
+
+/// Events that share signatures execute several times faster.
+#[test]
+fn earlier_traffic_that_executed_faster_does_not_lengthen_the_wait() {
+    for block_step_count in [1, 10] {
+        let mut model = QueueModel::new(500e3);
+        model.run_senders(&[(16.0, 30e3)], 3.0);
+        model.run_senders(&[], 1.0);
+        (model.capacity, model.block_step_count) = (100e3, block_step_count);
+        model.run_senders(&[(30e3, 200e3 / 30e3)], 12.0);
+        assert!(model.max_delay_seconds < 1.9, "{} s", model.max_delay_seconds);
+    }
+}
+
+#[test]
+fn few_heavy_senders_at_three_times_the_capacity_displace_no_light_sender() {
+    for block_step_count in [1, 5, 15] {
+        let mut model = QueueModel::new(50e3);
+        model.run_senders(&[(16.0, 1.5e3)], 2.0);
+        model.block_step_count = block_step_count;
+        let threshold = model.run_senders(&[(16.0, 9.4e3)], 12.0);
+        assert!(threshold > 10.0, "{threshold}/s with {block_step_count} steps per block");
+    }
+}
+
+/// After the stall, the senders offer their queues at ten times their rate.
+#[test]
+fn backlog_of_a_stall_of_any_length_drains_within_one_and_a_half_seconds() {
+    for capacity in [50e3, 300e3] {
+        for sender_count in [16.0, 30e3] {
+            for stall_seconds in [1.5, 6.0, 30.0] {
+                let (mut model, rate) = (QueueModel::new(capacity), 0.8 * capacity / sender_count);
+                model.run_senders(&[(sender_count, rate)], 3.0);
+                model.block_step_count = u32::MAX;
+                model.run_senders(&[(sender_count, rate)], stall_seconds);
+                model.block_step_count = 1;
+                model.run_senders(&[(sender_count, 10.0 * rate)], 0.8);
+                let (case, seconds) =
+                    ((capacity, sender_count, stall_seconds), model.max_delay_seconds);
+                assert!(seconds < 1.5, "{case:?}: a delay of {seconds} s");
+                model.run_senders(&[(sender_count, 10.0 * rate)], 5.0);
+                assert!(model.max_delay_seconds < 1.7, "{case:?}: {}", model.max_delay_seconds);
+                model.run_senders(&[(sender_count, rate / 2.0)], 8.0);
+                assert_eq!(model.run_senders(&[(sender_count, rate)], 1.0), f64::INFINITY);
+            }
+        }
+    }
+}
+
+#[test]
+fn stall_sheds_no_light_load_beside_a_faulty_operators_events() {
+    let mut model = QueueModel::new(1e6);
+    model.run_senders(&[(1.0, 1e3)], 2.0);
+    model.block_step_count = u32::MAX;
+    model.relayed_count = 300_000;
+    assert_eq!(model.run_senders(&[(1.0, 1e3)], 15.0), f64::INFINITY);
+    assert!(model.run_senders(&[(1.0, 1e5)], 1.5) < 1e3);
+}
+
+/// Nothing is refused for 0.8 s, because a burst that drains begins alike.
+#[test]
+#[should_panic(expected = "the first second's backlog takes")]
+fn start_of_four_times_the_capacity_delays_events_by_over_two_seconds() {
+    let mut model = QueueModel::new(100e3);
+    model.run_senders(&[(16.0, 5e3)], 2.0);
+    model.run_senders(&[(16.0, 25e3)], 4.0);
+    let seconds = model.max_delay_seconds;
+    assert!(seconds < 2.0, "the first second's backlog takes {seconds} s");
+}
+
+/// The returning replicas fetch, merge and verify the backlog one step after another, which doubles
+/// its cost; see journal/expired-backlog.md.
+#[test]
+#[should_panic(expected = "the stall's backlog takes")]
+fn backlog_of_a_stall_near_the_capacity_can_take_over_two_seconds() {
+    let (mut model, senders) = (QueueModel::new(100e3), [(16.0, 5.9e3)]);
+    model.run_senders(&senders, 3.0);
+    model.block_step_count = u32::MAX;
+    model.run_senders(&senders, 3.0);
+    (model.block_step_count, model.capacity) = (1, model.capacity / 2.0);
+    model.run_senders(&senders, 0.1);
+    let seconds = model.max_delay_seconds;
+    assert!(seconds < 2.0, "the stall's backlog takes {seconds} s");
 }

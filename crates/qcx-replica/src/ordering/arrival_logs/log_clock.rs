@@ -320,6 +320,18 @@ mod tests {
         }
     }
 
+    /// Peer 0 lies, peer 1 starts too, and peer 2 is unreachable.
+    #[test]
+    #[should_panic(expected = "the log clock is behind two right wall clocks")]
+    fn liar_beside_an_unreachable_node_holds_back_a_starting_log_clock() {
+        let lead = MAX_CONFIRMED_LEAD;
+        let reports =
+            [(0, Some(START_TIME), START_TIME - 600 * SECOND), (1, None, START_TIME + lead)];
+        let clock = record_reports(lead, &reports, 2 * SECOND);
+        assert!(clock.is_synchronized());
+        assert!(clock.offset() >= lead.into(), "the log clock is behind two right wall clocks");
+    }
+
     /// This replica's wall clock and that of peer 0 are wrong. The running peers' log clocks have any
     /// lead from earlier starts, and peer 0 runs or starts too.
     #[test]

@@ -87,3 +87,15 @@ fn replica_that_awaits_verdicts_closes_a_gap_of_several_replies() {
     }
     assert!(chain.is_awaiting_verdicts() && !consensus.lacks_certified_block());
 }
+
+#[test]
+#[should_panic(expected = "the reply repeats a held request")]
+fn chain_reply_repeats_the_small_requests_that_the_replica_holds() {
+    let requests = [1, 2].map(|number| create_request(number, SECOND));
+    let block = create_proposal(&[], &[]).block;
+    let (certificate, requests) = (certify_block(&block), Vec::from(requests));
+    let held = HeldRequests::from_requests(requests.iter().take(1));
+    let mut blocks = [Arc::new(CertifiedBlock { block, certificate, requests })];
+    held.remove_from_blocks(&mut blocks);
+    assert!(blocks[0].requests.len() == 1, "the reply repeats a held request");
+}

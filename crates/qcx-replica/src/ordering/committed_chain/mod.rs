@@ -49,6 +49,8 @@ struct RecentBlock {
     preceding_event_count: u64,
     /// The same for `delivered_byte_count`.
     preceding_byte_count: u64,
+    /// The same for `delivered_admitted_count`.
+    preceding_admitted_count: u64,
 }
 
 #[derive(Default)]
@@ -69,6 +71,10 @@ pub(super) struct CommittedChain {
     delivered_event_count: u64,
     /// An estimate of the memory that the delivered blocks and their results took.
     delivered_byte_count: u64,
+    /// The events of all applied blocks that a frontend of this node had admitted.
+    applied_admitted_count: u64,
+    /// The same without the incomplete block.
+    delivered_admitted_count: u64,
     was_latest_block_pooled: bool,
     checkpoint_planner: CheckpointPlanner,
     staggering_resumes_at: Timestamp,
@@ -107,6 +113,16 @@ impl CommittedChain {
 
     pub fn executed_height(&self) -> Height {
         self.executed_height
+    }
+
+    pub fn certified_height(&self) -> Height {
+        self.certified_height
+    }
+
+    /// The horizon after the first uncertified block, or after the last one if all are certified.
+    pub fn get_certified_time(&self) -> Timestamp {
+        let first = self.list_recent_above(self.certified_height).next();
+        first.map_or(self.sequencer.horizon(), |block| block.time)
     }
 
     /// Whether the block at `height + 1` is committed, but lacks a request, a verdict or its committee.
@@ -214,6 +230,11 @@ impl CommittedChain {
         self.incomplete.insert(incomplete).slots.len()
     }
 
+    /// Records how many events of the applied block a frontend of this node had admitted.
+    pub fn add_admitted_events(&mut self, event_count: u64) {
+        self.applied_admitted_count += event_count;
+    }
+
     /// Offers a body to the incomplete block. Its digest authenticates it.
     pub fn supply_request(&mut self, request: &SignedRequest) {
         if let Some(incomplete) = &mut self.incomplete
@@ -260,7 +281,9 @@ impl CommittedChain {
             min_wal_sequence,
             preceding_event_count: self.delivered_event_count,
             preceding_byte_count: self.delivered_byte_count,
+            preceding_admitted_count: self.delivered_admitted_count,
         });
+        self.delivered_admitted_count = self.applied_admitted_count;
         self.height += 1;
         self.delivered_event_count += event_count;
         self.delivered_byte_count +=
@@ -344,6 +367,13 @@ impl CommittedChain {
 
     pub fn count_uncertified_events(&self) -> u64 {
         self.count_events_above(self.certified_height)
+    }
+
+    /// The uncertified events, also of the incomplete block, that a frontend of this node had admitted.
+    pub fn count_admitted_events(&self) -> u64 {
+        let first = self.list_recent_above(self.certified_height).next();
+        self.applied_admitted_count
+            - first.map_or(self.delivered_admitted_count, |block| block.preceding_admitted_count)
     }
 
     /// The memory of the unstored blocks whose view is at most `view`.

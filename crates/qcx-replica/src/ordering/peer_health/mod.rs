@@ -13,7 +13,7 @@ use crate::stage::Lane;
 use lag::LagTimer;
 use peer::Peer;
 use qcx_consensus::{Conflict, Evidence, EvidenceError, Reputation, View};
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -58,6 +58,16 @@ impl PeerHealth {
     pub fn has_commit_lag(&self, env: &Environment) -> bool {
         let peers = env.operator.peers().into_iter();
         peers.filter(|&peer| self[peer].reports_own_lag).count() >= WEAK_QUORUM
+    }
+
+    /// Whether two peers have committed blocks above `height`, and report spare capacity. One of them
+    /// is honest, so the group orders every request that this replica refuses.
+    pub fn has_spare_capacity_above(&self, env: &Environment, height: Height) -> bool {
+        let peers = env.operator.peers().into_iter().map(|peer| &self[peer]);
+        let is_ahead = |peer: &&Peer| {
+            peer.has_spare_capacity && peer.is_reachable(env.now) && peer.height() > height
+        };
+        peers.filter(is_ahead).count() >= WEAK_QUORUM
     }
 
     pub fn is_execution_lagging(&self) -> bool {

@@ -27,6 +27,7 @@ pub struct Peer {
     /// Of its latest heartbeat.
     pub silent_peers: [bool; OPERATOR_COUNT],
     pub(super) is_execution_lagging: bool,
+    pub(super) has_spare_capacity: bool,
     /// Whether its latest heartbeat said that this replica's commits lag.
     pub(super) reports_own_lag: bool,
     /// How far its commits trail this replica's.
@@ -85,6 +86,7 @@ impl Peer {
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, own_height: Height, now: Timestamp) {
         self.commit_lag.record_heights(heartbeat.height, own_height, now);
         self.is_execution_lagging = heartbeat.health.is_execution_lagging();
+        self.has_spare_capacity = heartbeat.health.has_spare_capacity();
         self.reports_own_lag = heartbeat.health.is_recipient_lagging();
         self.silent_peers = heartbeat.health.list_silent_peers();
         (self.height, self.rejoin_view) = (heartbeat.height, heartbeat.rejoin_view);

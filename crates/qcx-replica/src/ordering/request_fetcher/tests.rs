@@ -4,6 +4,9 @@ use crate::stage::Lane;
 use crate::verification::VerificationInput;
 use crate::{Effect, ReplicaInput};
 use qcx_protocol::Digest;
+use qcx_protocol::request::{ApprovalStatement, Request};
+use qcx_protocol::rules::RulesNumber;
+use qcx_protocol::testing::derive_test_key;
 use qcx_sequencer::{Link, MAX_EXTENSION_ENTRIES, Sequencer};
 
 #[test]
@@ -166,4 +169,29 @@ fn log_of_many_small_segments_is_scanned_rarely() {
     scan_times.dedup();
     assert_eq!(scan_times.len(), 3);
     assert_eq!(fetcher.log_scan_times[PEERS[1].index()], Timestamp::ZERO);
+}
+
+/// A frontend of release 0.4.0 admits this request without valid approvals. A log commits only up to
+/// its first entry whose request the peers do not hold.
+#[test]
+#[should_panic(expected = "the log is stalled at the activation")]
+fn activation_of_a_later_version_stalls_the_only_log_that_holds_it() {
+    let (mut components, mut consensus) = Components::start();
+    let mut request = Request::clone(&create_request(1, SECOND).decode_part(0));
+    let version = RulesNumber(RulesVersion::LATEST.to_number() + 1);
+    request.events[0].action = Action::ActivateRules { version };
+    let Request { shard, account, expires_at, .. } = request;
+    let statement = ApprovalStatement { shard, account, events: &request.events, expires_at };
+    let key = derive_test_key("account", 0);
+    request.approvals = vec![statement.sign(&Digest::ZERO, &key)];
+    let request = SignedRequest::sign(request, &Digest::ZERO, &key).unwrap();
+    let (key, mut fetcher) = (RequestKey::from(&request), RequestFetcher::default());
+    let Components { env, health, logs, .. } = &mut components;
+    logs.insert_segment(env, health, PEERS[0], create_segment(PEERS[0], &[key]), START_TIME);
+    fetcher.schedule_scan(START_TIME);
+    fetcher.poll(&mut components.borrow_dependencies(), &mut consensus);
+    assert!(fetcher.fetches.contains_key(&key));
+    let Components { env, chain, store, .. } = &mut components;
+    fetcher.handle_reply(env, chain, store, &consensus, PEERS[0], vec![request]).unwrap();
+    assert!(store.get_request(&key).is_some(), "the log is stalled at the activation");
 }

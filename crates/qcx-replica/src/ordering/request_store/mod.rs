@@ -78,6 +78,11 @@ impl RequestStore {
         self.pool.event_count()
     }
 
+    /// The pooled events that a frontend of this node has admitted.
+    pub fn admitted_event_count(&self) -> u64 {
+        self.pool.admitted_event_count()
+    }
+
     /// When a peer last supplied a request.
     pub fn fetched_at(&self) -> Timestamp {
         self.fetched_at
@@ -164,7 +169,7 @@ impl RequestStore {
             self.expiry_limit.hold_request(request, env.now);
             return None;
         }
-        self.insert_loggable(env, health, chain, request, is_verified)
+        self.insert_logged(env, health, chain, request, is_verified, true)
     }
 
     /// The argument for `compact_new_requests`.
@@ -191,12 +196,25 @@ impl RequestStore {
         request: SignedRequest,
         is_verified: bool,
     ) -> Option<LoggedRequest> {
+        self.insert_logged(env, health, chain, request, is_verified, false)
+    }
+
+    fn insert_logged(
+        &mut self,
+        env: &Environment,
+        health: &PeerHealth,
+        chain: &mut CommittedChain,
+        request: SignedRequest,
+        is_verified: bool,
+        is_admitted: bool,
+    ) -> Option<LoggedRequest> {
         let key = RequestKey::from(&request);
         if chain.sequencer().is_settled(&key) {
             chain.supply_request(&request);
             return None;
         }
-        let previous_state = self.pool.insert(&request, PoolState::Logged, self.next_wal_sequence);
+        let previous_state =
+            self.pool.insert(&request, PoolState::Logged, is_admitted, self.next_wal_sequence);
         if previous_state == Some(PoolState::Logged) {
             return None;
         }
@@ -225,7 +243,7 @@ impl RequestStore {
         if chain.sequencer().is_settled(&key) {
             chain.supply_request(&request);
         } else if request.expires_at <= self.expiry_limit.get_limit(now)
-            && self.pool.insert(&request, state, self.next_wal_sequence).is_none()
+            && self.pool.insert(&request, state, false, self.next_wal_sequence).is_none()
         {
             self.unwritten_requests.push(request.clone());
             if needs_commit {
@@ -334,7 +352,12 @@ impl RequestStore {
     pub fn restore_requests(&mut self, wal_sequence: u64, requests: &[SignedRequest]) {
         for request in requests {
             // A disaster recovery adds the opened requests of another operator's history.
-            self.pool.insert(&request.clone().into_original(), PoolState::Logged, wal_sequence);
+            self.pool.insert(
+                &request.clone().into_original(),
+                PoolState::Logged,
+                false,
+                wal_sequence,
+            );
         }
         self.next_wal_sequence = wal_sequence + 1;
     }

@@ -35,6 +35,8 @@ pub(super) struct PooledRequest {
     /// The write-ahead log record that holds, or will hold, the request.
     pub wal_sequence: u64,
     state: PoolState,
+    /// Whether a frontend of this node has admitted it.
+    is_admitted: bool,
     /// The sender towards whose limit it counts.
     charged_sender: Option<SenderKind>,
 }
@@ -68,6 +70,7 @@ impl PoolLoad {
 #[derive(Debug, Default)]
 struct PoolTotals {
     load: PoolLoad,
+    admitted_event_count: u64,
     expiries: Multiset,
     wal_sequences: Multiset,
     account_limit: AccountLimit,
@@ -82,6 +85,9 @@ impl PoolTotals {
 
     fn subtract_request(&mut self, pooled: &PooledRequest) {
         self.load.subtract_request(pooled);
+        if pooled.is_admitted {
+            self.admitted_event_count -= pooled.request.event_count() as u64;
+        }
         self.expiries.remove_value(pooled.request.expires_at.0);
         self.wal_sequences.remove_value(pooled.wal_sequence);
         if let Some(sender) = pooled.charged_sender {
@@ -105,6 +111,10 @@ impl RequestPool {
 
     pub fn event_count(&self) -> u64 {
         self.totals.load.event_count
+    }
+
+    pub fn admitted_event_count(&self) -> u64 {
+        self.totals.admitted_event_count
     }
 
     /// Whether admission and the fetches for peers' logs must pause.
@@ -153,13 +163,18 @@ impl RequestPool {
         &mut self,
         request: &SignedRequest,
         state: PoolState,
+        is_admitted: bool,
         wal_sequence: u64,
     ) -> Option<PoolState> {
         let mut is_new = false;
         let pooled = self.requests.get_or_insert_with(request.into(), || {
             is_new = true;
-            PooledRequest { request: request.clone(), wal_sequence, state, charged_sender: None }
+            let request = request.clone();
+            PooledRequest { request, wal_sequence, state, is_admitted: false, charged_sender: None }
         });
+        if is_admitted && !std::mem::replace(&mut pooled.is_admitted, true) {
+            self.totals.admitted_event_count += request.event_count() as u64;
+        }
         if is_new {
             self.totals.add_request(pooled);
             return None;

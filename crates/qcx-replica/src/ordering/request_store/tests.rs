@@ -222,3 +222,27 @@ fn large_requests_of_other_senders_do_not_count_against_the_account_that_they_na
         assert_eq!(fill_sender_limit(&mut components, 1, sender) == 0, has_shared_limit);
     }
 }
+
+/// If the account sends each node other requests, a replica must fetch three times these bytes.
+#[test]
+#[should_panic(expected = "the account's small requests have no limit")]
+fn small_requests_of_one_account_pass_its_limit_in_bytes() {
+    let Components { env, health, mut chain, mut store, .. } = Components::start().0;
+    let mut template =
+        qcx_protocol::request::Request::clone(&create_large_request(0, 0).decode_part(0));
+    let key = qcx_protocol::testing::derive_test_key("account", 0);
+    template.events.truncate(16);
+    let mut byte_count = 0;
+    while byte_count < 5 << 20 {
+        template.expires_at = template.expires_at + Duration::from_nanos(1);
+        let request =
+            SignedRequest::sign(template.clone(), &qcx_protocol::Digest::ZERO, &key).unwrap();
+        if store.exceeds_account_limit(&request, SenderKind::Account) {
+            return;
+        }
+        byte_count += request.as_bytes().len();
+        let logged = store.insert_admitted(&env, &health, &mut chain, request, false).unwrap();
+        store.charge_account(&logged, SenderKind::Account);
+    }
+    panic!("the account's small requests have no limit");
+}
