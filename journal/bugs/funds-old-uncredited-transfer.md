@@ -24,6 +24,9 @@ At 4,096 debits the shard skips the next one. A rejection would use its number, 
 **A second cause** appeared in the review of the first. If a destination is read, and the source then drops a debit that was credited in between, neither read has the amount. It takes 128 debits of one source between the two reads, spread over several destinations.
 The earlier model missed it, because all its shards debited. The reader now also counts the credits that follow its read of a destination, if the source's read has the debit's sequence number but does not list it.
 
+**A model-run review found two gaps.** The IDs of several sources' full lists exceeded a client frame, so a read now names at most 4,096 (`flags_of_many_sources_are_read_within_the_frame_limit`).
+And a disaster recovery can lose a credit whose debit is settled, which stays open: the source would have to keep every debit since the destination's oldest backup, which it cannot know. The debit's receipt still credits it.
+
 **Cost.** One more event for every 64 transfers. A client that never settles, such as that of 0.4.0, can make about 4,000 transfers from a shard after the activation. A list has up to 200 KB, and a read of it costs up to ten times its estimate.
 Totals read each shard once more if any lists 64 debits. A debit that was dropped before the activation stays unlisted.
 

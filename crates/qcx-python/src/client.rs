@@ -268,6 +268,17 @@ impl Client {
         })
     }
 
+    /// Its output is whether the account has entered the shard. A failure counts as no entry.
+    fn start_entry(&self, account_index: usize, shard: u16, deadline: f64) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let account = state.start_account_call(account_index, deadline);
+            Operation::from_call(async move {
+                let result = account.enter_registered_shard(ShardId(shard)).await;
+                Ok(Output::Entered(result.unwrap_or(false)))
+            })
+        })
+    }
+
     fn start_totals_read(&self, account_index: usize, deadline: f64) -> PyResult<Token> {
         self.start_operation(|state| {
             let account = state.start_account_call(account_index, deadline);

@@ -31,6 +31,7 @@ pub enum Output {
     /// The feed index, the update's time, the header's time and the encoded changes.
     MarketUpdate((u64, u64, u64, Vec<u8>)),
     Shard(u16),
+    Entered(bool),
     /// Each asset's name, and its available, reserved, in-transit and total amounts as decimals.
     Totals(Vec<(String, Vec<String>)>),
     ConnectionFailures(Vec<String>),

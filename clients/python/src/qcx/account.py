@@ -14,7 +14,7 @@ from ._native import SigningKey, read_clock
 from ._session import Session
 from .amounts import DecimalLike, from_units, to_units
 from .codec import decode, encode
-from .errors import NumberConflictError, QcxError
+from .errors import NumberConflictError, QcxError, UnauthorizedError
 from .feed import AccountFeed, check_first_index
 from .results import Balance, Execution, Market, OpenOrder, SideLike, TotalBalance, Transfer
 
@@ -56,6 +56,8 @@ class Account:
         self._session = session
         self._key = key
         self._bot: int | None = None
+        self._entry_locks: dict[int, asyncio.Lock] = {}
+        self._entered_shards: set[int] = set()
         self._account_index = session.bridge.client.open_account(account_id, key)
 
     def with_bot(self, bot: int) -> Self:
@@ -402,6 +404,7 @@ class Account:
                 return bridge.start_call(*bridge.client.start_funded_event(submission)), action
             return bridge.queue_event(submission), action
 
+        entered_count = len(self._entered_shards)
         try:
             market, call, action = await self._start_in_order(pair, queue_event)
         except ValueError:
@@ -410,9 +413,17 @@ class Account:
             ):
                 return original
             raise
-        location, is_conflict = await session.complete_call(
-            call, self._describe_shard(market.shard)
-        )
+        try:
+            location, is_conflict = await session.complete_call(
+                call, self._describe_shard(market.shard)
+            )
+        except UnauthorizedError:
+            await self._enter_shard(market.shard, get_timeout)
+            has_new_entry = len(self._entered_shards) > entered_count
+            # After a later call, a new event would break call order.
+            if has_new_entry and session.latest_calls[self.account_id] is queue_event:
+                return await self._submit_action(pair, build_action, number, get_timeout, auto_fund)
+            raise
         execution = await session.convert_execution(location)
         if not is_conflict and execution.action != action:
             async with session.limit_reads(pair, get_timeout()):
@@ -429,6 +440,18 @@ class Account:
             if has_successor and session.latest_calls[self.account_id] is queue_event:
                 return await self._submit_action(pair, build_action, None, get_timeout, auto_fund)
         return execution
+
+    async def _enter_shard(self, shard: int, get_timeout: Callable[[], float]) -> None:
+        """Gives the account's grants to a shard that the custodians registered after them, once."""
+        bridge = self._session.bridge
+        async with self._entry_locks.setdefault(shard, asyncio.Lock()):
+            if shard not in self._entered_shards:
+                deadline = _compute_deadline(get_timeout)
+                call = bridge.start_call(
+                    bridge.client.start_entry(self._account_index, shard, deadline)
+                )
+                if await self._session.complete_call(call, self._describe_shard(shard)):
+                    self._entered_shards.add(shard)
 
     def _list_variants(self, market: Market, build_action: _ActionBuilder) -> list[wire.Action]:
         """Returns the actions that one call has under the successive listings of its pair."""

@@ -55,6 +55,19 @@ impl Account {
         self.execute_entry(shard).await.map(drop)
     }
 
+    /// Like `enter_shard`, but only if the custodians have registered the account's owner in `shard`.
+    /// That installs no grant, so a grant's first event there is unauthorized. Returns whether it did.
+    pub async fn enter_registered_shard(&self, shard: ShardId) -> Result<bool, ClientError> {
+        let account = self.start_timeout();
+        let is_registered = shard != ShardId::REGISTRY
+            && account.client.get_registrations(shard, &[self.id()]).await? == [true]
+            && account.has_registry_owner(shard).await?;
+        if is_registered {
+            account.enter_shard(shard).await?;
+        }
+        Ok(is_registered)
+    }
+
     async fn execute_entry(&self, shard: ShardId) -> Result<Execution, ClientError> {
         let account = self.start_timeout();
         let action = Action::AuthorizeEntry(shard);

@@ -29,6 +29,24 @@ pub(super) struct FundsSnapshot {
     pub early_credits: Vec<(ShardId, RecentCredit)>,
 }
 
+/// Keeps a query within `MAX_CLIENT_FRAME_BYTES`, also with the debits of many sources.
+const MAX_IDS_PER_READ: usize = 4096;
+
+/// Returns the flags of all `ids` with the funds of the last read, whose credits are no older than any flag.
+pub(super) async fn read_in_chunks<F: Future<Output = ReadResult>>(
+    mut ids: Vec<TransferId>,
+    read: impl Fn(Vec<TransferId>) -> F,
+) -> ReadResult {
+    let mut flags = Vec::new();
+    while ids.len() > MAX_IDS_PER_READ {
+        let chunk = ids.drain(..MAX_IDS_PER_READ).collect();
+        flags.extend(read(chunk).await?.value.credited_flags);
+    }
+    let mut funds = read(ids).await?;
+    funds.value.credited_flags.splice(..0, flags);
+    Ok(funds)
+}
+
 fn has_credit(funds: &ShardFunds, (source, debit): &Debit) -> bool {
     let mut credits = funds.transfers.credits.iter();
     credits.any(|credit| (credit.source, credit.debit_sequence) == (*source, debit.sequence))
@@ -300,6 +318,29 @@ mod tests {
             }
         }
         max_read_count
+    }
+
+    #[test]
+    fn flags_of_many_sources_are_read_within_the_frame_limit() {
+        let create_id =
+            |index| TransferId { source: ShardId(200), transfer_index: u64::MAX - index };
+        let ids = Vec::from_iter((0..25_000).map(create_id));
+        let list_flags = |ids: &[TransferId]| {
+            Vec::from_iter(ids.iter().map(|id| id.transfer_index.is_multiple_of(3)))
+        };
+        let read = |ids: Vec<TransferId>| {
+            let byte_count = qcx_protocol::codec::encode(&ids).len();
+            assert!(byte_count + 1024 < qcx_protocol::message::MAX_CLIENT_FRAME_BYTES);
+            let value = ShardFunds { credited_flags: list_flags(&ids), ..Default::default() };
+            std::future::ready(Ok(Verified {
+                value,
+                height: 0,
+                time: Timestamp::ZERO,
+                sequence: 0,
+            }))
+        };
+        let funds = read_in_chunks(ids.clone(), read).wait().unwrap();
+        assert_eq!(funds.value.credited_flags, list_flags(&ids));
     }
 
     #[test]

@@ -34,7 +34,10 @@ impl Account {
         shard: ShardId,
         transfers: Vec<TransferId>,
     ) -> ReadResult {
-        extract_result!(self.read_state(shard, AccountQuery::Funds(transfers)).await?, Funds)
+        let read = |transfers| async move {
+            extract_result!(self.read_state(shard, AccountQuery::Funds(transfers)).await?, Funds)
+        };
+        read_in_chunks(transfers, read).await
     }
 
     /// Returns the name, which identifies an asset across shards.

@@ -454,6 +454,26 @@ fn known_issue_rules_version_5_drops_an_old_uncredited_debit() {
     assert_eq!(venue.list_debit_indexes()[0], 1, "the uncredited debit is not listed");
 }
 
+#[test]
+#[should_panic(expected = "neither shard has the transfer")]
+fn known_issue_settled_debit_is_not_listed_after_its_credit_is_lost() {
+    let mut venue = TestVenue::new();
+    assert_eq!(venue.enter_shard(TRADER, 1), APPLIED);
+    for _ in 0..=RECENT_TRANSFER_COUNT {
+        venue.execute_action(0, TRADER, create_debit(1)).unwrap();
+        let (_, proof) = TransferProof::from_receipt(&venue.certify_last_event(0)).unwrap();
+        assert_eq!(venue.execute_action(1, TRADER, Action::TransferIn(proof.into())), APPLIED);
+    }
+    assert_eq!(venue.execute_action(0, TRADER, create_settlement(0, u64::MAX)), APPLIED);
+    // A disaster recovery restores shard 1 to its state before the credits.
+    let mut backup = TestVenue::new();
+    assert_eq!(backup.enter_shard(TRADER, 1), APPLIED);
+    std::mem::swap(&mut venue.shards[1], &mut backup.shards[1]);
+    let credited_count = venue.shards[1].0.get_balance(A, QUOTE).0 as usize;
+    let transfer_count = credited_count + venue.list_debit_indexes().len();
+    assert_eq!(transfer_count, RECENT_TRANSFER_COUNT + 1, "neither shard has the transfer");
+}
+
 fn create_settlement(first_sequence: Sequence, last_sequence: Sequence) -> Action {
     Action::SettleDebits(DebitRange { first_sequence, last_sequence })
 }
