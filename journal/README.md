@@ -158,6 +158,7 @@ A superseded entry says in its first line what replaced it.
 - [Where each fact of the traders' manual belongs](traders-manual.md)
 - [Workload reader](workload-reader.md)
 - [Compact results](compact-results.md)
+- [Salts in the result tree](leaf-salts.md)
 - [Thousands of clients](many-clients.md)
 - [Shard 0 registers accounts, and a deposit names its owner](account-registry.md)
 - [A pair's name selects the shard that decides it](pair-name-shards.md)

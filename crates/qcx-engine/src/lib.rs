@@ -41,7 +41,9 @@ pub use engine::{
 };
 pub use management_quota::MAX_MANAGEMENT_COST;
 pub use metering::{AccountWork, BatchWork, EVENT_WORK, WorkProgress, WorkUnits};
-pub use output::{BatchOutput, EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
+pub use output::{
+    BatchOutput, EncodedLeaf, KeyChange, LeafBuffer, LeafKind, OutcomeLocation, Recipients,
+};
 pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};
 pub use state_root::{StateChanges, StateTree};

@@ -14,6 +14,7 @@ use crate::stops::StopTable;
 use crate::streams::Streams;
 use crate::waiting::WaitingSlots;
 use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::salt::SaltSecret;
 use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::{Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +39,7 @@ pub(crate) struct ShardState {
     pub lost_sequences: Vec<RangeInclusive<Sequence>>,
     pub time: Timestamp,
     pub market_feed_index: u64,
+    pub salt_secret: SaltSecret,
     /// The group of the shard's latest move.
     pub destination: Option<Arc<GroupDefinition>>,
     pub controls: ShardControlState,

@@ -20,7 +20,8 @@
 //! - `qcx/1/state-leaf` hashes two consecutive records.
 //! - `qcx/1/state-node` hashes four consecutive hashes of the level below, until one remains.
 //! - `qcx/1/state-markets` hashes the encoded assets that were listed after genesis, and the
-//!   listings with their rules.
+//!   listings with their rules. With `Capability::LeafSalts`, the markets hash is `qcx/1/state-salt`
+//!   of the shard's `SaltSecret` and that hash, so that the root confirms no guess of the state.
 //! - `qcx/1/state-root` hashes 128 bytes: order root and balance root (zero if empty), and markets
 //!   hash; sequence (`u64`); order slot count and balance count (`u32` each); shard (`u16`); rules
 //!   version minus 1, 1 after a move, and venue status (`u8` each).
@@ -419,7 +420,9 @@ fn hash_nodes<'a>(
 fn encode_root_input(engine: &ShardEngine) -> Node {
     let (orders, balances) = (&engine.books.slots, &engine.ledger.entries);
     let mut bytes = [0; _];
-    bytes[64..96].copy_from_slice(&engine.markets.compute_digest().0);
+    let markets = engine.markets.compute_digest();
+    let markets = engine.get_salt_secret().map_or(markets, |it| it.salt_state_digest(&markets));
+    bytes[64..96].copy_from_slice(&markets.0);
     bytes[96..104].copy_from_slice(&engine.sequence().to_le_bytes());
     bytes[104..108].copy_from_slice(&orders.len().to_le_bytes());
     bytes[108..112].copy_from_slice(&balances.len().to_le_bytes());

@@ -6,6 +6,7 @@ use qcx_client::MarketDirectory;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Outcome, Record, RemovalCause};
+use qcx_protocol::salt::skip_salts;
 use qcx_protocol::trade::AccountTrade;
 use qcx_protocol::{AccountId, Amount, Sequence, ShardId, Timestamp, codec};
 use qcx_replica::execution::CertifiedBatch;
@@ -38,7 +39,7 @@ impl<'a> DecodedBatch<'a> {
     ) -> Result<Self, ExportError> {
         // An account's leaves are adjacent, so a tag at the end of one applies to the next leaf.
         let (mut records, mut next_tag) = (Vec::with_capacity(batch.leaves.len()), None);
-        for leaf in &batch.leaves {
+        for leaf in skip_salts(&batch.leaves) {
             let Leaf::Account(update) = codec::decode(leaf)? else { continue };
             let (shard, account) = (update.shard, update.account);
             let time = update.get_time(&batch.certificate.header);

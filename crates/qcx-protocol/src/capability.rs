@@ -66,6 +66,8 @@ pub enum Capability {
     Stops,
     /// An account can have the tier of `crate::fees`.
     FeeTiers,
+    /// Leaves and the state root have the salts of `crate::salt`.
+    LeafSalts,
     /// A batch has a limited cost of management events per account, and a shard of waiting events.
     ResultLimits,
     /// A change of the tick size converts the recent prices of the dynamic band, instead of dropping them.
@@ -132,6 +134,7 @@ impl Capability {
             | Self::FeeTiers
             | Self::PairNameReservation => V5,
             Self::ResultLimits
+            | Self::LeafSalts
             | Self::TickChangeKeepsPrices
             | Self::ReturnNumberZone
             | Self::OwnerReplacementOrder

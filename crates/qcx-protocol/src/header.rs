@@ -45,7 +45,7 @@ pub struct Header {
     pub requests_digest: Digest,
     /// Consensus time. No request with an earlier `expires_at` executes in a later block.
     pub time: Timestamp,
-    /// Merkle root over the batch's encoded `Leaf` values.
+    /// Merkle root over the batch's encoded `Leaf` values and their [salts](crate::salt).
     pub outcomes_root: Digest,
     /// Merkle root over the state roots of the group's shards: books, balances and markets.
     pub state_root: Digest,

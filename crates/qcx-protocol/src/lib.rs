@@ -39,6 +39,7 @@ mod request_buffer;
 pub mod request_format;
 pub mod request_part;
 pub mod rules;
+pub mod salt;
 pub mod sealing;
 pub mod shard_move;
 pub mod signature;

@@ -47,6 +47,7 @@ use qcx_protocol::GroupId;
 use qcx_protocol::capability::Capability;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
+use qcx_protocol::salt::SaltSecret;
 use qcx_protocol::shard_move::GroupDefinition;
 use qcx_protocol::{AccountId, Committee, Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -72,6 +73,7 @@ pub struct ShardEngine {
     /// Consensus time. It never decreases.
     time: Timestamp,
     market_feed_index: u64,
+    salt_secret: SaltSecret,
     accounts: Accounts,
     account_indexes: SlotIndex<AccountId>,
     pub(crate) markets: Markets,
@@ -136,6 +138,7 @@ impl ShardEngine {
             lost_sequences: state.lost_sequences,
             time: state.time,
             market_feed_index: state.market_feed_index,
+            salt_secret: state.salt_secret,
             accounts: state.accounts,
             account_indexes,
             markets: Markets::new(state.catalog),
@@ -187,6 +190,7 @@ impl ShardEngine {
             lost_sequences: self.lost_sequences.clone(),
             time: self.time,
             market_feed_index: self.market_feed_index,
+            salt_secret: self.salt_secret,
             destination: self.destination.clone(),
             controls: self.controls.clone(),
             scans: self.scans.clone(),
@@ -242,6 +246,11 @@ impl ShardEngine {
         let header =
             BatchHeader { shard: self.shard, time, market_feed_index: self.market_feed_index };
         self.market_feed_index = self.output.group_records(header, &mut self.accounts);
+    }
+
+    /// Returns the secret for the leaves of the latest batch, if the shard's rules have salts.
+    pub fn get_salt_secret(&self) -> Option<SaltSecret> {
+        self.has_capability(Capability::LeafSalts).then_some(self.salt_secret)
     }
 
     /// The work of the batch that the latest `end_batch` ended.

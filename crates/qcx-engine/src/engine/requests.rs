@@ -368,6 +368,9 @@ impl ShardEngine {
             let used = ((request.account, authorizer), Dependency::Number(event.number));
             self.waiting.dequeue_successors(used, ready);
         }
+        if last_executed.is_some() && self.has_capability(Capability::LeafSalts) {
+            self.salt_secret.add_request(&request.digest());
+        }
     }
 
     fn is_management_quota_exhausted(&self, context: &RequestContext) -> bool {

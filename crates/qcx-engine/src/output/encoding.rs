@@ -1,6 +1,8 @@
 //! Encodes the grouped records and the book changes, without allocating per record or per leaf.
 
-use super::{BatchHeader, BatchOutput, LeafBuffer, MAX_CHANGES_PER_LEAF, OutcomeLocation};
+use super::{
+    BatchHeader, BatchOutput, LeafBuffer, LeafKind, MAX_CHANGES_PER_LEAF, OutcomeLocation,
+};
 use qcx_protocol::codec;
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::outcome::{Leaf, Record};
@@ -58,7 +60,8 @@ impl BatchOutput {
                 codec::encode_into(&time, &mut leaves.bytes);
             }
             let keys_end = keys_offset + leaf.keys_end as usize;
-            leaves.finish_leaf(shard, Some(keys_start..keys_end));
+            let kind = if leaf.feed_index.is_some() { LeafKind::Feed } else { LeafKind::Skipped };
+            leaves.finish_leaf(shard, kind, Some((leaf.account, keys_start..keys_end)));
             (records_start, keys_start) = (leaf.records_end as usize, keys_end);
         }
     }
@@ -88,7 +91,7 @@ impl BatchOutput {
                     MarketUpdate { shard, feed_index, changes, trade_ids, ..Default::default() };
                 codec::encode_into(&Leaf::Market(update), &mut leaves.bytes);
             }
-            leaves.finish_leaf(shard, None);
+            leaves.finish_leaf(shard, LeafKind::Market, None);
         }
     }
 }

@@ -50,9 +50,20 @@ pub struct LeafBuffer {
     pub(super) account_work: Vec<(ShardId, AccountId, AccountWork)>,
 }
 
+/// What a leaf holds. A shard writes its leaves in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LeafKind {
+    Feed,
+    Skipped,
+    Market,
+}
+
 #[derive(Debug, PartialEq, Eq)]
 struct LeafRanges {
     shard: ShardId,
+    kind: LeafKind,
+    /// `None` for a market leaf.
+    account: Option<AccountId>,
     bytes: Range<usize>,
     /// `None` for a market leaf.
     keys: Option<Range<usize>>,
@@ -122,9 +133,33 @@ impl LeafBuffer {
         })
     }
 
-    /// Makes a leaf of the bytes that were appended since the previous leaf.
-    pub(super) fn finish_leaf(&mut self, shard: ShardId, keys: Option<Range<usize>>) {
+    /// Divides the leaves at `indexes`, which are those of one shard, into the runs whose order matters:
+    /// an account's feed, the skipped events of an account and a key, and the market feed.
+    pub fn iter_runs(
+        &self,
+        mut indexes: Range<usize>,
+    ) -> impl Iterator<Item = (LeafKind, Range<usize>)> {
+        let get_keys = |leaf: &LeafRanges| leaf.keys.clone().map(|range| &self.keys[range]);
+        let runs = self.leaves[indexes.clone()].chunk_by(move |left, right| {
+            (left.kind, left.account) == (right.kind, right.account)
+                && (left.kind != LeafKind::Skipped || get_keys(left) == get_keys(right))
+        });
+        runs.map(move |run| {
+            indexes.start += run.len();
+            (run[0].kind, indexes.start - run.len()..indexes.start)
+        })
+    }
+
+    /// Makes a leaf of the bytes that were appended since the previous leaf. `readers` are the account
+    /// and the range in `keys`, except for a market leaf.
+    pub(super) fn finish_leaf(
+        &mut self,
+        shard: ShardId,
+        kind: LeafKind,
+        readers: Option<(AccountId, Range<usize>)>,
+    ) {
+        let (account, keys) = readers.unzip();
         let start = self.leaves.last().map_or(0, |leaf| leaf.bytes.end);
-        self.leaves.push(LeafRanges { shard, bytes: start..self.bytes.len(), keys });
+        self.leaves.push(LeafRanges { shard, kind, account, bytes: start..self.bytes.len(), keys });
     }
 }

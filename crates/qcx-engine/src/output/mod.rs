@@ -5,7 +5,7 @@ mod encoding;
 mod grouping;
 mod leaf_buffer;
 
-pub use leaf_buffer::{EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
+pub use leaf_buffer::{EncodedLeaf, KeyChange, LeafBuffer, LeafKind, OutcomeLocation, Recipients};
 
 use crate::account::AccountIndex;
 use crate::metering::AccountWork;

@@ -48,6 +48,9 @@ pub(super) fn write_state(writer: &mut Writer, state: &ShardState) {
     writer.write_value(WaitingV1::from_state(&state.waiting));
     writer.write_value(&state.streams);
     writer.write_value(StopsV1::from_state(&state.stops));
+    if state.rules_version.has_capability(Capability::LeafSalts) {
+        writer.write_value(state.salt_secret);
+    }
     if state.rules_version.has_capability(Capability::SeparateProtectionProposals) {
         state.protections.iter().for_each(|pair| writer.write_value(pair.band_proposals));
     }
@@ -66,6 +69,7 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         lost_sequences: reader.read_value()?,
         time: reader.read_value()?,
         market_feed_index: reader.read_value()?,
+        salt_secret: Default::default(),
         destination: reader.read_value()?,
         controls: ShardControlState {
             rules_proposals: reader.read_value()?,
@@ -106,6 +110,9 @@ pub(super) fn read_state(reader: &mut Reader) -> Result<ShardState, DecodeError>
         stops: Default::default(),
     };
     StopsV1::extend_state(reader.read_value()?, &mut state);
+    if state.rules_version.has_capability(Capability::LeafSalts) {
+        state.salt_secret = reader.read_value()?;
+    }
     let is_stored = state.rules_version.has_capability(Capability::SeparateProtectionProposals);
     for pair in &mut state.protections {
         pair.band_proposals = if is_stored { reader.read_value()? } else { [pair.proposal; 2] };

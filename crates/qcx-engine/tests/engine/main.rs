@@ -12,7 +12,6 @@ mod later_releases;
 mod matching_rules;
 mod metering;
 mod number_zones;
-mod proof_privacy;
 mod protection;
 mod reference;
 mod reference_transfers;

@@ -46,6 +46,10 @@ fn incremental_root_matches_its_documented_definition() {
             concatenate_padded(&[&amounts, &A.0.to_le_bytes(), &BASE.0.to_le_bytes(), &[1]], 64);
         let roots = [compute_tree_root(&orders), compute_tree_root(&[balance])].concat();
         let counts = [order_count, 1].map(u32::to_le_bytes).concat();
+        let secret = shard.engine.get_salt_secret().unwrap();
+        let secret = codec::decode::<[u64; 4]>(&codec::encode(&secret)).unwrap();
+        let salted = [&secret.map(u64::to_le_bytes).concat()[..], &markets_digest.0].concat();
+        let markets_digest = HashDomain::new("qcx/1/state-salt").hash_bytes(&salted);
         let input = concatenate_padded(
             &[&roots, &markets_digest.0, &sequence.to_le_bytes(), &counts, &[0, 0, 5]],
             128,

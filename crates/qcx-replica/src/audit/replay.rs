@@ -12,6 +12,7 @@ use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
+use qcx_protocol::salt::skip_salts;
 use qcx_protocol::sealing::SealState;
 use qcx_protocol::{CommitteeChain, Digest, Height, Sequence, ShardId, codec};
 use qcx_sequencer::RequestKey;
@@ -37,7 +38,7 @@ struct PreparedBatch {
 impl PreparedBatch {
     fn new(cluster_id: &Digest, batch: CertifiedBatch) -> Result<Self, BatchError> {
         let (mut fill_count, mut actions) = (0, BTreeMap::new());
-        for leaf in &batch.leaves {
+        for leaf in skip_salts(&batch.leaves) {
             let Leaf::Account(update) = codec::decode(leaf)? else { continue };
             for record in update.records {
                 if let Some(Outcome::Placed { fills, .. }) = record.get_outcome() {

@@ -13,11 +13,13 @@ use super::{ApprovedHeights, ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::disaster_recovery::decode_lost_moves;
 use crate::frontend::KeyChange;
 use crate::verification::VerifiedBlock;
+use bytes::Bytes;
 use qcx_engine::{Recipients, ShardEngine, ShardSnapshot, StateTree, Venue};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::header::{Header, compute_requests_digest};
-use qcx_protocol::merkle::{MerkleProof, MerkleTree};
+use qcx_protocol::merkle::{MerkleProof, MerkleTree, hash_leaf};
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
+use qcx_protocol::salt::PADDING_LEAF;
 use qcx_protocol::shard_move::{GroupDefinition, SourceBlock};
 use qcx_protocol::{Committee, Digest, Genesis, GroupId, Height, ShardId, Timestamp};
 use rayon::prelude::*;
@@ -307,6 +309,10 @@ impl GroupState {
         for (shard, output) in outputs {
             key_changes.extend_from_slice(&output.key_changes);
             account_work.extend(&output.account_work);
+            if leaves.len() % 2 == 1 && output.has_salts() {
+                leaves.push(Bytes::from_static(&PADDING_LEAF));
+                hashes.push(hash_leaf(&PADDING_LEAF));
+            }
             outcomes.extend(output.iter_outcomes(leaves.len() as u32));
             for leaf in output.iter_leaves() {
                 let index = leaves.len() as u32;

@@ -80,7 +80,7 @@ pub struct ExecutedBatch {
     pub header: Header,
     /// The tree over `leaves`, whose root is `header.outcomes_root`.
     pub tree: MerkleTree,
-    /// Encoded `Leaf` values, in shard order and then in execution order.
+    /// Encoded `Leaf` values and salt leaves, in shard order. Those of one feed are in feed order.
     pub leaves: Vec<Bytes>,
     /// Each key that receives an account leaf, with the index of that leaf, in leaf order.
     pub recipients: Vec<(PublicKey, u32)>,
@@ -102,7 +102,7 @@ pub struct ExecutedBatch {
 pub struct CertifiedBatch {
     pub certificate: SignedHeader,
     pub block: Arc<CertifiedBlock>,
-    /// The encoded leaves under `outcomes_root`, in tree order.
+    /// The encoded leaves under `outcomes_root`, in tree order. `skip_salts` selects the `Leaf` values.
     pub leaves: Vec<Bytes>,
     /// The indexes of the block's requests with invalid signatures, in ascending order.
     pub invalid_indexes: Vec<u32>,

@@ -4,10 +4,10 @@
 use super::lag;
 use super::routing::{LaneIndex, RoutedBlock};
 use super::shard_output::{HashedLeaves, OutputSummary, ShardOutput};
-use bytes::Bytes;
 use qcx_engine::{BatchOutput, LeafBuffer, ShardEngine, ShardSnapshot, StateChanges, StateTree};
 use qcx_protocol::capability::Capability;
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
+use qcx_protocol::salt::SaltSecret;
 use qcx_protocol::{Height, PartBuffer, ShardId, Timestamp};
 use std::ops::Range;
 use std::sync::Arc;
@@ -54,6 +54,7 @@ struct MatchedShard {
     shard: ShardId,
     /// The start of the shard's range in `MatchedBlock::leaves`.
     first_leaf_index: usize,
+    salt_secret: Option<SaltSecret>,
     snapshot: Option<Box<ShardSnapshot>>,
     final_state: Option<Box<ShardSnapshot>>,
 }
@@ -165,6 +166,7 @@ impl MatchedBlock {
             batch: MatchedBatch { lane, timing, status: EngineStatus::new(engine) },
             shard: engine.shard(),
             first_leaf_index: self.leaves.len(),
+            salt_secret: engine.get_salt_secret(),
             snapshot: block.is_checkpoint.then(|| Box::new(engine.share_snapshot())),
             final_state: is_final.then(|| Box::new(engine.share_snapshot())),
         });
@@ -177,29 +179,29 @@ impl MatchedBlock {
     ) -> impl Iterator<Item = (LaneIndex, ShardOutput)> {
         let Self { shards, leaves: mut buffer, unencoded, changes } = self;
         unencoded.into_iter().for_each(|mut output| output.write_leaves(&mut buffer));
-        let starts = shards.iter().map(|shard| shard.first_leaf_index);
-        let ends = Vec::from_iter(starts.chain([buffer.len()]).skip(1));
+        let ends = shards.iter().map(|shard| shard.first_leaf_index).chain([buffer.len()]).skip(1);
+        let mut ranges = Vec::from_iter(
+            shards.iter().zip(ends).map(|(it, end)| (it.first_leaf_index..end, it.salt_secret)),
+        );
         changes.update_trees(trees.iter_mut().map(|(_, tree)| &mut **tree));
-        let entries = buffer.iter().map(|leaf| (leaf.bytes.len(), leaf.recipients));
-        let leaves = Arc::new(HashedLeaves::new(
-            Bytes::copy_from_slice(buffer.as_bytes()),
-            entries,
-            buffer.outcomes().into(),
-        ));
-        shards.into_iter().zip(ends).zip(trees).map(move |((matched, end), (lane, tree))| {
-            let MatchedShard { batch, shard, first_leaf_index, snapshot, final_state } = matched;
-            assert_eq!(batch.lane, *lane, "trees has the order of the matched shards");
-            let BatchTiming { height, time, duration } = batch.timing;
-            let output = ShardOutput {
-                summary: OutputSummary { height, time, duration, state_root: tree.root() },
-                snapshot,
-                final_state,
-                key_changes: buffer.list_key_changes(shard).collect(),
-                account_work: buffer.list_account_work(shard).collect(),
-                leaves: leaves.clone(),
-                leaf_range: first_leaf_index..end,
-            };
-            (batch.lane, output)
-        })
+        let leaves = Arc::new(HashedLeaves::from_buffer(&buffer, &mut ranges));
+        let ranges = ranges.into_iter().map(|(range, _)| range);
+        shards.into_iter().zip(ranges).zip(trees).map(
+            move |((matched, leaf_range), (lane, tree))| {
+                let MatchedShard { batch, shard, snapshot, final_state, .. } = matched;
+                assert_eq!(batch.lane, *lane, "trees has the order of the matched shards");
+                let BatchTiming { height, time, duration } = batch.timing;
+                let output = ShardOutput {
+                    summary: OutputSummary { height, time, duration, state_root: tree.root() },
+                    snapshot,
+                    final_state,
+                    key_changes: buffer.list_key_changes(shard).collect(),
+                    account_work: buffer.list_account_work(shard).collect(),
+                    leaves: leaves.clone(),
+                    leaf_range,
+                };
+                (batch.lane, output)
+            },
+        )
     }
 }

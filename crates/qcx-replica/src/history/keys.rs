@@ -6,6 +6,7 @@ use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::Lookup;
 use qcx_protocol::outcome::Record;
 use qcx_protocol::prefetch::prefetch;
+use qcx_protocol::salt::is_salt_leaf;
 use qcx_protocol::{AccountId, OrderNumber, ShardId};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -176,13 +177,17 @@ pub fn list_outcomes<'a>(leaves: impl IntoIterator<Item = &'a Bytes>) -> Vec<Out
 fn parse_leaf(
     mut leaf: &[u8],
 ) -> (Option<IndexKey>, impl Iterator<Item = (Authorizer, OrderNumber)>) {
-    let (feed_key, record_count) = match take_value(&mut leaf) {
-        LeafPrefix::Market { shard, feed_index }
-        | LeafPrefix::UntimedMarket { shard, feed_index } => {
-            (Some(IndexKey::Feed { shard, account: None, index: feed_index }), 0)
-        }
-        LeafPrefix::Account { shard, account, feed_index, record_count }
-        | LeafPrefix::UntimedAccount { shard, account, feed_index, record_count } => {
+    let prefix = (!is_salt_leaf(leaf)).then(|| take_value(&mut leaf));
+    let (feed_key, record_count) = match prefix {
+        None => (None, 0),
+        Some(
+            LeafPrefix::Market { shard, feed_index }
+            | LeafPrefix::UntimedMarket { shard, feed_index },
+        ) => (Some(IndexKey::Feed { shard, account: None, index: feed_index }), 0),
+        Some(
+            LeafPrefix::Account { shard, account, feed_index, record_count }
+            | LeafPrefix::UntimedAccount { shard, account, feed_index, record_count },
+        ) => {
             let account = Some(account);
             (feed_index.map(|index| IndexKey::Feed { shard, account, index }), record_count)
         }

@@ -282,7 +282,9 @@ fn each_connection_receives_one_message_with_exactly_its_leaves() {
                 Leaf::Market(_) => None,
             }
         });
-        (connection, accounts.collect::<Vec<_>>())
+        let mut accounts = Vec::from_iter(accounts);
+        accounts.sort();
+        (connection, accounts)
     });
     let expected = [
         (broker, vec![Some(maker), Some(taker)]),

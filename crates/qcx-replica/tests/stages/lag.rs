@@ -157,7 +157,7 @@ fn header_does_not_wait_for_the_job_of_a_lagging_shard() {
 
 #[test]
 fn lag_is_equal_for_any_job_order_and_survives_a_checkpoint() {
-    [4, 5].map(create_venue).into_iter().for_each(check_job_orders_and_checkpoint);
+    [4, 5, 6].map(create_venue).into_iter().for_each(check_job_orders_and_checkpoint);
 }
 
 fn check_job_orders_and_checkpoint(venue: TestVenue) {
@@ -218,7 +218,7 @@ fn trade_of_a_lagging_shard_has_the_time_at_which_it_matched() {
     blocks[CANCEL_HEIGHT] = create_block(height, requests);
     let decode_leaves = |batch: &ExecutedBatch| {
         Vec::from_iter(
-            batch.leaves.iter().map(|leaf| codec::decode::<outcome::Leaf>(leaf).unwrap()),
+            salt::skip_salts(&batch.leaves).map(|it| codec::decode::<outcome::Leaf>(it).unwrap()),
         )
     };
     let mut times = Vec::new();

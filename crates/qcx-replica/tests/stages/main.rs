@@ -10,6 +10,7 @@ mod frontend;
 mod frontend_harness;
 mod lag;
 mod overload;
+mod proof_privacy;
 mod sealed_intake;
 mod verification;
 mod verification_counts;

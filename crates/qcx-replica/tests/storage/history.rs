@@ -156,7 +156,7 @@ fn feeds_are_complete_and_in_order_after_a_restart() {
     history.advance_time(SECOND);
     assert_complete(&mut history);
     for account in [Some(AccountId(1)), None] {
-        let leaves = BATCHES.iter().flat_map(|batch| &batch.leaves);
+        let leaves = BATCHES.iter().flat_map(|batch| salt::skip_salts(&batch.leaves));
         let expected: Vec<Leaf> = (leaves.map(|leaf| codec::decode(leaf).unwrap()))
             .filter(|leaf| match leaf {
                 Leaf::Account(update) => account == Some(update.account),

@@ -7,10 +7,12 @@ use crate::history::batch::build_outcome_tree;
 use bytes::Bytes;
 use qcx_protocol::decode_limit::decode_with_limit;
 use qcx_protocol::merkle::{MerkleProof, MerkleTree};
+use qcx_protocol::salt::is_salt_leaf;
 use qcx_protocol::{Digest, codec};
 use serde::Deserialize;
 use std::ops::Range;
 
+/// Salt leaves do not count.
 const MAX_LEAF_COUNT: usize = 16;
 /// Only a group of one leaf is larger.
 const MAX_GROUP_BYTES: usize = 4096;
@@ -68,9 +70,11 @@ pub fn verify_group(part: &Bytes, outcomes_root: &Digest) -> Result<VerifiedGrou
 /// Returns the leaf indexes of each group.
 pub fn split_leaves(leaves: &[Bytes]) -> Vec<Range<usize>> {
     let (mut groups, mut start) = (Vec::new(), 0);
+    let has_salts = leaves.last().is_some_and(|leaf| is_salt_leaf(leaf));
+    let max_width = if has_salts { 2 * MAX_LEAF_COUNT } else { MAX_LEAF_COUNT };
     while start < leaves.len() {
         // The width of a subtree divides the index of its first leaf.
-        let max_count = 1 << (start | MAX_LEAF_COUNT).trailing_zeros();
+        let max_count = 1 << (start | max_width).trailing_zeros();
         let mut size = 0;
         let fitting_leaves = leaves[start..].iter().take(max_count).take_while(|leaf| {
             size += leaf.len();

@@ -5,8 +5,8 @@
 //!
 //! A bucket has three bytes per key: the low 24 bits of its index hash, of which the lowest
 //! ⌈log₂ `group_count`⌉ are replaced by its group. A key's bucket is the hash's high 32 bits ×
-//! `bucket_count` / 2³². A group has one leaf, or up to 16 with at most 4 KiB in all. All parts but
-//! the buckets are in postcard encoding.
+//! `bucket_count` / 2³². A group has one leaf, or up to 16 and their salts with at most 4 KiB in
+//! all. All parts but the buckets are in postcard encoding.
 
 mod block;
 mod key_table;
