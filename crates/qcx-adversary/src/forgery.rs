@@ -226,6 +226,7 @@ fn edit_batch(
         key_changes: batch.key_changes.clone(),
         account_work: batch.account_work.clone(),
         shard_delays: batch.shard_delays.clone(),
+        delayed_senders: batch.delayed_senders.clone(),
         ..**batch
     };
     edit_copy(&mut copy);

@@ -58,6 +58,7 @@ fn main() {
             salt: [0; 16],
             routing_shard: ShardId(0),
             is_declared: false,
+            is_shard_declared: false,
             has_key_checks: false,
             predecessor: None,
             min_padded_bytes: 14 + 32 * event_count as usize,

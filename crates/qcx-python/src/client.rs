@@ -365,7 +365,7 @@ impl Client {
         self.start_operation(|state| {
             let client = state.client.clone();
             Operation::from_call(async move {
-                client.get_markets(ShardId(shard)).await?;
+                client.with_concealed_reads().get_markets(ShardId(shard)).await?;
                 Ok(Output::Shard(shard))
             })
         })

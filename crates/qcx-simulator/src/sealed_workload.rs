@@ -88,13 +88,15 @@ impl Simulation {
         {
             subkeys[seat.index()] = FALSE_SUBKEY;
         }
+        let (salt, is_declared) = (self.rng.random(), self.rng.random());
         let parameters = SealParameters {
             group: if matches!(defect, Some(SealDefect::OtherGroup)) { GroupId(1) } else { GROUP },
             epoch,
             subkeys: &subkeys,
-            salt: self.rng.random(),
+            salt,
             routing_shard: ShardId(0),
-            is_declared: self.rng.random(),
+            is_declared,
+            is_shard_declared: is_declared,
             has_key_checks: matches!(defect, Some(SealDefect::WrongKeyCheck(_))),
             predecessor,
             min_padded_bytes: 0,

@@ -111,6 +111,11 @@ impl Account {
         Self { client: self.client.start_timeout(), ..self.clone() }
     }
 
+    /// See `Client::with_concealed_reads`.
+    pub(super) fn with_concealed_reads(&self) -> Self {
+        Self { client: self.client.with_concealed_reads(), ..self.clone() }
+    }
+
     /// Returns a handle whose calls end `timeout` from now, or at this handle's deadline.
     pub(super) fn limit_timeout(&self, timeout: Duration) -> Self {
         let deadline =

@@ -112,7 +112,14 @@ pub struct Client {
     timeout: Duration,
     /// Replaces `timeout`. It is a time of the worker's clock.
     deadline: Option<Timestamp>,
-    has_passive_reads: bool,
+    read_mode: ReadMode,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadMode {
+    Current,
+    Passive,
+    Concealed,
 }
 
 impl Client {
@@ -139,7 +146,7 @@ impl Client {
             shared: Arc::new(shared),
             timeout: DEFAULT_TIMEOUT,
             deadline: None,
-            has_passive_reads: false,
+            read_mode: ReadMode::Current,
         })
     }
 
@@ -166,7 +173,16 @@ impl Client {
     /// returned, but it can lack an event that another client has just seen execute.
     #[must_use]
     pub fn with_passive_reads(&self) -> Self {
-        Self { has_passive_reads: true, ..self.clone() }
+        Self { read_mode: ReadMode::Passive, ..self.clone() }
+    }
+
+    /// Returns a handle for the reads that precede an order. On a sealed venue, each also goes to up to
+    /// seven other shards of the group, so that it does not name the order's. Passive reads stay passive.
+    #[must_use]
+    pub fn with_concealed_reads(&self) -> Self {
+        let is_passive = self.read_mode == ReadMode::Passive;
+        let read_mode = if is_passive { ReadMode::Passive } else { ReadMode::Concealed };
+        Self { read_mode, ..self.clone() }
     }
 
     /// Returns a handle for a call with several steps, which share one timeout.
@@ -371,9 +387,9 @@ impl Client {
         shard: ShardId,
         query: Query,
     ) -> Result<Box<ReadAnswer>, ClientError> {
-        let (deadline, is_passive) = (self.get_deadline(), self.has_passive_reads);
+        let (deadline, mode) = (self.get_deadline(), self.read_mode);
         let answer = self.call_worker(move |worker, reply| {
-            worker.start_read(shard, query, deadline, is_passive, reply)
+            worker.start_read(shard, query, deadline, mode, reply)
         });
         answer.await
     }

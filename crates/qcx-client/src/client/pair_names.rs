@@ -11,7 +11,7 @@ impl Client {
     ///
     /// It fails with `UnknownPair` only if the shards that could have the name have answered.
     pub async fn find_pair(&self, name: &str) -> Result<Pair, ClientError> {
-        let client = self.start_timeout();
+        let client = self.start_timeout().with_concealed_reads();
         if let Some(shard) = client.find_assigned_shard(name).await? {
             client.get_markets(shard).await?;
         }

@@ -1,5 +1,6 @@
 //! The background thread of a `Client`.
 
+use super::ReadMode;
 use crate::core::UpdateFailure;
 use crate::*;
 use foldhash::HashMap;
@@ -249,11 +250,14 @@ impl Worker {
         shard: ShardId,
         query: Query,
         deadline: Timestamp,
-        is_passive: bool,
+        mode: ReadMode,
         reply: Reply<Box<ReadAnswer>>,
     ) {
-        let start_read =
-            if is_passive { ClientCore::start_passive_read } else { ClientCore::start_read };
+        let start_read = match mode {
+            ReadMode::Current => ClientCore::start_read,
+            ReadMode::Passive => ClientCore::start_passive_read,
+            ReadMode::Concealed => ClientCore::start_concealed_read,
+        };
         match start_read(self.core_mut(), shard, query, Some(deadline)) {
             Ok(id) => drop(self.reads.insert(id, reply)),
             Err(error) => send_reply(reply, Err(error)),
@@ -507,7 +511,7 @@ pub(super) mod tests {
     fn drop_inside_a_future_joins_the_thread_and_cancels_pending_calls() {
         let ((handle, exit), (reply, answer)) = (spawn_worker(), oneshot::channel());
         handle.send_command(|worker| {
-            worker.start_read(ShardId(0), Query::Markets, Timestamp::MAX, false, reply)
+            worker.start_read(ShardId(0), Query::Markets, Timestamp::MAX, ReadMode::Current, reply)
         });
         let task = async {
             drop(handle);

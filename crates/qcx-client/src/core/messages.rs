@@ -396,6 +396,7 @@ impl ClientCore {
             match purpose {
                 ReadPurpose::Caller(id)
                 | ReadPurpose::ChainCheck(id)
+                | ReadPurpose::Concealed(id)
                 | ReadPurpose::Passive(id) => {
                     self.context.events.push_back(ClientEvent::ReadCompleted(id, result));
                 }

@@ -343,6 +343,16 @@ impl ClientCore {
         self.queue_read(shard, query, deadline, ReadPurpose::Passive)
     }
 
+    /// Like `start_read`, but on a sealed venue also sends `query` to other shards of the group.
+    pub fn start_concealed_read(
+        &mut self,
+        shard: ShardId,
+        query: Query,
+        deadline: Option<Timestamp>,
+    ) -> Result<ReadId, InputError> {
+        self.queue_read(shard, query, deadline, ReadPurpose::Concealed)
+    }
+
     /// Like `start_read` without a deadline, but also if the chain has lost a verified height.
     pub(crate) fn start_chain_read(
         &mut self,
@@ -369,10 +379,16 @@ impl ClientCore {
             sessions.log_in(key, shard)?;
             sealing.on_login(sessions, *now, key, shard);
         }
-        let call = sessions.allocate_call();
+        let cover_calls = match create_purpose(ReadId(0)) {
+            ReadPurpose::Concealed(_) => reads::allocate_cover_calls(sessions, shard),
+            _ => Vec::new(),
+        };
+        let own_call = cover_calls.iter().find(|&&(_, other)| other == shard);
+        let call = own_call.map_or_else(|| sessions.allocate_call(), |&(call, _)| call);
         let read = Read { shard, min_height: 0, min_time: Timestamp::ZERO, query };
         let deadline = deadline.unwrap_or(Timestamp::MAX);
         self.reads.start_read(group, call, create_purpose(ReadId(call)), read, deadline);
+        self.reads.conceal_read(call, cover_calls);
         Ok(ReadId(call))
     }
 

@@ -5,6 +5,8 @@
 
 use super::calls::{CallTable, Classified};
 use super::context::Context;
+use super::sealing::Sealing;
+use super::sessions::Sessions;
 use super::types::*;
 use foldhash::HashMap;
 use qcx_protocol::coverage::RarePath;
@@ -19,6 +21,23 @@ use std::time::Duration;
 const MIN_LEAD_TIME: Duration = Duration::from_millis(4);
 const MAX_LEAD_TIME: Duration = Duration::from_secs(2);
 
+/// Bounds the reads that a node answers for one concealed read.
+const MAX_COVER_SIZE: usize = 8;
+
+/// Allocates a call for each shard of the cover of `shard`. The covers partition the shards of a group,
+/// so the result is the same for each of its own shards.
+pub(super) fn allocate_cover_calls(
+    sessions: &mut Sessions,
+    shard: ShardId,
+) -> Vec<(CallId, ShardId)> {
+    let mut shards = Vec::from_iter(sessions.iter_shards());
+    shards.retain(|&other| sessions.get_group(other) == sessions.get_group(shard));
+    let cover_count = shards.len().div_ceil(MAX_COVER_SIZE);
+    let cover_index = shards.partition_point(|&other| other < shard) % cover_count;
+    let cover = shards.into_iter().skip(cover_index).step_by(cover_count);
+    cover.map(|shard| (sessions.allocate_call(), shard)).collect()
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum ReadPurpose {
     Caller(ReadId),
@@ -26,6 +45,8 @@ pub(super) enum ReadPurpose {
     ChainCheck(ReadId),
     /// Like `Caller`, but it makes no idle group commit a block; see `Client::with_passive_reads`.
     Passive(ReadId),
+    /// Like `Caller`, but with decoys; see `Client::with_concealed_reads`.
+    Concealed(ReadId),
     ExpiryCheck(EventId, SubmissionId),
 }
 
@@ -44,6 +65,8 @@ struct PendingRead {
     responders: OperatorSet,
     answers: Vec<(OperatorId, Box<ReadAnswer>)>,
     last_refusal: Option<RefusalCause>,
+    /// For a concealed read: its own call and shard, among those of the decoys.
+    cover_calls: Vec<(CallId, ShardId)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,8 +130,14 @@ impl Reads {
             responders: OperatorSet::EMPTY,
             answers: Vec::new(),
             last_refusal: None,
+            cover_calls: Vec::new(),
         };
         self.table.insert(group, call, pending);
+    }
+
+    /// On a sealed venue, each attempt of `call` becomes one read for each of `cover_calls`.
+    pub fn conceal_read(&mut self, call: CallId, cover_calls: Vec<(CallId, ShardId)>) {
+        self.table.get_mut(call).expect("the call has just started").cover_calls = cover_calls;
     }
 
     /// Discards the answers and the `min_height` that belong to the shard's previous group.
@@ -123,7 +152,7 @@ impl Reads {
 
     pub fn send_reads(&mut self, context: &mut Context) {
         self.table.start_attempts(|call, pending| {
-            let Context { now, sessions, config, .. } = context;
+            let Context { now, sessions, config, sealing, .. } = context;
             let shard = pending.read.shard;
             let Some(time) = sessions.estimate_read_time(*now, shard) else { return *now };
             let has_disagreement = pending.answers.len() >= WEAK_QUORUM;
@@ -142,6 +171,8 @@ impl Reads {
                 } else {
                     pending.read.min_time = pending.required_time.max(time + pending.lead_time);
                     *requested_time = pending.read.min_time;
+                    let shards = pending.cover_calls.iter().map(|&(_, shard)| shard);
+                    self.requested_times.extend(shards.map(|it| (it, pending.read.min_time)));
                 }
                 pending.read.min_height = match pending.purpose {
                     ReadPurpose::ChainCheck(_) => 0,
@@ -149,8 +180,7 @@ impl Reads {
                 };
             }
             pending.responders = pending.answers.iter().map(|(operator, _)| *operator).collect();
-            let message = ClientMessage::Read { call, read: pending.read.clone() };
-            sessions.send_message(shard, OperatorSet::ALL, &message);
+            pending.send_attempt(sessions, sealing, call, OperatorSet::ALL);
             // An idle group commits a block before it answers, which takes several round trips.
             let timeout = config.compute_call_timeout(pending.attempt_count) + round_trip * 5;
             pending.attempt_count += 1;
@@ -165,14 +195,17 @@ impl Reads {
 
     /// Sends the reads in flight again, because the node's previous connection may have lost them.
     pub fn on_session_opened(&self, context: &mut Context, node: NodeIndex) {
-        let sessions = &mut context.sessions;
+        let Context { sessions, sealing, .. } = context;
         let operator = sessions.get_operator(node);
         for group in sessions.list_hosted_groups(node).to_vec() {
             for (call, pending) in self.table.iter_attempts(group) {
                 if pending.attempt_count > 0 && !pending.responders.contains(operator) {
-                    let message = ClientMessage::Read { call, read: pending.read.clone() };
-                    let recipients = OperatorSet::from_iter([operator]);
-                    sessions.send_message(pending.read.shard, recipients, &message);
+                    pending.send_attempt(
+                        sessions,
+                        sealing,
+                        call,
+                        OperatorSet::from_iter([operator]),
+                    );
                 }
             }
         }
@@ -265,6 +298,25 @@ impl Reads {
 }
 
 impl PendingRead {
+    /// The replies to decoys match no pending call, so they are dropped without a verification.
+    fn send_attempt(
+        &self,
+        sessions: &mut Sessions,
+        sealing: &Sealing,
+        call: CallId,
+        recipients: OperatorSet,
+    ) {
+        let own_shard = self.read.shard;
+        let is_concealed = !self.cover_calls.is_empty() && sealing.is_required(sessions, own_shard);
+        let calls = if is_concealed { &self.cover_calls[..] } else { &[(call, own_shard)] };
+        for &(call, shard) in calls {
+            if sessions.get_group(shard) == sessions.get_group(own_shard) {
+                let read = Read { shard, ..self.read.clone() };
+                sessions.send_message(shard, recipients, &ClientMessage::Read { call, read });
+            }
+        }
+    }
+
     /// After a disagreement or an attempt with only two answers, a passive read is an ordinary one.
     fn is_passive(&self) -> bool {
         matches!(self.purpose, ReadPurpose::Passive(_)) && self.lead_time.is_zero()

@@ -10,8 +10,9 @@ use qcx_protocol::sealing::SealParameters;
 use qcx_protocol::*;
 use smallvec::SmallVec;
 
-/// What a sealed request reserves for the fields of one part, and for each kind of event.
-const PADDED_PART_BYTES: usize = 14;
+/// What a sealed request reserves for the fields of one part and the excess of one large event, and for
+/// each kind of event.
+const PADDED_PART_BYTES: usize = 46;
 const PLAIN_EVENT_BYTES: usize = 32;
 const ENVELOPED_EVENT_BYTES: usize = 64;
 const TAGGED_EVENT_BYTES: usize = 288;
@@ -92,6 +93,7 @@ impl SealPlan {
                 salt,
                 routing_shard: self.routing_shard,
                 is_declared: self.is_declared,
+                is_shard_declared: false,
                 has_key_checks: self.is_unconfirmed,
                 predecessor: predecessor.filter(|_| !self.is_declared),
                 min_padded_bytes: compute_padded_size(parts, self.pads_for_tags),

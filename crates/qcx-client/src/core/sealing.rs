@@ -256,7 +256,7 @@ impl Sealing {
         self.declared_until.insert((group, account), now + DECLARATION_PERIOD);
     }
 
-    /// Whether admission may see the class and the shard of the account's next request.
+    /// Whether admission may see the class of the account's next request.
     pub fn is_declared(&self, now: Timestamp, group: GroupId, account: AccountId) -> bool {
         self.declared_until.get(&(group, account)).is_some_and(|&end| now < end)
     }

@@ -156,7 +156,8 @@ fn class_is_shown_only_for_a_while_after_two_operators_have_shed_a_request() {
         venue.run_milliseconds(200);
         venue.get_execution(id);
         let request = take_sent_requests(venue, 3).pop().unwrap();
-        assert_eq!(request.lowers_risk(), request.get_seal().unwrap().is_shard_declared);
+        assert_eq!(request.lowers_risk(), request.class() == RequestClass::Cancellation);
+        assert!(!request.get_seal().unwrap().is_shard_declared);
         request.class()
     };
     let [overloaded, unavailable] = [RefusalCause::Overloaded, RefusalCause::Unavailable].map(Some);
@@ -182,7 +183,15 @@ fn size_does_not_depend_on_the_action() {
     let Action::Place(order) = create_order(0, Side::Sell, 9_000_000, 1_000_000).action else {
         panic!()
     };
+    let time_in_force = qcx_protocol::event::TimeInForce::GoodTillTime(Timestamp(1 << 61));
+    let timed_order = qcx_protocol::event::Order { time_in_force, ..order };
+    let open_quantity = Quantity(1_000_000);
+    let stop_prices = Some((Price(9_100_000), Some(Price(9_900_000))));
+    let stop_target =
+        qcx_protocol::stop::ReplaceTarget { number: target, open_quantity: Some(open_quantity) };
     let actions = [
+        Action::ConditionalReplace { target, order: timed_order, open_quantity },
+        Action::new_placement(timed_order, stop_prices, Some(stop_target)),
         Action::CancelAll { pair: PAIR },
         Action::Cancel { pair: PAIR, target },
         Action::Place(order),
@@ -204,7 +213,7 @@ fn size_does_not_depend_on_the_action() {
         }
         let requests = take_sent_requests(&mut venue, 0);
         let sizes = Vec::from_iter(requests.iter().map(|request| request.as_bytes().len()));
-        assert_eq!(sizes, [sizes[0]; 5]);
+        assert_eq!(sizes, [sizes[0]; 7]);
     }
 }
 

@@ -28,8 +28,10 @@ pub struct SealParameters<'a> {
     pub salt: [u8; SALT_BYTES],
     /// The header's shard, unless that is declared. It must be in `group`, and independent of the parts.
     pub routing_shard: ShardId,
-    /// Shows admission the class, whether the request lowers risk, and the shard of a single part.
+    /// Shows admission the class, and whether the request lowers risk.
     pub is_declared: bool,
+    /// Shows the shard of a single part. The SDK never does.
+    pub is_shard_declared: bool,
     /// Lets the replicas detect a false subkey before they decrypt, at a cost of 64 bytes.
     pub has_key_checks: bool,
     /// See `SignedRequest::get_predecessor`. It costs 40 bytes.
@@ -116,7 +118,7 @@ fn append_visible_fields(
 ) -> Result<(), RequestError> {
     let &SealParameters { group, epoch, routing_shard, is_declared, has_key_checks, .. } =
         parameters;
-    let is_shard_declared = is_declared && parts.len() == 1;
+    let is_shard_declared = parameters.is_shard_declared && parts.len() == 1;
     let declarations =
         if is_declared { bytes[SIGNATURE_BYTES] } else { RequestClass::Ordinary as u8 };
     bytes[SIGNATURE_BYTES] = declarations

@@ -144,6 +144,7 @@ fn sealed_request_matches() {
         salt: std::array::from_fn(|index| index as u8),
         routing_shard: ShardId(0),
         is_declared: false,
+        is_shard_declared: false,
         has_key_checks: true,
         predecessor: Some(RequestKey { digest: Digest([7; 32]), expires_at: Timestamp(1000) }),
         min_padded_bytes: 100,

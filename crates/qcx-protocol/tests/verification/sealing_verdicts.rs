@@ -48,6 +48,7 @@ fn create_parameters() -> SealParameters<'static> {
         salt: [3; 16],
         routing_shard: ShardId(0),
         is_declared: false,
+        is_shard_declared: false,
         has_key_checks: false,
         predecessor: None,
         min_padded_bytes: 0,
@@ -188,7 +189,8 @@ fn no_change_of_an_opened_form_keeps_its_entry_in_the_requests_digest() {
 
 #[test]
 fn plaintext_that_contradicts_the_declared_shard_or_event_count_is_void() {
-    let parameters = SealParameters { is_declared: true, ..create_parameters() };
+    let parameters =
+        SealParameters { is_declared: true, is_shard_declared: true, ..create_parameters() };
     let sealed = seal_parts(&create_parts(1, 2), &parameters);
     assert_eq!((sealed.class(), sealed.first_shard()), (RequestClass::Cancellation, ShardId(1)));
     assert!(open_with_subkeys(&sealed, &SUBKEYS).is_readable());

@@ -21,7 +21,9 @@ use qcx_protocol::merkle::{MerkleProof, MerkleTree, hash_leaf};
 use qcx_protocol::rules::{RulesNumber, RulesVersion};
 use qcx_protocol::salt::PADDING_LEAF;
 use qcx_protocol::shard_move::{GroupDefinition, SourceBlock};
-use qcx_protocol::{Committee, Digest, Genesis, GroupId, Height, ShardId, Timestamp};
+use qcx_protocol::{
+    AccountId, Committee, Digest, Genesis, GroupId, Height, PublicKey, ShardId, Timestamp,
+};
 use rayon::prelude::*;
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -57,6 +59,8 @@ pub struct GroupState {
     /// The number of installed snapshots.
     generation: u64,
     missing_rules: Option<MissingRules>,
+    /// The last block that `take_delayed_senders` has covered.
+    listed_height: Height,
     pub(super) approved_heights: ApprovedHeights,
 }
 
@@ -118,6 +122,7 @@ impl GroupState {
             snapshots: VecDeque::new(),
             generation: 0,
             missing_rules: None,
+            listed_height: 0,
         }
     }
 
@@ -280,7 +285,8 @@ impl GroupState {
             let shard = lane.shard;
             lane.publish_outputs(count, &block, |output| outputs.push((shard, output)));
         }
-        let batch = self.assemble_batch(&block, &outputs);
+        let mut batch = self.assemble_batch(&block, &outputs);
+        batch.delayed_senders = self.take_delayed_senders(&batch.shard_delays);
         self.header = Some(batch.header);
         let min_height = self.lanes.iter().map(|lane| lane.executed_height).fold(height, Ord::min);
         self.blocks.drain(..self.get_block_index(min_height + 1));
@@ -349,6 +355,7 @@ impl GroupState {
             key_changes,
             account_work,
             shard_delays: self.list_shard_delays(),
+            delayed_senders: Vec::new(),
             event_count,
         }
     }
@@ -360,6 +367,27 @@ impl GroupState {
             (delay >= MIN_REPORTED_SHARD_DELAY).then_some((lane.shard, delay))
         });
         delays.collect()
+    }
+
+    fn take_delayed_senders(
+        &mut self,
+        delays: &[(ShardId, Duration)],
+    ) -> Vec<((AccountId, PublicKey), ShardId)> {
+        let (mut senders, listed_height) = (Vec::new(), self.listed_height);
+        for &(shard, _) in delays {
+            let lane = self.router.find_lane(shard).expect("a lane has reported the delay");
+            for block in self.blocks.iter().rev().take_while(|it| it.height > listed_height) {
+                let requests = &block.block.certified().requests;
+                let parts = block.list_parts(lane).iter();
+                let requests = parts.map(|&(index, _)| &requests[index as usize]);
+                let sealed_requests = requests.filter(|request| request.seal_state().is_some());
+                senders
+                    .extend(sealed_requests.map(|request| ((request.account, request.key), shard)));
+            }
+            self.listed_height = self.get_queued_height();
+        }
+        senders.dedup();
+        senders
     }
 
     /// Returns the state after the oldest checkpoint block that every shard has published.

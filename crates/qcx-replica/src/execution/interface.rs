@@ -93,6 +93,8 @@ pub struct ExecutedBatch {
     pub account_work: Vec<(AccountId, AccountWork)>,
     /// The shards that are noticeably behind the latest queued block, in consensus time.
     pub shard_delays: Vec<(ShardId, std::time::Duration)>,
+    /// The accounts and keys whose sealed requests have been queued for those shards since an earlier list.
+    pub delayed_senders: Vec<((AccountId, PublicKey), ShardId)>,
     /// Number of events in the block's requests.
     pub event_count: u64,
 }

@@ -9,6 +9,7 @@ use super::rate::RateEstimator;
 use super::routes::Routes;
 use super::senders::{AccountSlot, GroupBit, Sender, Senders, compute_entry_limit};
 use super::sessions::Sessions;
+use super::shard_delays::ShardDelays;
 use super::shedding::{CANCELLATION_WEIGHT, compute_cancellation_allowance, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, PeerRules, RateLimit};
 use crate::ConnectionId;
@@ -25,11 +26,10 @@ use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::sealing::{Seal, SealState, is_epoch_accepted};
 use qcx_protocol::{
     AccountId, Committee, CommitteeChain, GroupId, OPERATOR_COUNT, PublicKey, RequestClass,
-    ShardId, SignedRequest, Timestamp,
+    SignedRequest, Timestamp,
 };
 use qcx_sequencer::PartitionedMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 const APPROVALS_DOMAIN: HashDomain = HashDomain::new("qcx/1/admission-approvals");
 /// A request costs at least one event for this many bytes.
@@ -82,9 +82,7 @@ struct GroupAdmission {
     /// Whether a request was shed since the latest `take_shedding_report`.
     has_shed: bool,
     is_disk_full: bool,
-    /// `ExecutedBatch::shard_delays` of the latest batch, and the largest of them.
-    shard_delays: HashMap<ShardId, Duration>,
-    max_shard_delay: Duration,
+    shard_delays: ShardDelays,
     /// For each account key, the number of the group's shards in which it is valid.
     key_shard_counts: PartitionedMap<(AccountId, PublicKey), u16>,
 }
@@ -106,17 +104,6 @@ impl GroupAdmission {
                 .max(self.byte_backlog.saturating_add(unreported_count)),
             round_trip,
         }
-    }
-
-    /// Returns how far all shards of `request` execute ahead of the group's slowest shard. A sealed
-    /// request counts as one for that shard, unless it declares its own.
-    fn compute_shard_lead(&self, request: &SignedRequest) -> Duration {
-        if request.get_seal().is_some_and(|seal| !seal.is_shard_declared) {
-            return Duration::ZERO;
-        }
-        let delays =
-            request.iter_part_summaries().filter_map(|part| self.shard_delays.get(&part.shard));
-        self.max_shard_delay - delays.max().copied().unwrap_or_default()
     }
 
     fn get_unreported_count_mut(&mut self, sender: Sender) -> &mut u64 {
@@ -236,8 +223,8 @@ impl Admission {
             usage.orders.offered.record_events(work.total / EVENT_WORK, now);
         }
         if let Some(state) = self.groups.get_mut(&group) {
-            state.shard_delays = batch.shard_delays.iter().copied().collect();
-            state.max_shard_delay = state.shard_delays.values().max().copied().unwrap_or_default();
+            let is_account_key = |sender: &_| state.key_shard_counts.get(sender).is_some();
+            state.shard_delays.record_batch(batch, is_account_key, now);
             state.controller.record_batch(batch.event_count, state.compute_backlog(0), now);
         }
     }
@@ -486,7 +473,7 @@ impl Admission {
         let allowance =
             compute_cancellation_allowance(self.throughput.record_events(0, now), has_credit);
         let backlog = state.compute_backlog(unreported_count);
-        let get_shard_lead = || state.compute_shard_lead(request);
+        let get_shard_lead = || state.shard_delays.compute_lead(request, is_account);
         if let Some(threshold) = state.controller.compute_threshold(backlog, get_shard_lead, now) {
             let threshold = match is_cancellation {
                 true => threshold.compute_for_cancellations(allowance),

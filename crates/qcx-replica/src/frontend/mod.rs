@@ -13,6 +13,7 @@ mod rate;
 mod routes;
 mod senders;
 mod sessions;
+mod shard_delays;
 mod shedding;
 mod stage;
 mod verifier;

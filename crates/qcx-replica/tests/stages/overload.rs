@@ -2,10 +2,13 @@
 
 use crate::fixture::*;
 use crate::frontend_harness::*;
+use crate::sealed_intake;
+use qcx_protocol::SignedRequest;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::event::Action;
 use qcx_protocol::message::RefusalCause::{self, Overloaded};
 use qcx_protocol::request::Request;
+use qcx_protocol::sealing::testing::{FALSE_SUBKEY, open_with_subkeys};
 use qcx_replica::ConnectionId;
 use qcx_replica::execution::GroupState;
 use qcx_replica::frontend::{FrontendConfig, FrontendNotice};
@@ -157,18 +160,18 @@ fn flood_of_cancellations_within_the_allowance_loses_its_precedence() {
     assert_eq!(flows[4].admitted_count, 5_000);
 }
 
-#[test]
-fn slow_shard_sheds_only_the_orders_for_that_shard() {
-    let mut harness = FrontendHarness::new(FrontendConfig::default());
-    let connection = harness.connect_registered_account(1);
+/// `sign_orders` gets a shard and a number of orders.
+fn delay_first_shard(
+    harness: &mut FrontendHarness,
+    sign_orders: impl Fn(&mut FrontendHarness, u16, usize) -> SignedRequest,
+) {
     harness.set_backlog(0, 5_000);
     let (mut state, mut slow_jobs) = (GroupState::new(&harness.venue.genesis, GROUP), Vec::new());
     let context = harness.venue.create_replica_context(0);
     // Each block has 250 events for shard 0, which executes only every second step.
     for height in 1..=60 {
         harness.now = harness.now + Duration::from_millis(50);
-        let requests = [(0, 250), (2, 1)]
-            .map(|(shard, count)| harness.sign_actions(shard, 9, vec![create_place(); count]));
+        let requests = [(0, 250), (2, 1)].map(|(shard, count)| sign_orders(harness, shard, count));
         let block = VerifiedBlock::from_verdicts(
             create_block(height, requests.into()).certified,
             Vec::new(),
@@ -188,6 +191,39 @@ fn slow_shard_sheds_only_the_orders_for_that_shard() {
             harness.send_notice(0, FrontendNotice::Batch(batch.into(), signature));
         }
     }
+}
+
+/// Account 1 is named in the requests for the slow shard, and account 3 in those for the other.
+#[test]
+fn slow_shard_sheds_only_the_sealed_orders_of_its_own_senders() {
+    const STRANGER: u64 = 9;
+    for (slow_signer, expected) in [(1, Err(Overloaded)), (STRANGER, Ok(()))] {
+        let mut harness = sealed_intake::create_configured_harness(FrontendConfig::default());
+        let seal_orders = |harness: &FrontendHarness, shard: u16, count, signer: Option<u64>| {
+            let (account, expires_at) =
+                (1 + u64::from(shard), harness.now + Duration::from_secs(3));
+            let request = create_request(shard, account, 1, vec![create_place(); count]);
+            let signer = signer.unwrap_or(account);
+            sealed_intake::seal_request(harness, Request { expires_at, ..request }, signer)
+        };
+        let connection = harness.log_in_accounts([1, 3]);
+        [1, 3].into_iter().for_each(|account| harness.change_account_key(account, true));
+        delay_first_shard(&mut harness, |harness, shard, count| {
+            let request = seal_orders(harness, shard, count, (shard == 0).then_some(slow_signer));
+            open_with_subkeys(&request, &[FALSE_SUBKEY; _])
+        });
+        let requests = [2, 0].map(|shard| seal_orders(&harness, shard, 250, None));
+        assert_eq!(harness.submit_requests(connection, &requests), [Ok(()), expected]);
+    }
+}
+
+#[test]
+fn slow_shard_sheds_only_the_orders_for_that_shard() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    delay_first_shard(&mut harness, |harness, shard, count| {
+        harness.sign_actions(shard, 9, vec![create_place(); count])
+    });
     let requests = [2, 0].map(|shard| harness.sign_actions(shard, 1, vec![create_place(); 250]));
     assert_eq!(harness.submit_requests(connection, &requests), [Ok(()), Err(Overloaded)]);
     assert_eq!(harness.submit_action(connection, 0, 1, create_cancel()), Ok(()));

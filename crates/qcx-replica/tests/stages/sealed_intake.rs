@@ -17,11 +17,14 @@ use std::sync::Arc;
 const VICTIM: u64 = 1;
 
 fn create_sealed_harness() -> FrontendHarness {
-    let config = FrontendConfig {
+    create_configured_harness(FrontendConfig {
         account_limit: RateLimit { per_second: 1, burst: 40 },
         anonymous_limit: RateLimit { per_second: 1, burst: 60 },
         ..FrontendConfig::default()
-    };
+    })
+}
+
+pub fn create_configured_harness(config: FrontendConfig) -> FrontendHarness {
     let mut harness = FrontendHarness::new(config.clone());
     let genesis = Arc::new(add_test_sealing_keys(Genesis::clone(&harness.venue.genesis)));
     harness.venue = TestVenue { committee: Committee::from_genesis(&genesis), genesis };
@@ -40,8 +43,12 @@ fn seal_order(harness: &FrontendHarness, number: u64) -> SignedRequest {
 }
 
 fn seal_actions(harness: &FrontendHarness, number: u64, actions: Vec<Action>) -> SignedRequest {
-    let key = derive_account_key(VICTIM);
-    let part = Request { key: key.public_key(), ..create_request(0, VICTIM, number, actions) };
+    seal_request(harness, create_request(0, VICTIM, number, actions), VICTIM)
+}
+
+pub fn seal_request(harness: &FrontendHarness, request: Request, signer: u64) -> SignedRequest {
+    let key = derive_account_key(signer);
+    let part = Request { key: key.public_key(), ..request };
     let parameters = SealParameters {
         group: GROUP,
         epoch: 0,
@@ -49,6 +56,7 @@ fn seal_actions(harness: &FrontendHarness, number: u64, actions: Vec<Action>) ->
         salt: [0; 16],
         routing_shard: ShardId(0),
         is_declared: false,
+        is_shard_declared: false,
         has_key_checks: false,
         predecessor: None,
         min_padded_bytes: 0,

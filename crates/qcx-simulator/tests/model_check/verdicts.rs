@@ -77,6 +77,7 @@ impl Model {
             salt: [3; 16],
             routing_shard: ShardId(0),
             is_declared: false,
+            is_shard_declared: false,
             has_key_checks: defects.has_key_checks,
             predecessor: None,
             min_padded_bytes: 0,

@@ -178,8 +178,9 @@ impl Account {
         order: impl FundedOrder + 'static,
     ) -> Result<Option<FundingClaim>, ClientError> {
         let (account, shard) = (self.start_timeout(), position.shard);
-        let entry = account.read_with_entry(shard, || account.check_trade_scope(shard));
-        let reads = try_join(entry, account.compute_requirement(shard, action)).await?;
+        let reader = account.with_concealed_reads();
+        let entry = account.read_with_entry(shard, || reader.check_trade_scope(shard));
+        let reads = try_join(entry, reader.compute_requirement(shard, action)).await?;
         let ((), Some(requirement)) = reads else { return Ok(None) };
         let claims = self.client.shared.funding.get_claims(self.id(), &requirement.asset_name);
         let order = Arc::new(PricedOrder {

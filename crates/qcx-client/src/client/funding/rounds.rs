@@ -85,7 +85,7 @@ impl<'a> Funding<'a> {
         // An order that ends after this line still counts, whether or not a read includes it.
         let mut claimants = claims.list_orders();
         claimants.retain(|order| order.shard != *shard || order.is_ready());
-        let funds = self.account.read_funds(*shard, Vec::new()).await?.value;
+        let funds = self.account.with_concealed_reads().read_funds(*shard, Vec::new()).await?.value;
         let available = get_available(&funds, requirement.asset);
         // Whatever is covered without a read of a book must not cause one.
         claim_covered_orders(&claimants, &position.list_batch(claims), available);
