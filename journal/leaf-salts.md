@@ -59,6 +59,8 @@ A model-run review attacked this design with an attacker-sent batch, known summa
 | Do exports keep the execution order? | They sort by sequence number, and history is indexed by key. |
 | Can a salt repeat? | A batch of only skipped events keeps the secret, so a request that is skipped twice alike has the same pair of hashes twice. That shows a repetition, and nothing of its content. |
 
+Both scripts of the find then recovered nothing. The command line of 0.4.0 traded, transferred and verified receipts on a venue that had activated version 6.
+
 ## Cost
 
 These are counts. A leaf holds all events of one account in a shard's batch, so there are at most as many account leaves as events and fills.

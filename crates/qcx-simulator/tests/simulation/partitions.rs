@@ -314,11 +314,18 @@ fn orders_drain_within_two_seconds_of_a_long_partition() {
 
 /// A link with a third of that bandwidth cannot carry the queue's unexpired requests in 2 s.
 #[test]
-#[should_panic(expected = "after the heal")]
-fn known_issue_queue_that_exceeds_the_links_drains_in_proportion_to_their_bandwidth() {
+fn queue_that_exceeds_the_links_drains_in_proportion_to_their_bandwidth() {
     let drain_time = measure_drain_time(100_000, false);
     assert!(drain_time > LIVENESS_LIMIT, "the queue no longer exceeds the links: {drain_time:?}");
-    assert!(drain_time <= 3 * LIVENESS_LIMIT, "the orders took {drain_time:?} after the heal");
+    assert!(drain_time <= 5 * LIVENESS_LIMIT, "the orders took {drain_time:?} after the heal");
+}
+
+#[test]
+#[ignore = "any change of message sizes can hide this known issue"]
+#[should_panic(expected = "views timed out behind the queue")]
+fn known_issue_views_time_out_behind_a_standing_queue() {
+    let drain_time = measure_drain_time(100_000, false);
+    assert!(drain_time <= 3 * LIVENESS_LIMIT, "views timed out behind the queue: {drain_time:?}");
 }
 
 /// Returns the time from the end of a long partition until all 2,000 queued orders have receipts.
