@@ -8,6 +8,9 @@
 
 **Options.** `TCP_INFO` has the time of the FIN, but not after a pause of the whole machine.
 
+**A mistake.** The first version forgot the session's events by the age of their numbers, so the first order after a pause removed those in flight at its start, and they stayed open. It also spared other orders from after the pause.
+A model-run test and a review both found that. Events are now forgotten only while no pause counts, and each message's SendingTime, corrected by the least lag seen, moves the cutoff on. The test is "a connection that ends soon after a pause leaves no order open".
+
 **Cost.** Orders of other interfaces from the pause stay, also if the connection ended after them.
 
 **Test.** "a gateway that was paused cancels its own orders, and no later one".

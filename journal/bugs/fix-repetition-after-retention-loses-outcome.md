@@ -8,6 +8,8 @@
 
 **Options.** A replay of the feed from the order's creation needs no disk, but has no bound on its duration.
 
+**A mistake.** With the outcome known, a repetition whose order was pruned got OrdStatus Rejected. A review asked for "a FIX repetition whose order is pruned is not rejected", which showed it.
+
 **Cost.** One order record, forever, for each such order. Orders that were pruned before the upgrade still get the BusinessMessageReject.
 
 **Test.** "each repeated FIX request gets its outcome after the retention period". It replaces two tests that expected the BusinessMessageReject.

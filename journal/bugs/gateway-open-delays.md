@@ -1,4 +1,4 @@
-# Open bugs of the gateway that need a change of the venue
+# Open bugs of the gateway
 
 Each was found by a model-run test, and has an expected failure. These designs were worked out, and none was built.
 
@@ -9,3 +9,5 @@ Each was found by a model-run test, and has an expected failure. These designs w
 | A FIX cancellation waits behind unknown ones | Each unknown one is a certified event, and a connection's requests execute in order. Passing them is safe only in the gateway's queue, while most of a burst of 200,000 is still unread in the socket. |
 | A standby replays all FIX reports | Only the first gateway knows what the client has confirmed. It would have to record that position in the venue, once for each confirmation. |
 | Another order spends the funds of a CCXT edit | It needs `auto_fund` on a replace, and the shard accepts a funds guard only on a new order. |
+
+A `deadline` is compared with each gateway's own clock. It could also cap the request's `expires_at` in consensus time, which needs no change of the venue. That was not built: a gateway whose clock is late would refuse the deadlines that its own `/time` suggests, so `/time` must then report consensus time.

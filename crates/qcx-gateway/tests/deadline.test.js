@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { createClockWrapper } from "./clock.js";
 import { SELLER, Venue, assertIncludes, createOrder } from "./harness.js";
+import { testKnownIssue } from "./known_issues.js";
 import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
 
 const EXCEEDED = { httpStatus: 410, error: { code: "deadline_exceeded" } };
@@ -53,6 +55,23 @@ test("deadline_exceeded covers another gateway's attempt, and no other call", as
   ]);
   assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 2);
 });
+
+testKnownIssue(
+  "deadline_exceeded covers a later attempt on a gateway whose clock is late",
+  /^the order has executed after its deadline/,
+  async (context) => {
+    const venue = await Venue.start(context);
+    const late = await venue.addGateway(context);
+    await late.gateway.sendSignal("SIGKILL");
+    await late.startGateway(...createClockWrapper("-600"));
+    const deadline = await createDeadline(venue, -1);
+    assertIncludes(await venue.placeOrder("ask", "sell", "100", "1", { deadline }), EXCEEDED);
+    // After this read, the gateway has the fence, which would otherwise end the attempt.
+    await late.sendRequest(SELLER, "GET", "orders");
+    const { order } = await late.placeOrder("ask", "sell", "100", "1", { deadline });
+    assert(!order, "the order has executed after its deadline");
+  },
+);
 
 test("no request executes without a field that is in its wrong part", async (context) => {
   const venue = await Venue.start(context);

@@ -28,3 +28,14 @@ test("a maker's rebate is in its fills, its order and its FIX reports", async (c
   const { waitForText } = await openConsole(context, venue);
   await waitForText("#fee-tier", "maker rebate 0.005%, taker fee up to 0.02%");
 });
+
+test("only a client that may trade enters a shard to read its fee tier", async (context) => {
+  const venue = await Venue.start(context);
+  const reader = await venue.addGateway(context, (config) =>
+    config.replaceAll("read_only = false", "read_only = true"),
+  );
+  const readAccount = (gateway) =>
+    gateway.sendRequest(SELLER, "GET", "account?pair=SOL-USD&enter=true");
+  assertIncludes(await readAccount(reader), { shards: [] });
+  assertIncludes(await readAccount(venue), { shards: [{ shard: 1 }] });
+});

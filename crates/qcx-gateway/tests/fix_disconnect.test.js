@@ -101,6 +101,38 @@ test("a gateway that was paused cancels its own orders, and no later one", async
   assert.equal(await readStatus("new"), "open");
 });
 
+test("a connection that ends soon after a pause leaves no order open", async (context) => {
+  const venue = await Venue.start(context);
+  const paused = await addProxiedGateway(context, venue);
+  for (const isIdle of [true, false]) {
+    const client = new FixClient(paused);
+    const messages = client.recordMessages();
+    const waitForReport = (id) => waitUntil(() => messages.some((it) => it[11] === id));
+    const [before, during] = ["before", "during"].map((name) => `${name}-${isIdle}`);
+    client.sendMessage("A", `141=Y|8013=Y|98=0|108=30|554=${client.token}`);
+    client.sendMessage("D", formatAsk(`first-${isIdle}`));
+    await waitForReport(`first-${isIdle}`);
+    // This order is sent before the pause, and executes in it.
+    paused.proxy.setState("stalled");
+    client.sendMessage("D", formatAsk(before));
+    client.sendMessage("1", "112=queued");
+    await waitUntil(() => messages.some((fields) => fields[112] === "queued"));
+    await paused.pauseGateway();
+    paused.proxy.setState("open");
+    client.sendMessage("D", formatAsk(during));
+    await sleep(3100);
+    paused.gateway.child.kill("SIGCONT");
+    await waitForReport(during);
+    if (!isIdle) {
+      await paused.placeOrder("rest", "sell", "100", "1");
+      client.sendMessage("1", "112=open");
+      await waitUntil(() => messages.some((fields) => fields[112] === "open"));
+    }
+    client.socket.destroy();
+    await waitUntil(() => countOrders(venue) === 0);
+  }
+});
+
 test("a cancellation that waits for a halt survives a tick change and a restart", async (context) => {
   const venue = await Venue.start(context);
   venue.runCommand("admin set-tick-size BTC-USD 0.5");

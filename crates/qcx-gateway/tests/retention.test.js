@@ -97,3 +97,16 @@ test("each repeated FIX request gets its outcome after the retention period", as
     await client.assertExchange(type, fields, answer);
   await client.assertExchange("D", `11=filled|${formatTerms(2, 100)}`, "150=8|103=6");
 });
+
+test("a FIX repetition whose order is pruned is not rejected", async (context) => {
+  const venue = await startVenue(context);
+  // Only the orders of other protocols are pruned.
+  await venue.placeOrder("old", "sell", "100", "1");
+  await venue.sendRequest(SELLER, "DELETE", "orders/client:old?client_order_id=cancel");
+  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:old")).error);
+  await venue.waitUntilPruned();
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("D", "11=old|55=BTC-USD|54=2|40=2|44=100|38=1", "35=j|380=0");
+  await client.assertExchange("F", "11=cancel|41=old|55=BTC-USD|54=2", "35=j|380=0");
+});

@@ -397,7 +397,7 @@ impl Application {
         match &order {
             // An order can be pruned before the outcome of its request.
             Err(error) if error.code == Expired => {
-                let result = result.and(Err(error.clone()));
+                let result = result.and(Err(ApiError { duplicate: true, ..error.clone() }));
                 (order, result)
             }
             _ => (order, result),

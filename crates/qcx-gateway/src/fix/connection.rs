@@ -9,6 +9,7 @@ use super::message_store::MessageStore;
 use super::pauses::PauseDetector;
 use super::requests::decode_request;
 use super::session::{ClockReading, Phase, Session};
+use super::tags::{LOGON, SENDING_TIME};
 use crate::clients::Principal;
 use crate::error::{GatewayError, StoreError};
 use crate::listener::Socket;
@@ -25,6 +26,8 @@ use tokio::time::{MissedTickBehavior, timeout};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Covers the difference between the gateway's clock and the consensus time of an order.
+const EVENT_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 const READ_BUFFER_BYTES: usize = 16 * 1024;
 const OUTPUT_QUEUE_CAPACITY: usize = 64;
 const OUTPUT_BATCH_BYTES: usize = 16 * 1024;
@@ -185,6 +188,7 @@ impl Driver<'_> {
         let mut shutdown = std::pin::pin!(shutdown.wait_for_shutdown());
         // Messages that arrived with the Logon precede the reports that are waiting.
         let mut has_input = self.process_input().await?;
+        let mut rotated_at = Instant::now();
         loop {
             let is_flushed = self.flush_output();
             if let Phase::Closed { cause } = self.session.get_phase() {
@@ -216,7 +220,12 @@ impl Driver<'_> {
                 return Ok("the client was removed or changed".into());
             }
             self.session.now = read_clock();
-            self.pauses.record_step(self.session.now, matches!(event, Event::Input));
+            if self.pauses.record_step(self.session.now, matches!(event, Event::Input)).is_none()
+                && rotated_at.elapsed() >= EVENT_ROTATION_INTERVAL
+            {
+                self.application.orders.rotate_fix_events(&principal);
+                rotated_at = Instant::now();
+            }
             if !is_reading {
                 self.session.reset_receive_timeout();
             }
@@ -272,6 +281,12 @@ impl Driver<'_> {
 
     fn process_message(&mut self, message: Message) -> Result<(), StoreError> {
         let was_resending = self.session.is_resending();
+        if self.session.cancels_on_disconnect || message.get_type() == LOGON {
+            message
+                .find_time(SENDING_TIME)
+                .into_iter()
+                .for_each(|it| self.pauses.record_message(it));
+        }
         self.session.receive_message(message);
         while let Some(request) = self.session.poll_request() {
             match decode_request(&request, self.application.principal.account, self.session.now.utc)

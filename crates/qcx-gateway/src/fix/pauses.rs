@@ -14,13 +14,15 @@ const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
 pub struct PauseDetector {
     last_step: ClockReading,
     last_input_at: Instant,
-    /// The start and the end of a pause in which the connection may have ended.
-    pause: Option<(jiff::Timestamp, Instant)>,
+    /// The last time at which the connection was open, and the end of the pause that followed.
+    pause: Option<(jiff::Timestamp, ClockReading)>,
+    /// The least difference between a message's arrival and its SendingTime.
+    client_clock_lag: Option<jiff::SignedDuration>,
 }
 
 impl PauseDetector {
     pub fn new(now: ClockReading) -> Self {
-        Self { last_step: now, last_input_at: now.monotonic, pause: None }
+        Self { last_step: now, last_input_at: now.monotonic, pause: None, client_clock_lag: None }
     }
 
     /// Returns the start of the pause in which the connection may have ended. That end is an input.
@@ -28,9 +30,9 @@ impl PauseDetector {
         let previous = std::mem::replace(&mut self.last_step, now);
         if now.monotonic - previous.monotonic >= MIN_PAUSE_DURATION {
             let start = self.pause.map_or(previous.utc, |(start, _)| start);
-            self.pause = Some((start, now.monotonic));
+            self.pause = Some((start, now));
         }
-        self.pause.take_if(|&mut (_, end)| {
+        self.pause.take_if(|&mut (_, ClockReading { monotonic: end, .. })| {
             (!has_input && now.monotonic - end.max(self.last_input_at) >= MIN_IDLE_DURATION)
                 || now.monotonic - end >= MAX_BACKLOG_DURATION
         });
@@ -38,6 +40,19 @@ impl PauseDetector {
             self.last_input_at = now.monotonic;
         }
         self.pause.map(|(start, _)| start)
+    }
+
+    /// A message of the current step shows that the connection was open at its `sending_time`.
+    pub fn record_message(&mut self, sending_time: jiff::Timestamp) {
+        let lag = self.last_step.utc.duration_since(sending_time);
+        let min_lag = self.client_clock_lag.map_or(lag, |min_lag| min_lag.min(lag));
+        self.client_clock_lag = Some(min_lag);
+        if let Some((start, end)) = &mut self.pause {
+            *start = sending_time.checked_add(min_lag).map_or(*start, |time| time.max(*start));
+            if *start >= end.utc {
+                self.pause = None;
+            }
+        }
     }
 }
 
@@ -59,6 +74,14 @@ mod tests {
                 let expected = (time_ms <= last_paused_ms).then_some(read_clock(100).utc);
                 assert_eq!(detector.record_step(read_clock(time_ms), has_input), expected);
             }
+        }
+        let (mut detector, skew) = (PauseDetector::new(read_clock(0)), Duration::from_secs(60));
+        detector.record_message(utc - skew);
+        detector.record_step(read_clock(5000), true);
+        for (sending_ms, expected) in [(3000, Some(read_clock(3000).utc)), (5001, None)] {
+            detector.record_step(read_clock(5010), true);
+            detector.record_message(read_clock(sending_ms).utc - skew);
+            assert_eq!(detector.record_step(read_clock(5010), true), expected);
         }
     }
 }

@@ -248,6 +248,7 @@ pub async fn get_account(
     let filter = PairFilter { pair };
     let mut summaries = filter.read_summaries(&services, principal.account).await?;
     if enter
+        && !principal.is_read_only
         && summaries.is_empty()
         && let [shard] = filter.list_shards(&services, Freshness::Current).await?[..]
         && services.orders.get_summary(principal.account, ShardId::REGISTRY).await?.is_some()

@@ -17,9 +17,6 @@ use std::time::Duration;
 /// their repetitions on another gateway, also after a restart. An earlier repetition may be cancelled.
 const FAILOVER_MARGIN: Duration = Duration::from_secs(1);
 
-/// Exceeds the time from the end of a pause to a cutoff that it affects.
-const RECENT_EVENT_AGE: Duration = Duration::from_secs(3);
-
 fn create_fix_source(client: &Arc<str>) -> Source {
     Source { client: client.clone(), protocol: Protocol::Fix }
 }
@@ -53,10 +50,7 @@ impl Cutoff {
 impl Queues {
     /// The event `id` of a call of `source` has executed.
     pub fn record_fix_event(&mut self, source: &Source, id: OrderId) {
-        let events = self.recent_fix_events.entry(source.clone()).or_default();
-        let min_number = id.number.0.saturating_sub(RECENT_EVENT_AGE.as_micros() as u64);
-        while events.pop_front_if(|first| first.number.0 < min_number).is_some() {}
-        events.push_back(id);
+        self.recent_fix_events.entry(source.clone()).or_default()[1].push(id);
     }
 
     /// Returns the recent events of `source`, and those in flight.
@@ -65,7 +59,8 @@ impl Queues {
         let sent = clients.flat_map(|(_, client)| &client.shards).flat_map(|(&shard, queue)| {
             queue.sent.iter().map(move |sent| OrderId { shard, number: sent.event.number })
         });
-        sent.chain(self.recent_fix_events.get(source).into_iter().flatten().copied()).collect()
+        sent.chain(self.recent_fix_events.get(source).into_iter().flatten().flatten().copied())
+            .collect()
     }
 
     /// Whether cancel on disconnect would miss an order that `call` places with `number`.
@@ -82,6 +77,15 @@ pub struct EarlierOrders {
 }
 
 impl OrderEntry {
+    /// Forgets the client's events from before the previous call. Its session calls this only while
+    /// no pause counts, so a cutoff has every event since the start of its pause.
+    pub fn rotate_fix_events(&self, Principal { account, name, .. }: &Principal) {
+        let queues = &mut self.lock_state(*account).queues;
+        if let Some([older, newer]) = queues.recent_fix_events.get_mut(&create_fix_source(name)) {
+            *older = std::mem::take(newer);
+        }
+    }
+
     /// The cutoff is stored until `remove_cutoff`. After a pause, it is at `pause_start`.
     pub fn create_cutoff(
         &self,

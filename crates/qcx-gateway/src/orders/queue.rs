@@ -152,8 +152,8 @@ pub struct Queues {
     pub shard_entries: foldhash::HashMap<ShardId, (u64, Option<Instant>)>,
     /// For each client with a `Cutoff`, the highest number with which its orders may be sent.
     pub max_order_numbers: foldhash::HashMap<Source, OrderNumber>,
-    /// By FIX client, its events that have executed last. An event's number gives its age.
-    pub recent_fix_events: foldhash::HashMap<Source, VecDeque<OrderId>>,
+    /// By FIX client, its events that have executed before and since the last `rotate_fix_events`.
+    pub recent_fix_events: foldhash::HashMap<Source, [Vec<OrderId>; 2]>,
     /// Those of the updates since the last step.
     pub unapplied_notices: Vec<Notice>,
     pub notices: foldhash::HashMap<ShardId, ShardNotices>,
