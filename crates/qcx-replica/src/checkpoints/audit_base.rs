@@ -47,6 +47,18 @@ fn find_base(disk: &dyn Disk, heights: Range<Height>) -> io::Result<Option<(Heig
     }))
 }
 
+/// Returns the lowest height above `lost_height` that has a checkpoint. A published one counts,
+/// because it can be retained later, and must not pass for the lost one then.
+fn find_next_state(disk: &dyn Disk, lost_height: Height) -> io::Result<Option<Height>> {
+    let heights = FileName::list_files(disk)?.into_iter().filter_map(|file| match file {
+        FileName::Checkpoint { height, .. } | FileName::RetainedCheckpoint { height, .. } => {
+            (height > lost_height).then_some(height)
+        }
+        _ => None,
+    });
+    Ok(heights.min())
+}
+
 pub struct AuditBase {
     context: ReplicaContext,
     disk: Arc<dyn Disk>,
@@ -132,7 +144,8 @@ impl AuditBase {
                 && (retention_height..next_height).contains(&expected_height)
             {
                 tracing::warn!(height = expected_height, "a retained checkpoint is absent");
-                return self.write_marker(next_height).map(|()| Some(now));
+                let next_state = find_next_state(&*self.disk, expected_height)?;
+                return self.write_marker(next_state.unwrap_or(next_height)).map(|()| Some(now));
             }
             write_base_height(&*self.disk, height)?;
             if let Some((_, file @ FileName::RetainedCheckpoint { record_count, .. })) = base {
@@ -148,8 +161,8 @@ impl AuditBase {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             Err(error) if is_data_loss(&error) && end_height > retention_height => {
                 tracing::warn!(name, %error, "removing a damaged retained checkpoint");
-                let next_base = find_base(&*self.disk, end_height..Height::MAX)?;
-                self.write_marker(next_base.map_or(newest_height, |(height, _)| height))?;
+                let next_state = find_next_state(&*self.disk, end_height - 1)?;
+                self.write_marker(next_state.unwrap_or(newest_height))?;
                 return self.disk.remove_file(&name).map(|()| Some(now));
             }
             Err(_) => return Ok(None),
@@ -257,5 +270,34 @@ impl AuditBase {
         let ReplicaContext { genesis, group, .. } = &self.context;
         let mut history = CertifiedHistory::open(genesis, *group, self.disk.clone())?;
         Ok(Audit::start(&mut history, height)?.state().height() == height)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::GroupId;
+    use qcx_protocol::testing::{create_test_genesis, derive_test_key};
+    use qcx_storage::MemoryDisk;
+
+    #[test]
+    fn older_published_checkpoint_does_not_replace_a_lost_base() {
+        for is_deleted in [false, true] {
+            let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+            for height in [20, 30] {
+                disk.open_writer(&FileName::Checkpoint { height, record_count: 1 }.to_string())
+                    .unwrap();
+            }
+            if !is_deleted {
+                let file = FileName::RetainedCheckpoint { height: 10, record_count: 1 };
+                disk.open_writer(&file.to_string()).unwrap();
+            }
+            write_base_height(&*disk, Some(10)).unwrap();
+            let (genesis, key) = (create_test_genesis(1, 1), derive_test_key("operator", 0));
+            let context = ReplicaContext::new(genesis.into(), GroupId(0), OperatorId::ALL[0], key);
+            let mut base = AuditBase::open(context, disk.clone()).unwrap();
+            base.scrub_base(10, 30, Timestamp(1)).unwrap();
+            assert_eq!(read_audit_base_marker(&*disk).unwrap(), Some(20), "{is_deleted}");
+        }
     }
 }
