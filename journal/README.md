@@ -11,6 +11,7 @@ A superseded entry says in its first line what replaced it.
 
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Cost and checks of the first fixes after 0.4.0](cost-of-the-first-fixes-after-0.4.0.md)
+- [Cost of the sealed default and the salts](cost-of-sealed-default-and-salts.md)
 - [Verified backups](verified-backups.md)
 - [The gateway's request queues](gateway-request-queues.md)
 - [The changes that CI refused](refused-changes.md), with [their open failures](open-liveness-failures.md) and [first refund design](transfer-refunds.md)
