@@ -314,6 +314,8 @@ fn open_replica(
     check_stored_epochs(config, identity, group, &*disk, objects.as_ref())?;
     check_log_is_current(&disk, group, &recoveries)?;
     discard_abandoned_files(&disk, &recoveries)?;
+    // A group that was added after a recovery has no surviving batch in it.
+    let first_reused_height = recoveries.values().copied().filter(|&height| height > 1).min();
     let recoveries = create_archive_recoveries(&recoveries);
     check_old_recoveries(config, identity, group, &disk, objects.as_ref())?;
     disk.remove_file(TRUNCATION_MARKER)?;
@@ -333,6 +335,7 @@ fn open_replica(
         (identity.groups.len() as u32 / 5).clamp(1, 12);
     replica_config.execution.is_successor =
         identity.follower.as_ref().is_some_and(|follower| follower.is_successor);
+    replica_config.execution.max_relayed_retention_height = first_reused_height.unwrap_or(u64::MAX);
     replica_config.ordering.lost_peer = lost_peer;
     replica_config.history.lookup_cache_bytes /= identity.groups.len();
     replica_config.history.sync_delay_ms *= identity.groups.len().min(8) as u64;

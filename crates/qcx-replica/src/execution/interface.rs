@@ -138,6 +138,10 @@ pub struct ExecutionConfig {
     /// Whether the replica is a follower that will take a seat.
     #[serde(skip)]
     pub is_successor: bool,
+    /// The highest retention height that another group can pass on. Its approval names no chain, so
+    /// it must not release batches at heights that a disaster recovery has used again.
+    #[serde(skip)]
+    pub max_relayed_retention_height: Height,
 }
 
 impl Default for ExecutionConfig {
@@ -149,6 +153,7 @@ impl Default for ExecutionConfig {
             verification_time: qcx_protocol::signature::MIN_VERIFICATION_TIME,
             certification_interval: std::time::Duration::from_millis(8),
             is_successor: false,
+            max_relayed_retention_height: Height::MAX,
         }
     }
 }

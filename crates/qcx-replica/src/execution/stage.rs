@@ -19,6 +19,7 @@ use crate::verification::{
 };
 use crate::{DeliverEarly, Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
+use qcx_protocol::event::HistoryPrefix;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::shard_move::SourceRequest;
@@ -328,18 +329,23 @@ impl Execution {
                         self.notify_frontends(FrontendNotice::DestinationReady(report), outbox);
                     }
                 }
-                SourceRequest::PruneHistory(prefixes) => {
-                    self.state.approved_heights.raise_heights(prefixes)
-                }
+                SourceRequest::PruneHistory(prefixes) => self.apply_relayed_approvals(prefixes),
                 SourceRequest::Lookup(_) | SourceRequest::StreamBlocks(_) => {
                     Caller { connection, call }.refuse_call(RefusalCause::Unavailable, outbox)
                 }
             },
-            SourceInput::Approved(prefixes) => self.state.approved_heights.raise_heights(prefixes),
+            SourceInput::Approved(prefixes) => self.apply_relayed_approvals(prefixes),
             SourceInput::Encoded { connection, call, shard, bytes } => {
                 self.exports.add_encoding((connection, call), shard, bytes, outbox)
             }
         }
+    }
+
+    fn apply_relayed_approvals(&mut self, mut prefixes: Vec<HistoryPrefix>) {
+        for prefix in prefixes.iter_mut().filter(|prefix| prefix.group == self.context.group) {
+            prefix.end_height = prefix.end_height.min(self.config.max_relayed_retention_height);
+        }
+        self.state.approved_heights.raise_heights(prefixes);
     }
 
     fn queue_block(&mut self, block: CommittedBlock, now: Timestamp) -> Result<(), ExecutionError> {

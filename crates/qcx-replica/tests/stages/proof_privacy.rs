@@ -88,9 +88,16 @@ fn list_visible_hashes(batch: &ExecutedBatch) -> BTreeSet<Digest> {
 /// Asserts that an outsider who guesses every event of `execute_history` cannot confirm that.
 #[track_caller]
 fn assert_unconfirmable(execute_history: impl Fn(&mut TestChain) -> ExecutedBatch) {
-    let [actual, guess] = [TRUE_KEYS, GUESSED_KEYS].map(|key_role| {
-        execute_history(&mut TestChain::new(key_role, RulesVersion::V6.to_number()))
-    });
+    assert_unconfirmable_under(RulesVersion::V6, execute_history);
+}
+
+#[track_caller]
+fn assert_unconfirmable_under(
+    rules: RulesVersion,
+    execute_history: impl Fn(&mut TestChain) -> ExecutedBatch,
+) {
+    let [actual, guess] = [TRUE_KEYS, GUESSED_KEYS]
+        .map(|key_role| execute_history(&mut TestChain::new(key_role, rules.to_number())));
     let list_updates =
         |batch| BTreeSet::from_iter(iter_updates(batch).map(|(_, update)| codec::encode(&update)));
     assert_eq!(list_updates(&actual), list_updates(&guess));
@@ -105,6 +112,14 @@ fn assert_unconfirmable(execute_history: impl Fn(&mut TestChain) -> ExecutedBatc
 #[test]
 fn market_proof_does_not_reveal_the_account() {
     assert_unconfirmable(|chain| chain.execute_action(2, create_placement(0, Side::Buy)));
+}
+
+#[test]
+#[should_panic(expected = "hashes confirm the guess")]
+fn known_issue_market_proof_reveals_the_account_before_rules_version_6() {
+    assert_unconfirmable_under(RulesVersion::V5, |chain| {
+        chain.execute_action(2, create_placement(0, Side::Buy))
+    });
 }
 
 #[test]

@@ -213,6 +213,93 @@ fn retention_height_of_the_lost_batches_releases_no_batch_of_the_new_chain() {
     (0..20).for_each(|_| assert_eq!(get_retention_height(), lower_height));
 }
 
+/// Moves shard 0 to nodes 4 to 7 and shard 1 to another group of nodes 0 to 3, and then releases group
+/// 0 below the returned height. A recovery loses the second group, and continues group 0 from a backup.
+fn recover_emptied_group() -> (Workspace, Cluster, u64) {
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.group_count, spec.checkpoint_interval) = (1, 4);
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    store_order(&workspace, &cluster.nodes, "deposit 1 SOL -a 1");
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup older");
+    cluster.start().unwrap();
+    let height = (0..10).map(|_| deposit_in_shard_1(&workspace)).max().unwrap();
+    start_cell(&workspace, &mut cluster, &[0]);
+    let group = cluster.define_group(vec![ShardId(1)]).unwrap();
+    (0..4).for_each(|index| cluster.add_replica(index, group).unwrap());
+    cluster.nodes[..4].iter_mut().try_for_each(Node::stop).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..4], "init --new-group");
+    cluster.nodes[..4].iter_mut().try_for_each(Node::start).unwrap();
+    workspace.run_command("admin move-shards");
+    cluster.start().unwrap();
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    store_order(&workspace, &cluster.nodes[4..], "deposit 1 BTC -a 1");
+    cluster.stop().unwrap();
+    for node in &cluster.nodes[..4] {
+        std::fs::remove_dir_all(node.data_directory().join(format!("group-{group}"))).unwrap();
+    }
+    restore_source_group(&workspace, &cluster.nodes, "older");
+    run_on_nodes(
+        &workspace,
+        &cluster.nodes,
+        &format!("disaster-recovery join plan.json --lost-group 0,{group}"),
+    );
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.nodes.iter_mut().try_for_each(Node::start).unwrap();
+    (workspace, cluster, height)
+}
+
+fn deposit_in_shard_1(workspace: &Workspace) -> u64 {
+    workspace.run_command("deposit 1 SOL -a 1")["height"].as_u64().unwrap()
+}
+
+/// A node adopts a retention height only up to its older checkpoint.
+fn deposit_until_checkpoints_exceed(workspace: &Workspace, node: &Node, mut height: u64) {
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    for _ in 0..2 {
+        let previous_height = height;
+        while height <= previous_height {
+            assert!(std::time::Instant::now() < deadline, "no checkpoint follows height {height}");
+            deposit_in_shard_1(workspace);
+            height = height.max(wait_for_status(node, |_| true).checkpoints.height);
+        }
+    }
+}
+
+fn wait_for_retention_height(node: &Node) -> u64 {
+    wait_for_status(node, |status| status.history.retention_height > 1).history.retention_height
+}
+
+#[test]
+fn retention_height_of_an_emptied_group_releases_no_batch_of_the_new_chain() {
+    let (workspace, cluster, height) = recover_emptied_group();
+    deposit_until_checkpoints_exceed(&workspace, &cluster.nodes[0], height);
+    let retention_height = wait_for_retention_height(&cluster.nodes[0]);
+    assert!(retention_height < height, "the lost approval releases {retention_height}");
+}
+
+#[test]
+#[should_panic(expected = "the approval ends at the recovery")]
+fn known_issue_emptied_group_keeps_the_batches_since_its_first_recovery() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.group_count, spec.checkpoint_interval) = (1, 4);
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    store_order(&workspace, &cluster.nodes, "deposit 1 SOL -a 1");
+    cluster.stop().unwrap();
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    let height = (0..10).map(|_| deposit_in_shard_1(&workspace)).max().unwrap();
+    deposit_until_checkpoints_exceed(&workspace, &cluster.nodes[0], height);
+    start_cell(&workspace, &mut cluster, &[0, 1]);
+    workspace.run_command("admin move-shards");
+    cluster.start().unwrap();
+    workspace.run_command(&format!("admin prune-history 0 --below-height {height}"));
+    let retention_height = wait_for_retention_height(&cluster.nodes[0]);
+    assert_eq!(retention_height, height, "the approval ends at the recovery");
+}
+
 #[test]
 fn final_state_keeps_no_credit_whose_debit_is_lost() {
     let (workspace, cluster) = move_after_backup(1, "transfer 30 USD --from 1 --to 0 -a 2");
