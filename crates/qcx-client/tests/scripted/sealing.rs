@@ -254,3 +254,25 @@ fn chained_request_names_the_previous_one_in_flight() {
         [None, None, None, Some(Some(1)), None, None, Some(Some(4))]
     );
 }
+
+#[test]
+#[should_panic(expected = "the expiries depend on the second order's shard")]
+fn known_issue_expiries_reveal_which_orders_share_a_shard() {
+    use qcx_protocol::testing::{add_test_sealing_keys, create_test_genesis};
+    let [same_shard, other_shard] = [0, 1].map(|shard| {
+        let genesis = add_test_sealing_keys(create_test_genesis(2, 1));
+        let mut venue = Venue::with_genesis(ClientConfig::default(), genesis);
+        trade_once(&mut venue, 1);
+        take_sent_requests(&mut venue, 1);
+        venue.is_stalled = true;
+        venue.submit_with_timeout(create_buy(2), 2000);
+        venue.run_milliseconds(50);
+        venue.origin.shard = qcx_protocol::ShardId(shard);
+        venue.submit_with_timeout(create_buy(3), 2000);
+        venue.run_milliseconds(50);
+        let requests = take_sent_requests(&mut venue, 1);
+        assert_eq!(requests.len(), 2);
+        requests[1].expires_at - requests[0].expires_at
+    });
+    assert_eq!(same_shard, other_shard, "the expiries depend on the second order's shard");
+}

@@ -181,7 +181,11 @@ impl Venue {
 
     pub fn with_sealing(config: ClientConfig, is_sealed: bool) -> Self {
         let genesis = create_test_genesis(1, 1);
-        let genesis = if is_sealed { add_test_sealing_keys(genesis) } else { genesis };
+        Self::with_genesis(config, if is_sealed { add_test_sealing_keys(genesis) } else { genesis })
+    }
+
+    /// Only `SHARD` executes requests.
+    pub fn with_genesis(config: ClientConfig, genesis: Genesis) -> Self {
         let mut core = ClientCore::new(&genesis, &create_topology(), config).unwrap();
         let origin =
             Origin { shard: SHARD, account: TRADER, key: core.add_key(derive_account_key(TRADER)) };
