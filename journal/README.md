@@ -215,6 +215,7 @@ A superseded entry says in its first line what replaced it.
 - [Bugs that the simulator found](simulator-findings.md)
 - [Fresh seeds and planted bugs before 0.2.0](checks-before-0.2.0.md)
 - [Checks before release 0.4.0](checks-before-0.4.0.md)
+- [Checks of the sealed default, the salts and the settled debits](checks-of-the-sealed-default.md)
 - [One suite for all interfaces](conformance-suite.md)
 - [Safety review](safety-review.md)
 - [Long runs, and the commits behind published figures](long-runs.md)

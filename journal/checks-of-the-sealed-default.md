@@ -22,7 +22,7 @@ All were run by models that had written none of the code.
 | `8f0e7cdc` | The operator's tools | 32 random recoveries, 10 runs with lost moves, and 9 upgrades from 0.4.0 with a rollback | 4, of which 3 follow a lost move |
 | `8f0e7cdc` | The core near its capacity | 45 runs with 108 million events had no violation. | 2 ways for accounts to stall a group |
 | `f9f7f32c` | Funds and recovery | About 16,900 transfers with refunds and pauses had exact totals. 8 credits from the state survived a second recovery. | [A relayed retention height](bugs/storage-lost-move-releases-new-history.md), and [two costs of settlement](bugs/funds-settlement-delays-or-skips-transfers.md) |
-| `f9f7f32c` | The gateway and sealing | | [Equal expiries](bugs/guards-expiry-reveals-shard.md), and a regression in cancel on disconnect |
+| `f9f7f32c` | The gateway and sealing | Two upgrades from 0.4.0 with a rollback and an activation completed all 4,302 calls, 35 of them late. Three records passed, and two on a loaded host failed only checks of time and availability. | [Equal expiries](bugs/guards-expiry-reveals-shard.md), and a regression in cancel on disconnect |
 
 The third row ran on one 32-core machine, because four nodes and a generator need 12 cores of their own. The others shared a host with a load average of up to 145, so **they do not establish the 2 s bound**. Four upgrades had waits of 2.0 to 2.4 s.
 
@@ -45,6 +45,9 @@ These remain:
 - With 20,000,000 resting orders, all nodes once stalled for 3 s, perhaps on their shared disk.
 - At six times a gateway's throughput, its p99 was 26 to 32 s.
 - One `unknown_order` without `pair` lost its `receipt_id` after the retention period, in 1,188 repetitions.
+- In a sealed group of eight shards on a loaded host, 3,000 funded orders took 2.5 s instead of 1.2 before the concealed reads. Of 8,000, 4,735 timed out, and none unsealed.
+- By reading, `is_generated_id` also matches a client's own `cancel-all-` with 32 characters, so that mass cancel is not copied to later shards.
+- On full disks, correct refusals came after 3 s, although the manual says at least 10 s.
 - A nearly expired funded order may fail the later orders of its batch.
 - The repeated move of a group with two sources exits with 3 although it works.
 - Two transfers through a gateway of 0.4.0 got 504 during a key rotation.

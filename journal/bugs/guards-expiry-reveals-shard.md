@@ -6,3 +6,5 @@
 So an order shares its expiry with an earlier one of its shard, which the operator has executed.
 
 **Not built.** Share the deadlines between an account's pipelines, or round them to a fixed grid. Either changes when requests expire in a backlog, so it needs the partition tests and the seed sweeps.
+
+**Test.** `expiries_reveal_which_orders_share_a_shard` is expected to fail.
